@@ -1,7 +1,8 @@
 """Answers one batch of escalation requests, and sheds fairly what does not fit its time limit. Performs no I/O."""
 
 import math
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from itertools import compress
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,7 +17,7 @@ _MIN_SLICE_ROWS = 64
 _CALL_ROWS = 256
 """With more rows in one model call, the activations no longer fit the CPU cache."""
 _USAGE_TIME_CONSTANT_S = 1.0
-_HEADER_BYTES = REQUEST_HEADER.size
+_KEY, _HEADER, _BODY = slice(GENERATION_KEY.size), slice(REQUEST_HEADER.size), slice(REQUEST_HEADER.size, None)
 
 _Selection = slice | NDArray[np.intp]
 
@@ -24,14 +25,17 @@ _Selection = slice | NDArray[np.intp]
 class _GenerationRows:
     """The rows of all requests for one generation, and their results."""
 
-    def __init__(self, model: ServedModel, request_indices: list[int], payloads: Sequence[bytes]) -> None:
+    def __init__(self, model: ServedModel, request_indices: Sequence[int], payloads: Sequence[bytes]) -> None:
         row_bytes = 1 + 4 * model.feature_count
-        bodies = [payloads[index][_HEADER_BYTES:] for index in request_indices]
-        bodies = [b"" if len(body) % row_bytes else body for body in bodies]
-        table = np.frombuffer(b"".join(bodies), np.uint8).reshape(-1, row_bytes)
+        bodies = [payloads[index][_BODY] for index in request_indices]
+        self.row_counts = [len(body) // row_bytes for body in bodies]
+        data = b"".join(bodies)
+        if len(data) != sum(self.row_counts) * row_bytes:  # A request with a partial row gets no answers.
+            self.row_counts = [0 if len(body) % row_bytes else len(body) // row_bytes for body in bodies]
+            data = b"".join(compress(bodies, self.row_counts))
+        table = np.frombuffer(data, np.uint8).reshape(-1, row_bytes)
         self.model = model
         self.request_indices = request_indices
-        self.row_counts = [len(body) // row_bytes for body in bodies]
         self.answered_counts = self.row_counts
         self.decision_types = table[:, 0]
         self.features = table[:, 1:].copy().view(np.float32)
@@ -47,6 +51,17 @@ class _GenerationRows:
         logits = np.concatenate([self.model.compute_logits(features[start : start + _CALL_ROWS]) for start in starts])
         decision_types = self.decision_types[selection]
         self.probabilities[selection] = self.model.gate.compute_hub_probabilities(logits, decision_types)
+
+
+def _group_by_generation(payloads: Sequence[bytes]) -> Mapping[bytes, Sequence[int]]:
+    """Return the indices of `payloads` by their GENERATION_KEY."""
+    keys = [payload[_KEY] for payload in payloads]
+    if keys and keys.count(keys[0]) == len(keys):
+        return {keys[0]: range(len(keys))}
+    indices_by_key: dict[bytes, list[int]] = {}
+    for index, key in enumerate(keys):
+        indices_by_key.setdefault(key, []).append(index)
+    return indices_by_key
 
 
 class EscalationEngine:
@@ -69,13 +84,9 @@ class EscalationEngine:
 
     def answer_requests(self, payloads: Sequence[bytes], get_tower_id: Callable[[int], str]) -> list[bytes]:
         """Return one response for each of `payloads`. `get_tower_id` maps an index of `payloads` to its sender."""
-        indices_by_key: dict[bytes, list[int]] = {}
-        key_bytes = GENERATION_KEY.size
-        for index, payload in enumerate(payloads):
-            indices_by_key.setdefault(payload[:key_bytes], []).append(index)
-        responses = [payload[:_HEADER_BYTES] for payload in payloads]
+        responses = [payload[_HEADER] for payload in payloads]
         groups = []
-        for key, indices in indices_by_key.items():
+        for key, indices in _group_by_generation(payloads).items():
             if model := self._models.get(key):
                 groups.append(_GenerationRows(model, indices, payloads))
             else:

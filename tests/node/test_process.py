@@ -3,12 +3,19 @@ import stat
 import pytest
 
 from cellcascade.errors import InputError
-from cellcascade.node.process import lock_data_directory
+from cellcascade.node.process import open_data_directory
+from cellcascade.storage.file_disk import TEMPORARY_DIRECTORY
 
 
 def test_locked_data_directory_is_private_and_refuses_a_second_daemon(tmp_path):
     tmp_path.chmod(0o755)
-    lock_data_directory(tmp_path)
+    open_data_directory(tmp_path)
     assert stat.S_IMODE(tmp_path.stat().st_mode) == 0o700
     with pytest.raises(InputError, match="already running"):
-        lock_data_directory(tmp_path)
+        open_data_directory(tmp_path)
+
+
+def test_a_restart_deletes_the_temporary_file_of_an_interrupted_write(tmp_path):
+    (tmp_path / TEMPORARY_DIRECTORY).mkdir()
+    (tmp_path / TEMPORARY_DIRECTORY / "tensor").touch()
+    assert open_data_directory(tmp_path).list_files(TEMPORARY_DIRECTORY) == []

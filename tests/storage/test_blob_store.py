@@ -1,10 +1,14 @@
+import errno
+import os
 from random import Random
 
 import pytest
 
+from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.storage.blob_ref import compute_blob_ref
 from cellcascade.storage.blob_store import CHECKSUM_BLOCK_BYTES, MIN_MAPPED_BYTES, BlobStore, MissingBlobError
 from cellcascade.storage.file_disk import FileDisk
+from tests.storage.support import inject_read_error
 
 DATA = Random(1).randbytes(MIN_MAPPED_BYTES + 1000)
 REF = compute_blob_ref(DATA)
@@ -118,3 +122,28 @@ def test_a_partial_read_that_races_with_an_append_returns_no_other_range(disk, b
 
     monkeypatch.setattr(disk, "read_file", append_and_read_file)
     assert blobs.read_partial_range(REF.sha256, 200, 100) is None
+
+
+def test_deletes_a_file_that_the_device_cannot_read(disk, blobs, monkeypatch):
+    disk.write_file(f"blobs/{REF.sha256}", DATA)
+    inject_read_error(monkeypatch, disk.root / "blobs" / REF.sha256)
+    assert not blobs.has_blob(REF)
+    assert blobs.count_missing_bytes(REF) == len(DATA)
+
+
+def test_discards_a_download_whose_fsync_failed(blobs, monkeypatch):
+    def raise_writeback_error(descriptor):
+        raise OSError(errno.EIO, "Input/output error")
+
+    blobs.append_partial(REF.sha256, 0, DATA)
+    monkeypatch.setattr(os, "fsync", raise_writeback_error)
+    with pytest.raises(OSError, match="Input/output error"):
+        blobs.commit_partial(REF.sha256)
+    assert blobs.count_missing_bytes(REF) == len(DATA)
+
+
+def test_an_adopted_file_is_durable():
+    disk = VirtualDisk()
+    disk.append_file(f"blobs/{REF.sha256}", DATA)
+    assert BlobStore(disk).has_blob(REF)
+    assert disk.read_durable_file(f"blobs/{REF.sha256}") is not None

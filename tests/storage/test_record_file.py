@@ -2,7 +2,9 @@ import pytest
 
 from cellcascade.errors import InputError
 from cellcascade.lab.simulation.disk import VirtualDisk
+from cellcascade.storage.file_disk import FileDisk
 from cellcascade.storage.record_file import read_record, write_record
+from tests.storage.support import inject_read_error
 
 
 def test_every_truncation_and_bit_flip_reads_as_missing():
@@ -21,3 +23,10 @@ def test_intact_record_of_another_format_is_an_error():
     write_record(disk, "record", "text")
     with pytest.raises(InputError, match="record has a format that this release cannot read"):
         read_record(disk, "record", list[int])
+
+
+def test_a_file_that_the_device_cannot_read_counts_as_missing(tmp_path, monkeypatch):
+    disk = FileDisk(tmp_path)
+    write_record(disk, "record", [1, 2])
+    inject_read_error(monkeypatch, tmp_path / "record")
+    assert read_record(disk, "record", list[int]) is None

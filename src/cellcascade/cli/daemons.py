@@ -22,7 +22,7 @@ from cellcascade.link.credentials import Credentials, load_credentials
 from cellcascade.link.sockets import is_closed_tls_error
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import EventLog
-from cellcascade.node.process import FleetFile, lock_data_directory
+from cellcascade.node.process import FleetFile, open_data_directory
 from cellcascade.storage.file_disk import FileDisk
 
 THREAD_SWITCH_INTERVAL_S = 0.0002
@@ -84,8 +84,7 @@ def _create_node(
         raise InputError(f"{options.fleet} has no {role} node with the ID {node_id!r}")
     credentials = load_credentials(options.credentials / node_id)
     credentials.check_holder(node_id)
-    disk = FileDisk(options.data / node_id)
-    lock_data_directory(disk.root)
+    disk = open_data_directory(options.data / node_id)
     context = NodeContext(node_id, fleet_file.fleet, disk, EventLog(node_id))
     context.archive = FileDisk(options.archive) if options.archive else None
     return context, credentials

@@ -94,7 +94,8 @@ def create_authority(directory: Path) -> Authority:
     _write_private_file(directory / CA_CERTIFICATE_FILE, _encode_certificate(certificate))
     _write_raw_key(directory / SIGNING_KEY_FILE, signing_key.private_bytes_raw())
     _write_private_file(directory / CA_KEY_FILE, _encode_key(key))
-    for path in (*directory.iterdir(), directory):  # Unlike a node's credentials, these cannot be issued again.
+    # Unlike a node's credentials, these files cannot be issued again.
+    for path in (*directory.iterdir(), directory, directory.parent):
         descriptor = os.open(path, os.O_RDONLY)
         os.fsync(descriptor)
         os.close(descriptor)

@@ -12,6 +12,7 @@ from typing import Protocol
 from cellcascade.config.fleet import Fleet, load_fleet
 from cellcascade.errors import InputError
 from cellcascade.node.context import NodeContext
+from cellcascade.storage.file_disk import FileDisk
 
 FLEET_POLL_INTERVAL_S = 1.0
 
@@ -28,13 +29,16 @@ async def run_components(context: NodeContext, *components: Component) -> None:
             tasks.create_task(component.run())
 
 
-def lock_data_directory(directory: Path) -> None:
+def open_data_directory(directory: Path) -> FileDisk:
     """Exclude other users, because deltas hold clients' rows, and other daemons, until this process exits."""
+    disk = FileDisk(directory)
     directory.chmod(0o700)
     try:
         fcntl.flock(os.open(directory, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
     except BlockingIOError as error:
         raise InputError(f"another process is already running with the data directory {directory}") from error
+    disk.delete_temporary_files()
+    return disk
 
 
 @dataclass(frozen=True)

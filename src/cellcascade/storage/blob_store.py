@@ -45,6 +45,8 @@ class BlobStore:
         """Hash the file even if it was verified before, delete it if it is corrupt, and return whether it is intact."""
         try:
             checksums = self._compute_block_checksums(f"blobs/{sha256}", sha256)
+            if checksums is not None and sha256 not in self._block_checksums:
+                self._disk.sync_file(f"blobs/{sha256}")  # It may be pre-seeded, or its writer killed before an fsync.
         except FileNotFoundError:
             if self._block_checksums.pop(sha256, None) is not None:
                 self.lost_blob_count += 1
@@ -130,7 +132,11 @@ class BlobStore:
         if checksums is None:
             self._disk.delete_file(name)
             return False
-        self._disk.sync_file(name)
+        try:
+            self._disk.sync_file(name)
+        except OSError:  # Linux reports a writeback error once, so a retry would succeed without writing the data.
+            self._disk.delete_file(name)
+            raise
         self._disk.rename_file(name, f"blobs/{sha256}")
         self._block_checksums[sha256] = checksums
         return True

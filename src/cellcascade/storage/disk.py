@@ -10,7 +10,8 @@ class Disk(Protocol):
     A missing file raises FileNotFoundError, and a full disk raises OSError.
     """
 
-    def read_file(self, name: str, offset: int = 0, length: int | None = None) -> bytes: ...
+    def read_file(self, name: str, offset: int = 0, length: int | None = None) -> bytes:
+        """A range that the device cannot read is empty, so the caller's checksum finds the file corrupt."""
 
     def map_file(self, name: str) -> memoryview:
         """Return a read-only view whose pages are shared between processes."""

@@ -1,6 +1,8 @@
 """The Disk interface on a directory of a POSIX file system."""
 
 import contextlib
+import errno
+import math
 import mmap
 import os
 import time
@@ -20,15 +22,23 @@ class FileDisk:
         self.root = root.absolute()
         self._durable_directories: set[Path] = set()
         self._create_directory(self.root / TEMPORARY_DIRECTORY)
+        self.delete_temporary_files(time.time() - ORPHAN_AGE_S)
+
+    def delete_temporary_files(self, before_unix_s: float = math.inf) -> None:
         for path in (self.root / TEMPORARY_DIRECTORY).iterdir():
             with contextlib.suppress(FileNotFoundError):
-                if time.time() - path.stat().st_mtime > ORPHAN_AGE_S:
+                if path.stat().st_mtime < before_unix_s:
                     path.unlink()
 
     def read_file(self, name: str, offset: int = 0, length: int | None = None) -> bytes:
         with self._get_path(name).open("rb") as file:
             file.seek(offset)
-            return file.read(length)
+            try:
+                return file.read(length)
+            except OSError as error:
+                if error.errno == errno.EIO:  # A bad sector, or a failed checksum of the file system.
+                    return b""
+                raise
 
     def map_file(self, name: str) -> memoryview:
         with self._get_path(name).open("rb") as file:

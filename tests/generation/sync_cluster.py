@@ -132,6 +132,8 @@ class SyncCluster:
         self.core = ScriptedCore()
         self.downloaded_bytes = Counter()
         self.load_delays_s = Counter()
+        self.unloadable = set()
+        """Pairs of a node ID and a generation that the node's model runtime rejects."""
         self.active = {}
         """The generation that each tower's current process runs, or None."""
         self.loaded = {}
@@ -193,7 +195,10 @@ class SyncCluster:
             await asyncio.sleep(self.load_delays_s[node_id])
             for manifest in manifests:
                 load_model(BlobStore(node.disk), manifest.hub.spec)
-            self.loaded[node_id] = {manifest.number for manifest in manifests}
+            numbers = {manifest.number for manifest in manifests}
+            self.loaded[node_id] = {number for number in numbers if (node_id, number) not in self.unloadable}
+            if self.loaded[node_id] != numbers:
+                raise OSError("unsupported operator")
 
         transport = RateLimitedTransport(node, UPLINK_SHARE_BYTES_PER_S, self.downloaded_bytes)
         node.view = HubGenerationSync(node.context, transport, node.router, VERIFY_KEY, set_generations)
@@ -204,6 +209,8 @@ class SyncCluster:
             assert compute_spec_ref(model.spec) == manifest.tower.spec
             for tensor in model.spec.tensors:
                 assert compute_blob_ref(model.tensors[tensor.name].tobytes()) == tensor.blob
+            if (node.context.node_id, manifest.number) in self.unloadable:
+                raise RuntimeError("unsupported operator")
 
             def switch_generation():
                 signed = self.core.chain.signed_manifests[manifest.number]
@@ -213,7 +220,8 @@ class SyncCluster:
             return switch_generation
 
         transport = RateLimitedTransport(node, TOWER_BYTES_PER_S, self.downloaded_bytes)
-        await TowerGenerationSync(node.context, transport, VERIFY_KEY, node.watermark, prepare_generation).run()
+        node.sync = TowerGenerationSync(node.context, transport, VERIFY_KEY, node.watermark, prepare_generation)
+        await node.sync.run()
 
     def _check_event(self, event):
         if event["event"] in ("generation_activated", "generation_loaded"):

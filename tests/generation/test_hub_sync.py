@@ -22,6 +22,17 @@ async def test_a_hub_fetches_each_chunk_once_over_all_three_uplink_shares(cluste
 
 
 @use_cluster
+async def test_a_stored_generation_that_cannot_be_loaded_is_deleted_after_a_restart(cluster):
+    number = cluster.core.publish_import()
+    cluster.unloadable.add(("hub-a", number))
+    await asyncio.sleep(20)
+    cluster.restart_node("hub-a")
+    await cluster.wait_for_machines(cluster.core.roll_back(1), 10)
+    await asyncio.sleep(20)
+    assert cluster.core.chain.manifests[number].hub.spec.sha256 not in cluster.nodes["hub-a"].disk.list_files("blobs")
+
+
+@use_cluster
 async def test_a_download_continues_when_a_machine_dies(cluster):
     number = cluster.core.publish_import()
     await cluster.wait_until(lambda: sum(list_uplink_bytes(cluster)) > MODEL_BYTES / 2, 10)

@@ -169,3 +169,21 @@ async def test_a_release_with_another_signing_key_is_ignored(cluster):
     cluster.core.signed_release = sign_record(cluster.core.release, Ed25519PrivateKey.from_private_bytes(b"x" * 32))
     await asyncio.sleep(20)
     assert set(cluster.active.values()) == {1}
+
+
+@use_cluster
+async def test_a_generation_that_a_tower_cannot_load_does_not_block_the_next(cluster):
+    cluster.unloadable.add(("tower-0", cluster.core.publish_import()))
+    await asyncio.sleep(60)
+    assert cluster.active == {"tower-0": 1, "tower-1": 2}
+    await cluster.wait_for_towers(cluster.core.publish_import(), 60)
+
+
+@use_cluster
+async def test_a_tower_reports_a_download_only_while_it_expects_bytes(cluster):
+    sync = cluster.nodes["tower-0"].sync
+    cluster.core.publish_import()
+    await wait_for_half_download(cluster)
+    assert sync.is_downloading()
+    await cluster.wait_for_towers(cluster.core.roll_back(1), 5)
+    assert not sync.is_downloading()

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from cellcascade.delta.patch import apply_patch
@@ -26,17 +26,17 @@ class DownloadPlan:
 
 
 class _MeteredSource:
-    """Counts the bytes of `source` in the node's progress gauge."""
+    """Passes the size of each chunk of `source` to `record_chunk`."""
 
-    def __init__(self, context: NodeContext, source: ChunkSource) -> None:
-        self._metrics = context.metrics
+    def __init__(self, source: ChunkSource, record_chunk: Callable[[int], None]) -> None:
+        self._record_chunk = record_chunk
         self._source = source
         self.chunk_bytes = source.chunk_bytes
         self.pipeline_depth = source.pipeline_depth
 
     async def read_chunk(self, request: BlobRequest) -> bytes:
         data = await self._source.read_chunk(request)
-        self._metrics["transfer_received_bytes"] += len(data)
+        self._record_chunk(len(data))
         return data
 
 
@@ -54,28 +54,38 @@ def list_plans(spec_ref: BlobRef, history: Iterable[ModelRef]) -> list[DownloadP
     return plans
 
 
-async def fetch_model(
-    context: NodeContext, blobs: BlobStore, source: ChunkSource, spec_ref: BlobRef, history: Iterable[ModelRef]
-) -> None:
-    """Make the model `spec_ref` complete and durable in `blobs`; raise CallError or OSError.
+class ModelFetcher:
+    """Downloads one model at a time into `blobs`."""
 
-    Partial downloads count toward a plan, so an interrupted snapshot of an ancestor is finished and then patched.
-    """
-    plans = list_plans(spec_ref, history)
-    await download_blob(blobs, source, spec_ref)
-    plan, missing_bytes = await asyncio.to_thread(_select_cheapest_plan, blobs, plans)
-    if missing_bytes:
-        context.log.emit_event("transfer_started", size_bytes=missing_bytes, patch_count=len(plan.patches))
-    context.metrics.update(transfer_size_bytes=missing_bytes, transfer_received_bytes=0)
-    try:
-        await _execute_plan(blobs, _MeteredSource(context, source), plan, spec_ref)
-    finally:
-        context.metrics.update(transfer_size_bytes=0, transfer_received_bytes=0)
+    def __init__(self, context: NodeContext, blobs: BlobStore) -> None:
+        self.remaining_bytes = 0
+        """What the download in progress still expects from the link."""
+        self._context = context
+        self._blobs = blobs
 
+    async def fetch_model(self, source: ChunkSource, spec_ref: BlobRef, history: Iterable[ModelRef]) -> None:
+        """Make the model `spec_ref` complete and durable; raise CallError or OSError.
 
-def is_downloading(context: NodeContext) -> bool:
-    """Return whether the node's `fetch_model` call still expects bytes from the link."""
-    return context.metrics.get("transfer_received_bytes", 0) < context.metrics.get("transfer_size_bytes", 0)
+        Partial downloads count toward a plan, so an interrupted snapshot of an ancestor is finished and then patched.
+        """
+        plans = list_plans(spec_ref, history)
+        await download_blob(self._blobs, source, spec_ref)
+        plan, missing_bytes = await asyncio.to_thread(_select_cheapest_plan, self._blobs, plans)
+        if missing_bytes:
+            self._context.log.emit_event("transfer_started", size_bytes=missing_bytes, patch_count=len(plan.patches))
+        self._reset_progress(missing_bytes)
+        try:
+            await _execute_plan(self._blobs, _MeteredSource(source, self._record_chunk), plan, spec_ref)
+        finally:
+            self._reset_progress(0)
+
+    def _reset_progress(self, size_bytes: int) -> None:
+        self.remaining_bytes = size_bytes
+        self._context.metrics.update(transfer_size_bytes=size_bytes, transfer_received_bytes=0)
+
+    def _record_chunk(self, size_bytes: int) -> None:
+        self.remaining_bytes -= size_bytes
+        self._context.metrics["transfer_received_bytes"] += size_bytes
 
 
 def list_download_inputs(blobs: BlobStore, spec_ref: BlobRef, history: Iterable[ModelRef]) -> list[BlobRef]:

@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable
 
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.manifest_store import ManifestStore
-from cellcascade.generation.model_fetch import fetch_model, list_download_inputs, list_plans
+from cellcascade.generation.model_fetch import ModelFetcher, list_download_inputs, list_plans
 from cellcascade.generation.model_store import has_model, list_model_blobs
 from cellcascade.generation.transfer import HashMismatchError, download_blob
 from cellcascade.generation.waiting import SYNC_ERRORS, CancelScope, FailureLog, consume_event
@@ -39,6 +39,7 @@ class GenerationInstaller:
         self._context = context
         self._relay = relay
         self._blobs = blobs
+        self._fetcher = ModelFetcher(context, blobs)
         self._store = store
         self._state = state
         self._set_generations = set_generations
@@ -100,10 +101,10 @@ class GenerationInstaller:
             )
 
         self._state.available, hub_numbers = await asyncio.to_thread(find_intact_models)
-        await self._load_generations(self._state.rank_generations(hub_numbers))
         if loss_count:
             self._context.log.emit_event("damaged_blobs_deleted", "warning", total_count=loss_count)
-        self._scanned_loss_count = loss_count
+        self._scanned_loss_count = loss_count  # If the load fails, only the resident generations are retried.
+        await self._load_generations(self._state.rank_generations(hub_numbers))
 
     async def _install_missing_generations(self) -> None:
         state, loss_count = self._state, self._blobs.lost_blob_count
@@ -134,14 +135,14 @@ class GenerationInstaller:
         """Fetch the tower model first, so that towers download it while the larger hub model arrives."""
         history = list(self._store.manifests.values())
         tower_history = [entry.tower for entry in history]
-        await fetch_model(self._context, self._blobs, self._relay, manifest.tower.spec, tower_history)
+        await self._fetcher.fetch_model(self._relay, manifest.tower.spec, tower_history)
         if manifest.kind != "rollback":
             with contextlib.suppress(CallError):  # A tower that cannot get a patch downloads the snapshot.
                 for patch in reversed(list_plans(manifest.tower.spec, tower_history)[-1].patches):
                     await download_blob(self._blobs, self._relay, patch)
         self._state.available.add(manifest.number)
         self._on_change()
-        await fetch_model(self._context, self._blobs, self._relay, manifest.hub.spec, [entry.hub for entry in history])
+        await self._fetcher.fetch_model(self._relay, manifest.hub.spec, [entry.hub for entry in history])
 
     async def _load_generations(self, ranked_numbers: list[int]) -> None:
         numbers = set(ranked_numbers[: self._context.fleet.distribution.resident_generation_limit])

@@ -8,7 +8,6 @@ from pathlib import Path
 
 from cellcascade.config.learning import LearningSettings
 from cellcascade.generation.manifest import Manifest
-from cellcascade.generation.model_fetch import is_downloading
 from cellcascade.link.credentials import Credentials
 from cellcascade.link.tower_link import TowerLink
 from cellcascade.model.spec import Model
@@ -43,7 +42,7 @@ async def run_tower(
     """Run until cancelled, then answer the requests in progress before the link closes."""
     enable_pacing()
     link = TowerLink(context, credentials)
-    sender = DeltaSender(context, link, lambda: is_downloading(context))
+    sender = DeltaSender(context, link, lambda: sync.is_downloading())
     trainer = TowerTrainer(context, sender.seal_delta)
     service = DecisionService(context, link, run_directory / f"{context.node_id}.sock", trainer.add_outcomes)
 

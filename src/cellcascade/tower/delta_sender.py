@@ -16,9 +16,7 @@ PEER_CALLS_PER_CHUNK = 4
 
 
 class DeltaSender:
-    def __init__(
-        self, context: NodeContext, transport: Transport, is_downloading: Callable[[], bool] = lambda: False
-    ) -> None:
+    def __init__(self, context: NodeContext, transport: Transport, is_downloading: Callable[[], bool]) -> None:
         self._context = context
         self._is_downloading = is_downloading
         self._transport = transport

@@ -7,11 +7,12 @@ from collections.abc import Awaitable, Callable
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
+from cellcascade.errors import InputError
 from cellcascade.generation.chain import list_release_generations
 from cellcascade.generation.manifest import Manifest, Release, Signed
 from cellcascade.generation.manifest_store import ManifestStore
 from cellcascade.generation.messages import POLL_HUB
-from cellcascade.generation.model_fetch import fetch_model, list_download_inputs
+from cellcascade.generation.model_fetch import ModelFetcher, list_download_inputs
 from cellcascade.generation.model_store import copy_model, list_model_blobs
 from cellcascade.generation.signing import decode_signed, verify_record
 from cellcascade.generation.transfer import PeerSource
@@ -46,6 +47,7 @@ class TowerGenerationSync:
         self._watermark = watermark
         self._prepare_generation = prepare_generation
         self._blobs = BlobStore(context.disk)
+        self._fetcher = ModelFetcher(context, self._blobs)
         self._store = ManifestStore(context.disk, verify_key)
         self._state = TowerGenerationState(context.node_id, self._store)
         self._unreachable_ids: set[str] = set()
@@ -58,6 +60,9 @@ class TowerGenerationSync:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._install_generations(await self._read_watermark()))
             tasks.create_task(self._poll_hub())
+
+    def is_downloading(self) -> bool:
+        return self._fetcher.remaining_bytes > 0
 
     async def _read_watermark(self) -> int | None:
         try:
@@ -126,13 +131,16 @@ class TowerGenerationSync:
                     await self._activate_generation(number, is_restart=False)
                     failures.record_success()
                     await self._collect_garbage(unfinished=None)
-                elif number := self._state.select_download():
+                    continue
+            except SYNC_ERRORS as error:  # A later generation may be loadable, so downloads continue.
+                failures.record_failure(error)
+            try:
+                if number := self._state.select_download():
                     await self._download_generation(self._store.manifests[number])
-                else:
-                    await consume_event(self._status_received)
+                    continue
             except SYNC_ERRORS as error:
                 failures.record_failure(error)
-                await consume_event(self._status_received)
+            await consume_event(self._status_received)
 
     async def _download_generation(self, manifest: Manifest) -> None:
         self._download_number = manifest.number
@@ -142,7 +150,7 @@ class TowerGenerationSync:
         self._context.random.shuffle(machine_ids)
         source = PeerSource(self._transport, machine_ids, self._unreachable_ids)
         history = [entry.tower for entry in self._store.manifests.values()]
-        download = fetch_model(self._context, self._blobs, source, manifest.tower.spec, history)
+        download = self._fetcher.fetch_model(source, manifest.tower.spec, history)
         if await self._download_scope.run_operation(download):
             self._state.handle_download_finish(manifest.number)
 
@@ -153,7 +161,12 @@ class TowerGenerationSync:
         except MissingBlobError:
             self._state.handle_model_loss(number)
             raise
-        switch_generation = await self._prepare_generation(manifest, model)
+        try:
+            switch_generation = await self._prepare_generation(manifest, model)
+        except AssertionError:
+            raise
+        except Exception as error:  # The errors of ONNX Runtime have no narrower common base.
+            raise InputError(f"cannot load the tower model of generation {number}: {error}") from error
         if not is_restart:
             data = msgspec.msgpack.encode(self._store.signed_manifests[number])
             await asyncio.to_thread(self._watermark.write_file, WATERMARK_FILE, data)

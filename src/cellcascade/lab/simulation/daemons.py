@@ -75,7 +75,10 @@ class SimulatedTower:
         self._checker = checker
         self._training_end_s = training_end_s
         self._loop = loop = node.network.loop
-        self._sender = DeltaSender(node.context, node)
+        self._sync = TowerGenerationSync(
+            node.context, node, SIGNING_KEY.public_key(), node.watermark, self._prepare_generation
+        )
+        self._sender = DeltaSender(node.context, node, self._sync.is_downloading)
         self._service = DecisionService(
             node.context, VirtualEscalationLink(node), Path(), lambda rows: None, lambda: int(loop.time() * 1e9)
         )
@@ -84,9 +87,8 @@ class SimulatedTower:
 
     async def run(self) -> None:
         context, node = self._context, self._node
-        sync = TowerGenerationSync(context, node, SIGNING_KEY.public_key(), node.watermark, self._prepare_generation)
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(run_components(context, self._sender, sync, TowerTelemetry(context, node)))
+            tasks.create_task(run_components(context, self._sender, self._sync, TowerTelemetry(context, node)))
             tasks.create_task(self._request_decisions())
             tasks.create_task(self._train_deltas())
 

@@ -39,6 +39,15 @@ def test_fallback_counts_as_a_miss(tmp_path):
     assert report["fallback_counts"]["link_budget"] == 1
 
 
+def test_local_latency_includes_deadline_fallbacks(tmp_path):
+    history = SyntheticHistory()
+    for _ in range(2):
+        history.edit_row(
+            Source.LOCAL, latency_ms=40, source=Source.LOCAL_FALLBACK, reason=FallbackReason.LOCAL_DEADLINE
+        )
+    assert history.check(tmp_path).local_p999_ms == 40
+
+
 def test_summary_gives_the_same_report_as_the_raw_history(tmp_path):
     history = SyntheticHistory()
     history.edit_row(Source.LOCAL, latency_ms=30)

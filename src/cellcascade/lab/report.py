@@ -98,6 +98,7 @@ class Report(msgspec.Struct, kw_only=True):
     worst_second_on_time_escalation_share: float | None
     fallback_counts: dict[str, int]
     local_p999_ms: float | None
+    """Of all confident rows, including those that the tower marked as `local_deadline` fallbacks."""
     escalated_p999_ms: float | None
     max_send_lag_ms: float
     """The load generator's worst delay. It counts against the deadlines, which start at the scheduled time."""

@@ -137,8 +137,10 @@ class TowerHistory:
         reasons = self._responses["reason"][self._is_decided & (self._sources == Source.LOCAL_FALLBACK)]
         counts["fallbacks"] = np.bincount(reasons, minlength=max(FallbackReason) + 1)
         bin_count = len(LATENCY_EDGES_MS)
-        for name, source in (("local_latency", Source.LOCAL), ("escalated_latency", Source.ESCALATED)):
-            mask = self._is_decided & ~self._is_stopped & (self._sources == source)
+        # A tower marks a slow local answer as a fallback, so the source would leave the slowest rows out.
+        selections = {"local_latency": ~self._is_low_confidence, "escalated_latency": self._sources == Source.ESCALATED}
+        for name, is_selected in selections.items():
+            mask = self._is_decided & ~self._is_stopped & is_selected
             bins = seconds[mask] * bin_count + np.searchsorted(LATENCY_EDGES_MS[:-1], self._latency_ms[mask])
             counts[name] = np.bincount(bins, minlength=second_count * bin_count)
         return counts

@@ -39,6 +39,14 @@ end of a throttle. They were behind seconds of older requests on the same stream
 The rule was wrong, not the tower. A pause or throttle now ends when the last request from inside it has been answered, and
 at most 0.5 s after the signal. Planted tests show that a slower recovery, and a late row after the backlog, still count.
 
+That limit was ten times what towers need. After 60 pauses and throttles of up to 6 s, the backlog was answered within 4 ms
+in the median and 49 ms at most. The limit is now 0.1 s plus 0.1 ms for each queued row, and still at most 0.5 s.
+
+## A censored percentile
+
+`local_p999_ms` first covered the rows with source `local`. A tower marks a confident row as a `local_deadline` fallback
+after 12 ms, so the slowest rows were never in the figure. It now covers every confident row.
+
 ## Gaps that the independent check found
 
 The [independent check](independent-check.md) accepted that rule, and planted six histories that should have failed and did

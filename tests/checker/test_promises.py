@@ -107,18 +107,18 @@ def pause_tower(history, backlog_s):
 
 @expect_violations()
 def answer_backlog_after_pause(history):
-    pause_tower(history, backlog_s=0.2)
+    pause_tower(history, backlog_s=0.1)
 
 
 @expect_violations("deadline")
 def answer_backlog_too_slowly(history):
-    pause_tower(history, backlog_s=0.6)
+    pause_tower(history, backlog_s=0.15)
 
 
 @expect_violations("deadline")
 def delay_decision_after_backlog(history):
-    pause_tower(history, backlog_s=0.2)
-    history.decisions["received_ns"][421] += 60_000_000
+    pause_tower(history, backlog_s=0.1)
+    history.decisions["received_ns"][411] += 60_000_000
 
 
 @expect_violations("generation_match")

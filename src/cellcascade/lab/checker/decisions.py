@@ -17,7 +17,9 @@ from cellcascade.model.spec import DecisionType
 
 LOCAL_DEADLINE_MS = 20.0
 ESCALATED_DEADLINE_MS = 60.0
+MIN_BACKLOG_S = 0.1
 MAX_BACKLOG_S = 0.5
+BACKLOG_ROWS_PER_S = 10_000
 LATENCY_EDGES_MS = np.concatenate([np.arange(1, 601) / 10, np.geomspace(61, 1e6, 100)])
 """Upper edges of the latency histogram's bins."""
 
@@ -95,7 +97,7 @@ class TowerHistory:
         faults = self._index.get_faults(self._tower_id, PROCESS_FAULTS)
         received_s = np.where(self._response_counts > 0, self._scheduled_s + self._latency_ms / 1000, np.inf)
         for fault in faults:
-            due_s = fault.end_s + MAX_BACKLOG_S
+            due_s = self._compute_backlog_deadline_s(fault)
             adjacent = [
                 item for item in faults if item.start_s <= due_s and fault.start_s <= item.end_s + MAX_BACKLOG_S
             ]
@@ -202,7 +204,12 @@ class TowerHistory:
             return fault.end_s
         is_queued = self._mask_intervals([(fault.start_s, fault.end_s)])
         received_s = self._scheduled_s[is_queued] + self._latency_ms[is_queued] / 1000
-        return min(float(received_s.max(initial=fault.end_s)), fault.end_s + MAX_BACKLOG_S)
+        return min(float(received_s.max(initial=fault.end_s)), self._compute_backlog_deadline_s(fault))
+
+    def _compute_backlog_deadline_s(self, fault: FaultRow) -> float:
+        """The time allowed grows with the rows that queued, for each tower of the process, during `fault`."""
+        row_count = int(self._mask_intervals([(fault.start_s, fault.end_s)]).sum()) * len(fault.node_ids)
+        return fault.end_s + min(MIN_BACKLOG_S + row_count / BACKLOG_ROWS_PER_S, MAX_BACKLOG_S)
 
     def _mask_catch_up(self) -> Mask:
         """Select the rows between a start of the tower and its next activation."""

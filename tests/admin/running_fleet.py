@@ -7,7 +7,6 @@ import shutil
 import subprocess
 import sys
 import threading
-import time
 from collections import defaultdict
 
 import tomlkit
@@ -15,6 +14,7 @@ import tomlkit
 from cellcascade.client import NotReadyError, TowerClient
 from cellcascade.config.fleet import load_fleet
 from cellcascade.lab.radio import RadioSimulator
+from tests.waiting import block_until
 
 SETTINGS = {
     "learning": {"delta_period_s": 1.0},
@@ -28,14 +28,6 @@ COMMAND = [sys.executable, "-m", "cellcascade"]
 def format_host(index):
     """The process ID selects a loopback block, so that concurrent test runs do not share ports."""
     return f"127.254.{os.getpid() % 256}.{index}"
-
-
-def wait_until(predicate):
-    deadline_s = time.monotonic() + WAIT_TIMEOUT_S
-    while not (result := predicate()):
-        assert time.monotonic() < deadline_s, f"the condition is false after {WAIT_TIMEOUT_S} s"
-        time.sleep(0.2)
-    return result
 
 
 class RunningFleet(contextlib.ExitStack):
@@ -100,11 +92,11 @@ class RunningFleet(contextlib.ExitStack):
     def wait_for_event(self, event, node_id):
         """Return the next such event."""
         previous_count = len(self.read_events(event, node_id))
-        return wait_until(lambda: self.read_events(event, node_id)[previous_count:])[0]
+        return block_until(lambda: self.read_events(event, node_id)[previous_count:])[0]
 
     def wait_for_decision(self, tower_id, predicate):
         previous_count = len(self.results[tower_id])
-        wait_until(lambda: any(map(predicate, self.results[tower_id][previous_count:])))
+        block_until(lambda: any(map(predicate, self.results[tower_id][previous_count:])))
 
     def _distribute_fleet_files(self):
         fleet = load_fleet(self.directory / "fleet.toml")

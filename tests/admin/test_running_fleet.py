@@ -9,7 +9,8 @@ from cellcascade.client import FallbackReason, Source
 from cellcascade.delta.records import Receipt
 from cellcascade.generation.manifest import Manifest, Signed
 from cellcascade.link.authority import read_certificate
-from tests.admin.running_fleet import RunningFleet, format_host, wait_until
+from tests.admin.running_fleet import RunningFleet, format_host
+from tests.waiting import block_until
 
 pytestmark = pytest.mark.cluster
 
@@ -48,24 +49,24 @@ def fleet(shared_fleet):
         generations = [decision.generation for decision in results]
         assert generations == sorted(generations)
     acknowledged_ids = {event["delta_id"] for event in shared_fleet.read_events("delta_acknowledged")}
-    wait_until(lambda: acknowledged_ids <= count_folds(shared_fleet).keys())
+    block_until(lambda: acknowledged_ids <= count_folds(shared_fleet).keys())
     assert set(count_folds(shared_fleet).values()) == {1}
     assert not shared_fleet.read_events("node_failed")
 
 
 def test_status_and_delta_show_describe_the_fleet(fleet):
     delta = fleet.wait_for_event("delta_acknowledged", "fixed")
-    wait_until(lambda: delta["delta_id"] in count_folds(fleet))
+    block_until(lambda: delta["delta_id"] in count_folds(fleet))
     report = fleet.run_command("delta", "show", delta["delta_id"])
     assert (report["state"], report["sha256"]) == ("folded", delta["sha256"]) and len(report["saved_on"]) >= 2
     status = fleet.run_command("status")
     assert status["core"]["release"]["head"] >= report["generation"] > 1
     assert [hub["id"] for hub in status["fleet"]["hubs"]] == ["east", "west"]
-    wait_until(lambda: fleet.run_command("status", "fixed")["towers"][0]["traffic"]["decisions_per_s"] > 0)
+    block_until(lambda: fleet.run_command("status", "fixed")["towers"][0]["traffic"]["decisions_per_s"] > 0)
 
 
 def test_rollback_reaches_the_towers_while_releases_are_paused(fleet):
-    wait_until(lambda: count_folds(fleet))
+    block_until(lambda: count_folds(fleet))
     fleet.run_command("pause")
     number = fleet.run_command("rollback", "--to=1")["generation"]
     fleet.wait_for_decision("fixed", lambda decision: decision.generation == number)
@@ -87,7 +88,7 @@ def test_only_unrevoked_operators_may_command(fleet):
     fleet.run_command("status", "--credentials=credentials/second")
     reload_count = len(fleet.read_events("fleet_reloaded", "core"))
     fleet.run_command("fleet", "revoke", "second")
-    wait_until(lambda: len(fleet.read_events("fleet_reloaded", "core")) > reload_count)
+    block_until(lambda: len(fleet.read_events("fleet_reloaded", "core")) > reload_count)
     with pytest.raises(RuntimeError, match="is revoked"):
         fleet.run_command("status", "--credentials=credentials/second")
 
@@ -112,7 +113,7 @@ def test_tower_is_added_revoked_reinstated_and_removed(fleet):
 
 def test_rehomed_tower_escalates_and_learns_through_its_new_hub(fleet):
     fleet.run_command("fleet", "rehome-tower", "mobile", "--hub=west")
-    wait_until(
+    block_until(
         lambda: any(
             event["node"].startswith("west") and event["delta_id"].startswith("mobile")
             for event in fleet.read_events("delta_saved")
@@ -135,7 +136,7 @@ def test_replacement_machine_recovers_and_forms_a_quorum(fleet):
             count_folds(fleet)
         )
 
-    delta_id = min(wait_until(find_new_folded_ids))
+    delta_id = min(block_until(find_new_folded_ids))
     assert {event["node"] for event in fleet.read_events("delta_stored") if event["delta_id"] == delta_id} == {
         "east-a",
         "east-c",

@@ -15,6 +15,7 @@ import pytest
 
 from cellcascade.lab.cluster.resources import is_process_running
 from cellcascade.lab.topology import reserve_address_block
+from tests.waiting import block_until
 
 pytestmark = pytest.mark.cluster
 
@@ -38,13 +39,6 @@ def read_lines(path):
     return [json.loads(line) for line in path.read_text().splitlines() if line.startswith("{")]
 
 
-def wait_until(is_met, timeout_s=120):
-    deadline = time.monotonic() + timeout_s
-    while not is_met():
-        assert time.monotonic() < deadline
-        time.sleep(0.1)
-
-
 def assert_only_deadline_violations(report):
     assert {promise for promise, count in report["violations"].items() if count} <= {"deadline"}
 
@@ -62,7 +56,7 @@ def running_lab(scenario_path, tmp_path):
     ]
     with subprocess.Popen(command) as lab:
         try:
-            wait_until(lambda: lab.poll() is not None or any(tmp_path.glob("history/hosts/0/archive/deltas/*")))
+            block_until(lambda: lab.poll() is not None or any(tmp_path.glob("history/hosts/0/archive/deltas/*")), 120)
             yield lab
         finally:
             lab.kill()
@@ -115,7 +109,7 @@ def test_interrupted_run_leaves_no_process_cgroup_or_data(running_lab, tmp_path,
     running_lab.send_signal(signal_number)
     assert running_lab.wait(60) != 0
     if signal_number == signal.SIGKILL:
-        wait_until(lambda: not any(map(is_process_running, pids)))
+        block_until(lambda: not any(map(is_process_running, pids)), 120)
     assert len(pids) > 10 and not any(map(is_process_running, pids))
     assert not (tmp_path / "data").exists()
     assert not any(cgroup_names.intersection(names) for _, names, _ in os.walk("/sys/fs/cgroup"))

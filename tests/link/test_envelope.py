@@ -20,14 +20,15 @@ def session():
 
 
 def open_payloads(table, datagrams, elapsed_s=0.0):
-    return table.open_requests(datagrams, HUB_CREATED_S + elapsed_s)[1]
+    return table.open_requests(datagrams, HUB_CREATED_S + elapsed_s)[0]
 
 
 def test_every_bit_flip_and_truncation_is_dropped_without_harm_to_the_original(session):
     datagram, _ = session.seal_request(0, b"payload", 1.0)
     flipped = [(int.from_bytes(datagram) ^ 1 << bit).to_bytes(len(datagram)) for bit in range(8 * len(datagram))]
     damaged = flipped + [datagram[:length] for length in range(len(datagram))] + [datagram + bytes(60_000)]
-    assert create_table().open_requests([*damaged, datagram], HUB_CREATED_S)[:2] == ([len(damaged)], [b"payload"])
+    payloads, ((_, _, index),) = create_table().open_requests([*damaged, datagram], HUB_CREATED_S)
+    assert (index, payloads) == (len(damaged), [b"payload"])
 
 
 def test_reordered_request_is_accepted_once_within_the_replay_window(session):
@@ -60,7 +61,7 @@ def test_restarted_worker_does_not_reuse_a_response_nonce(session):
     datagram, cipher = session.seal_request(0, b"payload", 1.0)
     nonces = set()
     for table in (create_table(), create_table()):
-        (response,) = table.seal_responses(table.open_requests([datagram], HUB_CREATED_S)[2], [b"answer"])
+        response = table.seal_response(table.open_requests([datagram], HUB_CREATED_S)[1][0], b"answer")
         assert cipher.decrypt(response[:12], response[12:], None) == b"answer"
         nonces.add(response[:12])
     assert len(nonces) == 2

@@ -158,10 +158,10 @@ async def test_worker_answers_an_escalation_with_a_published_session(network):
         assert not tower.send_escalation("a1", 0, b"no session", 10, 10.0)
         assert tower.send_escalation("a0", 0, b"features", 10, 10.0)
         datagram, address = await asyncio.get_running_loop().sock_recvfrom(worker, 2000)
-        _, payloads, states = table.open_requests([datagram], time.monotonic())
+        payloads, states = table.open_requests([datagram], time.monotonic())
         assert (payloads, states[0][0].tower_id) == ([b"features"], "t0")
         assert b"features" not in datagram
-        for response in table.seal_responses(states, [b"logits"]) * 2:
+        for response in [table.seal_response(states[0], b"logits")] * 2:
             worker.sendto(response, address)
     await tower.call_method("a0", ECHO, EchoRequest(), 20)
     assert responses == [b"logits"]

@@ -1,18 +1,20 @@
-"""Receives UDP datagrams, and replies to their senders, with one Linux system call per batch in each direction."""
+"""Receives UDP datagrams, and replies to their senders, with one Linux system call for many datagrams."""
 
 import ctypes
 import errno
 import mmap
 import os
+import select
 import socket
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from itertools import accumulate
 
 import numpy as np
 
-MAX_BATCH_DATAGRAMS = 512
+MAX_BATCH_DATAGRAMS = 2048
 
-_MSG_WAITFORONE = 0x10000
+_CHUNK_DATAGRAMS = 64
+"""The datagrams of one system call. Their buffers stay in the CPU cache, which those of a whole batch would not."""
 _ADDRESS_BYTES = 16  # struct sockaddr_in
 _IOVEC = np.dtype([("base", np.uintp), ("size", np.uintp)], align=True)
 _MSGHDR = np.dtype(
@@ -37,42 +39,54 @@ _libc.sendmmsg.argtypes = [ctypes.c_int, ctypes.c_void_p, ctypes.c_uint, ctypes.
 class _MessageVector:
     """An array of struct mmsghdr, each with one iovec into `buffer`."""
 
-    def __init__(self, max_datagram_bytes: int) -> None:
+    def __init__(self, count: int, max_datagram_bytes: int) -> None:
         # A slice of an mmap is a bytes object, which saves a conversion for each datagram.
-        self.buffer = mmap.mmap(-1, MAX_BATCH_DATAGRAMS * max_datagram_bytes, mmap.MAP_PRIVATE)
+        self.buffer = mmap.mmap(-1, count * max_datagram_bytes, mmap.MAP_PRIVATE)
         self.buffer_pointer: int = np.frombuffer(self.buffer, np.uint8).ctypes.data
-        self.offsets = range(0, len(self.buffer), max_datagram_bytes)
-        messages, iovecs = np.zeros(MAX_BATCH_DATAGRAMS, _MMSGHDR), np.zeros(MAX_BATCH_DATAGRAMS, _IOVEC)
+        self.offsets = list(range(0, len(self.buffer), max_datagram_bytes))
+        messages, iovecs = np.zeros(count, _MMSGHDR), np.zeros(count, _IOVEC)
         self.pointer: int = messages.ctypes.data
         self.data_pointers, self.data_sizes = iovecs["base"], iovecs["size"]
         self.address_pointers, self.transferred_sizes = messages["header"]["name"], messages["size"]
         self.data_pointers[:] = self.buffer_pointer + np.array(self.offsets)
         self.data_sizes[:] = max_datagram_bytes
         messages["header"]["name_size"] = _ADDRESS_BYTES
-        messages["header"]["iovecs"] = iovecs.ctypes.data + _IOVEC.itemsize * np.arange(MAX_BATCH_DATAGRAMS)
+        messages["header"]["iovecs"] = iovecs.ctypes.data + _IOVEC.itemsize * np.arange(count)
         messages["header"]["iovec_count"] = 1
 
 
 class DatagramBatchSocket:
     def __init__(self, udp_socket: socket.socket, max_datagram_bytes: int) -> None:
         assert udp_socket.family == socket.AF_INET
-        udp_socket.setblocking(True)
         self._socket = udp_socket
         self._addresses = np.zeros(MAX_BATCH_DATAGRAMS * _ADDRESS_BYTES, np.uint8)
-        self._requests = _MessageVector(max_datagram_bytes)
-        self._requests.address_pointers[:] = self._addresses.ctypes.data + _ADDRESS_BYTES * np.arange(
-            MAX_BATCH_DATAGRAMS
+        self._address_pointers = self._addresses.ctypes.data + _ADDRESS_BYTES * np.arange(
+            MAX_BATCH_DATAGRAMS, dtype=np.uintp
         )
-        self._replies = _MessageVector(max_datagram_bytes)
+        self._requests = _MessageVector(_CHUNK_DATAGRAMS, max_datagram_bytes)
+        self._replies = _MessageVector(MAX_BATCH_DATAGRAMS, max_datagram_bytes)
+        self.is_batch_full = False
+        """Whether the last batch ended at MAX_BATCH_DATAGRAMS, and not because the socket was empty."""
 
-    def receive_datagrams(self) -> list[bytes]:
-        """Block until a datagram arrives, and return it with the others that are queued. A long one is truncated."""
-        requests, descriptor = self._requests, self._socket.fileno()
-        while (count := _libc.recvmmsg(descriptor, requests.pointer, MAX_BATCH_DATAGRAMS, _MSG_WAITFORONE, None)) < 0:
-            if (code := ctypes.get_errno()) != errno.EINTR:
-                raise OSError(code, f"recvmmsg failed: {os.strerror(code)}")
-        buffer, sizes = requests.buffer, requests.transferred_sizes[:count].tolist()
-        return [buffer[offset : offset + size] for offset, size in zip(requests.offsets, sizes, strict=False)]
+    def wait_until_readable(self) -> None:
+        select.select([self._socket], [], [])
+
+    def receive_batch(self) -> Iterator[list[bytes]]:
+        """Yield the queued datagrams in chunks, without blocking. A long datagram is truncated."""
+        requests, buffer, descriptor = self._requests, self._requests.buffer, self._socket.fileno()
+        self.is_batch_full = False
+        for start in range(0, MAX_BATCH_DATAGRAMS, _CHUNK_DATAGRAMS):
+            requests.address_pointers[:] = self._address_pointers[start : start + _CHUNK_DATAGRAMS]
+            count = _libc.recvmmsg(descriptor, requests.pointer, _CHUNK_DATAGRAMS, socket.MSG_DONTWAIT, None)
+            if count < 0:
+                if (code := ctypes.get_errno()) != errno.EAGAIN:
+                    raise OSError(code, f"recvmmsg failed: {os.strerror(code)}")
+                return
+            sizes = requests.transferred_sizes[:count].tolist()
+            yield [buffer[offset : offset + size] for offset, size in zip(requests.offsets, sizes, strict=False)]
+            if count < _CHUNK_DATAGRAMS:
+                return
+        self.is_batch_full = True
 
     def send_replies(self, indices: Sequence[int], datagrams: Sequence[bytes]) -> None:
         """Send each of `datagrams` to the sender at its index in the last received batch. Drop those that fail."""
@@ -81,7 +95,7 @@ class DatagramBatchSocket:
         replies.buffer[: len(data)] = data
         replies.data_sizes[:count] = sizes
         replies.data_pointers[:count] = list(accumulate(sizes, initial=replies.buffer_pointer))[:count]
-        replies.address_pointers[:count] = self._requests.address_pointers.take(indices)
+        replies.address_pointers[:count] = self._address_pointers.take(indices)
         sent_count = 0
         while sent_count < count:
             pointer = replies.pointer + sent_count * _MMSGHDR.itemsize

@@ -1,67 +1,20 @@
 """Answers one batch of escalation requests, and sheds fairly what does not fit its time limit. Performs no I/O."""
 
 import math
-from collections.abc import Callable, Iterable, Mapping, Sequence
-from itertools import compress
+from collections.abc import Callable, Iterable, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
 
 from cellcascade.client_protocol import FallbackReason
 from cellcascade.config.cascade import CascadeSettings
-from cellcascade.escalation_protocol import FORMAT_VERSION, GENERATION_KEY, REQUEST_HEADER
+from cellcascade.escalation_protocol import FORMAT_VERSION, GENERATION_KEY
+from cellcascade.hub.request_batch import GenerationRows, RequestBatch, RowSelection
 from cellcascade.model.served_model import ServedModel
 
 _MIN_SLICE_ROWS = 64
 """The time limit is checked between slices of rows. With fewer rows, reading the weights dominates the cost."""
-_CALL_ROWS = 256
-"""With more rows in one model call, the activations no longer fit the CPU cache."""
 _USAGE_TIME_CONSTANT_S = 1.0
-_KEY, _HEADER, _BODY = slice(GENERATION_KEY.size), slice(REQUEST_HEADER.size), slice(REQUEST_HEADER.size, None)
-
-_Selection = slice | NDArray[np.intp]
-
-
-class _GenerationRows:
-    """The rows of all requests for one generation, and their results."""
-
-    def __init__(self, model: ServedModel, request_indices: Sequence[int], payloads: Sequence[bytes]) -> None:
-        row_bytes = 1 + 4 * model.feature_count
-        bodies = [payloads[index][_BODY] for index in request_indices]
-        self.row_counts = [len(body) // row_bytes for body in bodies]
-        data = b"".join(bodies)
-        if len(data) != sum(self.row_counts) * row_bytes:  # A request with a partial row gets no answers.
-            self.row_counts = [0 if len(body) % row_bytes else len(body) // row_bytes for body in bodies]
-            data = b"".join(compress(bodies, self.row_counts))
-        table = np.frombuffer(data, np.uint8).reshape(-1, row_bytes)
-        self.model = model
-        self.request_indices = request_indices
-        self.answered_counts = self.row_counts
-        self.decision_types = table[:, 0]
-        self.features = table[:, 1:].copy().view(np.float32)
-        self.probabilities = np.empty((len(table), model.gate.class_count), np.float32)
-        if self.decision_types.tobytes().translate(None, bytes(model.class_counts)):
-            is_known = np.isin(self.decision_types, list(model.class_counts))
-            self.features[~is_known] = np.nan
-            self.decision_types = np.where(is_known, self.decision_types, np.uint8(model.heads[0].decision_type))
-
-    def compute_rows(self, selection: _Selection) -> None:
-        features = self.features[selection]
-        starts = range(0, len(features), _CALL_ROWS)
-        logits = np.concatenate([self.model.compute_logits(features[start : start + _CALL_ROWS]) for start in starts])
-        decision_types = self.decision_types[selection]
-        self.probabilities[selection] = self.model.gate.compute_hub_probabilities(logits, decision_types)
-
-
-def _group_by_generation(payloads: Sequence[bytes]) -> Mapping[bytes, Sequence[int]]:
-    """Return the indices of `payloads` by their GENERATION_KEY."""
-    keys = [payload[_KEY] for payload in payloads]
-    if keys and keys.count(keys[0]) == len(keys):
-        return {keys[0]: range(len(keys))}
-    indices_by_key: dict[bytes, list[int]] = {}
-    for index, key in enumerate(keys):
-        indices_by_key.setdefault(key, []).append(index)
-    return indices_by_key
 
 
 class EscalationEngine:
@@ -82,16 +35,19 @@ class EscalationEngine:
         """Serve exactly `models`. Another thread may call this."""
         self._models = {GENERATION_KEY.pack(FORMAT_VERSION, model.generation): model for model in models}
 
+    def create_batch(self) -> RequestBatch:
+        return RequestBatch(self._models)
+
     def answer_requests(self, payloads: Sequence[bytes], get_tower_id: Callable[[int], str]) -> list[bytes]:
-        """Return one response for each of `payloads`. `get_tower_id` maps an index of `payloads` to its sender."""
-        responses = [payload[_HEADER] for payload in payloads]
-        groups = []
-        for key, indices in _group_by_generation(payloads).items():
-            if model := self._models.get(key):
-                groups.append(_GenerationRows(model, indices, payloads))
-            else:
-                for index in indices:
-                    responses[index] += FallbackReason.GENERATION_UNAVAILABLE.to_bytes()
+        batch = self.create_batch()
+        batch.add_requests(payloads)
+        return self.answer_batch(batch, get_tower_id)
+
+    def answer_batch(self, batch: RequestBatch, get_tower_id: Callable[[int], str]) -> list[bytes]:
+        """Return one response for each request of `batch`. `get_tower_id` maps a request's index to its sender."""
+        responses, groups = batch.headers, batch.decode_rows()
+        for index in batch.unavailable_indices:
+            responses[index] += FallbackReason.GENERATION_UNAVAILABLE.to_bytes()
         row_count = answered_count = sum(len(group.features) for group in groups)
         limit_s = self.settings.hub_batch_limit_ms / 1e3
         if self.settings.hub_shedding and row_count > max(self._rows_per_s * limit_s, _MIN_SLICE_ROWS):
@@ -111,7 +67,7 @@ class EscalationEngine:
                 offset += count * row_bytes
         return responses
 
-    def _compute_slice(self, parts: Iterable[tuple[_GenerationRows, _Selection]], row_count: int) -> float:
+    def _compute_slice(self, parts: Iterable[tuple[GenerationRows, RowSelection]], row_count: int) -> float:
         """Return the rate in rows per second."""
         start_s = self._get_time_s()
         for group, selection in parts:
@@ -121,7 +77,7 @@ class EscalationEngine:
         return row_count / max(elapsed_s, 1e-9)
 
     def _compute_until_limit(
-        self, groups: list[_GenerationRows], get_tower_id: Callable[[int], str], limit_s: float
+        self, groups: list[GenerationRows], get_tower_id: Callable[[int], str], limit_s: float
     ) -> int:
         """Compute rows in fair order until `limit_s` has passed, and return how many were computed."""
         end_s = self._get_time_s() + limit_s

@@ -11,6 +11,7 @@ import sys
 import threading
 import time
 import traceback
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from weakref import WeakValueDictionary
@@ -35,7 +36,7 @@ from cellcascade.hub.worker_messages import (
     UpdateSessions,
     encode_message,
 )
-from cellcascade.link.envelope import FIRST_WORKER_CHANNEL, SessionTable
+from cellcascade.link.envelope import FIRST_WORKER_CHANNEL, ReplyState, SessionTable
 from cellcascade.model.served_model import ServedModel
 from cellcascade.model.tensors import assemble_model
 from cellcascade.storage.blob_ref import BlobRef
@@ -89,7 +90,8 @@ class ModelLoader:
 class Worker:
     """The main thread serves escalations. One thread reads commands, and another loads models."""
 
-    def __init__(self, worker_index: int, data_directory: Path) -> None:
+    def __init__(self, worker_index: int, max_datagram_bytes: int, data_directory: Path) -> None:
+        self._max_datagram_bytes = max_datagram_bytes
         self._sessions = SessionTable(FIRST_WORKER_CHANNEL + worker_index)
         self._engine = EscalationEngine(CascadeSettings(), time.monotonic)
         self._loader = ModelLoader(data_directory)
@@ -100,13 +102,13 @@ class Worker:
         self._has_loaded.wait()
         busy_s = previous_busy_s = 0.0
         while True:
-            datagrams = batch_socket.receive_datagrams()
+            batch_socket.wait_until_readable()
             start_s, poll_s = time.monotonic(), self._engine.settings.hub_poll_ms / 1e3
             # Drop the requests that would expire before this batch ends. One slow batch is a stall, not a trend.
             lead_s = min(_EXPIRY_LEAD_FACTOR * min(busy_s, previous_busy_s), _MAX_EXPIRY_LEAD_S)
-            batch_socket.send_replies(*self._answer_datagrams(datagrams, start_s + lead_s))
+            batch_socket.send_replies(*self._answer_datagrams(batch_socket.receive_batch(), start_s + lead_s))
             busy_s, previous_busy_s = time.monotonic() - start_s, busy_s
-            if (idle_s := min(poll_s, 2 * poll_s - busy_s)) > 0:
+            if (idle_s := min(poll_s, 2 * poll_s - busy_s)) > 0 and not batch_socket.is_batch_full:
                 select.select([], [], [], idle_s)  # time.sleep fails under libfaketime, which the lab uses.
 
     def read_commands(self) -> None:
@@ -123,10 +125,16 @@ class Worker:
             os._exit(1)
         os._exit(0)
 
-    def _answer_datagrams(self, datagrams: list[bytes], now_s: float) -> tuple[list[int], list[bytes]]:
-        indices, payloads, states = self._sessions.open_requests(datagrams, now_s)
-        responses = self._engine.answer_requests(payloads, lambda index: states[index][0].tower_id)
-        return indices, self._sessions.seal_responses(states, responses)
+    def _answer_datagrams(self, chunks: Iterable[list[bytes]], now_s: float) -> tuple[list[int], list[bytes]]:
+        batch, received_count = self._engine.create_batch(), 0
+        states: list[ReplyState] = []
+        for datagrams in chunks:
+            payloads, chunk_states = self._sessions.open_requests(datagrams, now_s, received_count)
+            batch.add_requests(payloads)
+            states += chunk_states
+            received_count += len(datagrams)
+        responses = self._engine.answer_batch(batch, lambda index: states[index][0].tower_id)
+        return self._sessions.seal_responses(states, responses, self._max_datagram_bytes)
 
     def _handle_command(self, command: Command) -> None:
         engine = self._engine
@@ -158,8 +166,8 @@ def _send_reply(reply: Reply) -> None:
 
 
 def main() -> None:
-    worker_index, socket_descriptor, mtu_bytes = map(int, sys.argv[1:4])
-    worker = Worker(worker_index, Path(sys.argv[4]))
+    worker_index, socket_descriptor, max_datagram_bytes = map(int, sys.argv[1:4])
+    worker = Worker(worker_index, max_datagram_bytes, Path(sys.argv[4]))
     sys.setswitchinterval(_THREAD_SWITCH_INTERVAL_S)
     for signal_number in (signal.SIGINT, signal.SIGTERM):  # The control process stops its workers.
         signal.signal(signal_number, signal.SIG_IGN)
@@ -169,7 +177,7 @@ def main() -> None:
     threading.Thread(target=worker.read_commands, daemon=True).start()
     with contextlib.suppress(PermissionError):
         os.nice(_NICENESS_INCREMENT)  # On Linux, this applies to the calling thread only.
-    worker.serve_escalations(DatagramBatchSocket(socket.socket(fileno=socket_descriptor), mtu_bytes))
+    worker.serve_escalations(DatagramBatchSocket(socket.socket(fileno=socket_descriptor), max_datagram_bytes))
 
 
 if __name__ == "__main__":

@@ -11,7 +11,6 @@ from typing import Protocol
 
 import msgspec
 
-from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest
 from cellcascade.hub.worker_messages import (
     SIZE_PREFIX,
@@ -23,13 +22,19 @@ from cellcascade.hub.worker_messages import (
     UpdateSessions,
     encode_message,
 )
-from cellcascade.link.envelope import SessionUpdate
+from cellcascade.link.envelope import IP_UDP_HEADER_BYTES, SessionUpdate
+from cellcascade.link.sockets import bind_socket
 from cellcascade.node.context import NodeContext
 
-_RECEIVE_BUFFER_BYTES = 2 << 20
 _REPORT_INTERVAL_S = 1.0
 _MAX_MISSED_REPORTS = 60
 _RESTART_DELAY_S = 0.5
+_WORKER_ENVIRONMENT = {
+    "OPENBLAS_NUM_THREADS": "1",
+    # Otherwise glibc returns the arrays of a large batch to the kernel, and the next batch takes their page faults.
+    "MALLOC_MMAP_THRESHOLD_": str(4 << 20),
+    "MALLOC_TRIM_THRESHOLD_": str(16 << 20),
+}
 
 
 class SessionSource(Protocol):
@@ -54,7 +59,10 @@ class WorkerPool:
 
     async def run(self) -> None:
         with contextlib.ExitStack() as stack:
-            sockets = [stack.enter_context(self._bind_socket(index)) for index in range(self._machine.worker_count)]
+            sockets = [
+                stack.enter_context(bind_socket(socket.SOCK_DGRAM, self._machine.host, port))
+                for port in self._machine.udp_ports[1:]
+            ]
             async with asyncio.TaskGroup() as tasks:
                 for index, udp_socket in enumerate(sockets):
                     tasks.create_task(self._supervise_worker(index, udp_socket))
@@ -76,17 +84,6 @@ class WorkerPool:
             if result.error:
                 raise OSError(result.error)
 
-    def _bind_socket(self, index: int) -> socket.socket:
-        address = (self._machine.host, self._machine.udp_ports[1 + index])
-        udp_socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-        try:
-            udp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _RECEIVE_BUFFER_BYTES)
-            udp_socket.bind(address)
-        except OSError as error:
-            udp_socket.close()
-            raise InputError(f"cannot listen on UDP {address[0]}:{address[1]}: {error.strerror}") from error
-        return udp_socket
-
     async def _supervise_worker(self, index: int, udp_socket: socket.socket) -> None:
         while True:
             try:
@@ -98,13 +95,14 @@ class WorkerPool:
             await asyncio.sleep(_RESTART_DELAY_S)
 
     async def _run_worker(self, index: int, udp_socket: socket.socket) -> int | None:
-        arguments = (index, udp_socket.fileno(), self._context.fleet.links.mtu_bytes, self._data_directory)
+        max_datagram_bytes = self._context.fleet.links.max_ip_packet_bytes - IP_UDP_HEADER_BYTES
+        arguments = (index, udp_socket.fileno(), max_datagram_bytes, self._data_directory)
         process = self._processes[index] = await asyncio.create_subprocess_exec(
             *(sys.executable, "-P", "-m", "cellcascade.hub.worker", *map(str, arguments)),
             stdin=asyncio.subprocess.PIPE,
             stdout=asyncio.subprocess.PIPE,
             pass_fds=[udp_socket.fileno()],
-            env={**os.environ, "OPENBLAS_NUM_THREADS": "1"},
+            env=os.environ | _WORKER_ENVIRONMENT,
         )
         self._missed_report_counts[index] = 0
         self._context.log.emit_event("worker_started", worker_index=index, pid=process.pid)

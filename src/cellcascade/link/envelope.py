@@ -6,33 +6,57 @@
 The 12-byte header is the nonce, so the tag authenticates it. The first byte of `session_id` is the format version.
 `expiry_ms` is on the hub machine's monotonic clock, counted from the session's creation. Each UDP port of a machine
 is a channel, with its own key for each direction.
+
+If the highest bit of `salt` is set, the datagram answers several requests of the session, and `counter` is that of the
+last one. Its plaintext is then a MessagePack array of [counter, payload] pairs.
 """
 
 import hmac
-import os
+import secrets
 import struct
+from array import array
+from collections import defaultdict
 from collections.abc import Sequence
 
 import msgspec
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 HEADER = struct.Struct("!III")
-EXCHANGE_ID_BYTES = 8
+_EXCHANGE_ID = struct.Struct("!II")
+EXCHANGE_ID_BYTES = _EXCHANGE_ID.size
 """`session_id` and `counter`, which a response repeats."""
 ENVELOPE_BYTES = HEADER.size + 16
 IP_UDP_HEADER_BYTES = 28
 CALL_CHANNEL = 0
 FIRST_WORKER_CHANNEL = 1
 REPLAY_WINDOW_SIZE = 512
-_REPLAY_MASK = (1 << REPLAY_WINDOW_SIZE) - 1
+
+_NONCE, _CIPHERTEXT = slice(HEADER.size), slice(HEADER.size, None)
+_COALESCED_FLAG = 1 << 31
+_MAX_ARRAY_PREFIX_BYTES = 3
+_MAX_PAIR_PREFIX_BYTES = 9
+_encode_pairs = msgspec.msgpack.Encoder().encode
+_decode_pairs = msgspec.msgpack.Decoder(list[tuple[int, bytes]]).decode
 
 
 def derive_ciphers(secret: bytes, channel: int) -> tuple[AESGCM, AESGCM]:
     """Return the AES-128-GCM ciphers for the requests and for the responses of `channel`."""
     keys = hmac.digest(secret, b"cellcascade link v%d channel %d" % (FORMAT_VERSION, channel), "sha256")
     return AESGCM(keys[:16]), AESGCM(keys[16:])
+
+
+def open_responses(cipher: AESGCM, datagram: bytes) -> list[tuple[bytes, bytes]]:
+    """Return the exchange ID and payload of each response in `datagram`, or none if it is not authentic."""
+    try:
+        session_id, _, salt = HEADER.unpack_from(datagram)
+        plaintext = cipher.decrypt(datagram[_NONCE], datagram[_CIPHERTEXT], None)
+        if not salt & _COALESCED_FLAG:
+            return [(datagram[:EXCHANGE_ID_BYTES], plaintext)]
+        return [(_EXCHANGE_ID.pack(session_id, counter), payload) for counter, payload in _decode_pairs(plaintext)]
+    except (struct.error, InvalidTag, msgspec.DecodeError):
+        return []
 
 
 class SessionUpdate(msgspec.Struct, frozen=True, array_like=True):
@@ -47,22 +71,22 @@ class SessionUpdate(msgspec.Struct, frozen=True, array_like=True):
 class HubSession:
     """One channel of one session, with its replay window."""
 
-    __slots__ = ("created_ms", "decrypt", "encrypt", "highest_counter", "seen_bits", "tower_id")
+    __slots__ = ("created_ms", "decrypt", "encrypt", "replay_window", "session_id", "tower_id")
 
     def __init__(self, update: SessionUpdate, channel: int) -> None:
         assert update.secret is not None
         request_cipher, response_cipher = derive_ciphers(update.secret, channel)
+        self.session_id = update.session_id
         self.tower_id = update.tower_id
         self.created_ms = int(update.created_s * 1000)
         self.decrypt = request_cipher.decrypt
         self.encrypt = response_cipher.encrypt
-        self.highest_counter = 0
-        self.seen_bits = 1
-        """Bit i is set if counter `highest_counter` - i was accepted."""
+        self.replay_window = array("I", [0]) * REPLAY_WINDOW_SIZE
+        """The highest accepted counter with each remainder modulo the size. Only a higher one is accepted."""
 
 
-ReplyState = tuple[HubSession, bytes]
-"""The session and the header of an accepted request."""
+ReplyState = tuple[HubSession, int, int]
+"""The session, counter and datagram index of an accepted request. It determines a nonce: seal it at most once."""
 
 
 class SessionTable:
@@ -72,7 +96,7 @@ class SessionTable:
         self._channel = channel
         self._sessions: dict[int, HubSession] = {}
         # A restarted worker has the old keys but no replay window. The salt keeps its response nonces unique.
-        self._salt = os.urandom(HEADER.size - EXCHANGE_ID_BYTES)
+        self._salt = secrets.randbelow(_COALESCED_FLAG)
 
     def apply_update(self, update: SessionUpdate) -> None:
         if update.secret is None:
@@ -81,39 +105,54 @@ class SessionTable:
             self._sessions[update.session_id] = HubSession(update, self._channel)
 
     def open_requests(
-        self, datagrams: Sequence[bytes], now_s: float
-    ) -> tuple[list[int], list[bytes], list[ReplyState]]:
-        """Return the index, payload and reply state of each datagram that is authentic, new and not expired."""
-        indices, payloads, states = [], [], []
+        self, datagrams: Sequence[bytes], now_s: float, first_index: int = 0
+    ) -> tuple[list[bytes], list[ReplyState]]:
+        """Return the payload and reply state of each datagram that is authentic, new and not expired."""
+        payloads, states = [], []
         sessions, unpack_header, now_ms = self._sessions, HEADER.unpack, int(now_s * 1000)
-        for index, datagram in enumerate(datagrams):
-            header = datagram[:12]
+        for index, datagram in enumerate(datagrams, first_index):
+            header = datagram[_NONCE]
             try:
                 session_id, counter, expiry_ms = unpack_header(header)
-                session = sessions[session_id]
-                if session.created_ms + expiry_ms < now_ms:
+                session, slot = sessions[session_id], counter % REPLAY_WINDOW_SIZE
+                if session.created_ms + expiry_ms < now_ms or counter <= session.replay_window[slot]:
                     continue
-                payload = session.decrypt(header, datagram[12:], None)
+                payloads.append(session.decrypt(header, datagram[_CIPHERTEXT], None))
             except (struct.error, KeyError, InvalidTag):
                 continue
-            advance = counter - session.highest_counter
-            if advance > 0:
-                session.highest_counter = counter
-                in_window = advance < REPLAY_WINDOW_SIZE
-                session.seen_bits = (session.seen_bits << advance | 1) & _REPLAY_MASK if in_window else 1
-            elif -advance >= REPLAY_WINDOW_SIZE or session.seen_bits >> -advance & 1:
-                continue
-            else:
-                session.seen_bits |= 1 << -advance
-            indices.append(index)
-            payloads.append(payload)
-            states.append((session, header))
-        return indices, payloads, states
+            session.replay_window[slot] = counter
+            states.append((session, counter, index))
+        return payloads, states
 
-    def seal_responses(self, states: Sequence[ReplyState], payloads: Sequence[bytes]) -> list[bytes]:
-        """Return one datagram for each state. A state determines the nonce, so it must be sealed at most once."""
-        salt = self._salt
-        return [
-            (nonce := header[:8] + salt) + session.encrypt(nonce, payload, None)
-            for (session, header), payload in zip(states, payloads, strict=True)
-        ]
+    def seal_response(self, state: ReplyState, payload: bytes) -> bytes:
+        session, counter, _ = state
+        return self._seal_pairs(session, [(counter, payload)])
+
+    def seal_responses(
+        self, states: Sequence[ReplyState], payloads: Sequence[bytes], max_datagram_bytes: int
+    ) -> tuple[list[int], list[bytes]]:
+        """Coalesce the `payloads` of each session, because sending a datagram costs more than computing a row.
+
+        Return the index of a request from the recipient of each datagram, and the datagrams. They are never larger in
+        total than separate ones, for which the tower has reserved budget.
+        """
+        pairs_by_session: defaultdict[HubSession, list[tuple[int, bytes]]] = defaultdict(list)
+        last_indices = {}
+        for (session, counter, index), payload in zip(states, payloads, strict=True):
+            pairs_by_session[session].append((counter, payload))
+            last_indices[session] = index
+        pair_bytes = _MAX_PAIR_PREFIX_BYTES + max(map(len, payloads), default=0)
+        max_pair_count = max(1, (max_datagram_bytes - ENVELOPE_BYTES - _MAX_ARRAY_PREFIX_BYTES) // pair_bytes)
+        indices, datagrams = [], []
+        for session, pairs in pairs_by_session.items():
+            for start in range(0, len(pairs), max_pair_count):
+                indices.append(last_indices[session])
+                datagrams.append(self._seal_pairs(session, pairs[start : start + max_pair_count]))
+        return indices, datagrams
+
+    def _seal_pairs(self, session: HubSession, pairs: list[tuple[int, bytes]]) -> bytes:
+        (counter, plaintext), salt = pairs[-1], self._salt
+        if len(pairs) > 1:
+            plaintext, salt = _encode_pairs(pairs), salt | _COALESCED_FLAG
+        header = HEADER.pack(session.session_id, counter, salt)
+        return header + session.encrypt(header, plaintext, None)

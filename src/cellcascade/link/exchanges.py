@@ -4,13 +4,12 @@ from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from cellcascade.config.links import LinkSettings
 from cellcascade.link.budget import LinkBudget, TrafficClass
 from cellcascade.link.congestion import EscalationWindow, Pacer
-from cellcascade.link.envelope import ENVELOPE_BYTES, EXCHANGE_ID_BYTES, HEADER, IP_UDP_HEADER_BYTES
+from cellcascade.link.envelope import ENVELOPE_BYTES, EXCHANGE_ID_BYTES, IP_UDP_HEADER_BYTES, open_responses
 from cellcascade.link.tower_budget import build_tower_limits, compute_control_bytes_per_machine
 from cellcascade.link.tower_session import MachineState
 
@@ -109,7 +108,7 @@ class ExchangeTable:
         return machine.outstanding_control_bytes + exchange_bytes <= self._max_control_bytes
 
     def handle_datagram(self, datagram: bytes, now_s: float) -> None:
-        """Pass an authentic response to its request's callback, once. Ignore anything else but a session reset."""
+        """Pass each authentic response to its request's callback, once. Ignore all else but a session reset."""
         exchange_id = datagram[:EXCHANGE_ID_BYTES]
         exchange = self._exchanges.get(exchange_id)
         if exchange is None:
@@ -119,17 +118,18 @@ class ExchangeTable:
             if datagram == exchange_id and machine.session is not None and exchange.sent_s >= machine.session.created_s:
                 machine.is_reset = True
             return
-        try:
-            payload = exchange.cipher.decrypt(datagram[: HEADER.size], datagram[HEADER.size :], None)
-        except InvalidTag:
+        responses = open_responses(exchange.cipher, datagram)
+        if not responses:
             return
-        received_bytes = len(payload) + self.datagram_overhead_bytes
-        self._release_exchange(exchange_id, exchange.response_bytes - received_bytes, now_s)
-        self._metrics["link_bytes_total:down"] += received_bytes
+        self._metrics["link_bytes_total:down"] += len(datagram) - ENVELOPE_BYTES + self.datagram_overhead_bytes
         machine.is_reset = False
         machine.missed_heartbeat_count = 0
-        self.escalation_window.record_response(exchange.sent_s)
-        exchange.on_response(payload, exchange.sent_s, now_s)
+        for answered_id, payload in responses:
+            if answered := self._exchanges.get(answered_id):
+                refund_bytes = answered.response_bytes - len(payload) - self.datagram_overhead_bytes
+                self._release_exchange(answered_id, refund_bytes, now_s)
+                self.escalation_window.record_response(answered.sent_s)
+                answered.on_response(payload, answered.sent_s, now_s)
 
     def expire_exchanges(self, now_s: float) -> None:
         """Forget unanswered requests. Nothing is refunded, because the response may have been sent and lost."""

@@ -159,8 +159,9 @@ class HubLink:
                 received.append(self._socket.recvfrom(MAX_DATAGRAM_BYTES))
                 receive_delays_s.append(measure_receive_delay_s(self._socket))
         now_s = time.monotonic()
-        indices, frames, states = self._table.open_requests([datagram for datagram, _ in received], now_s)
-        for index, frame, state in zip(indices, frames, states, strict=True):
+        frames, states = self._table.open_requests([datagram for datagram, _ in received], now_s)
+        for frame, state in zip(frames, states, strict=True):
+            _, _, index = state
             datagram, address = received[index]
             session = self._sessions[int.from_bytes(datagram[:4])]
             if len(frame) == HEARTBEAT_REQUEST.size and frame[0] == RequestKind.HEARTBEAT:
@@ -172,8 +173,8 @@ class HubLink:
                 session.calls.handle_frame(frame, send_response, receive_delays_s[index], now_s)
                 if frame and frame[0] in (RequestKind.PUSH, RequestKind.PULL):
                     self._transfer_seen_s = now_s
-        if len(indices) < len(received):
-            self._context.metrics["datagrams_dropped_total"] += len(received) - len(indices)
+        if len(states) < len(received):
+            self._context.metrics["datagrams_dropped_total"] += len(received) - len(states)
             for datagram, address in received:
                 self._reset_unknown_session(datagram, address)
         return len(received)
@@ -189,7 +190,7 @@ class HubLink:
             self._send_datagram(datagram[:EXCHANGE_ID_BYTES], address)
 
     def _send_response(self, state: ReplyState, address: Any, frame: bytes) -> None:
-        self._send_datagram(self._table.seal_responses((state,), (frame,))[0], address)
+        self._send_datagram(self._table.seal_response(state, frame), address)
 
     def _send_datagram(self, datagram: bytes, address: Any) -> None:
         try:

@@ -13,7 +13,7 @@ from cellcascade.config.fleet import Fleet
 from cellcascade.escalation_protocol import FORMAT_VERSION, REQUEST_HEADER, RESPONSE_HEADER
 from cellcascade.lab.bench.hub.http2 import GrpcConnection, MosecConnection
 from cellcascade.link.credentials import load_credentials
-from cellcascade.link.envelope import FIRST_WORKER_CHANNEL, HEADER
+from cellcascade.link.envelope import FIRST_WORKER_CHANNEL, open_responses
 from cellcascade.link.sockets import MAX_DATAGRAM_BYTES
 from cellcascade.link.tower_link import TowerLink
 from cellcascade.node.context import NodeContext
@@ -88,5 +88,5 @@ async def connect_hub(links: list[TowerLink], machine_ids: list[str], requests: 
         loop.remove_reader(udp_socket.fileno())
         udp_socket.close()
     for index, received_s, datagram in received:
-        payload = ciphers[index].decrypt(datagram[: HEADER.size], datagram[HEADER.size :], None)
-        requests.responses[RESPONSE_HEADER.unpack_from(payload)[2]] = (received_s, payload[RESPONSE_HEADER.size :])
+        for _, payload in open_responses(ciphers[index], datagram):
+            requests.responses[RESPONSE_HEADER.unpack_from(payload)[2]] = (received_s, payload[RESPONSE_HEADER.size :])

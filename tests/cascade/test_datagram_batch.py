@@ -1,0 +1,28 @@
+import socket
+from contextlib import ExitStack
+
+from cellcascade.hub import datagram_batch
+from cellcascade.hub.datagram_batch import DatagramBatchSocket
+from cellcascade.link.sockets import bind_socket
+
+SENDER_COUNT = 200
+
+
+def test_replies_reach_their_senders_across_chunks_and_batches(monkeypatch):
+    monkeypatch.setattr(datagram_batch, "MAX_BATCH_DATAGRAMS", 128)
+    with ExitStack() as stack:
+        server = stack.enter_context(bind_socket(socket.SOCK_DGRAM, "127.0.0.1", 0))
+        senders = [stack.enter_context(socket.socket(type=socket.SOCK_DGRAM)) for _ in range(SENDER_COUNT)]
+        for index, sender in enumerate(senders):
+            sender.settimeout(60)
+            sender.sendto(b"%d" % index, server.getsockname())
+        batch_socket, received_count = DatagramBatchSocket(server, 100), 0
+        while received_count < SENDER_COUNT:
+            batch_socket.wait_until_readable()
+            datagrams = [datagram for chunk in batch_socket.receive_batch() for datagram in chunk]
+            assert batch_socket.is_batch_full == (len(datagrams) == 128)
+            indices = list(reversed(range(len(datagrams))))
+            batch_socket.send_replies(indices, [b"reply " + datagrams[index] for index in indices])
+            received_count += len(datagrams)
+        assert [sender.recv(100) for sender in senders] == [b"reply %d" % index for index in range(SENDER_COUNT)]
+        assert list(batch_socket.receive_batch()) == []

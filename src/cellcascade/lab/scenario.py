@@ -39,6 +39,9 @@ class QuotaSettings(Section, frozen=True):
     """The share of the host's CPUs on which only towers run. With 0, every process may run on every CPU."""
     hub_cpu_count: Count | None = None
     """CPUs that each hub machine has to itself, if the host has enough. Relays then cannot preempt its workers."""
+    poll_idle_cpus: bool = False
+    """Keep the CPUs from halting. Turn it on to measure latency on a virtual machine, where it removes wake-up delays
+    of 5 to 20 ms (journal/lab-scheduling.md). It is off because it runs every CPU at full load."""
 
 
 class ModelSettings(Section, frozen=True):

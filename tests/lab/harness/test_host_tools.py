@@ -14,6 +14,7 @@ import pytest
 
 from cellcascade.errors import InputError
 from cellcascade.lab.cluster.cleanup import Cleanup
+from cellcascade.lab.cluster.idle_polling import poll_idle_cpus
 from cellcascade.lab.cluster.placement import assign_reserved_cpus
 from cellcascade.lab.cluster.quotas import create_run_cgroup
 from cellcascade.lab.faults.clock import build_clock_environment, set_clock_offset
@@ -126,3 +127,13 @@ def test_hub_machines_get_disjoint_cpus_if_the_host_has_enough(prepare_shard, cp
     plan, _ = prepare_shard([], "quotas.hub_cpu_count=2")
     assignment = assign_reserved_cpus(plan, 0, range(cpu_count))
     assert len(set().union(*assignment.values())) == expected_count * len(plan.fleet.machines_by_id)
+
+
+def test_idle_polling_is_pinned_at_idle_priority_and_ends_with_the_run():
+    cpu = min(os.sched_getaffinity(0))
+    other_children = set(psutil.Process().children())
+    with poll_idle_cpus([cpu]):
+        (process,) = set(psutil.Process().children()) - other_children
+        assert process.cpu_affinity() == [cpu]
+        assert os.sched_getscheduler(process.pid) == os.SCHED_IDLE
+    assert not process.is_running()

@@ -21,6 +21,8 @@ ESCALATED_DEADLINE_NS = 60_000_000
 _HEADER = struct.Struct("<BBHI")  # Version, kind, width, payload size in bytes.
 
 Records = NDArray[np.void]
+FrameRun = tuple[int, int, list[bytes]]
+"""The kind, the width and the payloads of consecutive frames with identical headers."""
 
 
 class FrameKind(IntEnum):
@@ -179,18 +181,25 @@ class FrameDecoder:
 
     def decode_frames(self, data: bytes) -> list[Frame]:
         """Return the frames that `data` completes. After an InputError, the stream cannot be resynchronized."""
+        return [Frame(kind, width, payload) for kind, width, payloads in self.decode_runs(data) for payload in payloads]
+
+    def decode_runs(self, data: bytes) -> list[FrameRun]:
+        """Like `decode_frames`, but parse a repeated header only once."""
         data = self._remainder + data
-        frames = []
-        offset, size_bytes = 0, len(data)
-        while (start := offset + _HEADER.size) <= size_bytes:
-            version, kind, width, payload_bytes = _HEADER.unpack_from(data, offset)
+        runs = []
+        offset, size_bytes, header_bytes = 0, len(data), _HEADER.size
+        while len(header := data[offset : offset + header_bytes]) == header_bytes:
+            version, kind, width, payload_bytes = _HEADER.unpack(header)
             if version != PROTOCOL_VERSION:
                 raise InputError(f"frame has protocol version {version}; expected {PROTOCOL_VERSION}")
             if payload_bytes > MAX_PAYLOAD_BYTES:
                 raise InputError(f"frame payload has {payload_bytes} bytes; the limit is {MAX_PAYLOAD_BYTES}")
-            if start + payload_bytes > size_bytes:
+            payloads = []
+            while (start := offset + header_bytes) + payload_bytes <= size_bytes and data[offset:start] == header:
+                offset = start + payload_bytes
+                payloads.append(data[start:offset])
+            if not payloads:
                 break
-            offset = start + payload_bytes
-            frames.append(Frame(kind, width, data[start:offset]))
+            runs.append((kind, width, payloads))
         self._remainder = data[offset:]
-        return frames
+        return runs

@@ -209,6 +209,7 @@ async def test_clients_reconnect_after_a_restart(tower, client):
         (b"GET / HTTP/1.1\r\n", "version"),
         (struct.pack("<BBHI", 1, 1, 8, 2**31), "limit"),
         (encode_frame(FrameKind.REQUESTS, FEATURE_COUNT, b"123"), "multiple"),
+        (2 * encode_frame(FrameKind.REQUESTS, FEATURE_COUNT, bytes(10 + 2 * FEATURE_COUNT)), "multiple"),
         (encode_frame(FrameKind.DECISIONS, 0, b""), "kind"),
     ],
 )
@@ -219,6 +220,39 @@ async def test_protocol_error_closes_only_its_connection(tower, client, frame, m
     writer.close()
     assert reply.kind == FrameKind.PROTOCOL_ERROR and message in reply.payload.decode()
     assert (await client.request_decision(0, FEATURES[0])).generation == 1
+
+
+async def test_stall_during_the_gate_marks_the_answer_as_a_fallback(tower, client, monkeypatch):
+    await tower.activate_generation(1, threshold=0)
+    gate = tower.service.active.gate
+    evaluate_row = gate.evaluate_tower_row
+
+    def evaluate_row_after_stall(logits, decision_type):
+        tower.now_ns += 15 * 10**6
+        return evaluate_row(logits, decision_type)
+
+    monkeypatch.setattr(gate, "evaluate_tower_row", evaluate_row_after_stall)
+    decision = await client.request_decision(0, FEATURES[0])
+    assert (decision.source, decision.reason) == (Source.LOCAL_FALLBACK, FallbackReason.LOCAL_DEADLINE)
+
+
+async def test_escalations_expire_after_the_polling_of_their_connection_stops(tower):
+    await tower.activate_generation(1, threshold=2)
+    tower.held_responses = asyncio.Queue()
+    reader, writer = await asyncio.open_unix_connection(tower.socket_path)
+    writer.write(2 * encode_requests(FEATURES[:1]))
+    await tower.held_responses.get()
+    poll_timer = tower.service._listener.poll_timer
+    assert poll_timer.interval_ns == tower.context.fleet.cascade.client_poll_ms * 10**6
+    writer.write(encode_requests(FEATURES[:1]))
+    async with asyncio.timeout(30):
+        while poll_timer.interval_ns < np.inf:
+            await asyncio.sleep(0.01)
+        tower.now_ns += 55 * 10**6
+        frames = FrameDecoder().decode_frames(await reader.read(1 << 16))
+    writer.close()
+    reasons = np.concatenate([decode_decisions(frame)["reason"] for frame in frames])
+    assert reasons.tolist() == [FallbackReason.TIMEOUT] * 3
 
 
 async def test_half_closed_client_gets_its_decisions(tower):

@@ -34,6 +34,15 @@ def test_result_of_a_row_does_not_depend_on_the_batch_size(magnitude):
         actual = gate.evaluate_tower(logits[:row_count], decision_types[:row_count])
         for actual_array, expected_array in zip(actual, expected, strict=True):
             np.testing.assert_allclose(actual_array, expected_array[:row_count], atol=1e-6, strict=True)
+    single_rows = map(gate.evaluate_tower_row, logits.tolist(), decision_types.tolist())
+    for actual_values, expected_array in zip(zip(*single_rows, strict=True), expected, strict=True):
+        np.testing.assert_allclose(actual_values, expected_array, atol=1e-6)
+
+
+@pytest.mark.parametrize("scores", [(1e4, np.nan, 0), (np.nan, 0, 1e4), (np.inf, np.inf, 0), (-np.inf,) * 3])
+def test_row_without_a_softmax_has_nan_confidence(scores):
+    _, confidence, is_low = ConfidenceGate(HEADS, GATES).evaluate_tower_row([*scores, 0, 0], 0)
+    assert np.isnan(confidence) and not is_low
 
 
 @pytest.mark.parametrize("share", [0.05, 0.4])

@@ -32,10 +32,9 @@ class ConfidenceGate:
 
     def evaluate_tower_row(self, logits: Sequence[float], decision_type: int) -> tuple[list[float], float, bool]:
         """The form of `evaluate_tower` for a single row."""
-        probabilities = self._tower.compute_row(logits, decision_type)
-        ranked = sorted(probabilities)
-        confidence = array("f", (ranked[-1] - ranked[-2],))[0]
-        return probabilities, confidence, confidence < self._row_thresholds[decision_type]
+        probabilities, confidence = self._tower.compute_row(logits, decision_type)
+        threshold = self._row_thresholds[decision_type]
+        return probabilities, confidence, confidence < threshold and array("f", (confidence,))[0] < threshold
 
     def compute_hub_probabilities(self, logits: Floats, decision_types: NDArray[np.uint8]) -> Floats:
         return self._hub.compute_probabilities(logits, decision_types)

@@ -1,7 +1,7 @@
 """Softmax over the head that each row's decision type selects."""
 
-import math
 from collections.abc import Mapping, Sequence
+from math import exp, inf
 
 import numpy as np
 from numpy.typing import NDArray
@@ -42,14 +42,25 @@ class HeadSoftmax:
         scores /= np.add.reduce(scores)
         return np.ascontiguousarray(scores.T)
 
-    def compute_row(self, logits: Sequence[float], decision_type: int) -> list[float]:
-        """Return the probabilities of one row, without the fixed cost of NumPy calls."""
+    def compute_row(self, logits: Sequence[float], decision_type: int) -> tuple[list[float], float]:
+        """Return one row's probabilities and the margin between the two highest, without the fixed cost of NumPy."""
         columns, scale, zeros = self._row_layouts[decision_type]
         scores = logits[columns]
-        highest = max(scores)
-        weights = [math.exp((score - highest) * scale) for score in scores]
-        total = sum(weights)
-        return [weight / total for weight in weights] + zeros
+        highest = second_highest = -inf
+        for score in scores:
+            if score > highest:
+                highest, second_highest = score, highest
+            elif score > second_highest:
+                second_highest = score
+        total = 0.0
+        weights, probabilities = [], []  # In Python 3.11, a comprehension costs a function call.
+        for score in scores:
+            weights.append(weight := exp((score - highest) * scale))
+            total += weight
+        for weight in weights:
+            probabilities.append(weight / total)
+        probabilities += zeros
+        return probabilities, (1.0 - exp((second_highest - highest) * scale)) / total
 
     def compute_logit_gradient(self, logits: Floats, rows: LabelledRows) -> Floats:
         """Return the gradient of the mean log loss of `rows` with respect to `logits`, at temperature 1."""

@@ -22,6 +22,7 @@ _MAX_TABLE_TENSOR_BYTES = 256 << 20
 _TABLE_MAGNITUDE = 0.01
 _MAX_RATE_TIMES_CURVATURE = 4.0  # The stability limit of a softmax layer.
 _SLICE_WEIGHT_COUNT = 1 << 18
+_MAX_TILED_ROWS = 32
 
 
 def create_mlp(
@@ -73,17 +74,24 @@ class MlpRuntime:
 
     def __init__(self, model: Model) -> None:
         self._feature_count = model.spec.feature_count
-        *self._hidden_layers, self._output_layer = list_layers(model.tensors)
+        self._layers = list_layers(model.tensors)
+        tiled_layers = [(weight, np.tile(bias, (_MAX_TILED_ROWS, 1))) for weight, bias in self._layers]
+        self._layers_by_row_count = {
+            row_count: [(weight, biases[:row_count]) for weight, biases in tiled_layers]
+            for row_count in range(1, _MAX_TILED_ROWS + 1)
+        }
+        """In a small batch, broadcasting a bias costs more than the layer's product."""
         self._lookup = LookupTables(model.tensors, self._feature_count)
         self._zero = np.zeros((), np.float32)
 
     def compute_logits(self, rows: Floats) -> Floats:
         features = values = rows[:, : self._feature_count]
-        for weight, bias in self._hidden_layers:
+        layers = self._layers_by_row_count.get(len(rows), self._layers)
+        for weight, bias in layers[:-1]:
             values = values.dot(weight)
             values += bias
             np.maximum(values, self._zero, out=values)
-        weight, bias = self._output_layer
+        weight, bias = layers[-1]
         logits: Floats = values.dot(weight)
         logits += bias
         self._lookup.add_offsets(logits, features)

@@ -8,11 +8,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cellcascade.errors import InputError
-from cellcascade.model.spec import LabelledRows, ModelSpec
+from cellcascade.model.spec import Floats, LabelledRows, ModelSpec
 
 MAX_FEATURE_MAGNITUDE = 1e9
 """Larger features could overflow float32 inside a model."""
 
+_MAX_SQUARED_NORM = MAX_FEATURE_MAGNITUDE**2
 _FORMAT_VERSION = 1
 _HEADER = struct.Struct("<HHI")  # Format version, feature count, row count.
 
@@ -42,23 +43,25 @@ def allocate_rows(row_count: int, feature_count: int) -> LabelledRows:
     return LabelledRows(np.zeros(row_count, np.uint8), features, np.zeros(row_count, np.uint8))
 
 
+def has_bounded_norm(features: Floats) -> bool:
+    """A sufficient condition, in one NumPy call, for all `features` to be within MAX_FEATURE_MAGNITUDE."""
+    return float(np.vdot(features, features)) < _MAX_SQUARED_NORM
+
+
 def check_rows(rows: LabelledRows, spec: ModelSpec) -> None:
     """Raise InputError unless a model with `spec` can be trained on `rows`."""
     if rows.features.shape[1] < spec.feature_count:
         raise InputError(f"rows have {rows.features.shape[1]} features; the model reads {spec.feature_count}")
-    if not np.abs(rows.features).max(initial=0) <= MAX_FEATURE_MAGNITUDE:
+    if not (has_bounded_norm(rows.features) or np.abs(rows.features).max() <= MAX_FEATURE_MAGNITUDE):
         raise InputError(f"a feature is NaN or its magnitude exceeds {MAX_FEATURE_MAGNITUDE:g}")
-    class_counts = np.zeros(256, np.uint8)
-    for head in spec.heads:
-        class_counts[head.decision_type] = head.class_count
-    is_invalid = rows.labels >= class_counts[rows.decision_types]
-    if is_invalid.any():
-        index = is_invalid.argmax()
-        decision_type = rows.decision_types[index]
-        raise InputError(
-            f"row {index} has label {rows.labels[index]}; "
-            f"decision type {decision_type} has {class_counts[decision_type]} classes"
-        )
+    class_counts = {int(head.decision_type): head.class_count for head in spec.heads}
+    pairs = list(zip(rows.decision_types.tolist(), rows.labels.tolist(), strict=True))
+    for decision_type, label in dict.fromkeys(pairs):
+        if label >= (class_count := class_counts.get(decision_type, 0)):
+            raise InputError(
+                f"row {pairs.index((decision_type, label))} has label {label}; "
+                f"decision type {decision_type} has {class_count} classes"
+            )
 
 
 def compute_encoded_rows_bytes(row_count: int, feature_count: int) -> int:

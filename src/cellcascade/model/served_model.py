@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from cellcascade.model.gate import ConfidenceGate
-from cellcascade.model.rows import MAX_FEATURE_MAGNITUDE
+from cellcascade.model.rows import MAX_FEATURE_MAGNITUDE, has_bounded_norm
 from cellcascade.model.runtime import load_runtime
 from cellcascade.model.spec import Floats, Gate, Model
 
@@ -25,7 +25,7 @@ class ServedModel:
 
     def compute_logits(self, features: Floats) -> Floats:
         """Return the logits of untrusted rows. An invalid row gets NaN logits and does not affect the others."""
-        if np.vdot(features, features) <= MAX_FEATURE_MAGNITUDE**2:
+        if has_bounded_norm(features):
             return self._runtime.compute_logits(features)
         is_valid = (np.abs(features) <= MAX_FEATURE_MAGNITUDE).all(axis=1, keepdims=True)
         return np.where(is_valid, self._runtime.compute_logits(np.where(is_valid, features, 0)), np.nan)

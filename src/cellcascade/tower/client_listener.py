@@ -2,15 +2,14 @@
 
 import asyncio
 import contextlib
-import os
 import socket
 from collections.abc import Callable
 from pathlib import Path
-from random import Random
 
-from cellcascade.client_protocol import ESCALATED_DEADLINE_NS, Frame, FrameDecoder, FrameKind, encode_frame
+from cellcascade.client_protocol import ESCALATED_DEADLINE_NS, FrameDecoder, FrameKind, FrameRun, encode_frame
 from cellcascade.errors import InputError
 from cellcascade.node.context import NodeContext
+from cellcascade.tower.periodic_timer import PeriodicTimer
 
 MAX_CONNECTION_COUNT = 256
 MAX_UNSENT_BYTES = 2 << 20
@@ -32,11 +31,11 @@ class ClientConnection:
         self._decoder = FrameDecoder()
         self._unsent = bytearray()
 
-    def read_frames(self) -> list[Frame]:
+    def read_frames(self) -> list[FrameRun]:
         """Return the frames that the available bytes complete."""
         try:
             if data := self.socket.recv(_READ_BYTES):
-                return self._decoder.decode_frames(data)
+                return self._decoder.decode_runs(data)
             self.stop_reading()
         except BlockingIOError:
             pass
@@ -102,7 +101,7 @@ class ClientListener:
         self,
         context: NodeContext,
         socket_path: Path,
-        handle_frames: Callable[[ClientConnection, list[Frame]], None],
+        handle_frames: Callable[[ClientConnection, list[FrameRun]], None],
         process_batch: Callable[[], None],
     ) -> None:
         self._context = context
@@ -111,8 +110,8 @@ class ClientListener:
         self._process_batch = process_batch
         self._connections: list[ClientConnection] = []
         self._polled_connections: list[ClientConnection] = []
-        self._poll_timer: asyncio.TimerHandle | None = None
-        self._poll_phase_ms = Random(os.getpid()).randrange(1000)
+        self.poll_timer = PeriodicTimer(self._poll_connections)
+        """While it runs, `process_batch` is called once per interval. It is also called after the timer stops."""
 
     async def run(self) -> None:
         loop = asyncio.get_running_loop()
@@ -132,9 +131,8 @@ class ClientListener:
                         self._reject_connection(connection, f"the limit of {MAX_CONNECTION_COUNT} clients is reached")
                         connection.close()
             finally:
-                if self._poll_timer:
-                    self._poll_timer.cancel()
-                    self._poll_timer = None
+                self.poll_timer.stop()
+                self._polled_connections.clear()
                 for connection in self._connections.copy():
                     connection.close()
                 with contextlib.suppress(OSError):
@@ -157,36 +155,38 @@ class ClientListener:
     def _handle_readable(self, connection: ClientConnection) -> None:
         self._read_connection(connection)
         self._process_batch()
-        if connection.remaining_poll_count and connection.is_readable and self._context.fleet.cascade.client_poll_ms:
-            asyncio.get_running_loop().remove_reader(connection.socket.fileno())
-            self._polled_connections.append(connection)
-            self._schedule_poll()
+        if connection.remaining_poll_count and connection.is_readable and (interval_ns := self._get_poll_interval_ns()):
+            with contextlib.suppress(OSError):  # Without a free descriptor, the connection remains event-driven.
+                if not self._polled_connections:
+                    self.poll_timer.start(interval_ns)
+                asyncio.get_running_loop().remove_reader(connection.socket.fileno())
+                self._polled_connections.append(connection)
 
     def _poll_connections(self) -> None:
-        self._poll_timer = None
+        is_interval_current = self.poll_timer.interval_ns == self._get_poll_interval_ns()
         connections, self._polled_connections = self._polled_connections, []
         for connection in connections:
             if connection.is_readable:
                 self._read_connection(connection)
-            if connection.is_readable and connection.remaining_poll_count:
+            if connection.is_readable and connection.remaining_poll_count and is_interval_current:
                 self._polled_connections.append(connection)
             elif connection.is_readable:
                 asyncio.get_running_loop().add_reader(connection.socket.fileno(), self._handle_readable, connection)
+        if not self._polled_connections:
+            self.poll_timer.stop()
         self._process_batch()
-        self._schedule_poll()
 
-    def _schedule_poll(self) -> None:
-        """Poll at a multiple of the interval, so that the towers of one process share a wake-up."""
-        if self._polled_connections and self._poll_timer is None:
-            loop, interval_ms = asyncio.get_running_loop(), max(self._context.fleet.cascade.client_poll_ms, 1)
-            delay_ms = interval_ms - (round(loop.time() * 1e3) + self._poll_phase_ms) % interval_ms
-            self._poll_timer = loop.call_later(delay_ms / 1e3, self._poll_connections)
+    def _get_poll_interval_ns(self) -> int:
+        return self._context.fleet.cascade.client_poll_ms * 1_000_000
 
     def _read_connection(self, connection: ClientConnection) -> None:
         try:
-            frames = connection.read_frames()
-            connection.remaining_poll_count = _POLL_COUNT if frames[1:] else max(0, connection.remaining_poll_count - 1)
-            self._handle_frames(connection, frames)
+            runs = connection.read_frames()
+            if len(runs) > 1 or (runs and len(runs[0][2]) > 1):
+                connection.remaining_poll_count = _POLL_COUNT
+            elif connection.remaining_poll_count:
+                connection.remaining_poll_count -= 1
+            self._handle_frames(connection, runs)
         except InputError as error:
             self._reject_connection(connection, str(error))
 

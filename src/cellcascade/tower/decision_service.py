@@ -14,8 +14,8 @@ from cellcascade.client_protocol import (
     LOCAL_DEADLINE_NS,
     ErrorCode,
     FallbackReason,
-    Frame,
     FrameKind,
+    FrameRun,
     Records,
     Source,
     build_requests,
@@ -120,14 +120,15 @@ class DecisionService:
             raise InputError(ErrorCode.WRONG_FEATURE_COUNT.format_message(self.active.feature_count))
         self._on_outcomes(rows)
 
-    def _handle_frames(self, connection: ClientConnection, frames: list[Frame]) -> None:
-        sink = connection.write_decisions
-        for kind, width, payload in frames:
+    def _handle_frames(self, connection: ClientConnection, runs: list[FrameRun]) -> None:
+        for kind, width, payloads in runs:
             if kind == FrameKind.REQUESTS:
-                self._queue_requests(width, payload, sink)
+                _check_payload_size(payloads[0], get_request_struct(width).size)
+                self._queue_requests(width, b"".join(payloads), connection.write_decisions)
             elif kind == FrameKind.OUTCOMES:
-                code, message = self._accept_outcomes(width, payload)
-                connection.write_frame(FrameKind.OUTCOME_STATUS, code, message.encode())
+                for payload in payloads:
+                    code, message = self._accept_outcomes(width, payload)
+                    connection.write_frame(FrameKind.OUTCOME_STATUS, code, message.encode())
             else:
                 raise InputError(f"frame has kind {kind}; expected REQUESTS or OUTCOMES")
 
@@ -143,7 +144,6 @@ class DecisionService:
 
     def _queue_requests(self, feature_count: int, payload: bytes, sink: DecisionSink) -> None:
         layout = get_request_struct(feature_count)
-        _check_payload_size(payload, layout.size)
         model, queued_rows = self.active, self._queued_rows
         if model is None:
             code = ErrorCode.NOT_READY
@@ -221,6 +221,9 @@ class DecisionService:
 
     def _schedule_timer(self) -> None:
         timer_ns = -math.inf if self._queued_rows else self._escalator.get_next_timer_ns()
+        now_ns = self._get_time_ns()
+        if timer_ns >= now_ns + self._listener.poll_timer.interval_ns:
+            timer_ns = math.inf  # The next poll precedes it, and most responses arrive before their timer is needed.
         if timer_ns == self._timer_ns:
             return
         if self._timer:
@@ -228,7 +231,7 @@ class DecisionService:
         self._timer, self._timer_ns = None, timer_ns
         if timer_ns < math.inf:
             # uvloop rounds to milliseconds; without the addition, an early timer would spin until `timer_ns`.
-            delay_s = (timer_ns - self._get_time_ns()) / 1e9 + 0.001
+            delay_s = (timer_ns - now_ns) / 1e9 + 0.001
             self._timer = asyncio.get_running_loop().call_later(max(delay_s, 0), self._handle_timer)
 
 

@@ -13,12 +13,13 @@ from cellcascade.delta.content import build_delta_content
 from cellcascade.delta.records import DeltaContent
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest
-from cellcascade.model.rows import allocate_rows, check_rows, select_rows
+from cellcascade.model.rows import allocate_rows, check_rows, concatenate_rows, select_rows
 from cellcascade.model.spec import LabelledRows, Model
 from cellcascade.model.training import compute_update, draw_batches, draw_random_integers, select_trainer
 from cellcascade.node.context import NodeContext
 
 _SLICE_CPU_S = 0.002
+_MAX_PENDING_ROWS = 512
 
 
 class OutcomeReservoir:
@@ -29,11 +30,27 @@ class OutcomeReservoir:
         self.added_count = 0
         self._rows = allocate_rows(capacity, feature_count)
         self._random = random
+        self._pending: list[LabelledRows] = []
+        self._sampled_count = 0
 
     def add_rows(self, rows: LabelledRows) -> None:
-        capacity = len(self._rows)
-        indexes = np.arange(self.added_count, self.added_count + len(rows))
-        self.added_count += len(rows)
+        """Take ownership of `rows`. They are sampled in batches, because the cost is per call rather than per row."""
+        if row_count := len(rows):
+            self._pending.append(rows)
+            self.added_count += row_count
+        if self.added_count - self._sampled_count >= _MAX_PENDING_ROWS:
+            self._sample_pending_rows()
+
+    def get_shuffled_rows(self) -> LabelledRows:
+        if self._pending:
+            self._sample_pending_rows()
+        row_count = min(self.added_count, len(self._rows))
+        return select_rows(self._rows, draw_random_integers(self._random, row_count).argsort())
+
+    def _sample_pending_rows(self) -> None:
+        rows, capacity = concatenate_rows(self._pending), len(self._rows)
+        indexes = np.arange(self._sampled_count, self.added_count)
+        self._pending, self._sampled_count = [], self.added_count
         if self.added_count > capacity:
             drawn = draw_random_integers(self._random, len(rows)) % (indexes + 1)
             indexes = np.where(indexes < capacity, indexes, drawn)
@@ -42,10 +59,6 @@ class OutcomeReservoir:
         self._rows.decision_types[indexes] = rows.decision_types
         self._rows.features[indexes] = rows.features
         self._rows.labels[indexes] = rows.labels
-
-    def get_shuffled_rows(self) -> LabelledRows:
-        row_count = min(self.added_count, len(self._rows))
-        return select_rows(self._rows, draw_random_integers(self._random, row_count).argsort())
 
 
 class TowerTrainer:
@@ -63,7 +76,7 @@ class TowerTrainer:
         self._active = manifest, model
 
     def add_outcomes(self, rows: LabelledRows) -> None:
-        """Copy `rows` for the next delta. Raise InputError if they do not fit the active model."""
+        """Take ownership of `rows` for the next delta. Raise InputError if they do not fit the active model."""
         if self._active is None:
             return
         check_rows(rows, self._active[1].spec)

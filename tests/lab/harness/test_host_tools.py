@@ -47,11 +47,25 @@ def test_v2_without_delegation_gives_the_reason(tmp_path, user_service):
         create_run_cgroup(tmp_path)
 
 
-def test_quota_limits_a_process_and_cleanup_removes_both(tmp_path):
+@pytest.fixture
+def cgroup():
     try:
-        cgroup = create_run_cgroup()
+        return create_run_cgroup()
     except OSError as error:
         pytest.skip(str(error))
+
+
+def test_a_quota_above_that_of_an_ancestor_lifts_a_throttle(cgroup):
+    child = cgroup.create_child("tower")
+    with closing(Cleanup()) as cleanup:
+        for group, cores in ((cgroup, 0.2), (child, 0.05), (child, 0.5)):
+            cleanup.register_resource("cgroup", group.path)
+            group.set_quota(cores)
+        name, expected = ("cpu.cfs_quota_us", "-1\n") if child.version == 1 else ("cpu.max", "5000 10000\n")
+        assert (child.path / name).read_text() == expected
+
+
+def test_quota_limits_a_process_and_cleanup_removes_both(tmp_path, cgroup):
     with closing(Cleanup()) as cleanup:
         cleanup.register_resource("cgroup", cgroup.path)
         cleanup.register_resource("directory", tmp_path)

@@ -1,5 +1,6 @@
 """CPU quotas through cgroup v1 or v2."""
 
+import errno
 import os
 import secrets
 from dataclasses import dataclass
@@ -34,7 +35,13 @@ class Cgroup:
             (self.path / "cpu.max").write_text(f"{quota_us or 'max'} {period_us}")
         else:
             (self.path / "cpu.cfs_period_us").write_text(str(period_us))
-            (self.path / "cpu.cfs_quota_us").write_text(str(quota_us or -1))
+            try:
+                (self.path / "cpu.cfs_quota_us").write_text(str(quota_us or -1))
+            except OSError as error:
+                if error.errno != errno.EINVAL or not cores:
+                    raise
+                self.set_quota(None)  # v1 refuses a quota above that of an ancestor, which then is the limit.
+                return
         self._set_burst(quota_us)
 
     def _set_burst(self, burst_us: int) -> None:

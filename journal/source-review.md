@@ -1,0 +1,53 @@
+# Checking the code against its platforms
+
+The fault tests inject what their author expected a platform to do: flipped bits, truncation, `ENOSPC`. They cannot find a
+wrong expectation. So each use of a platform was read against its documentation or source, and tried where that was possible.
+
+## Linux
+
+Sources: man-pages 6.03, and `vfs.rst`, `sched-bwc.rst` and `cgroup-v2.rst` of Linux 6.1.
+
+| The source says | The code | Result |
+| --- | --- | --- |
+| `read` returns `EIO` on a low-level error | Expected damage to return wrong bytes | **Fixed.** One such file blocked a hub's recovery, a tower's outbox or a download forever. It now counts as corrupt |
+| A writeback error is reported once; the next `fsync` returns 0 | Retried the `fsync` of a download, after hashing it from the page cache | **Fixed.** The download is discarded. `write_file` always used a new file |
+| A directory entry needs its own `fsync` | Did so after each rename, but counted any blob that it found as durable | **Fixed.** A blob is synced at its first use. The authority's parent directory is synced too |
+| `rename` is atomic within one mount | Temporary files are under the same root | Matches. A restart now deletes them; those under 10 minutes old used to stay |
+| `SO_RCVBUF` is capped by `rmem_max` | The install steps raise it | Matches |
+| `SO_SNDBUF` defaults to `wmem_default` | A worker drops replies that do not fit | Left. Of a burst of 512 replies behind a `tbf` queue, none was dropped at 100 or 300 Mbps, and 33 to 65% at 10 Mbps. Loopback cannot show this |
+| `recvmmsg`: `MSG_WAITFORONE`, a broken timeout. `sendmmsg`: partial sends, at most 1,024 messages | Passes no timeout, and continues after a partial send | Matches |
+| `SIOCGSTAMP` must not be mixed with `SO_TIMESTAMPNS` | They are on different sockets | Matches |
+| cgroup v1 refuses a quota above an ancestor's | Raised `EINVAL`, which would end a lab run in a limited container | **Fixed** |
+| cgroup v2: no internal processes; a migration needs the common ancestor's `cgroup.procs`; burst at most the quota | Uses an ancestor that delegates `cpu`, and checks that file | Matches, by reading only. systemd's `CGROUP_DELEGATION.md` reserves such a group for systemd; the lab accepts that for the length of a run |
+
+## systemd
+
+The units were read against `systemd.exec` and `systemd.kill` of version 252. That version then ran them in a container, with
+the package installed from its wheel: two sites, a witness, a hub and a tower.
+
+Publishing, escalation, a learned generation, an ONNX import, a restart and SIGKILL all worked, and no child process was left.
+A member of the group could use the client socket, and another user could not. The container had no `cpu` controller and no
+`CAP_SYS_RESOURCE`, so `CPUQuota` and `LimitNICE` were parsed but had no effect.
+
+One mismatch: the docs recommend `--watermark-directory` on NVRAM, which `ProtectSystem=strict` makes read-only. The tower
+failed at each start. The docs now name `ReadWritePaths`.
+
+## Others
+
+| Platform | Checked | Result |
+| --- | --- | --- |
+| etcd 3.4 | Raft's `MustSync` ignores the commit index, and `--force-new-cluster` discards entries above it. The compaction and membership flags | Matches; this is why each state is followed by a barrier write |
+| SQLite 3.40 | `synchronous = EXTRA` syncs the journal's deletion | Matches |
+| ONNX Runtime 1.32 | An `OrtValue` does not copy its array. `ORT_DISABLE_TELEMETRY` must be set before initialization | Matches: the session keeps its arrays, and the commands set the variable before any import |
+| Open Inference Protocol | Paths, and the request, response, metadata and error objects of `inference_rest.md` | Matches. `platform` is our own name |
+
+## Reading the protocols
+
+The delta, link, sync and lab code was read line by line at the same time. The vote, budget and credit rules showed no error.
+
+- A tower ended when its runtime rejected a model, and again after each restart. A failed activation also blocked the
+  download of later generations. The simulation loads every model successfully, so it could not find this.
+- A restarted hub machine retried such a generation every second, in place of garbage collection.
+- The checker's local percentile left out the slowest rows ([checker.md](checker.md)).
+- Left: the ledgers of folded IDs grow by one entry per tower restart, and each hub downloads the core's with every
+  generation. At about 35 bytes an entry, 100 restarts of each of 9,000 towers would make that about 30 MB.

@@ -9,8 +9,8 @@ from cellcascade.admin.inventory import EXAMPLE_INVENTORY_PATH, read_inventory
 from cellcascade.config.fleet import load_fleet
 from cellcascade.config.links import LinkSettings
 from cellcascade.errors import InputError
-from cellcascade.link.authority import read_certificate
 from cellcascade.link.credentials import load_credentials
+from tests.certificates import read_certificate
 from tests.telemetry.support import build_fleet
 
 FLEET = read_inventory(EXAMPLE_INVENTORY_PATH).fleet

@@ -8,8 +8,8 @@ import pytest
 from cellcascade.client import FallbackReason, Source
 from cellcascade.delta.records import Receipt
 from cellcascade.generation.manifest import Manifest, Signed
-from cellcascade.link.authority import read_certificate
 from tests.admin.running_fleet import RunningFleet, format_host
+from tests.certificates import read_certificate
 from tests.waiting import block_until
 
 pytestmark = pytest.mark.cluster

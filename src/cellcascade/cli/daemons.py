@@ -17,7 +17,7 @@ import uvloop
 
 from cellcascade.admin.validation import check_fleet
 from cellcascade.config.fleet import Fleet, Role
-from cellcascade.errors import InputError
+from cellcascade.errors import InputError, get_first_error
 from cellcascade.link.credentials import Credentials, load_credentials
 from cellcascade.link.sockets import is_closed_tls_error
 from cellcascade.node.context import NodeContext
@@ -48,9 +48,7 @@ def run_daemon(role_name: str, description: str, arguments: list[str]) -> None:
     try:
         uvloop.run(_run_nodes(nodes, run_node, fleet_file))
     except ExceptionGroup as group:
-        error: Exception = group
-        while isinstance(error, ExceptionGroup):
-            error = error.exceptions[0]
+        error = get_first_error(group)
         details = "".join(traceback.format_exception(error))
         nodes[0][0].log.emit_event("node_failed", "error", reason=str(error), traceback=details)
         sys.exit(1)

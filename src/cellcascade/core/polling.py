@@ -3,8 +3,9 @@
 import asyncio
 from collections.abc import Awaitable, Callable
 
-from cellcascade.generation.waiting import SYNC_ERRORS, FailureLog
+from cellcascade.generation.waiting import SYNC_ERRORS
 from cellcascade.node.context import NodeContext
+from cellcascade.node.log import FailureLog
 
 
 async def repeat_step(context: NodeContext, step: Callable[[], Awaitable[None]], failure_event: str) -> None:

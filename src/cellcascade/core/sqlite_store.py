@@ -6,7 +6,8 @@ import sqlite3
 from collections.abc import Iterator
 from pathlib import Path
 
-from cellcascade.core.store import CorruptStoreError, Key, Record, StoreUnavailableError, decode_record, encode_record
+from cellcascade.core.store import CorruptStoreError, Key, Record, StoreUnavailableError, decode_record
+from cellcascade.storage.record_file import encode_record
 
 _CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
 """The statements are fixed, so SQLITE_ERROR means a damaged schema."""

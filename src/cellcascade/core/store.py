@@ -1,12 +1,11 @@
 """The core's consensus store: linearizable compare-and-swap registers."""
 
-import hashlib
 from typing import Literal, Protocol
 
 import msgspec
 
 from cellcascade.link.rpc import RetryLaterError
-from cellcascade.storage.record_file import DIGEST_BYTES
+from cellcascade.storage.record_file import verify_digest
 
 Key = Literal["state", "leader"]
 """`state` is the committed CoreState. `leader` is a heartbeat, which a store may lose without harm."""
@@ -35,13 +34,8 @@ class Store(Protocol):
         """Write `value` durably if the register holds `expected`. Return the new record, or None on a conflict."""
 
 
-def encode_record(record: Record) -> bytes:
-    """Prefix a digest, because neither SQLite nor etcd's database file detects a damaged value."""
-    body = msgspec.msgpack.encode(record)
-    return hashlib.sha256(body).digest() + body
-
-
 def decode_record(data: bytes) -> Record:
-    if hashlib.sha256(data[DIGEST_BYTES:]).digest() != data[:DIGEST_BYTES]:
+    """Records carry a digest, because neither SQLite nor etcd's database file detects a damaged value."""
+    if (body := verify_digest(data)) is None:
         raise CorruptStoreError("a stored record does not match its digest")
-    return msgspec.msgpack.decode(data[DIGEST_BYTES:], type=Record)
+    return msgspec.msgpack.decode(body, type=Record)

@@ -1,4 +1,4 @@
-"""Asyncio helpers of the polling and download loops."""
+"""Waiting and cancellation in the polling and download loops."""
 
 import asyncio
 import contextlib
@@ -6,7 +6,6 @@ from collections.abc import Awaitable, Sequence
 
 from cellcascade.errors import InputError
 from cellcascade.link.rpc import CallError
-from cellcascade.node.log import EventLog
 
 SYNC_ERRORS = (CallError, OSError, InputError)
 """The failures that a sync loop survives by retrying."""
@@ -50,20 +49,3 @@ class CancelScope:
     def cancel_operation(self) -> None:
         if self._timeout is not None and self._timeout.when() is None:
             self._timeout.reschedule(asyncio.get_running_loop().time())
-
-
-class FailureLog:
-    """Logs the first failure of a repeated operation, then the 2nd, 4th, 8th and so on until it succeeds."""
-
-    def __init__(self, log: EventLog, event: str) -> None:
-        self._log = log
-        self._event = event
-        self._failure_count = 0
-
-    def record_failure(self, error: Exception, **fields: object) -> None:
-        self._failure_count += 1
-        if self._failure_count.bit_count() == 1:
-            self._log.emit_event(self._event, "warning", error=str(error), failure_count=self._failure_count, **fields)
-
-    def record_success(self) -> None:
-        self._failure_count = 0

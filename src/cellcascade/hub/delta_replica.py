@@ -8,7 +8,7 @@ from functools import partial
 from cellcascade.delta.records import DeltaId
 from cellcascade.generation.messages import BlobChunk
 from cellcascade.generation.view import GenerationView
-from cellcascade.generation.waiting import SYNC_ERRORS, FailureLog
+from cellcascade.generation.waiting import SYNC_ERRORS
 from cellcascade.hub.coalescer import Coalescer
 from cellcascade.hub.delta_ledger import DeltaLedger, DeltaState, LedgerEntry
 from cellcascade.hub.delta_peer_messages import (
@@ -23,6 +23,7 @@ from cellcascade.hub.delta_store import DeltaStore
 from cellcascade.hub.topology import check_hub_member, list_peer_ids
 from cellcascade.link.rpc import CallError, Method, Peer, RetryLaterError, Router, Transport
 from cellcascade.node.context import NodeContext
+from cellcascade.node.log import FailureLog
 from cellcascade.storage.blob_ref import compute_blob_ref
 
 FETCH_CONCURRENCY = 8

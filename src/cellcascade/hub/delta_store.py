@@ -5,10 +5,10 @@ import contextlib
 
 from cellcascade.delta.records import DeltaId, parse_delta_id
 from cellcascade.errors import InputError
-from cellcascade.generation.waiting import FailureLog
 from cellcascade.hub.coalescer import Coalescer
 from cellcascade.hub.delta_ledger import DeltaLedger, DeltaState
 from cellcascade.node.context import NodeContext
+from cellcascade.node.log import FailureLog
 from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
 from cellcascade.storage.record_file import read_record, write_record
 

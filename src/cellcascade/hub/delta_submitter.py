@@ -19,12 +19,12 @@ from cellcascade.delta.messages import (
 )
 from cellcascade.delta.records import Delta, DeltaId, Refusal
 from cellcascade.generation.view import GenerationView
-from cellcascade.generation.waiting import FailureLog
 from cellcascade.hub.delta_ledger import DeltaState
 from cellcascade.hub.delta_replica import DeltaReplica
 from cellcascade.hub.delta_store import DeltaStore
 from cellcascade.link.rpc import CallError, RetryLaterError, Transport
 from cellcascade.node.context import NodeContext
+from cellcascade.node.log import FailureLog
 from cellcascade.storage.blob_ref import compute_blob_ref
 
 MAX_UNSENT_REFUSAL_COUNT = 4096

@@ -9,11 +9,12 @@ from cellcascade.generation.manifest_store import ManifestStore
 from cellcascade.generation.model_fetch import ModelFetcher, list_download_inputs, list_plans
 from cellcascade.generation.model_store import has_model, list_model_blobs
 from cellcascade.generation.transfer import HashMismatchError, download_blob
-from cellcascade.generation.waiting import SYNC_ERRORS, CancelScope, FailureLog, consume_event
+from cellcascade.generation.waiting import SYNC_ERRORS, CancelScope, consume_event
 from cellcascade.hub.chunk_relay import ChunkRelay
 from cellcascade.hub.generation_state import HubGenerationState
 from cellcascade.link.rpc import CallError
 from cellcascade.node.context import NodeContext
+from cellcascade.node.log import FailureLog
 from cellcascade.storage.blob_store import BlobStore
 
 SetGenerations = Callable[[list[Manifest]], Awaitable[None]]

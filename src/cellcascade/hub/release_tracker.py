@@ -13,11 +13,12 @@ from cellcascade.generation.manifest import Release, Signed
 from cellcascade.generation.manifest_store import ManifestStore
 from cellcascade.generation.messages import POLL_CORE, POLL_MACHINE, CorePoll, MachinePoll, MachineStatus
 from cellcascade.generation.signing import decode_signed, verify_record
-from cellcascade.generation.waiting import SYNC_ERRORS, FailureLog, consume_event
+from cellcascade.generation.waiting import SYNC_ERRORS, consume_event
 from cellcascade.hub.generation_state import PEER_COUNT, HubGenerationState
 from cellcascade.hub.topology import check_hub_member, list_peer_ids
 from cellcascade.link.rpc import Peer, RetryLaterError, Router, Transport
 from cellcascade.node.context import NodeContext
+from cellcascade.node.log import FailureLog
 
 RELEASE_FILE = "release"
 

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import msgspec
 
-from cellcascade.errors import InputError
+from cellcascade.errors import InputError, get_first_error
 from cellcascade.lab.agent import Agent
 from cellcascade.lab.checker.host_summary import SUMMARY_NAME, summarize_host
 from cellcascade.lab.cluster.cleanup import Cleanup
@@ -82,7 +82,7 @@ def _run_host(
         except asyncio.CancelledError:
             raise KeyboardInterrupt from None
         except ExceptionGroup as group:
-            raise _get_first_error(group) from None
+            raise get_first_error(group) from None
 
 
 async def _run_stages(plan: Plan, paths: HostPaths, cleanup: Cleanup, start_unix_s: float | None) -> None:
@@ -98,7 +98,3 @@ def _copy_run_description(plan_directory: Path, history_directory: Path) -> None
     history_directory.mkdir()
     for name in ("run.json", "fleet.toml"):
         shutil.copy(plan_directory / name, history_directory)
-
-
-def _get_first_error(error: Exception) -> Exception:
-    return _get_first_error(error.exceptions[0]) if isinstance(error, ExceptionGroup) else error

@@ -113,14 +113,6 @@ def load_authority(directory: Path) -> Authority:
     return Authority(certificate, key, Ed25519PrivateKey.from_private_bytes(read_raw_key(directory / SIGNING_KEY_FILE)))
 
 
-def read_certificate(directory: Path) -> x509.Certificate:
-    """Return the certificate in a credential directory. `revoked_certificates` lists `f"{serial_number:x}"`."""
-    try:
-        return x509.load_pem_x509_certificate((directory / IDENTITY_FILE).read_bytes())
-    except (OSError, ValueError) as error:
-        raise InputError(f"cannot read the certificate in {directory}: {error}") from error
-
-
 def _start_certificate(
     subject: x509.Name, key: ec.EllipticCurvePrivateKey, validity_days: int, is_ca: bool
 ) -> x509.CertificateBuilder:

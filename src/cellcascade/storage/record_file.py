@@ -13,20 +13,30 @@ RecordT = TypeVar("RecordT")
 DIGEST_BYTES = 32
 
 
-def write_record(disk: Disk, name: str, record: object) -> None:
+def encode_record(record: object) -> bytes:
     body = msgspec.msgpack.encode(record)
-    disk.write_file(name, hashlib.sha256(body).digest() + body)
+    return hashlib.sha256(body).digest() + body
+
+
+def verify_digest(data: bytes) -> memoryview | None:
+    """Return the MessagePack body of an encoded record, or None if it does not match its digest."""
+    body = memoryview(data)[DIGEST_BYTES:]
+    return body if hashlib.sha256(body).digest() == data[:DIGEST_BYTES] else None
+
+
+def write_record(disk: Disk, name: str, record: object) -> None:
+    disk.write_file(name, encode_record(record))
 
 
 def read_record(disk: Disk, name: str, record_type: type[RecordT]) -> RecordT | None:
     """Return None if the file is missing or corrupt. Raise InputError if it is intact but has another format."""
     try:
-        data = memoryview(disk.read_file(name))
+        body = verify_digest(disk.read_file(name))
     except FileNotFoundError:
         return None
-    if hashlib.sha256(data[DIGEST_BYTES:]).digest() != data[:DIGEST_BYTES].tobytes():
+    if body is None:
         return None
     try:
-        return msgspec.msgpack.decode(data[DIGEST_BYTES:], type=record_type)
+        return msgspec.msgpack.decode(body, type=record_type)
     except msgspec.DecodeError as error:
         raise InputError(f"{name} has a format that this release cannot read: {error}") from error

@@ -5,9 +5,9 @@ from collections.abc import Callable
 
 from cellcascade.delta.records import DeltaContent
 from cellcascade.delta.upload import UPLOAD_DELTA, UploadChunk, UploadStatus
-from cellcascade.generation.waiting import FailureLog
 from cellcascade.link.rpc import CallError, RetryLaterError, Transport, UnreachableError
 from cellcascade.node.context import NodeContext
+from cellcascade.node.log import FailureLog
 from cellcascade.tower.outbox import Outbox, OutboxEntry
 
 DOWNLOAD_POLL_INTERVAL_S = 0.25

@@ -16,10 +16,11 @@ from cellcascade.generation.model_fetch import ModelFetcher, list_download_input
 from cellcascade.generation.model_store import copy_model, list_model_blobs
 from cellcascade.generation.signing import decode_signed, verify_record
 from cellcascade.generation.transfer import PeerSource
-from cellcascade.generation.waiting import SYNC_ERRORS, CancelScope, FailureLog, consume_event
+from cellcascade.generation.waiting import SYNC_ERRORS, CancelScope, consume_event
 from cellcascade.link.rpc import RetryLaterError, Transport
 from cellcascade.model.spec import Model
 from cellcascade.node.context import NodeContext
+from cellcascade.node.log import FailureLog
 from cellcascade.storage.blob_store import BlobStore, MissingBlobError
 from cellcascade.storage.disk import Disk
 from cellcascade.tower.generation_state import TowerGenerationState

@@ -5,7 +5,8 @@ from typing import Any
 
 import aiohttp
 
-from cellcascade.core.store import Key, Record, StoreUnavailableError, decode_record, encode_record
+from cellcascade.core.store import Key, Record, StoreUnavailableError, decode_record
+from cellcascade.storage.record_file import encode_record
 
 REQUEST_TIMEOUT_S = 2.0
 _KEY_PREFIX = b"cellcascade/v1/"

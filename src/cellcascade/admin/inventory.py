@@ -9,7 +9,6 @@ import msgspec
 
 from cellcascade.config.capacity import CapacitySettings
 from cellcascade.config.fleet import FLEET_FORMAT_VERSION, CoreNode, Fleet, Hub, HubMachine, Node, Tower, check_node_id
-from cellcascade.config.learning import LearningSettings
 from cellcascade.csv_table import read_table
 from cellcascade.errors import InputError
 
@@ -44,7 +43,6 @@ def read_inventory(path: Path) -> Inventory:
             hubs=tuple(_build_hub(hub_id, machines) for hub_id, machines in machines_by_hub_id.items()),
             towers=tuple(node for node, _ in entries if isinstance(node, Tower)),
             capacity=CapacitySettings(),
-            learning=LearningSettings(preload_onnx_runtime=True),
         )
         check_addresses(fleet)
     except InputError as error:

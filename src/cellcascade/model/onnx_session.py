@@ -1,27 +1,24 @@
 """Runs a graph whose weights are stored apart from it in ONNX Runtime."""
 
-import os
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
-
-os.environ.setdefault("ORT_DISABLE_TELEMETRY", "1")
 
 import numpy as np
 import onnx
-import onnxruntime
 from numpy.typing import NDArray
 from onnx import helper, numpy_helper
 
+from cellcascade.model.onnx_c_api import NativeSession, OnnxRuntimeError
 from cellcascade.model.onnx_graph import FEATURES_NAME
 from cellcascade.model.spec import Floats, ModelSpec
 
 _MAX_INLINE_BYTES = 4096
 _MAX_COPIED_BYTES = 64 << 20
-_FATAL_LOG_SEVERITY = 4
+_BUFFER_ROWS = 256
 
 
-class OnnxSession:
-    """A single-threaded session.
+class OnnxSession(NativeSession):
+    """A session of a graph and its tensors.
 
     ONNX Runtime copies and repacks constants, which makes small batches several times faster. The smallest tensors,
     up to _MAX_COPIED_BYTES in total, are therefore constants. The others, and lookup tables, are inputs, which it
@@ -30,8 +27,8 @@ class OnnxSession:
 
     def __init__(self, graph: onnx.ModelProto, tensors: Mapping[str, NDArray[Any]]) -> None:
         """Take ownership of `graph`."""
-        self._shared_tensors = {}
-        self._constants = {}  # Passed beside the graph, because serializing them would hold the GIL.
+        shared_tensors = {}
+        constants = {}  # Passed beside the graph, because serializing them would hold the GIL.
         table_names = {node.input[0] for node in graph.graph.node if node.op_type == "Gather"}
         total_bytes = 0
         for name, array in sorted(tensors.items(), key=lambda item: item[1].nbytes):
@@ -44,35 +41,42 @@ class OnnxSession:
                     name=name, data_type=data_type, dims=array.shape, data_location=onnx.TensorProto.EXTERNAL
                 )
                 placeholder.external_data.add(key="location", value="constants")
-                self._constants[name] = onnxruntime.OrtValue.ortvalue_from_numpy(array)
+                constants[name] = array
             else:
                 graph.graph.input.append(helper.make_tensor_value_info(name, data_type, array.shape))
-                self._shared_tensors[name] = array
-        options = onnxruntime.SessionOptions()
-        options.intra_op_num_threads = 1
-        options.log_severity_level = _FATAL_LOG_SEVERITY  # Errors are raised too, and stderr holds only JSON lines.
-        options.enable_mem_pattern = False  # It would cache one allocation plan for each batch size.
-        if self._constants:
-            options.add_external_initializers(list(self._constants), list(self._constants.values()))
-        self._session = onnxruntime.InferenceSession(graph.SerializeToString(), options, ["CPUExecutionProvider"])
-        self._output_names = [output.name for output in graph.graph.output]
-
-    def compute_outputs(self, inputs: dict[str, NDArray[Any]]) -> list[Floats]:
-        outputs: list[Floats] = self._session.run(self._output_names, inputs | self._shared_tensors)
-        return outputs
+                shared_tensors[name] = array
+        output_names = [output.name for output in graph.graph.output]
+        super().__init__(graph.SerializeToString(), constants, shared_tensors, output_names)
 
 
 class OnnxRuntime:
-    """The Runtime of a stored graph."""
+    """The Runtime of a stored graph. It reuses its buffers, so only one thread may use it at a time."""
 
     def __init__(self, spec: ModelSpec, graph: onnx.ModelProto, tensors: Mapping[str, NDArray[Any]]) -> None:
-        self._spec = spec
         self._session = OnnxSession(graph, tensors)
+        self._feature_count = spec.feature_count
+        self._features = np.empty((_BUFFER_ROWS, spec.feature_count), np.float32)
+        self._logits = np.empty((_BUFFER_ROWS, spec.logit_count), np.float32)
+        self._bindings_by_row_count: dict[int, tuple[Floats, Floats, Callable[[], None]]] = {}
 
     def compute_logits(self, rows: Floats) -> Floats:
+        if (row_count := len(rows)) > _BUFFER_ROWS:
+            return self._compute_halves(rows)
+        features, logits, run_session = self._bindings_by_row_count.get(row_count) or self._bind_rows(row_count)
+        features[...] = rows[:, : self._feature_count]
         try:
-            return self._session.compute_outputs({FEATURES_NAME: rows[:, : self._spec.feature_count]})[0]
-        except Exception:  # An operator rejected a value, such as an index. Only the rows with such values fail.
-            if len(rows) <= 1:
-                return np.full((len(rows), self._spec.logit_count), np.nan, np.float32)
-            return np.concatenate([self.compute_logits(half) for half in np.array_split(rows, 2)])
+            run_session()
+        except OnnxRuntimeError:  # An operator rejected a value, such as an index. Only such rows fail.
+            if row_count > 1:
+                return self._compute_halves(rows)
+            logits.fill(np.nan)
+        return logits.copy()
+
+    def _compute_halves(self, rows: Floats) -> Floats:
+        return np.concatenate([self.compute_logits(half) for half in np.array_split(rows, 2)])
+
+    def _bind_rows(self, row_count: int) -> tuple[Floats, Floats, Callable[[], None]]:
+        features, logits = self._features[:row_count], self._logits[:row_count]
+        binding = features, logits, self._session.bind_buffers({FEATURES_NAME: features}, [logits])
+        self._bindings_by_row_count[row_count] = binding
+        return binding

@@ -11,7 +11,7 @@ from itertools import accumulate
 
 import numpy as np
 
-MAX_BATCH_DATAGRAMS = 2048
+MAX_BATCH_DATAGRAMS = 1024
 
 _CHUNK_DATAGRAMS = 64
 """The datagrams of one system call. Their buffers stay in the CPU cache, which those of a whole batch would not."""

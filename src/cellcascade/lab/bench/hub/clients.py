@@ -61,10 +61,13 @@ def create_link(plan_directory: Path, fleet: Fleet, tower_id: str) -> TowerLink:
 
 @contextlib.asynccontextmanager
 async def connect_hub(links: list[TowerLink], machine_ids: list[str], requests: Requests) -> AsyncIterator[SendCalls]:
-    """Use the sessions of `links`. Encrypt before the step and decrypt after it, so that few cores can load a hub."""
+    """A connection is the session of one of `links` with the machine at the same index of `machine_ids`.
+
+    Encrypt before the step and decrypt after it, so that few cores can load a hub.
+    """
     loop = asyncio.get_running_loop()
-    sessions = [session for link in links for session in map(link.get_session, machine_ids) if session]
-    assert len(sessions) == len(links) * len(machine_ids)
+    sessions = [session for session in map(TowerLink.get_session, links, machine_ids) if session]
+    assert len(sessions) == len(links)
     sockets = [socket.socket(type=socket.SOCK_DGRAM) for _ in sessions]
     received: list[tuple[int, float, bytes]] = []
 
@@ -77,7 +80,7 @@ async def connect_hub(links: list[TowerLink], machine_ids: list[str], requests: 
     calls: SendCalls = []
     ciphers = {}
     for request_id, time_s in enumerate(requests.times_s):
-        index = requests.connection_indices[request_id] * len(machine_ids) + request_id % len(machine_ids)
+        index = requests.connection_indices[request_id]
         payload = REQUEST_HEADER.pack(FORMAT_VERSION, 1, request_id) + requests.bodies[request_id]
         datagram, ciphers[index] = sessions[index].seal_request(
             FIRST_WORKER_CHANNEL, payload, time_s + REQUEST_LIFETIME_S

@@ -1,6 +1,6 @@
 """A load process of the hub benchmark. It reads one LoadStep per line, and writes one StepResult per line.
 
-Arguments: the system, the index of this process, the number of load processes, and the number of peer ports.
+Arguments: the system, the index of this process, the number of load processes, and the number of servers.
 """
 
 import asyncio
@@ -41,15 +41,15 @@ MAX_SENDS_BETWEEN_POLLS = 64
 Connector = Callable[[Requests], AbstractAsyncContextManager[SendCalls]]
 
 
-async def serve_steps(plan_directory: Path, system: str, index: int, process_count: int, port_count: int) -> None:
+async def serve_steps(plan_directory: Path, system: str, index: int, process_count: int, server_count: int) -> None:
     fleet = load_fleet(plan_directory / "fleet.toml")
     pair = load_pair(plan_directory, load_plan(plan_directory).first_pair)
     tower_ids = list(fleet.towers_by_id)[index::process_count]
     links = [create_link(plan_directory, fleet, tower_id) for tower_id in tower_ids if system == "cellcascade"]
-    addresses = [(fleet.cores[0].host, PEER_PORT + (index + offset) % port_count) for offset in range(len(tower_ids))]
-    connect: Connector = (
-        partial(connect_hub, links, list(fleet.machines_by_id)) if links else partial(connect_peer, system, addresses)
-    )
+    server_indices = [(index + offset) % server_count for offset in range(len(tower_ids))]
+    addresses = [(fleet.cores[0].host, PEER_PORT + server_index) for server_index in server_indices]
+    machine_ids = [list(fleet.machines_by_id)[server_index] for server_index in server_indices if links]
+    connect: Connector = partial(connect_hub, links, machine_ids) if links else partial(connect_peer, system, addresses)
     random = np.random.default_rng(index)
     async with asyncio.TaskGroup() as tasks:
         link_tasks = [tasks.create_task(link.run()) for link in links]

@@ -45,6 +45,8 @@ class ReleaseTracker:
         self._change_count = 0
         self._poll_requests = [asyncio.Event() for _ in range(PEER_COUNT)]
         self._file_lock = asyncio.Lock()
+        self._preferred_site_id = context.random.choice(context.fleet.site_ids)
+        self._core_failures = FailureLog(context.log, "core_poll_failed")
         router.add_handler(POLL_MACHINE, self._handle_machine_poll)
 
     async def restore_release(self) -> None:
@@ -74,31 +76,37 @@ class ReleaseTracker:
         return self._state.build_status(asyncio.get_running_loop().time())
 
     async def _poll_core(self) -> None:
-        failures = FailureLog(self._context.log, "core_poll_failed")
-        preferred_id = self._context.random.choice(self._context.fleet.site_ids)
-        while True:
-            for site_id in sorted(self._context.fleet.site_ids, key=preferred_id.__ne__):
-                try:
-                    await self._poll_site(site_id)
-                except SYNC_ERRORS as error:
-                    failures.record_failure(error, site=site_id)
-                    if isinstance(error, RetryLaterError):  # It answers, so it will be the first to recover.
-                        preferred_id = site_id
+        """A slow poll continues in the background: cancelling it would cost a busy site another TLS handshake."""
+        async with asyncio.TaskGroup() as polls:
+            while True:
+                settings = self._context.fleet.distribution
+                for site_id in sorted(self._context.fleet.site_ids, key=self._preferred_site_id.__ne__):
+                    poll = polls.create_task(self._poll_site(site_id))
+                    # The site confirms its state with a quorum, which takes a second round trip.
+                    await asyncio.wait([poll], timeout=2 * settings.poll_timeout_s)
+                    if poll.done() and poll.result():
+                        break
                 else:
-                    failures.record_success()
-                    preferred_id = site_id
-                    break
-            else:
-                self._state.has_core_link = False
-            interval_s = self._context.fleet.distribution.poll_interval_s
-            await asyncio.sleep(interval_s * self._context.random.uniform(0.5, 1.0))
+                    self._state.has_core_link = False
+                await asyncio.sleep(settings.poll_interval_s * self._context.random.uniform(0.5, 1.0))
 
-    async def _poll_site(self, site_id: str) -> None:
+    async def _poll_site(self, site_id: str) -> bool:
+        """Return whether `site_id` confirmed the current release."""
+        try:
+            await self._read_site_release(site_id)
+        except SYNC_ERRORS as error:
+            self._core_failures.record_failure(error, site=site_id)
+            if isinstance(error, RetryLaterError):  # It answers, so it will be the first to recover.
+                self._preferred_site_id = site_id
+            return False
+        self._core_failures.record_success()
+        self._preferred_site_id = site_id
+        return True
+
+    async def _read_site_release(self, site_id: str) -> None:
         poll_time, known_release = asyncio.get_running_loop().time(), self._state.release
         poll = CorePoll(self._state.signed_release)
-        # The site confirms its state with a quorum, which takes a second round trip.
-        # If no site answered in time, the survivor may be busy, and each timeout costs it another TLS handshake.
-        timeout_s = (2 if self._state.has_core_link else 8) * self._context.fleet.distribution.poll_timeout_s
+        timeout_s = 8 * self._context.fleet.distribution.poll_timeout_s
         response = await self._transport.call_method(site_id, POLL_CORE, poll, timeout_s)
         self._state.has_core_link = True
         release = await self._adopt_release(site_id, response.release)

@@ -13,8 +13,9 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from cellcascade.config.learning import MAX_CLIP_NORM, LearningSettings
-from cellcascade.delta.codec import count_blocks
+from cellcascade.delta.codec import BLOCK_SIZE, count_blocks, encode_update, iterate_chunks
 from cellcascade.delta.content import build_delta_content
+from cellcascade.delta.fixed_point import FixedPointSum
 from cellcascade.delta.fold import fold_sum, recompute_tower_patch
 from cellcascade.delta.merge import BatchBuilder, BatchSum, SampleSet, compute_weight
 from cellcascade.delta.records import Delta, DeltaContent, Receipt
@@ -60,6 +61,18 @@ def test_any_merge_tree_gives_the_patch_that_the_raw_deltas_give(shuffled, split
     entries = sorted(batch_sum.entries, key=lambda entry: entry.id)
     deltas = [Delta(entry.id, CONTENTS[entry.id.sequence]) for entry in entries]
     assert fold_sum(batch_sum.total, 0.5) == recompute_tower_patch(SPEC, Receipt(entries, 0.5), deltas)
+
+
+def test_sum_with_mixed_value_sizes_is_added_exactly():
+    chunk_size = next(iterate_chunks(1 << 20)).stop * BLOCK_SIZE
+    scales = np.repeat(np.float32([1e-3, 1e-3, 0, 0, 1e-5, 1e-3, 1e-3]), chunk_size)[:-1000]
+    update = encode_update(np.random.default_rng(0).standard_normal(len(scales), np.float32) * scales)
+    (entry,) = build_batch([(0, create_content(0))]).entries
+    hub_sum, core_sum = FixedPointSum(len(scales)), FixedPointSum(len(scales))
+    hub_sum.add_update(update, entry)
+    core_sum.add_encoded_sum(data := hub_sum.encode_sum(), [entry])
+    assert len(data) == 7 + (4 + 4 + 1 + 1 + 2 + 4 + 4) * chunk_size - 4 * 7 * BLOCK_SIZE
+    assert core_sum.encode_sum() == data
 
 
 def test_missing_or_repeated_delta_changes_the_patch():

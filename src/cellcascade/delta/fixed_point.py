@@ -4,6 +4,7 @@ An encoded sum is a sequence of chunks of coefficients. Each has one byte that g
 or 8 bytes), followed by the little-endian values.
 """
 
+import itertools
 import math
 from collections.abc import Iterator, Sequence
 
@@ -58,22 +59,16 @@ class FixedPointSum:
         for entry in entries:
             _check_entry(entry)
         bound = sum(_compute_bound(entry.weight, entry.clip_norm) for entry in entries)
-        chunks, offset = [], 0
-        for blocks in iterate_chunks(len(self._total)):
-            value_count = self._total[blocks].size
-            item_bytes = data[offset] if offset < len(data) else 0
-            if item_bytes not in (1, 2, 4, 8) or offset + 1 + item_bytes * value_count > len(data):
-                raise InputError(f"the sum of {self.parameter_count} parameters has an invalid chunk at byte {offset}")
-            chunks.append(np.frombuffer(data, f"<i{item_bytes}", value_count, offset + 1).reshape(-1, BLOCK_SIZE))
-            offset += 1 + item_bytes * value_count
-        if offset != len(data):
-            raise InputError(f"the sum of {self.parameter_count} parameters has {len(data)} bytes; expected {offset}")
-        magnitude = max((max(int(chunk.max()), -int(chunk.min())) for chunk in chunks), default=0)
+        segments = self._parse_sum(data)
+        magnitude = max((max(int(values.max()), -int(values.min())) for values in segments), default=0)
         if magnitude > bound:
             raise InputError(f"a value of the sum has magnitude {magnitude}; its entries allow at most {bound}")
         self._reserve_range(entries, magnitude)
-        for blocks, chunk in zip(iterate_chunks(len(self._total)), chunks, strict=True):
-            self._total[blocks] += chunk
+        start = 0
+        for values in segments:
+            target = self._total.reshape(-1)[start : start + values.size].reshape(values.shape)
+            target += values
+            start += values.size
 
     def encode_sum(self) -> bytes:
         parts = []
@@ -88,6 +83,29 @@ class FixedPointSum:
         factor = step / (max(self._total_weight, 1) * _UNITS_PER_ONE)
         for blocks in iterate_chunks(len(self._total)):
             yield (self._total[blocks] * factor).astype(np.float32)
+
+    def _parse_sum(self, data: bytes) -> list[NDArray[np.signedinteger]]:
+        """Return views of the values in `data`, with one row per chunk.
+
+        Consecutive chunks of equal shape share a view, because each NumPy call waits for the interpreter lock again.
+        """
+        shapes, offset = [], 0
+        for blocks in iterate_chunks(len(self._total)):
+            value_count = self._total[blocks].size
+            item_bytes = data[offset] if offset < len(data) else 0
+            if item_bytes not in (1, 2, 4, 8) or offset + 1 + item_bytes * value_count > len(data):
+                raise InputError(f"the sum of {self.parameter_count} parameters has an invalid chunk at byte {offset}")
+            shapes.append((item_bytes, value_count))
+            offset += 1 + item_bytes * value_count
+        if offset != len(data):
+            raise InputError(f"the sum of {self.parameter_count} parameters has {len(data)} bytes; expected {offset}")
+        segments, offset = [], 0
+        for (item_bytes, value_count), group in itertools.groupby(shapes):
+            chunk_type = np.dtype([("item_bytes", "u1"), ("values", f"<i{item_bytes}", value_count)])
+            chunks = np.frombuffer(data, chunk_type, len(list(group)), offset)
+            segments.append(chunks["values"])
+            offset += chunks.nbytes
+        return segments
 
     def _reserve_range(self, entries: Sequence[ReceiptEntry], magnitude: int) -> None:
         """Account for `entries`, which add at most `magnitude` to a value. int32 is twice as fast while it fits."""

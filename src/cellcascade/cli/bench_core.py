@@ -15,7 +15,7 @@ def run_core_benchmark(
     rounds: Annotated[int, typer.Option(min=1, max=20, help="Generations to commit.")] = 3,
     as_json: JsonOption = False,
 ) -> None:
-    """Measure the commit time and memory of the etcd core. At full size, it needs 85 MB of temporary disk per hub."""
+    """Measure the commit time and memory of the etcd core. At full size, it needs 45 MB of temporary disk per hub."""
     from cellcascade.lab.bench.core import measure_core
 
     result = measure_core(hubs, hidden_width, rounds, lambda text: typer.echo(text, err=True))

@@ -5,6 +5,7 @@ the core's memory and backlog. Releases are paused until the last batch is accep
 """
 
 import asyncio
+import itertools
 import tempfile
 import time
 from collections.abc import Callable
@@ -28,10 +29,10 @@ from cellcascade.delta.records import Batch, Delta, DeltaId, Receipt
 from cellcascade.lab.bench.core_processes import CoreProcesses
 from cellcascade.lab.radio import RadioSimulator
 from cellcascade.lab.topology import reserve_address_block
-from cellcascade.link.http_transport import HttpTransport
+from cellcascade.link.http_transport import OPERATOR_CHUNK_BYTES, HttpTransport
 from cellcascade.model.pair import train_model_pair
 from cellcascade.model.spec import ModelPair, ModelSpec
-from cellcascade.storage.blob_ref import BlobRef
+from cellcascade.storage.blob_ref import compute_blob_ref
 from cellcascade.storage.blob_store import BlobStore
 from cellcascade.storage.file_disk import FileDisk
 
@@ -69,7 +70,7 @@ def measure_core(hub_count: int, hidden_width: int, round_count: int, report: Ca
     pair = train_model_pair(rows, workload.heads, workload.tower_feature_count, tower_widths=widths, step_count=0)
     templates = _build_batch_templates(pair.tower.spec, workload)
     with reserve_address_block() as block, tempfile.TemporaryDirectory(prefix="cellcascade-") as directory:
-        core = CoreProcesses(Path(directory), _build_fleet(hub_count, block))
+        core = CoreProcesses(Path(directory), build_fleet(hub_count, block))
         try:
             core.start_nodes(*core.fleet.cores_by_id)
             return asyncio.run(_measure_rounds(core, pair, templates, round_count, report))
@@ -77,7 +78,7 @@ def measure_core(hub_count: int, hidden_width: int, round_count: int, report: Ca
             core.kill_nodes(*core.processes)
 
 
-def _build_fleet(hub_count: int, address_block: int) -> Fleet:
+def build_fleet(hub_count: int, address_block: int) -> Fleet:
     cores = tuple(
         CoreNode(id=core_id, host=f"127.{address_block}.0.{index}", http_port=0, witness=core_id == "witness")
         for index, core_id in enumerate(("core-a", "core-b", "witness"), 1)
@@ -138,40 +139,50 @@ async def _measure_rounds(
         parameter_count=pair.tower.spec.parameter_count,
         batch_mb=round(len(msgspec.msgpack.encode(templates[0])) / 1e6, 1),
         commit_seconds=max(result.commit_seconds for result in rounds),
-        peak_resident_mb=sum(_read_peak_bytes(process.pid) for process in (daemon, *daemon.children())) // 10**6,
+        peak_resident_mb=sum(read_peak_bytes(process.pid) for process in (daemon, *daemon.children())) // 10**6,
         rounds=rounds,
     )
 
 
 async def _measure_round(core: CoreProcesses, client: CoreClient, leader_id: str, batches: list[Batch]) -> RoundResult:
-    spool = BlobStore(FileDisk(core.directory / "batches"))
-    refs = [spool.write_blob(msgspec.msgpack.encode(batch)) for batch in batches]
+    chunk_lists = _split_batches(batches)
     await client.set_paused(True)
     commit_count = len(core.list_events(leader_id, "generation_committed"))
     daemon = psutil.Process(core.processes[leader_id].pid)
     start_s, start_cpu_s = time.monotonic(), sum(daemon.cpu_times()[:2])
     uploads = [
-        _upload_batch(core, hub.machines[0].id, leader_id, spool, ref)
-        for hub, ref in zip(core.fleet.hubs, refs, strict=True)
+        _upload_batch(core, hub.machines[0].id, leader_id, chunks)
+        for hub, chunks in zip(core.fleet.hubs, chunk_lists, strict=True)
     ]
     last_chunk_s = max(await asyncio.gather(*uploads))
     await client.set_paused(False)
     while len(commits := core.list_events(leader_id, "generation_committed")) == commit_count:
         await asyncio.sleep(0.1)
     cpu_s = sum(daemon.cpu_times()[:2]) - start_cpu_s
-    spool.collect_garbage([])
     commit_s = commits[-1]["monotonic_ns"] / 1e9
     return RoundResult(round(last_chunk_s - start_s, 2), round(commit_s - last_chunk_s, 2), round(cpu_s, 2))
 
 
-async def _upload_batch(core: CoreProcesses, machine_id: str, leader_id: str, spool: BlobStore, ref: BlobRef) -> float:
+def _split_batches(batches: list[Batch]) -> list[list[BatchChunk]]:
+    """Return the chunks of each batch. Batches of one template share the memory of all chunks after the entries."""
+    chunk_lists, distinct_parts = [], dict[bytes, bytes]()
+    for batch in batches:
+        data = msgspec.msgpack.encode(batch)
+        ref, ends = compute_blob_ref(data), reversed(range(len(data), 0, -OPERATOR_CHUNK_BYTES))
+        parts = {start: data[start:end] for start, end in itertools.pairwise([0, *ends])}
+        chunk_lists.append(
+            [BatchChunk(ref, start, distinct_parts.setdefault(part, part)) for start, part in parts.items()]
+        )
+    return chunk_lists
+
+
+async def _upload_batch(core: CoreProcesses, machine_id: str, leader_id: str, chunks: list[BatchChunk]) -> float:
     """Return the time at which the last chunk was sent."""
-    data, offset = spool.map_blob(ref), 0
     async with HttpTransport.for_operator(core.fleet, core.load_credentials(machine_id)) as transport:
-        while offset < ref.size_bytes:
+        for chunk in chunks:
             sent_s = time.monotonic()
-            chunk = BatchChunk(ref, offset, bytes(data[offset : offset + transport.chunk_bytes]))
-            offset = (await transport.call_method(leader_id, SUBMIT_BATCH, chunk, _TIMEOUT_S)).next_offset
+            progress = await transport.call_method(leader_id, SUBMIT_BATCH, chunk, _TIMEOUT_S)
+            assert progress.next_offset == chunk.offset + len(chunk.data)
     return sent_s
 
 
@@ -188,5 +199,5 @@ async def _verify_head(
     assert head.tower.patch and blobs.read_blob(head.tower.patch) == fold_sum(expected.total, receipt.step)
 
 
-def _read_peak_bytes(pid: int) -> int:
+def read_peak_bytes(pid: int) -> int:
     return 1024 * int(Path(f"/proc/{pid}/status").read_text().partition("VmHWM:")[2].split()[0])

@@ -1,0 +1,205 @@
+"""Measures the etcd core under the calls of a whole fleet, before, during and after an outage of the leading site.
+
+Each hub machine runs the production generation sync, delta service and telemetry, and calls the core over mutual TLS
+within its link budget. Its disk and its LAN are in memory. Towers are replaced by their reports and their deltas.
+"""
+
+import argparse
+import asyncio
+import contextlib
+import gc
+import itertools
+import multiprocessing
+import signal
+import tempfile
+import time
+from collections import Counter
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+import psutil
+import uvloop
+from msgspec.structs import replace
+
+from cellcascade.admin.core_client import connect_core
+from cellcascade.cli.tables import format_table
+from cellcascade.config.deltas import DeltaSettings
+from cellcascade.config.fleet import Hub, Role, Tower
+from cellcascade.config.release import ReleaseSettings
+from cellcascade.delta.content import build_delta_content
+from cellcascade.delta.records import Delta, DeltaContent, DeltaId
+from cellcascade.hub.delta_ledger import DeltaLedger, DeltaState, LedgerEntry
+from cellcascade.hub.delta_service import DeltaService
+from cellcascade.hub.generation_sync import HubGenerationSync
+from cellcascade.lab.bench.core import build_fleet, read_peak_bytes
+from cellcascade.lab.bench.core_processes import CoreProcesses
+from cellcascade.lab.radio import RadioSimulator
+from cellcascade.lab.simulation.disk import VirtualDisk
+from cellcascade.lab.topology import reserve_address_block
+from cellcascade.link.http_transport import HttpTransport
+from cellcascade.link.rpc import CallError, Peer, Priority, Router
+from cellcascade.model.pair import train_model_pair
+from cellcascade.model.spec import ModelPair
+from cellcascade.node.context import NodeContext
+from cellcascade.node.log import EventLog
+from cellcascade.node.process import run_components
+from cellcascade.storage.blob_ref import compute_blob_ref
+from cellcascade.storage.file_disk import FileDisk
+from cellcascade.telemetry.messages import COUNTER_NAMES, REPORT_TOWER, NodeReport
+from cellcascade.telemetry.reporting import HubTelemetry
+
+PERIOD_S = 20
+PHASES = (("start", 25), ("before", 20), ("outage", 40), ("after", 20))
+HUB_LOG_NAME = "hubs.log"
+
+
+class InlineExecutor(ThreadPoolExecutor):
+    """Runs each call in the event loop's thread, because VirtualDisk is not thread-safe."""
+
+    def submit(self, function: Callable[..., Any], /, *arguments: Any, **keywords: Any) -> Future[Any]:
+        future: Future[Any] = Future()
+        try:
+            future.set_result(function(*arguments, **keywords))
+        except Exception as error:
+            future.set_exception(error)
+        return future
+
+
+class Machine(HttpTransport):
+    """A hub machine without workers and tower links. Calls to the machines in `routers` stay in this process."""
+
+    def __init__(self, core: CoreProcesses, machine_id: str, routers: dict[str, Router]) -> None:
+        log_disk, credentials = FileDisk(core.directory), core.load_credentials(machine_id)
+        log = EventLog(machine_id, lambda event: log_disk.append_file(HUB_LOG_NAME, msgspec.json.encode(event) + b"\n"))
+        self.context = NodeContext(machine_id, core.fleet, VirtualDisk(), log)
+        super().__init__(self.context, credentials)
+        self.routers, self.router = routers, routers[machine_id]
+        self.sync = HubGenerationSync(
+            self.context, self, self.router, credentials.verify_key, lambda manifests: asyncio.sleep(0)
+        )
+        self.deltas = DeltaService(self.context, self, self.router, self.sync)
+        self.telemetry = HubTelemetry(self.context, self, self.router)
+
+    async def send_request(self, peer_id: str, name: str, body: bytes, priority: Priority, timeout_s: float) -> bytes:
+        if peer_id in self.routers:
+            return await self.routers[peer_id].dispatch_request(Peer(self.context.node_id, Role.HUB), name, body)
+        return await super().send_request(peer_id, name, body, priority, timeout_s)
+
+
+async def run_tower(tower_id: str, machines: list[Machine], content: DeltaContent) -> None:
+    """Report at the fleet's interval, and store one accepted delta per period on every machine."""
+    context = machines[0].context
+    interval_s, machine_index = context.fleet.telemetry.report_interval_s, context.random.randrange(len(machines))
+    await asyncio.sleep(context.random.random() * interval_s)
+    for report_index in itertools.count(context.random.randrange(1000)):
+        machine, count = machines[machine_index % len(machines)], 800 * report_index
+        head, uptime_ms = machine.sync.get_head(), int(1000 * interval_s * report_index)
+        report = msgspec.msgpack.encode(
+            NodeReport(1, uptime_ms, (count,) * len(COUNTER_NAMES), head, count, count // 20)
+        )
+        try:
+            await machine.router.dispatch_request(Peer(tower_id, Role.TOWER), REPORT_TOWER.name, report)
+        except CallError:
+            machine_index += 1
+        sequence, phase = divmod(report_index, int(PERIOD_S / interval_s))
+        if head and phase == 0:
+            delta = Delta(DeltaId(tower_id, "0" * 16, sequence), replace(content, base_generation=head))
+            payload = compute_blob_ref(data := msgspec.msgpack.encode(delta))
+            for store in (machine.deltas.store for machine in machines):
+                await store.write_copy(delta.id, payload, data)
+                store.ledger.merge_peer(DeltaLedger(open_entries={delta.id: LedgerEntry(DeltaState.ACCEPTED, payload)}))
+        await asyncio.sleep(interval_s)
+
+
+async def run_hubs(core: CoreProcesses, hubs: tuple[Hub, ...], content: DeltaContent) -> None:
+    asyncio.get_running_loop().set_default_executor(InlineExecutor())
+    gc.set_threshold(100_000)  # Frequent collections over the state of 60 machines would saturate this process.
+    async with asyncio.TaskGroup() as tasks:
+        for hub in hubs:
+            routers = {machine.id: Router() for machine in hub.machines}
+            machines = [Machine(core, machine_id, routers) for machine_id in routers]
+            for machine in machines:
+                tasks.create_task(run_components(machine.context, machine.sync, machine.deltas, machine.telemetry))
+            for tower in core.fleet.towers_by_hub_id[hub.id]:
+                tasks.create_task(run_tower(tower.id, machines, content))
+
+
+async def publish_models(core: CoreProcesses, pair: ModelPair) -> str:
+    """Return the ID of the leading site."""
+    async with connect_core(core.fleet, core.load_credentials()) as client:
+        await client.publish_models(pair)
+        return str((await client.get_status()).leader_id)
+
+
+def read_totals(core: CoreProcesses, site_id: str) -> Counter[str]:
+    daemon = psutil.Process(core.processes[site_id].pid)
+    events = msgspec.json.Decoder().decode_lines((core.directory / HUB_LOG_NAME).read_bytes().rpartition(b"\n")[0])
+    batches = [event for event in events if event["event"] == "batch_submitted"]
+    hub_processes = [psutil.Process(child.pid) for child in multiprocessing.active_children()]
+    return Counter(
+        daemon_cpu_ms=round(1000 * sum(daemon.cpu_times()[:2])),
+        etcd_cpu_ms=round(1000 * sum(sum(child.cpu_times()[:2]) for child in daemon.children())),
+        hubs_cpu_ms=round(1000 * sum(sum(process.cpu_times()[:2]) for process in hub_processes)),
+        generations=len(core.list_events(site_id, "generation_committed")),
+        accepted_deltas=sum(event["delta_count"] for event in batches if not event["overlap_count"]),
+        batches=len(batches),
+        overlapping_batches=sum(event["overlap_count"] > 0 for event in batches),
+    )
+
+
+def measure_phases(core: CoreProcesses, first_leader_id: str) -> list[dict[str, object]]:
+    """Return one row per phase, for the site that leads at its end."""
+    rows, leader_id = [], first_leader_id
+    for phase, duration_s in PHASES:
+        core.signal_node(first_leader_id, signal.SIGSTOP if phase == "outage" else signal.SIGCONT)
+        if phase == "outage":
+            (leader_id,) = set(core.fleet.site_ids) - {first_leader_id}
+        start_totals = read_totals(core, leader_id)
+        time.sleep(duration_s)
+        totals = read_totals(core, leader_id)
+        totals.subtract(start_totals)
+        row: dict[str, object] = {"phase": phase, "site": leader_id}
+        for name in ("daemon", "etcd", "hubs"):
+            row[f"{name}_cores"] = round(totals.pop(f"{name}_cpu_ms") / 1000 / duration_s, 2)
+        rows.append({**row, "daemon_peak_mb": read_peak_bytes(core.processes[leader_id].pid) // 10**6, **totals})
+    return rows
+
+
+def measure_failover(hub_count: int, towers_per_hub: int, process_count: int) -> list[dict[str, object]]:
+    workload = RadioSimulator()
+    rows = workload.draw_training_rows(1000, seed=0)
+    pair = train_model_pair(rows, workload.heads, workload.tower_feature_count, step_count=0)
+    update = np.random.default_rng(0).standard_normal(pair.tower.spec.parameter_count, np.float32) / 1000
+    content = build_delta_content(1, 1, update, 100, workload.draw_evaluation_rows(4, 0))
+    with reserve_address_block() as block, contextlib.ExitStack() as stack:
+        fleet = build_fleet(hub_count, block)
+        core = CoreProcesses(Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="cellcascade-"))), fleet)
+        towers = [Tower(id=f"{hub.id}-t{index}", hub=hub.id) for hub in fleet.hubs for index in range(towers_per_hub)]
+        fleet = replace(fleet, towers=tuple(towers), release=ReleaseSettings(generation_period_s=PERIOD_S))
+        fleet = replace(fleet, deltas=DeltaSettings(repair_interval_s=4))  # Only lowers the hubs' own CPU use.
+        core.fleet = fleet  # The towers are added afterwards, because they need no credentials.
+        (core.directory / "fleet.toml").write_bytes(msgspec.toml.encode(fleet))
+        stack.callback(lambda: core.kill_nodes(*core.processes))
+        core.start_nodes(*fleet.cores_by_id)
+        leader_id = asyncio.run(publish_models(core, pair))
+        (core.directory / HUB_LOG_NAME).touch()
+        for index in range(process_count):
+            process = multiprocessing.get_context("fork").Process(
+                target=lambda hubs: uvloop.run(run_hubs(core, hubs, content)), args=[fleet.hubs[index::process_count]]
+            )
+            process.start()
+            stack.callback(process.kill)
+        return measure_phases(core, leader_id)
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--hubs", type=int, default=60)
+    parser.add_argument("--towers-per-hub", type=int, default=150)
+    parser.add_argument("--processes", type=int, default=3, help="processes that share the hub machines")
+    options = parser.parse_args()
+    print(format_table(measure_failover(options.hubs, options.towers_per_hub, options.processes)))

@@ -89,6 +89,7 @@ class DeltaCluster:
         self.events, self.batches, self.refusals, self.senders = [], [], [], {}
         self.core_head = 10
         self.offered_ids = []
+        self.upload_duration_s = 0
         self.is_downloading = False
         self.views = {machine_id: StubView() for machine_id in MACHINE_IDS}
         self.network = VirtualNetwork(loop, fleet, self.events.append)
@@ -152,6 +153,7 @@ class DeltaCluster:
         async def handle_chunk(peer, chunk):
             partial_batches[peer] = data = partial_batches.get(peer, b"")[: chunk.offset] + chunk.data
             if compute_blob_ref(data) == chunk.batch:
+                await asyncio.sleep(self.upload_duration_s)
                 self.batches.append(msgspec.msgpack.decode(data, type=Batch))
             return BatchProgress(len(data))
 

@@ -4,6 +4,7 @@ import msgspec
 import pytest
 
 from cellcascade.config.fleet import Role
+from cellcascade.config.release import ReleaseSettings
 from cellcascade.delta.records import RefusalReason
 from cellcascade.delta.upload import UploadStatus
 from cellcascade.hub.delta_peer_messages import READ_STATE, StateRequest
@@ -225,3 +226,24 @@ async def test_delta_is_not_offered_again_at_every_interval(cluster):
     cluster.set_head(11)
     await asyncio.sleep(4)
     assert cluster.nodes["a"].disk.list_files("deltas") == []
+
+
+@run_on_cluster
+async def test_only_one_machine_submits_after_a_core_outage(cluster):
+    await cluster.send_chunk("a", chunk := build_chunk(10))
+    await asyncio.sleep(2)  # Every machine offers the delta.
+    cluster.nodes["core"].process.pause()
+    await asyncio.sleep(2 * PERIOD_S)
+    cluster.upload_duration_s = 10
+    cluster.nodes["core"].process.resume()
+    await asyncio.sleep(PERIOD_S)
+    assert cluster.list_folded_ids() == [chunk.header.id]
+
+
+@run_on_cluster
+async def test_default_takeover_delay_exceeds_the_upload_time_of_a_full_size_batch(cluster):
+    cluster.set_fleet(release=ReleaseSettings())
+    cluster.upload_duration_s = 25
+    await cluster.send_chunk("a", chunk := build_chunk(10))
+    await asyncio.sleep(ReleaseSettings().generation_period_s / 2)
+    assert cluster.list_folded_ids() == [chunk.header.id]

@@ -28,5 +28,5 @@ class DeltaSettings(Section, frozen=True):
     """Interval at which a hub machine asks the core about its deltas; 1% of the generation period if that is longer."""
     batches_per_period: Count = 4
     """A hub collects deltas for the generation period divided by this number, then merges and submits them."""
-    takeover_delay_s: Positive = 15.0
-    """Extra time that a hub machine waits before it submits, for each live peer with a lower ID."""
+    takeover_delay_s: Positive | None = None
+    """Extra delay of a batch for each live peer with a lower ID. Default: 5% of the generation period, at least 15."""

@@ -28,6 +28,7 @@ from cellcascade.node.log import FailureLog
 from cellcascade.storage.blob_ref import compute_blob_ref
 
 MAX_UNSENT_REFUSAL_COUNT = 4096
+MIN_DEFAULT_TAKEOVER_DELAY_S = 15.0
 SUBMIT_TIMEOUT_S = 30.0
 """The core answers the last chunk after it has added the batch, which may wait behind the batches of other hubs."""
 
@@ -60,7 +61,7 @@ class DeltaSubmitter:
         failures = FailureLog(self._context.log, "batch_submission_failed")
         site_index = 0
         while True:
-            fleet = self._context.fleet
+            fleet, start_s = self._context.fleet, asyncio.get_running_loop().time()
             await asyncio.sleep(max(fleet.deltas.offer_interval_s, fleet.release.generation_period_s / 100))
             site_ids = self._context.fleet.site_ids
             site_id = site_ids[site_index % len(site_ids)]
@@ -73,6 +74,15 @@ class DeltaSubmitter:
             except (CallError, OSError) as error:
                 site_index += 1
                 failures.record_failure(error, site=site_id)
+                self._postpone_takeover(start_s)
+
+    def _postpone_takeover(self, failure_start_s: float) -> None:
+        """Exclude a failed attempt from the takeover delay, or all three machines would submit after a core outage."""
+        now_s = asyncio.get_running_loop().time()
+        due_since_s = now_s - self._get_batch_interval_s()
+        for delta_id, since_s in self._unqueued_since_s.items():
+            if since_s < due_since_s:
+                self._unqueued_since_s[delta_id] = min(since_s + now_s - failure_start_s, due_since_s)
 
     async def _offer_deltas(self, site_id: str) -> None:
         """Ask the core which accepted deltas it has, and record the answer.
@@ -108,7 +118,8 @@ class DeltaSubmitter:
     def _is_batch_due(self) -> bool:
         fleet, node_id = self._context.fleet, self._context.node_id
         rank = sum(peer.is_live and peer_id < node_id for peer_id, peer in self._replica.get_peers().items())
-        delay_s = self._get_batch_interval_s() + rank * fleet.deltas.takeover_delay_s
+        default_takeover_delay_s = max(MIN_DEFAULT_TAKEOVER_DELAY_S, fleet.release.generation_period_s / 20)
+        delay_s = self._get_batch_interval_s() + rank * (fleet.deltas.takeover_delay_s or default_takeover_delay_s)
         latest_s = asyncio.get_running_loop().time() - delay_s
         return any(
             since_s <= latest_s and len(self._replica.list_holders(delta_id)) >= 2

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections import Counter
 from collections.abc import Callable
 
 import msgspec
@@ -21,6 +22,7 @@ from cellcascade.node.context import NodeContext
 from cellcascade.node.log import FailureLog
 
 RELEASE_FILE = "release"
+MAX_PENDING_POLLS_PER_SITE = 2
 
 
 class ReleaseTracker:
@@ -46,6 +48,7 @@ class ReleaseTracker:
         self._poll_requests = [asyncio.Event() for _ in range(PEER_COUNT)]
         self._file_lock = asyncio.Lock()
         self._preferred_site_id = context.random.choice(context.fleet.site_ids)
+        self._pending_poll_counts: Counter[str] = Counter()
         self._core_failures = FailureLog(context.log, "core_poll_failed")
         router.add_handler(POLL_MACHINE, self._handle_machine_poll)
 
@@ -81,6 +84,8 @@ class ReleaseTracker:
             while True:
                 settings = self._context.fleet.distribution
                 for site_id in sorted(self._context.fleet.site_ids, key=self._preferred_site_id.__ne__):
+                    if self._pending_poll_counts[site_id] >= MAX_PENDING_POLLS_PER_SITE:
+                        continue
                     poll = polls.create_task(self._poll_site(site_id))
                     # The site confirms its state with a quorum, which takes a second round trip.
                     await asyncio.wait([poll], timeout=2 * settings.poll_timeout_s)
@@ -92,6 +97,7 @@ class ReleaseTracker:
 
     async def _poll_site(self, site_id: str) -> bool:
         """Return whether `site_id` confirmed the current release."""
+        self._pending_poll_counts[site_id] += 1
         try:
             await self._read_site_release(site_id)
         except SYNC_ERRORS as error:
@@ -99,6 +105,8 @@ class ReleaseTracker:
             if isinstance(error, RetryLaterError):  # It answers, so it will be the first to recover.
                 self._preferred_site_id = site_id
             return False
+        finally:
+            self._pending_poll_counts[site_id] -= 1
         self._core_failures.record_success()
         self._preferred_site_id = site_id
         return True

@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+from unittest import mock
 
 import pytest
 from hypothesis import given
@@ -106,6 +107,20 @@ async def test_weak_canary_is_rolled_back_without_reaching_other_towers(core, ha
     assert core.get_snapshot().head.restores == 1
     stages = [(event["generation"], event["stage"]) for event in core.list_events("generation_released")]
     assert stages == [(1, "all"), (2, "canary"), (3, "all")]
+
+
+@run_on_core(tower_count=100)
+async def test_verdict_interval_grows_with_the_tower_count(core, monkeypatch):
+    monkeypatch.setattr("cellcascade.core.canary.MAX_EVALUATED_REPORTS_PER_S", 50)
+    await core.client.publish_models(build_pair(1))
+    await report_share(core, 0.05)
+    with mock.patch.object(CanaryTrial, "add_reports", autospec=True, side_effect=CanaryTrial.add_reports) as spy:
+        await asyncio.sleep(2.5)
+    assert 0 < spy.call_count <= 2 * len(SITE_IDS)
+
+    await report_share(core, 0.4)
+    await asyncio.sleep(4)
+    assert core.get_snapshot().head.restores == 1
 
 
 @run_on_core(tower_count=100)

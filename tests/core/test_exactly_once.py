@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import dataclasses
 import random
 
 import msgspec
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 from cellcascade.core.leadership import Heartbeat
 from cellcascade.delta.fold import recompute_tower_patch
 from cellcascade.delta.messages import SUBMIT_BATCH, BatchChunk, Overlap
+from cellcascade.delta.records import MAX_STALENESS
 from cellcascade.link.rpc import CallError, RejectedError, RetryLaterError
 from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
 from tests.core.support import CORE_IDS, MACHINE_IDS, SITE_IDS, build_batch, build_delta, build_pair, wait_until
@@ -84,6 +86,24 @@ async def test_delta_of_a_replaced_lineage_is_recorded_as_superseded(core):
 
     report = await core.client.look_up_delta(build_delta(0).id)
     assert (report.state, report.generation) == ("superseded", 3)
+
+
+@run_on_core()
+async def test_pending_deltas_apply_after_an_import_that_replaces_only_the_hub_model(core):
+    queued, saved = build_delta(0), build_delta(1)
+    await core.submit_batch(build_batch(queued))
+    await core.client.publish_models(dataclasses.replace(build_pair(), hub=build_pair(1).hub))
+    await core.fold_deltas(saved)
+
+    assert_patch_matches(core, 3, [queued, saved])
+
+
+@run_on_core()
+async def test_import_of_a_tower_model_beyond_the_staleness_limit_starts_a_lineage(core):
+    for sequence in range(MAX_STALENESS + 1):
+        await core.fold_deltas(build_delta(sequence))
+    number = await core.client.publish_models(build_pair())
+    assert core.get_snapshot().head.lineage == number
 
 
 @run_on_core()

@@ -93,7 +93,7 @@ async def test_repeated_reordered_and_restarted_reports_are_not_counted_twice():
         (2, 2, 12),
     ]:
         await site.send_report(build_report(uptime_s, {"decisions_total": decision_count}, boot_id))
-    assert site.status.totals_by_hub_id["hub-0"]["decisions_total"] == 307
+    assert site.status.compute_hub_totals("hub-0")["decisions_total"] == 307
 
 
 @pytest.mark.parametrize("counter_count", [3, len(COUNTER_NAMES) + 2])

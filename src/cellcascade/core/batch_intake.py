@@ -104,8 +104,10 @@ class BatchIntake:
         known_ids = {*overlap.folded, *overlap.queued}
         for delta_id in offer.delta_ids:
             if delta_id not in known_ids:
-                machine_ids = {peer.node_id, *self.report_unfolded_delta(delta_id).machine_ids}
-                self._hub_reports[delta_id] = DeltaReport("saved", machine_ids=tuple(sorted(machine_ids)))
+                holder_ids = report.machine_ids if (report := self._hub_reports.get(delta_id)) else ()
+                if peer.node_id not in holder_ids:
+                    holder_ids = tuple(sorted([*holder_ids, peer.node_id]))
+                    self._hub_reports[delta_id] = DeltaReport("saved", machine_ids=holder_ids)
         for refusal in offer.refusals:
             self._hub_reports[refusal.id] = DeltaReport("refused", reason=refusal.reason)
         while len(self._hub_reports) > MAX_REPORTED_DELTA_COUNT:

@@ -9,6 +9,9 @@ from cellcascade.core.polling import repeat_step
 from cellcascade.core.replica import Replica
 from cellcascade.node.context import NodeContext
 
+MAX_EVALUATED_REPORTS_PER_S = 4500
+"""Each verdict reads every tower's report, so a larger fleet is judged less often: 9,000 towers every 2 s."""
+
 
 class CanaryMonitor:
     """Both sites follow the trial, so that a failover loses no evidence. Only the leader acts on the verdict."""
@@ -19,6 +22,7 @@ class CanaryMonitor:
         self._leadership = leadership
         self._status = status
         self._trial: CanaryTrial | None = None
+        self._next_verdict_s = 0.0
 
     async def run(self) -> None:
         await repeat_step(self._context, self._judge_canary, "canary_verdict_failed")
@@ -29,6 +33,9 @@ class CanaryMonitor:
         if canary is None:
             self._trial = None
             return
+        if now_s < self._next_verdict_s:
+            return
+        self._next_verdict_s = now_s + self._status.count_connected_towers() / MAX_EVALUATED_REPORTS_PER_S
         if self._trial is None or self._trial.generation != canary:
             is_learned = base.manifests[canary].kind == "learned"
             self._trial = CanaryTrial(canary, is_learned, fleet.learning.escalation_share, now_s)

@@ -73,7 +73,7 @@ class Dashboard:
             yield Sample("released_generation", release.released)
             yield Sample("canary_generation", release.canary or 0)
         for hub in (await self._get_summary()).hubs:
-            totals = self._fleet_status.totals_by_hub_id.get(hub.id, {})
+            totals = self._fleet_status.compute_hub_totals(hub.id)
             for key, value in (_compute_hub_gauges(hub, release.released if release else 0) | totals).items():
                 yield Sample(f"fleet_{key}", value, {"hub": hub.id})
 

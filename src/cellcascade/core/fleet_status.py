@@ -1,6 +1,9 @@
 """A core site's in-memory record of the newest report of every tower and hub machine."""
 
 import asyncio
+from collections import OrderedDict
+
+import msgspec
 
 from cellcascade.link.rpc import Empty, Peer, Router
 from cellcascade.node.context import NodeContext
@@ -19,42 +22,62 @@ DISCONNECT_INTERVAL_COUNT = 5
 """A node is disconnected after this many report intervals without a report."""
 
 
+class _NodeReports(msgspec.Struct, gc=False):
+    """Reports of one boot of a node. Rates and totals are computed from them on demand, not for each report."""
+
+    newest: NodeReport
+    previous: NodeReport
+    counted: NodeReport
+    """The newest report that the hub's totals include. The first report of a boot only sets this baseline."""
+    received_s: float
+
+
 class FleetStatus:
     def __init__(self, context: NodeContext, router: Router) -> None:
         self._context = context
-        self._states: dict[str, NodeState] = {}
+        self._reports: dict[str, _NodeReports] = {}
         """Includes disconnected nodes, so that the fallbacks of an outage are counted when it ends."""
+        self._connected_towers: OrderedDict[str, _NodeReports] = OrderedDict()
+        """Ordered by `received_s`, so that expiry visits no connected node."""
+        self._connected_machines: OrderedDict[str, _NodeReports] = OrderedDict()
         self._fleet = context.fleet
-        self.totals_by_hub_id: dict[str, dict[str, int]] = {}
-        """The growth of the towers' counters since this site started. A tower's restart does not lower it."""
+        self._totals_by_hub_id: dict[str, dict[str, int]] = {}
         router.add_handler(REPORT_HUB, self._handle_report)
         router.add_handler(GET_FLEET_SUMMARY, self._handle_summary_request)
         router.add_handler(LIST_TOWERS, self._handle_tower_query)
 
+    def count_connected_towers(self) -> int:
+        self._expire_nodes()
+        return len(self._connected_towers)
+
     def get_tower_reports(self) -> dict[str, NodeReport]:
         """Return the newest report of each connected tower."""
-        towers_by_id = self._context.fleet.towers_by_id
-        return {
-            node_id: state.report for node_id, state in self._get_connected_states().items() if node_id in towers_by_id
-        }
+        self._expire_nodes()
+        return {tower_id: reports.newest for tower_id, reports in self._connected_towers.items()}
+
+    def compute_hub_totals(self, hub_id: str) -> dict[str, int]:
+        """Return the growth of the hub's towers' counters since this site started. A restart does not lower it."""
+        for tower in self._context.fleet.towers_by_hub_id.get(hub_id, ()):
+            if reports := self._reports.get(tower.id):
+                self._update_totals(hub_id, reports)
+        return self._totals_by_hub_id.get(hub_id, {})
 
     def create_summarizer(self) -> FleetSummarizer:
         """The result holds an immutable snapshot, so another thread may use it."""
-        return FleetSummarizer(self._context.fleet, self._get_connected_states())
+        self._expire_nodes()
+        connected = {**self._connected_towers, **self._connected_machines}
+        states = {node_id: NodeState(reports.newest, reports.previous) for node_id, reports in connected.items()}
+        return FleetSummarizer(self._context.fleet, states)
 
     async def _handle_report(self, peer: Peer, report: HubReport) -> Empty:
         fleet, now_s = self._context.fleet, asyncio.get_running_loop().time()
-        if fleet is not self._fleet:
-            self._fleet = fleet
-            self._states = {node_id: state for node_id, state in self._states.items() if fleet.get_role(node_id)}
         hub_id = fleet.get_hub(peer.node_id).id
-        totals = self.totals_by_hub_id.setdefault(hub_id, dict.fromkeys(COUNTER_NAMES, 0))
-        self._store_report(peer.node_id, report.machine, now_s)
+        self._store_report(self._connected_machines, peer.node_id, report.machine, now_s)
         for tower_id, tower_report in report.towers.items():
-            if fleet.is_tower_of_hub(tower_id, hub_id):
-                increments = self._store_report(tower_id, tower_report, now_s)
-                for name, increment in zip(COUNTER_NAMES, increments, strict=False):
-                    totals[name] += increment
+            if not fleet.is_tower_of_hub(tower_id, hub_id):
+                continue
+            if previous_boot := self._store_report(self._connected_towers, tower_id, tower_report, now_s):
+                self._update_totals(hub_id, previous_boot)
         return Empty()
 
     async def _handle_summary_request(self, peer: Peer, request: Empty) -> FleetSummary:
@@ -63,22 +86,39 @@ class FleetStatus:
     async def _handle_tower_query(self, peer: Peer, query: TowerQuery) -> TowerList:
         return self.create_summarizer().list_towers(query.id)
 
-    def _store_report(self, node_id: str, report: NodeReport, now_s: float) -> list[int]:
-        """Return the growth of the counters. The first report of a boot only sets their baseline."""
-        previous = self._states.get(node_id)
-        if previous is None or previous.report.boot_id != report.boot_id:
-            self._states[node_id] = NodeState(report, now_s)
-            return []
-        interval_s = (report.uptime_ms - previous.report.uptime_ms) / 1000
-        if interval_s <= 0:
-            return []
-        pairs = zip(report.counters[: len(COUNTER_NAMES)], previous.report.counters, strict=False)
-        increments = [new - old if new > old else 0 for new, old in pairs]
-        increments += [0] * (len(COUNTER_NAMES) - len(increments))
-        self._states[node_id] = NodeState(report, now_s, tuple(increment / interval_s for increment in increments))
-        return increments
+    def _store_report(
+        self, connected: OrderedDict[str, _NodeReports], node_id: str, report: NodeReport, now_s: float
+    ) -> _NodeReports | None:
+        """If `report` is the first of a new boot, return the reports that it replaces."""
+        reports, replaced = self._reports.get(node_id), None
+        if reports is None or reports.newest.boot_id != report.boot_id:
+            replaced = reports
+            reports = self._reports[node_id] = _NodeReports(report, report, report, now_s)
+        elif report.uptime_ms > reports.newest.uptime_ms:
+            reports.previous, reports.newest, reports.received_s = reports.newest, report, now_s
+        else:
+            return None
+        connected[node_id] = reports
+        connected.move_to_end(node_id)
+        return replaced
 
-    def _get_connected_states(self) -> dict[str, NodeState]:
-        timeout_s = DISCONNECT_INTERVAL_COUNT * self._context.fleet.telemetry.report_interval_s
-        oldest_s = asyncio.get_running_loop().time() - timeout_s
-        return {node_id: state for node_id, state in self._states.items() if state.received_s > oldest_s}
+    def _update_totals(self, hub_id: str, reports: _NodeReports) -> None:
+        if hub_id not in self._totals_by_hub_id:
+            self._totals_by_hub_id[hub_id] = dict.fromkeys(COUNTER_NAMES, 0)
+        totals = self._totals_by_hub_id[hub_id]
+        for name, increment in zip(COUNTER_NAMES, reports.newest.compute_increments(reports.counted), strict=True):
+            totals[name] += increment
+        reports.counted = reports.newest
+
+    def _expire_nodes(self) -> None:
+        """Delete the nodes that the fleet file no longer lists, and disconnect those without a recent report."""
+        fleet = self._context.fleet
+        if fleet is not self._fleet:
+            self._fleet = fleet
+            for node_id in [node_id for node_id in self._reports if fleet.get_role(node_id) is None]:
+                for table in (self._reports, self._connected_towers, self._connected_machines):
+                    table.pop(node_id, None)
+        oldest_s = asyncio.get_running_loop().time() - DISCONNECT_INTERVAL_COUNT * fleet.telemetry.report_interval_s
+        for connected in (self._connected_towers, self._connected_machines):
+            while connected and next(iter(connected.values())).received_s <= oldest_s:
+                connected.popitem(last=False)

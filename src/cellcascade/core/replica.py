@@ -14,7 +14,7 @@ from cellcascade.core.replicated_blobs import PIN_PROPOSAL, MissingBlobs, Propos
 from cellcascade.core.state import CoreState, Snapshot, select_canaries
 from cellcascade.core.store import Record, Store
 from cellcascade.delta.id_set import DeltaIdSet
-from cellcascade.delta.records import Receipt
+from cellcascade.delta.records import MAX_STALENESS, Receipt
 from cellcascade.generation.manifest import Manifest, ModelRef, Signed
 from cellcascade.generation.model_store import save_model
 from cellcascade.generation.signing import compute_manifest_hash, sign_record
@@ -26,6 +26,8 @@ from cellcascade.storage.blob_ref import compute_blob_ref
 from cellcascade.storage.blob_store import MissingBlobError
 
 RECENT_MANIFEST_COUNT = 256
+MIN_READ_INTERVAL_S = 0.1
+"""Bounds the rate of quorum reads, which cost CPU time on all three nodes, for any number of polling hubs."""
 
 
 class ConflictError(RetryLaterError):
@@ -66,6 +68,7 @@ class Replica:
         self._fleet_status = fleet_status
         self._read_lock = asyncio.Lock()
         self._started_read_count = 0
+        self._next_read_s = 0.0
         self._finished_read: tuple[int, Exception | None] = (0, None)
         router.add_handler(PIN_PROPOSAL, self._handle_proposal)
 
@@ -74,6 +77,9 @@ class Replica:
         earlier_read_count = self._started_read_count
         async with self._read_lock:
             if self._finished_read[0] <= earlier_read_count:
+                loop = asyncio.get_running_loop()
+                await asyncio.sleep(self._next_read_s - loop.time())
+                self._next_read_s = loop.time() + MIN_READ_INTERVAL_S
                 self._started_read_count += 1
                 try:
                     await self._load_record(await self._store.read_record("state"))
@@ -159,7 +165,7 @@ class Replica:
             number=number,
             parent_hash=compute_manifest_hash(base.signed_manifests[parent.number]) if parent else None,
             kind=draft.kind,
-            lineage=number if draft.kind == "import" else base.manifests[draft.restores or number - 1].lineage,
+            lineage=_select_lineage(base, draft, number),
             restores=draft.restores,
             tower=_build_model_ref(draft.pair.tower, draft.tower_patch, parent.tower if parent else None),
             hub=_build_model_ref(draft.pair.hub, draft.hub_patch, parent.hub if parent else None),
@@ -221,6 +227,18 @@ class Replica:
 
     def _log_release(self, manifest: Manifest, stage: str) -> None:
         self._context.log.emit_event("generation_released", generation=manifest.number, stage=stage, kind=manifest.kind)
+
+
+def _select_lineage(base: Snapshot, draft: Draft, number: int) -> int:
+    """An import starts a lineage, unless it repeats a recent tower model. Pending deltas then apply like stale ones."""
+    if draft.kind != "import":
+        return base.manifests[draft.restores or number - 1].lineage
+    head, tower_spec = base.head, compute_spec_ref(draft.pair.tower.spec)
+    if head is not None and head.feature_count == draft.pair.hub.spec.feature_count:
+        recent = (manifest for manifest in base.manifests.values() if manifest.number >= head.number - MAX_STALENESS)
+        if any(manifest.lineage == head.lineage and manifest.tower.spec == tower_spec for manifest in recent):
+            return head.lineage
+    return number
 
 
 def _build_model_ref(model: Model, patch: bytes | None, parent: ModelRef | None) -> ModelRef:

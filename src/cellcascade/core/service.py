@@ -28,7 +28,7 @@ class CoreService:
         self.fleet_status = FleetStatus(context, site_router)
         self.replica = replica = Replica(context, transport, router, store, signing_key, self.fleet_status)
         self._runners = [Maintenance(context, replica).run]
-        leadership = Leadership(context, store, lambda: len(self.fleet_status.get_tower_reports()))
+        leadership = Leadership(context, store, self.fleet_status.count_connected_towers)
         intake = BatchIntake(context, site_router, replica, leadership)
         importer = Importer(context, site_router, replica, leadership)
         self.get_status = OperatorService(context, site_router, replica, leadership, intake).get_status

@@ -1,5 +1,6 @@
 """A node's or an operator's credential directory, and the checks on a peer's certificate."""
 
+import functools
 import ssl
 import time
 from dataclasses import dataclass
@@ -17,6 +18,8 @@ IDENTITY_FILE = "identity.pem"
 """The certificate and its private key. They share a file so that one rename renews both."""
 VERIFY_KEY_FILE = "generation.pub"
 SIGNING_KEY_FILE = "generation.key"
+
+_parse_certificate_time = functools.lru_cache(maxsize=1024)(ssl.cert_time_to_seconds)
 
 
 def format_server_name(node_id: str) -> str:
@@ -119,7 +122,7 @@ class PeerCertificate:
             peer = Peer(subject["commonName"], Role(subject["organizationalUnitName"]))
         except (KeyError, ValueError) as error:
             raise RejectedError(f"certificate subject {subject} names no node ID and role") from error
-        return cls(peer, f"{int(fields['serialNumber'], 16):x}", ssl.cert_time_to_seconds(fields["notAfter"]))
+        return cls(peer, f"{int(fields['serialNumber'], 16):x}", _parse_certificate_time(fields["notAfter"]))
 
     def check_membership(self, fleet: Fleet) -> None:
         """Raise RejectedError if the certificate is revoked or expired, or if `fleet` does not list its node."""

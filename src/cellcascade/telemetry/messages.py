@@ -5,7 +5,7 @@ from typing import Annotated
 import msgspec
 
 from cellcascade.client_protocol import FallbackReason
-from cellcascade.config.fleet import NodeId, Role
+from cellcascade.config.fleet import Role
 from cellcascade.link.rpc import Empty, Method
 
 LINK_COUNTERS = ("link_bytes_total:up", "link_bytes_total:down")
@@ -38,6 +38,12 @@ class NodeReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     outbox_deltas: Unsigned = 0
     certificate_expiry_timestamp_seconds: Unsigned = 0
 
+    def compute_increments(self, earlier: "NodeReport") -> list[int]:
+        """Return the growth of each of COUNTER_NAMES since `earlier`, a report of the same boot."""
+        pairs = zip(self.counters[: len(COUNTER_NAMES)], earlier.counters, strict=False)
+        increments = [new - old if new > old else 0 for new, old in pairs]
+        return increments + [0] * (len(COUNTER_NAMES) - len(increments))
+
 
 GAUGE_NAMES = NodeReport.__struct_fields__[3:]
 """The fields after `counters` are named after their keys in `NodeContext.metrics`."""
@@ -45,7 +51,8 @@ GAUGE_NAMES = NodeReport.__struct_fields__[3:]
 
 class HubReport(msgspec.Struct, frozen=True, array_like=True):
     machine: NodeReport
-    towers: dict[NodeId, NodeReport]
+    towers: dict[str, NodeReport]
+    """By tower ID. The core ignores the IDs that are not towers of the sender's hub."""
 
 
 REPORT_TOWER = Method("telemetry.tower.v1", NodeReport, Empty, (Role.TOWER,))

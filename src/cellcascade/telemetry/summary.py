@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
+from functools import cached_property
 
 import msgspec
 
@@ -13,11 +14,16 @@ from cellcascade.link.rpc import Empty, Method
 from cellcascade.telemetry.messages import COUNTER_NAMES, FALLBACK_REASONS, LINK_COUNTERS, NodeReport
 
 
-class NodeState(msgspec.Struct, frozen=True, gc=False):
+class NodeState(msgspec.Struct, frozen=True, dict=True):
     report: NodeReport
-    received_s: float
-    rates: tuple[float, ...] = (0.0,) * len(COUNTER_NAMES)
-    """The growth per second of each of COUNTER_NAMES since the previous report."""
+    previous_report: NodeReport
+    """Equal to `report` if that is the first of its boot."""
+
+    @cached_property
+    def rates(self) -> list[float]:
+        """The growth per second of each of COUNTER_NAMES since the previous report."""
+        interval_s = max(self.report.uptime_ms - self.previous_report.uptime_ms, 1) / 1000
+        return [increment / interval_s for increment in self.report.compute_increments(self.previous_report)]
 
 
 class Traffic(msgspec.Struct, frozen=True):

@@ -62,6 +62,16 @@ def check_history(directory: Annotated[Path, typer.Argument(help="Output directo
         raise typer.Exit(1)
 
 
+@lab_app.command("overload")
+def print_overload(directory: Annotated[Path, typer.Argument(help="Output directory of a run.")]) -> None:
+    """Print the goodput, capacity, fairness and recovery time of a run on this machine, as JSON."""
+    import msgspec
+
+    from cellcascade.lab.overload import measure_overload
+
+    typer.echo(msgspec.json.format(msgspec.json.encode(measure_overload(directory))))
+
+
 @lab_app.command("prepare")
 def prepare_hosts(
     scenario_path: ScenarioArgument,

@@ -156,6 +156,10 @@ class TowerHistory:
         masks = (self._is_decided, self._is_low_confidence, self._is_on_time)
         return TowerRow(self._tower_id, *(int(mask.sum()) for mask in masks))
 
+    def get_escalation_times_s(self) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+        """Return the scheduled times of the low-confidence rows, and of those that were escalated on time."""
+        return self._scheduled_s[self._is_low_confidence], self._scheduled_s[self._is_on_time]
+
     def get_max_send_lag_ms(self) -> float:
         return float(self._requests["send_lag_us"][~self._is_stopped].max(initial=0)) / 1000
 

@@ -1,0 +1,32 @@
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from cellcascade.client import FallbackReason, Source
+from cellcascade.lab import overload
+from cellcascade.lab.scenario import Phase, QuotaSettings, Scenario
+from tests.checker.synthetic_history import ROWS_PER_S, SyntheticHistory
+
+
+@pytest.mark.parametrize(("total", "expected"), [(3, [1, 1, 1]), (12, [5, 2, 5]), (17, [9, 2, 6]), (28, [20, 2, 6])])
+def test_fair_shares_are_max_min_fair(total, expected):
+    assert overload.compute_fair_shares(np.array([20.0, 2.0, 6.0]), total).tolist() == expected
+
+
+def test_overload_figures_come_from_the_peak_and_the_remaining_cores(tmp_path, monkeypatch):
+    history = SyntheticHistory()
+    history.add_fault("kill", "m0", 2, 9)
+    start, end = 3 * ROWS_PER_S, 7 * ROWS_PER_S
+    shed_rows = history.decisions[start : end + 25]
+    shed_rows["tower_confidence"] = 0
+    shed_rows["source"], shed_rows["reason"] = Source.LOCAL_FALLBACK, FallbackReason.HUB_OVERLOADED
+    history.decisions["source"][start:end:4] = Source.ESCALATED
+    history.check(tmp_path)
+    scenario = Scenario(name="synthetic", phases=(Phase(duration_s=12),), quotas=QuotaSettings(hub_cores=0.5))
+    monkeypatch.setattr(overload, "load_plan", lambda _: SimpleNamespace(scenario=scenario))
+    # Each model call takes 16 s, so the best rate is that of 512 rows.
+    monkeypatch.setattr(overload, "time", SimpleNamespace(perf_counter=iter(range(0, 1000, 16)).__next__))
+    figures = overload.measure_overload(tmp_path)
+    assert (figures.start_s, figures.end_s, figures.recovery_seconds) == (3, 7, 0.3)
+    assert (figures.demand_rows_per_s, figures.goodput_rows_per_s, figures.capacity_rows_per_s) == (100, 25, 32)

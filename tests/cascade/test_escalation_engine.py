@@ -7,6 +7,7 @@ from hypothesis import strategies as st
 
 from cellcascade.client_protocol import FallbackReason
 from cellcascade.config.cascade import CascadeSettings
+from cellcascade.escalation_protocol import RESPONSE_HEADER
 from cellcascade.hub.escalation_engine import EscalationEngine
 from tests.cascade.support import (
     compute_expected,
@@ -46,6 +47,10 @@ class CostlyHub:
                 answered[tower_ids[index]] += len(probabilities)
         return answered
 
+    def get_rate_limit(self):
+        (response,) = self.engine.answer_requests([encode_request(1, FEATURES[:0])], str)
+        return RESPONSE_HEADER.unpack(response)[-1]
+
     def _add_cost(self, compute_logits):
         def compute_slowly(features):
             self.now_s += self._call_cost_s + 1e-4 * len(features)
@@ -68,6 +73,25 @@ def test_overload_is_shared_max_min_fairly_within_the_time_limit():
     assert answered.pop("quiet") == 3 * 50
     assert max(answered.values()) < 1.02 * min(answered.values())
     assert 0.008 < hub.now_s / 50 < 0.012
+
+
+def test_rate_limit_converges_on_the_max_min_fair_rate_and_ends_with_the_overload():
+    hub, quiet_demands = CostlyHub(), {f"quiet{index}": 2 for index in range(10)}
+    hub.serve_demands(quiet_demands | {f"busy{index}": 40 for index in range(8)}, 20)
+    for _ in range(100):
+        row_count = round(hub.get_rate_limit() * 0.009)
+        hub.serve_demands(quiet_demands | {f"busy{index}": row_count for index in range(8)}, 5)
+    assert 1000 <= hub.get_rate_limit() < 1500  # The busy towers share 7,800 rows/s.
+    hub.now_s += 0.5
+    assert hub.get_rate_limit() == 0
+
+
+@pytest.mark.parametrize(("settings", "batch_count"), [({}, 4), ({"hub_rate_limit": False}, 20)])
+def test_no_rate_limit_after_a_short_backlog_or_when_it_is_disabled(settings, batch_count):
+    hub = CostlyHub(**settings)
+    for _ in range(5):
+        hub.serve_demands({f"tower{index}": 30 for index in range(10)}, batch_count)
+        assert hub.get_rate_limit() == 0
 
 
 def test_model_with_a_high_cost_per_call_keeps_an_efficient_batch():

@@ -10,7 +10,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from cellcascade.client_protocol import FallbackReason, Source, get_decision_dtype
-from cellcascade.escalation_protocol import REQUEST_HEADER, RESPONSE_HEADER
+from cellcascade.escalation_protocol import REQUEST_HEADER, RESPONSE_HEADER, RESPONSE_STATUS
 from cellcascade.tower.decision_row import DecisionRow
 from cellcascade.tower.escalator import Escalator
 from tests.cascade.support import (
@@ -71,6 +71,13 @@ class Cascade:
         for _ in range(row_count):
             self.add_rows([0.1])
             self.advance_time(interval_ms)
+
+    def set_rate_limits(self, **rate_limits):
+        self.alter_response = lambda machine_id, response: (
+            response[: REQUEST_HEADER.size]
+            + RESPONSE_STATUS.pack(FallbackReason.NONE, rate_limits.get(machine_id, 0))
+            + response[RESPONSE_HEADER.size :]
+        )
 
     def collect_reasons(self):
         self.advance_time(60)
@@ -206,7 +213,7 @@ def test_rows_are_not_hedged_while_every_machine_sheds():
     cascade = Cascade()
     cascade.alter_response = lambda _, response: (
         response[: REQUEST_HEADER.size]
-        + bytes([FallbackReason.HUB_OVERLOADED])
+        + RESPONSE_STATUS.pack(FallbackReason.HUB_OVERLOADED, 0)
         + response[RESPONSE_HEADER.size :][: 4 * CLASS_COUNT]
     )
     cascade.apply_load(1000)
@@ -214,6 +221,60 @@ def test_rows_are_not_hedged_while_every_machine_sheds():
     assert set(reasons) == {FallbackReason.NONE, FallbackReason.HUB_OVERLOADED}
     assert reasons[FallbackReason.NONE] == len(cascade.requests)
     assert cascade.context.metrics["hedges_total"] < 0.1 * len(cascade.requests)
+
+
+def test_rows_beyond_the_rate_limits_are_shed_unsent_until_the_limits_end():
+    cascade = Cascade()
+    cascade.set_rate_limits(a=20, b=40, c=60)
+    cascade.apply_load(1250, interval_ms=4)
+    assert Counter(cascade.requests) == pytest.approx({"a": 100, "b": 200, "c": 300}, abs=10)
+    assert Counter(cascade.collect_reasons())[FallbackReason.HUB_OVERLOADED] == 1250 - len(cascade.requests)
+    cascade.set_rate_limits()
+    cascade.apply_load(500)
+    assert set(cascade.collect_reasons()[1300:]) == {FallbackReason.NONE}
+
+
+def test_rate_limit_admits_the_bursts_of_a_tower_below_it():
+    cascade = Cascade()
+    cascade.set_rate_limits(a=50, b=50, c=50)
+    cascade.apply_load(30, interval_ms=30)
+    for _ in range(5):
+        cascade.apply_load(60)
+        cascade.advance_time(600)
+    assert set(cascade.collect_reasons()) == {FallbackReason.NONE}
+
+
+def test_rows_beyond_one_rate_limit_go_to_a_worker_without_a_limit():
+    cascade = Cascade()
+    cascade.set_rate_limits(a=1, b=1)
+    cascade.list_delays_ms = lambda machine_id: [30 if machine_id == "c" else 12]
+    cascade.apply_load(2000)
+    assert set(cascade.collect_reasons()[1000:]) == {FallbackReason.NONE}
+
+
+@pytest.mark.parametrize(("least_confident_first", "expected_confidence"), [(True, 0.04), (False, 0.1)])
+def test_rate_limit_is_spent_on_the_least_confident_batches(least_confident_first, expected_confidence):
+    cascade = Cascade(least_confident_first=least_confident_first)
+    cascade.set_rate_limits(a=20, b=20, c=20)
+    confidences = np.random.default_rng(1).uniform(0, 0.2, 2000)
+    for confidence in confidences:
+        cascade.add_rows([confidence])
+        cascade.advance_time(5)
+    is_escalated = np.array(cascade.collect_reasons()) == FallbackReason.NONE
+    assert confidences[is_escalated].mean() == pytest.approx(expected_confidence, abs=0.015)
+
+
+def test_dead_machine_gets_no_rows_while_the_others_are_overloaded():
+    cascade, random = Cascade(), Random(1)
+    cascade.set_rate_limits(a=100, b=100, c=100)
+    cascade.list_delays_ms = lambda _: [random.randint(20, 40)]
+    cascade.apply_load(500)
+    cascade.list_delays_ms = lambda machine_id: [] if machine_id == "a" else [random.randint(20, 40)]
+    cascade.apply_load(600)
+    cascade.requests.clear()
+    cascade.apply_load(2000)
+    assert set(cascade.requests) == {"b", "c"}
+    assert FallbackReason.TIMEOUT not in cascade.collect_reasons()[1100:]
 
 
 def test_rows_fall_back_at_once_without_a_session():

@@ -33,3 +33,5 @@ class CascadeSettings(Section, frozen=True):
     """Apply `hub_batch_limit_ms`. If false, a hub worker computes every row that it has accepted, however late."""
     fair_shedding: bool = True
     """Share an overloaded hub worker max-min fairly among towers. If false, compute rows in arrival order."""
+    hub_rate_limit: bool = True
+    """A hub worker that keeps shedding limits each tower's rate, and towers shed the excess without sending it."""

@@ -8,13 +8,15 @@ from numpy.typing import NDArray
 
 from cellcascade.client_protocol import FallbackReason
 from cellcascade.config.cascade import CascadeSettings
-from cellcascade.escalation_protocol import FORMAT_VERSION, GENERATION_KEY
+from cellcascade.escalation_protocol import FORMAT_VERSION, GENERATION_KEY, RESPONSE_STATUS
+from cellcascade.hub.rate_controller import RateController
 from cellcascade.hub.request_batch import GenerationRows, RequestBatch, RowSelection
 from cellcascade.model.served_model import ServedModel
 
 _MIN_SLICE_ROWS = 64
 """The time limit is checked between slices of rows. With fewer rows, reading the weights dominates the cost."""
-_USAGE_TIME_CONSTANT_S = 1.0
+_USAGE_TIME_CONSTANT_S = 3.0
+_USAGE_DECAY_INTERVAL_S = 0.1
 
 
 class EscalationEngine:
@@ -30,6 +32,7 @@ class EscalationEngine:
         self._usage: dict[str, float] = {}
         """Rows that each tower was given in contended batches, with exponential decay."""
         self._usage_time_s = get_time_s()
+        self._rate_controller = RateController()
 
     def set_models(self, models: Iterable[ServedModel]) -> None:
         """Serve exactly `models`. Another thread may call this."""
@@ -47,23 +50,31 @@ class EscalationEngine:
         """Return one response for each request of `batch`. `get_tower_id` maps a request's index to its sender."""
         responses, groups = batch.headers, batch.decode_rows()
         for index in batch.unavailable_indices:
-            responses[index] += FallbackReason.GENERATION_UNAVAILABLE.to_bytes()
+            responses[index] += RESPONSE_STATUS.pack(FallbackReason.GENERATION_UNAVAILABLE, 0)
         row_count = answered_count = sum(len(group.features) for group in groups)
         limit_s = self.settings.hub_batch_limit_ms / 1e3
-        if self.settings.hub_shedding and row_count > max(self._rows_per_s * limit_s, _MIN_SLICE_ROWS):
+        capacity_rows = max(self._rows_per_s * limit_s, _MIN_SLICE_ROWS)
+        if self.settings.hub_shedding and row_count > capacity_rows:
             answered_count = self._compute_until_limit(groups, get_tower_id, limit_s)
         elif row_count:
             parts = [(group, slice(None)) for group in groups if len(group.features)]
             self._rows_per_s = self._compute_slice(parts, row_count)
         self.answered_row_count += answered_count
         self.shed_row_count += row_count - answered_count
-        reason = (FallbackReason.HUB_OVERLOADED if answered_count < row_count else FallbackReason.NONE).to_bytes()
+        controller, now_s = self._rate_controller, self._get_time_s()
+        if answered_count < row_count:
+            reason, tower_count = FallbackReason.HUB_OVERLOADED, len(set(map(get_tower_id, range(len(responses)))))
+            controller.record_shedding_batch(row_count / answered_count, self._rows_per_s / tower_count, now_s)
+        else:
+            reason = FallbackReason.NONE
+            controller.record_complete_batch(min(row_count / capacity_rows, 1), now_s)
+        status = RESPONSE_STATUS.pack(reason, controller.get_rate_limit() if self.settings.hub_rate_limit else 0)
         for group in groups:
             results, row_bytes, offset = group.probabilities.tobytes(), 4 * group.model.gate.class_count, 0
             for index, count, answered in zip(
                 group.request_indices, group.row_counts, group.answered_counts, strict=True
             ):
-                responses[index] += reason + results[offset : offset + answered * row_bytes]
+                responses[index] += status + results[offset : offset + answered * row_bytes]
                 offset += count * row_bytes
         return responses
 
@@ -110,10 +121,10 @@ class EscalationEngine:
         """Order rows by the usage that their tower reaches with them, which is max-min fair at every prefix."""
         if not self.settings.fair_shedding:
             return np.arange(sum(row_counts))
-        now_s = self._get_time_s()
-        decay = math.exp((self._usage_time_s - now_s) / _USAGE_TIME_CONSTANT_S)
-        self._usage = {tower_id: usage * decay for tower_id, usage in self._usage.items() if usage * decay > 0.1}
-        self._usage_time_s = now_s
+        if (now_s := self._get_time_s()) >= self._usage_time_s + _USAGE_DECAY_INTERVAL_S:
+            decay = math.exp((self._usage_time_s - now_s) / _USAGE_TIME_CONSTANT_S)
+            self._usage = {tower_id: usage * decay for tower_id, usage in self._usage.items() if usage * decay > 0.1}
+            self._usage_time_s = now_s
         planned_usage = self._usage.copy()
         offsets, row_index = [], 0
         for tower_id, count in zip(tower_ids, row_counts, strict=True):

@@ -110,12 +110,14 @@ class Escalator:
     def handle_response(self, payload: bytes, now_ns: int) -> None:
         if len(payload) < RESPONSE_HEADER.size:
             return
-        version, generation, exchange_id, code = RESPONSE_HEADER.unpack_from(payload)
+        version, generation, exchange_id, code, rate_limit = RESPONSE_HEADER.unpack_from(payload)
         exchange = self._exchanges.pop(exchange_id, None)
         if exchange is None or version != FORMAT_VERSION or generation != exchange.generation:
             return
         self._hedge_policy.record_response(exchange.sent_ns)
-        is_overloaded = code == FallbackReason.HUB_OVERLOADED
+        if rate_limit != exchange.worker.rate_limit:
+            exchange.worker.set_rate_limit(rate_limit, now_ns)
+        is_overloaded = code == FallbackReason.HUB_OVERLOADED or rate_limit > 0
         self._selector.record_response(exchange.worker, now_ns - exchange.sent_ns, is_overloaded, now_ns)
         if code and not is_overloaded:
             self._selector.record_failure(exchange.worker)
@@ -158,6 +160,13 @@ class Escalator:
             if worker is None or is_hub_silent:
                 self.deliver_fallbacks(rows, FallbackReason.HUB_UNREACHABLE)
                 return
+            if worker.rate_limit:
+                worker = self._selector.select_worker_with_credit(
+                    self._get_relative_confidence(rows[:datagram_rows]), now_ns
+                )
+                if worker is None:
+                    self.deliver_fallbacks(rows, FallbackReason.HUB_OVERLOADED)
+                    return
             credit_bytes = link.get_escalation_credit_bytes() - overhead_bytes
             row_count = min(datagram_rows, credit_bytes // (request_row_bytes + response_row_bytes))
             if row_count <= 0:
@@ -166,6 +175,13 @@ class Escalator:
                 return
             self._start_batch(_Batch(rows[:row_count], worker), now_ns)
             rows = rows[row_count:]
+
+    def _get_relative_confidence(self, rows: list[DecisionRow]) -> float:
+        """Return the median confidence of the sorted `rows`, as a share of its threshold."""
+        if not self._context.fleet.cascade.least_confident_first:
+            return 0.0
+        row = rows[len(rows) // 2]
+        return row.confidence / float(row.model.gate.thresholds[row.decision_type])
 
     def _start_batch(self, batch: _Batch, now_ns: int) -> None:
         self._hedge_policy.record_batch()
@@ -183,7 +199,7 @@ class Escalator:
             or now_ns < self._link_shedding_until_ns
         ):
             return False
-        worker = self._selector.select_alternative(batch.worker.machine_id, now_ns)
+        worker = self._selector.select_alternative(batch.worker, now_ns)
         if worker is None or now_ns + worker.latency_ns / 2 > batch.expires_at_ns:
             return False
         is_sent = self._hedge_policy.acquire_hedge(batch.sent_ns, now_ns) and self._send_batch(batch, worker, now_ns)
@@ -199,6 +215,9 @@ class Escalator:
             return False
         # Wait out the usual variation in latency, unless a second attempt would then miss the deadline.
         spare_ns = min(issue_times_ns) - expired_ns - 2 * worker.latency_ns - _MIN_HEDGE_SLACK_NS
+        if worker.rate_limit:
+            worker.spend_credit(len(batch.rows), now_ns)
+            spare_ns += worker.latency_ns  # Full batches make the latency vary, and leave no time for a hedge.
         slack_ns = max(_MIN_HEDGE_SLACK_NS, min(4 * worker.deviation_ns, spare_ns))
         batch.hedge_at_ns = now_ns + worker.latency_ns + slack_ns
         batch.worker, batch.sent_ns = worker, now_ns

@@ -18,6 +18,12 @@ _LATENCY_TOLERANCE_NS = 5_000_000
 """Workers within this much of the best share the load evenly, so that towers do not converge on one worker."""
 _OVERLOAD_PENALTY_NS = 10_000_000
 _FAILURE_PENALTY_NS = 100_000_000
+_SPILLOVER_TOLERANCE_NS = 25_000_000
+"""Rows that exceed one worker's rate limit may go to any worker within this much of the best."""
+_MAX_CREDIT_NS = 1_000_000_000
+"""The depth of a worker's token bucket, as time at its rate limit. It absorbs the bursts of a tower below the limit."""
+_CREDIT_RESERVE_NS = 200_000_000
+"""The credit that a batch at the confidence threshold needs. A less confident one needs proportionally less."""
 
 
 @dataclass(slots=True, eq=False)
@@ -29,8 +35,25 @@ class HubWorker:
     sampled_at_ns: int = 0
     probed_at_ns: int = 0
     overloaded_until_ns: int = 0
+    rate_limit: int = 0
+    """The rows per second that the latest response allowed, or 0 for no limit."""
+    credit_start_ns: int = 0
+    """The credit is the time since then. Each row sent under a rate limit advances it."""
     has_failed: bool = False
     """The latest request was refused or not answered in the expected time."""
+
+    def is_overloaded(self, now_ns: int) -> bool:
+        return now_ns < self.overloaded_until_ns
+
+    def spend_credit(self, row_count: int, now_ns: int) -> None:
+        """The credit may become negative, so that a batch is not split: a datagram costs the worker time too."""
+        start_ns = max(self.credit_start_ns, now_ns - _MAX_CREDIT_NS) + row_count * 10**9 // self.rate_limit
+        self.credit_start_ns = min(start_ns, now_ns + _CREDIT_RESERVE_NS)
+
+    def set_rate_limit(self, rate_limit: int, now_ns: int) -> None:
+        if not self.rate_limit:  # A full bucket at every tower would prolong the overload.
+            self.credit_start_ns = now_ns - _CREDIT_RESERVE_NS
+        self.rate_limit = rate_limit
 
 
 class WorkerSelector:
@@ -41,6 +64,7 @@ class WorkerSelector:
         self._list_live_machines = list_live_machines
         self._workers: dict[tuple[str, int], HubWorker] = {}
         self._preferred: list[HubWorker] = []
+        self._spillover: list[HubWorker] = []
         self._failed_machine_ids: set[str] = set()
         self._refresh_at_ns = 0
         self._probe_at_ns = 0
@@ -62,12 +86,26 @@ class WorkerSelector:
             self._refresh_workers(now_ns)
         return self._context.random.choice(self._preferred) if self._preferred else None
 
-    def select_alternative(self, excluded_machine_id: str, now_ns: int) -> HubWorker | None:
-        """Return a worker on another machine that is not shedding rows, or None."""
+    def select_worker_with_credit(self, relative_confidence: float, now_ns: int) -> HubWorker | None:
+        """Return a worker whose rate limit admits a batch with `relative_confidence` (0 to 1), or None."""
+        latest_start_ns = now_ns - _CREDIT_RESERVE_NS * relative_confidence
+        workers = [
+            worker for worker in self._spillover if not worker.rate_limit or worker.credit_start_ns <= latest_start_ns
+        ]
+        return self._context.random.choice(workers) if workers else None
+
+    def select_alternative(self, previous: HubWorker, now_ns: int) -> HubWorker | None:
+        """Return a worker on another machine than `previous` that is not shedding rows, or None.
+
+        If `previous` is shedding, failed machines are excluded: they would turn each refusal into a timeout.
+        """
+        excluded_ids = {previous.machine_id}
+        if previous.is_overloaded(now_ns):
+            excluded_ids |= self._failed_machine_ids
         workers = [
             worker
             for worker in self._workers.values()
-            if worker.machine_id != excluded_machine_id and now_ns >= worker.overloaded_until_ns
+            if worker.machine_id not in excluded_ids and not worker.is_overloaded(now_ns)
         ]
         return self._context.random.choice(self._filter_fastest(workers, now_ns)) if workers else None
 
@@ -123,15 +161,22 @@ class WorkerSelector:
             for index in range(fleet.machines_by_id[machine_id].worker_count)
         }
         self._preferred = self._filter_fastest(self._workers.values(), now_ns)
+        self._spillover = self._filter_fastest(self._workers.values(), now_ns, _SPILLOVER_TOLERANCE_NS)
         self._refresh_at_ns = now_ns + _REFRESH_INTERVAL_NS
 
-    def _filter_fastest(self, workers: Collection[HubWorker], now_ns: int) -> list[HubWorker]:
-        costs_ns = [
-            worker.latency_ns
-            + _OVERLOAD_PENALTY_NS * (now_ns < worker.overloaded_until_ns)
-            + _FAILURE_PENALTY_NS * (worker.has_failed or worker.machine_id in self._failed_machine_ids)
-            for worker in workers
-        ]
-        tolerance_ns = _LATENCY_TOLERANCE_NS if self._context.fleet.cascade.latency_aware_routing else math.inf
+    def _filter_fastest(
+        self, workers: Collection[HubWorker], now_ns: int, tolerance_ns: float = _LATENCY_TOLERANCE_NS
+    ) -> list[HubWorker]:
+        costs_ns = [self._compute_cost_ns(worker, now_ns) for worker in workers]
+        if not self._context.fleet.cascade.latency_aware_routing:
+            tolerance_ns = math.inf
         limit_ns = min(costs_ns, default=0) + tolerance_ns
         return [worker for worker, cost_ns in zip(workers, costs_ns, strict=True) if cost_ns <= limit_ns]
+
+    def _compute_cost_ns(self, worker: HubWorker, now_ns: int) -> float:
+        cost_ns = worker.latency_ns + _OVERLOAD_PENALTY_NS * worker.is_overloaded(now_ns)
+        if not worker.has_failed and worker.machine_id not in self._failed_machine_ids:
+            return cost_ns
+        # When every worker has failed, one that is merely late must rank before one that is dead.
+        is_silent = now_ns - worker.sampled_at_ns > _SILENCE_MEMORY_NS
+        return cost_ns + _FAILURE_PENALTY_NS * (1 + is_silent)

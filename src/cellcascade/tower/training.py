@@ -18,7 +18,7 @@ from cellcascade.model.spec import LabelledRows, Model
 from cellcascade.model.training import compute_update, draw_batches, draw_random_integers, select_trainer
 from cellcascade.node.context import NodeContext
 
-_SLICE_CPU_S = 0.002
+_SLICE_CPU_S = 0.001
 _MAX_PENDING_ROWS = 512
 
 

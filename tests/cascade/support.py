@@ -105,6 +105,9 @@ class MemoryLink:
     def list_live_machines(self):
         return self.live_machines
 
+    def receive_datagrams(self):
+        pass
+
     def get_escalation_credit_bytes(self):
         return self.credit_bytes
 

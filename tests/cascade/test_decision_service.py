@@ -255,6 +255,17 @@ async def test_escalations_expire_after_the_polling_of_their_connection_stops(to
     assert reasons.tolist() == [FallbackReason.TIMEOUT] * 3
 
 
+async def test_response_in_the_socket_is_read_before_its_hedge_timer(tower, client):
+    await tower.activate_generation(1, threshold=2)
+    tower.held_responses = asyncio.Queue()
+    request = asyncio.create_task(client.request_decision(0, FEATURES[0]))
+    response = await tower.held_responses.get()
+    tower.link.receive_datagrams = lambda: tower.link.on_escalation_response(response)
+    tower.now_ns += 30 * 10**6
+    assert (await request).source == Source.ESCALATED
+    assert tower.context.metrics["hedges_total"] == 0
+
+
 async def test_half_closed_client_gets_its_decisions(tower):
     reader, writer = await asyncio.open_unix_connection(tower.socket_path)
     writer.write(encode_requests(FEATURES[:20]))

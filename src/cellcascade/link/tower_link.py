@@ -53,7 +53,7 @@ class TowerLink(Transport):
     async def run(self) -> None:
         loop = asyncio.get_running_loop()
         with bind_socket(socket.SOCK_DGRAM, "", 0) as self._socket:
-            loop.add_reader(self._socket, self._receive_datagrams)
+            loop.add_reader(self._socket, self.receive_datagrams)
             try:
                 await self._sessions.run()
             finally:
@@ -134,7 +134,7 @@ class TowerLink(Transport):
         except OSError:
             self._metrics["datagrams_dropped_total"] += 1
 
-    def _receive_datagrams(self) -> None:
+    def receive_datagrams(self) -> None:
         """Drain the socket, so that responses that queued during a long callback are not delayed again."""
         for _ in range(RECEIVE_BATCH_SIZE):
             try:

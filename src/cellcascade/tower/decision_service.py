@@ -49,6 +49,7 @@ class DecisionService:
         self.active: ServedModel | None = None
         """The generation for new requests. None while the tower is not ready."""
         self._context = context
+        self._link = link
         self._on_outcomes = on_outcomes
         self._get_time_ns = get_time_ns
         self._escalator = Escalator(context, link)
@@ -166,16 +167,22 @@ class DecisionService:
         deliver_errors(sink, request_ids, code, self.active.feature_count if self.active else 0)
 
     def _process_batch(self) -> None:
+        uncertain_rows = []
         if rows := self._queued_rows[:_MAX_BATCH_ROWS]:
             model = rows[0].model
             if rows[-1].model is not model:
                 rows = list(itertools.takewhile(lambda row: row.model is model, rows))
             del self._queued_rows[: len(rows)]
-            self._decide_rows(model, rows)
+            uncertain_rows = self._decide_rows(model, rows)
+        if self._escalator.get_next_timer_ns() <= self._get_time_ns():
+            self._link.receive_datagrams()  # A response that arrived during the model call must not be hedged.
+        if uncertain_rows:
+            self._escalator.add_rows(uncertain_rows)
         self._escalator.handle_timers(self._get_time_ns())
         self._schedule_timer()
 
-    def _decide_rows(self, model: ServedModel, rows: list[DecisionRow]) -> None:
+    def _decide_rows(self, model: ServedModel, rows: list[DecisionRow]) -> list[DecisionRow]:
+        """Answer the confident rows, and return those that must be escalated."""
         features: Floats = np.ndarray(
             (len(rows), model.feature_count), np.float32, b"".join([row.features for row in rows])
         )
@@ -193,22 +200,24 @@ class DecisionService:
             else:
                 confident_rows.append(row)
         self._deliver_confident_rows(confident_rows)
-        if uncertain_rows:
-            self._escalator.add_rows(uncertain_rows)
         metrics, decision_count = self._context.metrics, len(confident_rows) + len(uncertain_rows)
         metrics["decisions_total"] += decision_count
         metrics["low_confidence_total"] += len(uncertain_rows)
         if model is self.active:
             metrics["generation_decisions"] += decision_count
             metrics["generation_low_confidence"] += len(uncertain_rows)
+        return uncertain_rows
 
     def _deliver_confident_rows(self, rows: list[DecisionRow]) -> None:
         """The clock is read just before the write, because a stall after that makes a `LOCAL` answer late."""
-        late_ns = self._get_time_ns() - LOCAL_DEADLINE_NS + self._context.fleet.cascade.local_margin_ms * 1e6
-        if local_rows := [row for row in rows if row.issued_ns >= late_ns]:
+        late_ns = self._get_time_ns() - LOCAL_DEADLINE_NS + int(self._context.fleet.cascade.local_margin_ms * 1e6)
+        local_rows: list[DecisionRow] = []
+        late_rows: list[DecisionRow] = []
+        for row in rows:
+            (local_rows if row.issued_ns >= late_ns else late_rows).append(row)
+        if local_rows:
             deliver_decisions(local_rows, Source.LOCAL, FallbackReason.NONE)
-        if len(local_rows) < len(rows):
-            late_rows = [row for row in rows if not row.is_delivered]
+        if late_rows:
             self._escalator.deliver_fallbacks(late_rows, FallbackReason.LOCAL_DEADLINE)
 
     def _handle_response(self, payload: bytes) -> None:

@@ -51,6 +51,9 @@ class VirtualEscalationLink:
         context = self._node.context
         return [machine.id for machine in context.fleet.get_hub(context.node_id).machines]
 
+    def receive_datagrams(self) -> None:
+        """The virtual network has no socket buffer."""
+
     def get_escalation_credit_bytes(self) -> int:
         return self.max_payload_bytes
 

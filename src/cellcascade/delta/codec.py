@@ -45,9 +45,12 @@ class SignUpdate:
     def add_to(self, vector: Floats) -> None:
         """Add the decoded update to `vector` in place."""
         flips, hadamard = _build_transform()
+        # The matrix is the Kronecker product of its leading 16 x 16 and 8 x 8 parts. A table applies the latter.
+        byte_transforms = unpack_signs(np.arange(256, dtype=np.uint8)).reshape(-1, 8) @ hadamard[:8, :8]
         for blocks in iterate_chunks(len(self.magnitudes)):
             # Every partial sum is a small integer, so the product is exact in any order of additions.
-            values = unpack_signs(self.packed_signs[blocks]).astype(np.float32) @ hadamard
+            values = hadamard[:16, :16] @ byte_transforms.take(self.packed_signs[blocks], axis=0)
+            values = values.reshape(-1, BLOCK_SIZE)
             values *= flips[: len(values)]
             values *= self.magnitudes[blocks, None]
             chunk = vector[blocks.start * BLOCK_SIZE : blocks.stop * BLOCK_SIZE]

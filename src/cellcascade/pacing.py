@@ -15,27 +15,57 @@ ItemT = TypeVar("ItemT")
 
 _SLICE_CPU_S = 0.001
 _SLICE_BYTES = 256 << 10
-_CPU_SHARE = 0.2
+_CPU_SHARE_PER_TOWER = 0.25
+_MAX_CPU_SHARE = 0.6
+_MIN_SLEEP_S = 0.0002
+_MAX_SLEEP_COUNT = 6
+"""Bounds a pause, so that work advances in a process that is never idle."""
 
-_is_enabled = ContextVar("is_pacing_enabled", default=False)
+
+class _Pacer:
+    """Gives all paced threads together `cpu_share` of the time that the rest of the process leaves on one core."""
+
+    def __init__(self, cpu_share: float) -> None:
+        self._cpu_share = cpu_share
+        self._pause_lock = threading.Lock()
+        self._thread_state = threading.local()
+
+    def pause_if_due(self, loop_start_cpu_s: float) -> None:
+        """Pause if the thread has run for a slice, both in this loop and since its last pause in any nested one."""
+        used_s = time.thread_time() - max(loop_start_cpu_s, getattr(self._thread_state, "resumed_cpu_s", 0.0))
+        if used_s >= _SLICE_CPU_S:
+            with self._pause_lock:
+                _wait_for_idle_time(used_s * (1 / self._cpu_share - 1))
+            self._thread_state.resumed_cpu_s = time.thread_time()
 
 
-def enable_pacing() -> None:
-    """Enable pauses for the `asyncio.to_thread` calls of the current task and of the tasks that it creates."""
-    _is_enabled.set(True)
+def _wait_for_idle_time(remaining_s: float) -> None:
+    """Sleep until the process has spent `remaining_s` without using a CPU."""
+    for _ in range(_MAX_SLEEP_COUNT):
+        start_idle_s = time.monotonic() - time.process_time()
+        select.select([], [], [], remaining_s)  # `time.sleep` fails under libfaketime.
+        remaining_s -= max(0.0, time.monotonic() - time.process_time() - start_idle_s)
+        if remaining_s < _MIN_SLEEP_S:
+            return
+
+
+_pacer = ContextVar[_Pacer | None]("pacer", default=None)
+
+
+def enable_pacing(tower_count: int) -> None:
+    """Enable pauses for the `asyncio.to_thread` calls of the current context, which runs `tower_count` towers."""
+    _pacer.set(_Pacer(min(tower_count * _CPU_SHARE_PER_TOWER, _MAX_CPU_SHARE)))
 
 
 def iterate_paced(items: Iterable[ItemT]) -> Iterator[ItemT]:
-    """Yield `items`. If pacing is enabled, sleep between them so that the caller's loop uses _CPU_SHARE of a core."""
-    if not _is_enabled.get() or threading.current_thread() is threading.main_thread():
+    """Yield `items`. If pacing is enabled, a worker thread sleeps between them."""
+    if (pacer := _pacer.get()) is None or threading.current_thread() is threading.main_thread():
         yield from items
         return
-    start_s = time.thread_time()
+    start_cpu_s = time.thread_time()
     for item in items:
         yield item
-        if (used_s := time.thread_time() - start_s) >= _SLICE_CPU_S:
-            select.select([], [], [], used_s * (1 / _CPU_SHARE - 1))  # `time.sleep` fails under libfaketime.
-            start_s = time.thread_time()
+        pacer.pause_if_due(start_cpu_s)
 
 
 def iterate_paced_slices(data: bytes | memoryview) -> Iterator[memoryview]:

@@ -22,7 +22,8 @@ from cellcascade.link.credentials import Credentials, load_credentials
 from cellcascade.link.sockets import is_closed_tls_error
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import EventLog
-from cellcascade.node.process import FleetFile, open_data_directory
+from cellcascade.node.process import FleetFile, disable_huge_pages, open_data_directory
+from cellcascade.pacing import enable_pacing
 from cellcascade.storage.file_disk import FileDisk
 
 THREAD_SWITCH_INTERVAL_S = 0.0002
@@ -94,6 +95,8 @@ def _import_runner(role: Role, fleet: Fleet, options: argparse.Namespace) -> Nod
         from cellcascade.tower.daemon import preload_modules, run_tower
 
         preload_modules(fleet.learning)
+        disable_huge_pages()
+        enable_pacing(len(options.id))
         watermarks = options.watermark_directory or options.run_directory
         return lambda context, credentials: run_tower(context, credentials, options.run_directory, watermarks)
     if role == Role.HUB:

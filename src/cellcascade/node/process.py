@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import ctypes
 import fcntl
 import os
 from collections.abc import Callable, Sequence
@@ -15,6 +16,8 @@ from cellcascade.node.context import NodeContext
 from cellcascade.storage.file_disk import FileDisk
 
 FLEET_POLL_INTERVAL_S = 1.0
+
+_PR_SET_THP_DISABLE = 41
 
 
 class Component(Protocol):
@@ -39,6 +42,11 @@ def open_data_directory(directory: Path) -> FileDisk:
         raise InputError(f"another process is already running with the data directory {directory}") from error
     disk.delete_temporary_files()
     return disk
+
+
+def disable_huge_pages() -> None:
+    """Use only small pages. Clearing a huge page can occupy a CPU for milliseconds, and cannot be preempted."""
+    ctypes.CDLL(None).prctl(_PR_SET_THP_DISABLE, *map(ctypes.c_ulong, (1, 0, 0, 0)))
 
 
 @dataclass(frozen=True)

@@ -14,7 +14,6 @@ from cellcascade.model.spec import Model
 from cellcascade.model.training import DEFAULT_ONNX_TRAINER
 from cellcascade.node.context import NodeContext
 from cellcascade.node.process import run_components
-from cellcascade.pacing import enable_pacing
 from cellcascade.storage.file_disk import FileDisk
 from cellcascade.telemetry.certificate_monitor import CertificateMonitor
 from cellcascade.telemetry.http_listener import HttpListener
@@ -40,7 +39,6 @@ async def run_tower(
     context: NodeContext, credentials: Credentials, run_directory: Path, watermark_directory: Path
 ) -> None:
     """Run until cancelled, then answer the requests in progress before the link closes."""
-    enable_pacing()
     link = TowerLink(context, credentials)
     sender = DeltaSender(context, link, lambda: sync.is_downloading())
     trainer = TowerTrainer(context, sender.seal_delta)

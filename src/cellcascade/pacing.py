@@ -57,6 +57,10 @@ def enable_pacing(tower_count: int) -> None:
     _pacer.set(_Pacer(min(tower_count * _CPU_SHARE_PER_TOWER, _MAX_CPU_SHARE)))
 
 
+def is_pacing_enabled() -> bool:
+    return _pacer.get() is not None
+
+
 def iterate_paced(items: Iterable[ItemT]) -> Iterator[ItemT]:
     """Yield `items`. If pacing is enabled, a worker thread sleeps between them."""
     if (pacer := _pacer.get()) is None or threading.current_thread() is threading.main_thread():

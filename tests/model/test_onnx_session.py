@@ -1,3 +1,4 @@
+import os
 import subprocess
 import sys
 
@@ -6,6 +7,7 @@ import psutil
 import pytest
 from onnx import helper
 
+from cellcascade.model import onnx_c_api
 from cellcascade.model.onnx_c_api import OnnxRuntimeError
 from cellcascade.model.onnx_session import OnnxSession
 from cellcascade.model.tensors import TENSOR_DTYPES
@@ -46,6 +48,19 @@ def test_sessions_and_outputs_are_released():
             session.compute_outputs({"rows": constant})
         resident_bytes.append(psutil.Process().memory_info().rss)
     assert resident_bytes[-1] - resident_bytes[5] < 15 * constant.nbytes
+
+
+def test_tower_creates_a_session_at_a_lower_priority_than_its_caller(monkeypatch):
+    create_native_session, nice_values = onnx_c_api._create_session_from_array, [os.nice(0)]
+
+    def record_nice_value(*arguments):
+        nice_values.append(os.nice(0))
+        return create_native_session(*arguments)
+
+    monkeypatch.setattr(onnx_c_api, "_create_session_from_array", record_nice_value)
+    monkeypatch.setattr(onnx_c_api, "is_pacing_enabled", lambda: True)
+    create_session(np.ones((2, 2), np.float32))
+    assert nice_values == [os.nice(0), min(os.nice(0) + 10, 19)]
 
 
 def test_serving_and_training_do_not_import_the_module_that_holds_the_gil():

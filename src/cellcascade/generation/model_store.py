@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from cellcascade.model.allocation import allocate_bytes
 from cellcascade.model.spec import Model, ModelSpec
 from cellcascade.model.tensors import assemble_model, collect_blobs, compute_spec_ref, decode_spec
 from cellcascade.pacing import iterate_paced
@@ -48,7 +49,7 @@ def has_model(blobs: BlobStore, spec_ref: BlobRef) -> bool:
 
 
 def _copy_blob(blobs: BlobStore, ref: BlobRef) -> memoryview:
-    buffer = np.empty(ref.size_bytes, np.uint8)
+    buffer = allocate_bytes(ref.size_bytes)
     for offset in iterate_paced(range(0, ref.size_bytes, COPY_SLICE_BYTES)):
         data = blobs.read_range(ref.sha256, offset, COPY_SLICE_BYTES)
         if data is None:

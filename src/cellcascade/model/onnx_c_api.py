@@ -10,6 +10,7 @@ import math
 import os
 import weakref
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from ctypes import POINTER, c_char_p, c_int, c_int64, c_size_t, c_void_p
 from pathlib import Path
 from typing import Any
@@ -17,7 +18,10 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from cellcascade.pacing import is_pacing_enabled
+
 _API_VERSION = 24
+_LOADER_NICE_INCREMENT = 10
 _FATAL_LOG_SEVERITY = 4  # Errors are raised too, and stderr holds only JSON lines.
 _DTYPE_NAMES = {1: "f4", 2: "u1", 3: "i1", 4: "u2", 5: "i2", 6: "i4", 7: "i8", 9: "?", 10: "f2", 11: "f8"}
 _DTYPES = {element_type: np.dtype(name) for element_type, name in _DTYPE_NAMES.items()}
@@ -111,7 +115,7 @@ class NativeSession:
             _check_status(_set_session_log_severity_level(options, _FATAL_LOG_SEVERITY))
             _check_status(_disable_mem_pattern(options))  # It would cache one allocation plan for each batch size.
             _check_status(_add_external_initializers(options, _encode_names(constants), values, len(values)))
-            self._session = _get_pointer(_create_session_from_array, _ENVIRONMENT, graph, len(graph), options)
+            self._session = _create_session(graph, options)
         finally:
             _release_session_options(options)
         weakref.finalize(self, _release_session, self._session).atexit = False
@@ -150,6 +154,15 @@ class NativeSession:
         value = _create_tensor(self._arrays[-1])
         weakref.finalize(self, _release_value, value).atexit = False
         return value
+
+
+def _create_session(graph: bytes, options: int) -> int:
+    """Repacking the weights is one long call that cannot be paced, so a tower makes it at a lower priority."""
+    arguments = (_create_session_from_array, _ENVIRONMENT, graph, len(graph), options)
+    if not is_pacing_enabled():
+        return _get_pointer(*arguments)
+    with ThreadPoolExecutor(1, initializer=os.nice, initargs=(_LOADER_NICE_INCREMENT,)) as executor:
+        return executor.submit(_get_pointer, *arguments).result()
 
 
 def _encode_names(names: Iterable[str]) -> "ctypes.Array[c_char_p]":

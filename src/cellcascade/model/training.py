@@ -9,6 +9,7 @@ from typing import TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
+from cellcascade.model.allocation import allocate_bytes
 from cellcascade.model.mlp import train_mlp
 from cellcascade.model.rows import select_rows
 from cellcascade.model.spec import Floats, LabelledRows, Model
@@ -54,7 +55,7 @@ def compute_update(
     model: Model, trainer: Trainer, batches: Iterable[LabelledRows], learning_rate: float
 ) -> Generator[None, None, Floats]:
     """Train a copy of `model` on `batches`, and return the change of its trainable vector."""
-    vector = np.empty(model.spec.parameter_count, np.float32)
+    vector = allocate_bytes(4 * model.spec.parameter_count).view(np.float32)
     parameters = split_trainable_vector(model.spec, vector)
     for original, copy in pair_trainable_slices(model, vector):
         np.multiply(original, 1 - _WEIGHT_DECAY, out=copy)

@@ -23,7 +23,7 @@ from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
 
 MAX_ROUND_DELTA_COUNT = 200_000
 MAX_REPORTED_DELTA_COUNT = 50_000
-MAX_BATCHES_IN_MEMORY = 3
+MAX_BATCHES_IN_MEMORY = 6
 MAX_BATCH_OVERHEAD_BYTES = 16 << 20
 """Allowance for a batch's entries and samples, besides 8 bytes for each parameter."""
 
@@ -133,9 +133,12 @@ class BatchIntake:
             if upload.size_bytes < chunk.batch.size_bytes:
                 upload.batch = chunk.batch
                 return BatchProgress(upload.size_bytes)
-            async with self._memory_slots:
-                batch = await asyncio.to_thread(self._load_batch, name, chunk.batch, peer.node_id)
-                return BatchProgress(chunk.batch.size_bytes, await self._add_batch(batch))
+            try:
+                async with self._memory_slots:
+                    loading = asyncio.to_thread(self._load_batch, name, chunk.batch, peer.node_id)
+                    return BatchProgress(chunk.batch.size_bytes, await self._add_batch(await loading))
+            finally:  # The file is unmapped by now, so its pages are freed here and not in the event loop's thread.
+                await asyncio.to_thread(disk.delete_file, name)
 
     async def _check_batch_size(self, size_bytes: int) -> None:
         spec, _ = await self._read_head_spec()
@@ -152,7 +155,6 @@ class BatchIntake:
 
     def _load_batch(self, name: str, ref: BlobRef, machine_id: str) -> Batch:
         data = self._context.disk.map_file(name)
-        self._context.disk.delete_file(name)
         if compute_blob_ref(data) != ref:
             raise RetryLaterError(f"the {len(data)} bytes received for batch {ref.sha256} have a different hash")
         try:

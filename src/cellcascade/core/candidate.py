@@ -2,6 +2,7 @@
 
 import functools
 import math
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 import numpy as np
@@ -67,18 +68,15 @@ def build_candidate(
     recent_rows = concatenate_rows([new_rows, _decode_compatible_rows([state or b""], parent.hub.spec)])
     recent_rows = select_rows(recent_rows, slice(settings.recent_sample_rows))
 
-    validator = _Validator(parent.tower, parent.gates, new_rows, for_hub=False)
-    for step in _STEPS:  # The last step applies even if it fails, because an acknowledged delta is never dropped.
-        tower_patch = fold_sum(batch_sum.total, step)
-        tower = apply_patch(parent.tower, tower_patch)
-        increase, tolerance = validator.compute_loss_increase(tower)
-        if increase <= tolerance:
-            break
-
     training_rows, held_out_rows = split_rows(recent_rows, _HOLDOUT_INTERVAL)
+    with ThreadPoolExecutor(1) as executor:
+        hub_update = executor.submit(
+            _update_hub_model, parent, training_rows, held_out_rows, len(new_rows), settings, seed
+        )
+        tower, tower_patch, step = _update_tower_model(parent, batch_sum, new_rows)
     hub, hub_patch, hub_error = parent.hub, None, None
     try:
-        hub, hub_patch = _update_hub_model(parent, training_rows, held_out_rows, len(new_rows), settings, seed)
+        hub, hub_patch = hub_update.result()
     except Exception as error:  # Divergence or a faulty trainer plug-in must not stop the folding of deltas.
         hub_error = repr(error)
     gates = _recalibrate_gates(ModelPair(tower, hub, parent.gates), held_out_rows, len(new_rows), settings)
@@ -129,6 +127,18 @@ class _Validator:
     @functools.cached_property
     def _parent_losses(self) -> Floats:
         return compute_model_losses(self._parent, self._gates, self._rows, self._for_hub)
+
+
+def _update_tower_model(parent: ModelPair, batch_sum: BatchSum, rows: LabelledRows) -> tuple[Model, bytes, float]:
+    """Return the new tower model, its patch, and the largest step that does not raise the loss on `rows`."""
+    validator = _Validator(parent.tower, parent.gates, rows, for_hub=False)
+    for step in _STEPS:  # The last step applies even if it fails, because an acknowledged delta is never dropped.
+        patch = fold_sum(batch_sum.total, step)
+        tower = apply_patch(parent.tower, patch)
+        increase, tolerance = validator.compute_loss_increase(tower)
+        if increase <= tolerance:
+            break
+    return tower, patch, step
 
 
 def _update_hub_model(

@@ -7,6 +7,7 @@ or 8 bytes), followed by the little-endian values.
 import itertools
 import math
 from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 from numpy.typing import NDArray
@@ -21,6 +22,8 @@ MAX_WEIGHT = 256
 MAX_UPDATE_COUNT = 1 << 22
 
 _UNITS_PER_ONE = 1 << 26
+_SEGMENT_CHUNK_COUNT = 40
+_THREAD_COUNT = 4
 
 
 def _compute_bound(weight: int, clip_norm: float) -> int:
@@ -60,21 +63,19 @@ class FixedPointSum:
             _check_entry(entry)
         bound = sum(_compute_bound(entry.weight, entry.clip_norm) for entry in entries)
         segments = self._parse_sum(data)
-        magnitude = max((max(int(values.max()), -int(values.min())) for values in segments), default=0)
-        if magnitude > bound:
-            raise InputError(f"a value of the sum has magnitude {magnitude}; its entries allow at most {bound}")
-        self._reserve_range(entries, magnitude)
-        start = 0
-        for values in segments:
-            target = self._total.reshape(-1)[start : start + values.size].reshape(values.shape)
-            target += values
-            start += values.size
+        starts = itertools.accumulate((values.size for values in segments), initial=0)
+        with ThreadPoolExecutor(_THREAD_COUNT) as executor:
+            magnitude = max(executor.map(_compute_magnitude, segments), default=0)
+            if magnitude > bound:
+                raise InputError(f"a value of the sum has magnitude {magnitude}; its entries allow at most {bound}")
+            self._reserve_range(entries, magnitude)
+            list(executor.map(self._add_segment, starts, segments))
 
     def encode_sum(self) -> bytes:
         parts = []
         for blocks in iterate_chunks(len(self._total)):
             chunk = self._total[blocks]
-            dtype = np.min_scalar_type(-int(np.abs(chunk).max()) - 1)
+            dtype = np.min_scalar_type(-_compute_magnitude(chunk) - 1)
             parts += [bytes([dtype.itemsize]), chunk.astype(dtype).tobytes()]
         return b"".join(parts)
 
@@ -103,9 +104,13 @@ class FixedPointSum:
         for (item_bytes, value_count), group in itertools.groupby(shapes):
             chunk_type = np.dtype([("item_bytes", "u1"), ("values", f"<i{item_bytes}", value_count)])
             chunks = np.frombuffer(data, chunk_type, len(list(group)), offset)
-            segments.append(chunks["values"])
+            segments += np.array_split(chunks["values"], math.ceil(len(chunks) / _SEGMENT_CHUNK_COUNT))
             offset += chunks.nbytes
         return segments
+
+    def _add_segment(self, start: int, values: NDArray[np.signedinteger]) -> None:
+        target = self._total.reshape(-1)[start : start + values.size].reshape(values.shape)
+        target += values
 
     def _reserve_range(self, entries: Sequence[ReceiptEntry], magnitude: int) -> None:
         """Account for `entries`, which add at most `magnitude` to a value. int32 is twice as fast while it fits."""
@@ -116,6 +121,10 @@ class FixedPointSum:
         self._magnitude_bound += magnitude
         if self._magnitude_bound > np.iinfo(self._total.dtype).max:
             self._total = self._total.astype(np.int64)
+
+
+def _compute_magnitude(values: NDArray[np.signedinteger]) -> int:
+    return max(int(values.max()), -int(values.min()))
 
 
 def _check_entry(entry: ReceiptEntry) -> None:

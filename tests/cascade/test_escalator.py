@@ -153,6 +153,15 @@ def test_hedges_do_not_amplify_a_stall_on_a_busy_link():
     assert set(cascade.collect_reasons()) == {FallbackReason.NONE}
 
 
+def test_burst_that_queues_on_the_link_is_not_hedged():
+    cascade = Cascade()
+    cascade.uplink_ns_per_byte = 4000  # The budget of 2 Mbps.
+    cascade.apply_load(200)
+    cascade.add_rows([0.1] * 70)
+    assert set(cascade.collect_reasons()) == {FallbackReason.NONE}
+    assert cascade.context.metrics["hedges_total"] == 0
+
+
 def test_partitioned_tower_falls_back_at_once_and_resumes_promptly():
     cascade = Cascade()
     cascade.list_delays_ms = lambda _: []

@@ -19,6 +19,7 @@ _EXCHANGE_LIFETIME_NS = 200_000_000
 """A response this late is no use to a client, but it still measures the worker's latency."""
 _SHEDDING_MEMORY_NS = 100_000_000
 _MIN_HEDGE_SLACK_NS = 4_000_000
+_TRANSMISSION_SLACK_NS = 2_000_000
 _MAX_ATTEMPT_COUNT = 3
 _HEDGE_RECHECK_NS = 2_000_000
 _HUB_REASONS = (FallbackReason.HUB_OVERLOADED, FallbackReason.GENERATION_UNAVAILABLE)
@@ -215,16 +216,25 @@ class Escalator:
         if not self._send_exchange(exchange, max(issue_times_ns) - expired_ns):
             self._selector.record_failure(worker)
             return False
-        # Wait out the usual variation in latency, unless a second attempt would then miss the deadline.
+        # Wait out the usual variation and the link's queue, unless a second attempt would then miss the deadline.
         spare_ns = min(issue_times_ns) - expired_ns - 2 * worker.latency_ns - _MIN_HEDGE_SLACK_NS
         if worker.rate_limit:
             worker.spend_credit(len(batch.rows), now_ns)
             spare_ns += worker.latency_ns  # Full batches make the latency vary, and leave no time for a hedge.
-        slack_ns = max(_MIN_HEDGE_SLACK_NS, min(4 * worker.deviation_ns, spare_ns))
+        transmission_ns = self._record_transmission(batch.rows, now_ns) + _TRANSMISSION_SLACK_NS
+        slack_ns = max(_MIN_HEDGE_SLACK_NS, min(max(4 * worker.deviation_ns, transmission_ns), spare_ns))
         batch.hedge_at_ns = now_ns + worker.latency_ns + slack_ns
         batch.worker, batch.sent_ns = worker, now_ns
         batch.attempt_count += 1
         return True
+
+    def _record_transmission(self, rows: list[DecisionRow], now_ns: int) -> float:
+        fleet, tower_id = self._context.fleet, self._context.node_id
+        link_mbps = fleet.get_tower_budget_mbps(tower_id) if tower_id in fleet.towers_by_id else math.inf
+        size_bytes = (
+            self._link.exchange_overhead_bytes // 2 + REQUEST_HEADER.size + len(rows) * (1 + len(rows[0].features))
+        )
+        return self._hedge_policy.record_transmission(size_bytes, link_mbps, now_ns)
 
     def _send_exchange(self, exchange: _Exchange, lifetime_ns: float) -> bool:
         worker, now_ns, generation, rows, _ = exchange

@@ -17,6 +17,12 @@ class HedgePolicy:
         self._latest_answered_ns = 0
         """The latest send time of any answered request."""
         self._speculated_at_ns = 0
+        self._uplink_idle_at_ns = 0.0
+
+    def record_transmission(self, size_bytes: int, link_mbps: float, now_ns: int) -> float:
+        """Return the nanoseconds until a request has left a link that is no faster than its budget, `link_mbps`."""
+        self._uplink_idle_at_ns = max(self._uplink_idle_at_ns, now_ns) + 8e3 * size_bytes / link_mbps
+        return self._uplink_idle_at_ns - now_ns
 
     def record_batch(self) -> None:
         self._tokens = min(self._tokens + _TOKENS_PER_BATCH, _MAX_TOKENS)

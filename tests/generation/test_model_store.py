@@ -19,3 +19,14 @@ def test_a_copied_model_is_unaffected_by_damage_to_its_files(tmp_path):
     np.testing.assert_equal(copy.tensors, model.tensors)
     with pytest.raises(MissingBlobError):
         copy_model(blobs, spec_ref)
+
+
+def test_only_matching_trainable_tensors_of_a_patched_model_are_reused(tmp_path):
+    blobs = BlobStore(FileDisk(tmp_path))
+    model, other_model = (create_mlp((4, 4), HEADS, seed, 1000, is_table_trainable=False) for seed in (1, 2))
+    spec_ref = save_model(blobs, model)
+    copy = copy_model(blobs, spec_ref, model)
+    for tensor in model.spec.tensors:
+        assert np.shares_memory(copy.tensors[tensor.name], model.tensors[tensor.name]) == tensor.trainable
+        assert not copy.tensors[tensor.name].flags.writeable
+    np.testing.assert_equal(copy_model(blobs, spec_ref, other_model).tensors, model.tensors)

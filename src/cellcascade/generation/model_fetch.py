@@ -5,13 +5,15 @@ import contextlib
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
-from cellcascade.delta.patch import apply_patch
+from cellcascade.delta.codec import parse_update
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import ModelRef
 from cellcascade.generation.messages import BlobRequest
 from cellcascade.generation.model_store import list_model_blobs, load_model, load_spec, save_model
 from cellcascade.generation.transfer import BlobUnavailableError, ChunkSource, download_blob
-from cellcascade.model.tensors import compute_spec_ref
+from cellcascade.generation.waiting import cancel_tasks
+from cellcascade.model.spec import Floats, Model
+from cellcascade.model.tensors import compute_spec_ref, get_trainable_vector, replace_trainable_vector
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.blob_ref import BlobRef
 from cellcascade.storage.blob_store import BlobStore, MissingBlobError
@@ -63,8 +65,8 @@ class ModelFetcher:
         self._context = context
         self._blobs = blobs
 
-    async def fetch_model(self, source: ChunkSource, spec_ref: BlobRef, history: Iterable[ModelRef]) -> None:
-        """Make the model `spec_ref` complete and durable; raise CallError or OSError.
+    async def fetch_model(self, source: ChunkSource, spec_ref: BlobRef, history: Iterable[ModelRef]) -> Model | None:
+        """Make the model `spec_ref` complete and durable, and return it if it was patched; raise CallError or OSError.
 
         Partial downloads count toward a plan, so an interrupted snapshot of an ancestor is finished and then patched.
         """
@@ -75,7 +77,7 @@ class ModelFetcher:
             self._context.log.emit_event("transfer_started", size_bytes=missing_bytes, patch_count=len(plan.patches))
         self._reset_progress(missing_bytes)
         try:
-            await _execute_plan(self._blobs, _MeteredSource(source, self._record_chunk), plan, spec_ref)
+            return await _execute_plan(self._blobs, _MeteredSource(source, self._record_chunk), plan, spec_ref)
         finally:
             self._reset_progress(0)
 
@@ -94,15 +96,29 @@ def list_download_inputs(blobs: BlobStore, spec_ref: BlobRef, history: Iterable[
     return [*list_model_blobs(blobs, plan.base), *plan.patches]
 
 
-async def _execute_plan(blobs: BlobStore, source: ChunkSource, plan: DownloadPlan, spec_ref: BlobRef) -> None:
+async def _execute_plan(blobs: BlobStore, source: ChunkSource, plan: DownloadPlan, spec_ref: BlobRef) -> Model | None:
+    patched_model = None
     if plan.patches:
         # If the source has dropped part of the chain, or the result is wrong, the snapshot below replaces it.
         with contextlib.suppress(BlobUnavailableError, MissingBlobError, InputError):
-            await _download_snapshot(blobs, source, plan.base)
-            for patch in plan.patches:
-                await download_blob(blobs, source, patch)
-            await asyncio.to_thread(_apply_plan, blobs, plan, spec_ref)
+            patched_model = await _download_patch_chain(blobs, source, plan, spec_ref)
     await _download_snapshot(blobs, source, spec_ref)
+    return patched_model
+
+
+async def _download_patch_chain(
+    blobs: BlobStore, source: ChunkSource, plan: DownloadPlan, spec_ref: BlobRef
+) -> Model | None:
+    """Copy the base model while the patches are in transit, and then apply them."""
+    await _download_snapshot(blobs, source, plan.base)
+    base = await asyncio.to_thread(load_model, blobs, plan.base)
+    copy_task = asyncio.create_task(asyncio.to_thread(get_trainable_vector, base))
+    try:
+        for patch in plan.patches:
+            await download_blob(blobs, source, patch)
+        return await asyncio.to_thread(_apply_patches, blobs, base, await copy_task, plan.patches, spec_ref)
+    finally:
+        await cancel_tasks([copy_task])
 
 
 def _select_cheapest_plan(blobs: BlobStore, plans: list[DownloadPlan]) -> tuple[DownloadPlan, int]:
@@ -123,13 +139,16 @@ async def _download_snapshot(blobs: BlobStore, source: ChunkSource, spec_ref: Bl
         await download_blob(blobs, source, ref)
 
 
-def _apply_plan(blobs: BlobStore, plan: DownloadPlan, expected_ref: BlobRef) -> None:
-    model = load_model(blobs, plan.base)
-    base_refs = model.spec.list_blobs()
-    for patch in plan.patches:
-        model = apply_patch(model, blobs.read_blob(patch))
+def _apply_patches(
+    blobs: BlobStore, base: Model, vector: Floats, patches: Iterable[BlobRef], expected_ref: BlobRef
+) -> Model | None:
+    """Patch `vector`, a copy of the trainable tensors of `base`. Store and return the model if its hash is correct."""
+    for patch in patches:
+        parse_update(blobs.read_blob(patch), len(vector)).add_to(vector)
+    model = replace_trainable_vector(base, vector)
     if compute_spec_ref(model.spec) == expected_ref:
         save_model(blobs, model)
-        return
-    for ref in base_refs:  # The base was probably damaged after its verification.
+        return model
+    for ref in base.spec.list_blobs():  # The base was probably damaged after its verification.
         blobs.verify_blob(ref.sha256)
+    return None

@@ -30,10 +30,17 @@ def load_model(blobs: BlobStore, spec_ref: BlobRef) -> Model:
     return assemble_model(spec, {ref: blobs.map_blob(ref) for ref in spec.list_blobs()})
 
 
-def copy_model(blobs: BlobStore, spec_ref: BlobRef) -> Model:
-    """Like `load_model`, but into private memory, so that later damage to the files cannot change the model."""
+def copy_model(blobs: BlobStore, spec_ref: BlobRef, patched_model: Model | None = None) -> Model:
+    """Like `load_model`, but into private memory, so that later damage to the files cannot change the model.
+
+    The trainable tensors of `patched_model` are already private, and are used wherever their hashes match.
+    """
     spec = load_spec(blobs, spec_ref)
-    return assemble_model(spec, {ref: _copy_blob(blobs, ref) for ref in spec.list_blobs()})
+    copies = {}
+    if patched_model:
+        views = collect_blobs(patched_model)
+        copies = {entry.blob: views[entry.blob].toreadonly() for entry in patched_model.spec.tensors if entry.trainable}
+    return assemble_model(spec, {ref: copies.get(ref) or _copy_blob(blobs, ref) for ref in spec.list_blobs()})
 
 
 def list_model_blobs(blobs: BlobStore, spec_ref: BlobRef) -> list[BlobRef]:

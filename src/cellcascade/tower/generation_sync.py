@@ -55,6 +55,8 @@ class TowerGenerationSync:
         self._status_received = asyncio.Event()
         self._download_scope = CancelScope()
         self._download_number = 0
+        self._patched_model: Model | None = None
+        """The result of the last download, kept until the next activation so that it need not be read again."""
 
     async def run(self) -> None:
         await self._store.load_manifests()
@@ -151,14 +153,19 @@ class TowerGenerationSync:
         self._context.random.shuffle(machine_ids)
         source = PeerSource(self._transport, machine_ids, self._unreachable_ids)
         history = [entry.tower for entry in self._store.manifests.values()]
-        download = self._fetcher.fetch_model(source, manifest.tower.spec, history)
-        if await self._download_scope.run_operation(download):
+
+        async def fetch_model() -> None:
+            self._patched_model = None  # Frees the previous result before the next is allocated.
+            self._patched_model = await self._fetcher.fetch_model(source, manifest.tower.spec, history)
+
+        if await self._download_scope.run_operation(fetch_model()):
             self._state.handle_download_finish(manifest.number)
 
     async def _activate_generation(self, number: int, is_restart: bool) -> None:
         manifest = self._store.manifests[number]
+        patched_model, self._patched_model = self._patched_model, None
         try:
-            model = await asyncio.to_thread(copy_model, self._blobs, manifest.tower.spec)
+            model = await asyncio.to_thread(copy_model, self._blobs, manifest.tower.spec, patched_model)
         except MissingBlobError:
             self._state.handle_model_loss(number)
             raise

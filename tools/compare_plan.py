@@ -1,4 +1,4 @@
-"""Compares the model behind `cellcascade plan` with a lab run, at the request rates that the run reached."""
+"""Compares the model behind `cellcascade plan` with a lab run, for the run's models and request rates."""
 
 import argparse
 from pathlib import Path
@@ -11,42 +11,58 @@ from cellcascade.cli.tables import format_table
 from cellcascade.config.capacity import CapacitySettings
 from cellcascade.config.fleet import load_fleet
 from cellcascade.generation.transfer_time import HubLinks
+from cellcascade.lab.checker.archive import Archive
+from cellcascade.lab.checker.violations import Violations
+from cellcascade.lab.history import ResourceSample
 from cellcascade.lab.report import Report
+from cellcascade.model.tensors import decode_spec
 
 
-def compare_run(output_directory: Path, capacity: CapacitySettings) -> list[tuple[str, float, float | None]]:
+def compare_run(output_directory: Path) -> list[tuple[str, float, float | None]]:
     """Return each figure's name, prediction and measurement. Only one of the times applies to a given scenario."""
+    history_directory = output_directory / "history"
     report = msgspec.json.decode((output_directory / "report.json").read_bytes(), type=Report)
+    archive = Archive(sorted(history_directory.glob("hosts/*/archive")), Violations())
+    head = archive.manifests[max(archive.manifests)]
+    specs = [decode_spec(archive.read_blob(model.spec)) for model in (head.tower, head.hub)]
+    tower_mb, hub_mb = (sum(blob.size_bytes for blob in spec.list_blobs()) / 1e6 for spec in specs)
+    capacity = CapacitySettings(tower_mb, hub_mb, 4e-6 * specs[1].parameter_count / hub_mb, head.feature_count)
     rates = {tower.tower_id: tower.decision_count / report.load_seconds for tower in report.towers}
-    fleet = load_fleet(output_directory / "history" / "fleet.toml")
+    fleet = load_fleet(history_directory / "fleet.toml")
     fleet = replace(
         fleet,
         capacity=capacity,
         towers=tuple(replace(tower, peak_decisions_per_s=rates[tower.id]) for tower in fleet.towers),
         learning=replace(fleet.learning, escalation_share=report.low_confidence_count / report.decision_count),
     )
-    plans, sizes_bytes = plan_fleet(fleet).hubs, (capacity.tower_model_mb * 1e6, capacity.hub_model_mb * 1e6)
+    plan, sizes_bytes = plan_fleet(fleet), (capacity.tower_model_mb * 1e6, capacity.hub_model_mb * 1e6)
     import_s = max(HubLinks(fleet, hub, capacity).compute_rollout_s(*sizes_bytes) for hub in fleet.hubs)
+    samples = [
+        sample
+        for path in history_directory.glob("hosts/*/resources.jsonl")
+        for sample in msgspec.json.Decoder(ResourceSample).decode_lines(path.read_bytes())
+    ]
+
+    def find_peak_mb(role: str, field: str) -> float:
+        return float(max(getattr(sample, field) for sample in samples if sample.role == role)) / 1e6
+
     return [
-        ("learned rollout, s", max(plan.rollout_s for plan in plans), report.max_rollout_seconds),
+        ("learned rollout, s", max(hub.rollout_s for hub in plan.hubs), report.max_rollout_seconds),
         ("imported rollout, s", import_s, report.max_rollout_seconds),
-        ("recovery from empty disks, s", max(plan.recovery_s for plan in plans), report.ready_seconds),
-        ("hub cores", sum(plan.cpu_cores for plan in plans), report.hub_cpu_cores),
+        ("recovery from empty disks, s", max(hub.recovery_s for hub in plan.hubs), report.ready_seconds),
+        ("hub cores", sum(hub.cpu_cores for hub in plan.hubs), report.hub_cpu_cores),
+        ("hub memory, MB", max(hub.memory_mb for hub in plan.hubs), find_peak_mb("hub", "proportional_bytes")),
+        ("hub disk, MB", max(hub.disk_mb for hub in plan.hubs), find_peak_mb("hub", "disk_bytes")),
+        ("core memory, MB", plan.core_memory_mb, find_peak_mb("core", "peak_resident_bytes")),
+        ("core disk, MB", plan.core_disk_mb, find_peak_mb("core", "disk_bytes")),
     ]
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_directory", type=Path)
-    parser.add_argument("--tower-model-mb", type=float, default=0.003)
-    parser.add_argument("--hub-model-mb", type=float, default=0.3)
-    options = parser.parse_args()
-    figures = compare_run(options.output_directory, CapacitySettings(options.tower_model_mb, options.hub_model_mb))
-    print(
-        format_table(
-            [
-                {"figure": name, "predicted": round(predicted, 2), "measured": measured and round(measured, 2)}
-                for name, predicted, measured in figures
-            ]
-        )
-    )
+    rows: list[dict[str, object]] = [
+        {"figure": name, "predicted": round(predicted, 2), "measured": measured and round(measured, 2)}
+        for name, predicted, measured in compare_run(parser.parse_args().output_directory)
+    ]
+    print(format_table(rows))

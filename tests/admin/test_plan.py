@@ -19,6 +19,26 @@ def test_default_budgets_carry_a_hub_of_150_towers():
 
 
 @pytest.mark.parametrize(
+    ("tower_count", "escalations_per_s", "measured_cores"),
+    [
+        pytest.param(137, 64, 0.38, id="fleet_1000"),
+        pytest.param(150, 3000, 1.23, id="fleet_9000"),
+        pytest.param(150, 19_400, 1.16, id="escalation_avalanche"),
+    ],
+)
+def test_hub_cores_match_the_calibration_runs(tower_count, escalations_per_s, measured_cores):
+    fleet = build_fleet([tower_count])
+    decisions_per_s = escalations_per_s / tower_count / fleet.learning.escalation_share
+    fleet = replace(fleet, towers=tuple(replace(tower, peak_decisions_per_s=decisions_per_s) for tower in fleet.towers))
+    assert plan_fleet(fleet).hubs[0].cpu_cores == pytest.approx(measured_cores, rel=0.2)
+
+
+def test_core_disk_includes_one_spooled_batch_per_hub():
+    small, large = (plan_fleet(build_fleet([0] * hub_count)).core_disk_mb for hub_count in (1, 11))
+    assert large - small == pytest.approx(10 * CapacitySettings().tower_model_mb)
+
+
+@pytest.mark.parametrize(
     ("links", "raw_transfer_s"),
     [
         (LinkSettings(), 2040 * 8 / 100 + 40 * 8 / 2),

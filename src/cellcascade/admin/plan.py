@@ -15,12 +15,25 @@ from cellcascade.link.tower_budget import ESCALATION_SHARE
 from cellcascade.model.rows import compute_encoded_rows_bytes
 
 AVALANCHE_ESCALATION_SHARE = 0.4
-HUB_BASE_CPU_CORES = 0.8
-"""What a hub's three machines spend on control calls and on worker wake-ups, which batching amortizes under load."""
+MAX_WORKER_UTILIZATION = 0.7
+HUB_BASE_CPU_CORES = 0.06
+CPU_CORES_PER_TOWER = 0.002
+"""What a hub spends on one tower's polls, probes, reports and deltas."""
+WORKER_WAKE_UP_CPU_S = 0.0008
+"""One batch of a lightly loaded worker, whose caches are cold. journal/capacity-plan.md has the calibration."""
 PATCH_APPLICATION_MB_PER_S = 10
 """Rate at which a tower patches, writes and loads its model, paced so that decisions continue."""
-HUB_PROCESS_MB = 80
+HUB_PROCESS_MB = 100
 """Resident size of a hub's control process, or of one worker, without models."""
+MAX_PRIVATE_WEIGHTS_MB = 70
+"""What ONNX Runtime copies of the hub model, in each worker and for each generation."""
+CORE_BASE_MEMORY_MB = 400
+CORE_MEMORY_MB_PER_HUB = 5
+CORE_MODEL_COPY_COUNT = 8
+"""Copies of the trainable weights while the core sums batches, trains, patches and validates."""
+CORE_BASE_DISK_MB = 250
+"""etcd's log, the labelled rows, the ledger and the manifests."""
+RECEIPT_ENTRY_BYTES = 200
 MERGE_MEMORY_FACTOR = 4
 """A merge holds a 64-bit sum and two copies of its 32-bit encoding; the tower model has 32 bits per parameter."""
 
@@ -50,6 +63,7 @@ class HubPlan(msgspec.Struct, frozen=True):
 class FleetPlan(msgspec.Struct, frozen=True):
     capacity: CapacitySettings
     hubs: list[HubPlan]
+    core_memory_mb: float
     core_disk_mb: float
     warnings: list[str]
     errors: list[str]
@@ -65,16 +79,26 @@ def plan_fleet(fleet: Fleet) -> FleetPlan:
         if hub.recovery_s > MAX_RECOVERY_S
     ]
     warnings = [*_list_round_trip_warnings(fleet), *(text for hub in hubs for text in _list_hub_warnings(fleet, hub))]
-    return FleetPlan(
-        capacity, hubs, _compute_storage_mb(capacity, fleet.release.retained_generations + 2), warnings, errors
-    )
+    models_mb = _compute_storage_mb(capacity, CORE_MODEL_COPY_COUNT)
+    memory_mb = CORE_BASE_MEMORY_MB + len(hubs) * CORE_MEMORY_MB_PER_HUB + models_mb
+    return FleetPlan(capacity, hubs, memory_mb, _compute_core_disk_mb(fleet, capacity), warnings, errors)
+
+
+def _compute_core_disk_mb(fleet: Fleet, capacity: CapacitySettings) -> float:
+    """Besides the recent generations, a site holds the released one, its rollback target and a candidate."""
+    generation_count = fleet.release.retained_generations + 3
+    delta_count = len(fleet.towers) * fleet.release.generation_period_s / fleet.learning.delta_period_s
+    patch_bytes = _compute_patch_bytes(capacity.tower_model_mb + capacity.trainable_hub_mb)
+    records_mb = generation_count * (patch_bytes + delta_count * RECEIPT_ENTRY_BYTES) / 1e6
+    batches_mb = len(fleet.hubs) * capacity.tower_model_mb
+    return CORE_BASE_DISK_MB + _compute_storage_mb(capacity, generation_count) + records_mb + batches_mb
 
 
 def _plan_hub(fleet: Fleet, hub: Hub, capacity: CapacitySettings) -> HubPlan:
     links, towers = HubLinks(fleet, hub, capacity), fleet.towers_by_hub_id[hub.id]
     period_s = fleet.release.generation_period_s
     tower_patch_bytes = _compute_patch_bytes(capacity.tower_model_mb)
-    hub_patch_bytes = _compute_patch_bytes(capacity.hub_model_mb * capacity.hub_trainable_share)
+    hub_patch_bytes = _compute_patch_bytes(capacity.trainable_hub_mb)
     delta_bytes = tower_patch_bytes + compute_encoded_rows_bytes(fleet.learning.sample_rows, capacity.feature_count)
     sync_bytes_per_s = links.compute_wire_bytes(
         delta_bytes / fleet.learning.delta_period_s + tower_patch_bytes / period_s
@@ -94,8 +118,11 @@ def _plan_hub(fleet: Fleet, hub: Hub, capacity: CapacitySettings) -> HubPlan:
     decisions_per_s = sum(tower.peak_decisions_per_s for tower in towers)
     escalations_per_s = decisions_per_s * fleet.learning.escalation_share
     avalanche_cores = decisions_per_s * AVALANCHE_ESCALATION_SHARE / capacity.escalations_per_hub_cpu_second
-    models_mb = _compute_storage_mb(capacity, fleet.distribution.resident_generation_limit)
-    process_count = 1 + max(machine.worker_count for machine in hub.machines)
+    generation_count = fleet.distribution.resident_generation_limit + 1  # Eviction follows the next generation's load.
+    models_mb = _compute_storage_mb(capacity, generation_count)
+    worker_mb = HUB_PROCESS_MB + generation_count * min(capacity.hub_model_mb, MAX_PRIVATE_WEIGHTS_MB)
+    control_mb = HUB_PROCESS_MB + MERGE_MEMORY_FACTOR * capacity.tower_model_mb + capacity.trainable_hub_mb
+    patches_bytes = fleet.distribution.retained_patch_count * tower_patch_bytes + generation_count * hub_patch_bytes
     backlog_bytes = len(towers) * fleet.deltas.max_unfolded_per_tower * delta_bytes
     patching_s = capacity.tower_model_mb / PATCH_APPLICATION_MB_PER_S
     return HubPlan(
@@ -108,11 +135,22 @@ def _plan_hub(fleet: Fleet, hub: Hub, capacity: CapacitySettings) -> HubPlan:
         avalanche_link_ratio=max(compute_link_ratios(AVALANCHE_ESCALATION_SHARE, 0)),
         rollout_s=links.compute_rollout_s(tower_patch_bytes, hub_patch_bytes) + patching_s,
         recovery_s=links.compute_recovery_s(),
-        cpu_cores=HUB_BASE_CPU_CORES + escalations_per_s / capacity.escalations_per_hub_cpu_second,
-        required_worker_count=max(1, math.ceil(avalanche_cores / (len(hub.machines) - 1))),
-        memory_mb=models_mb + MERGE_MEMORY_FACTOR * capacity.tower_model_mb + process_count * HUB_PROCESS_MB,
-        disk_mb=models_mb + (backlog_bytes + fleet.distribution.retained_patch_count * tower_patch_bytes) / 1e6,
+        cpu_cores=_compute_hub_cores(fleet, hub, capacity, escalations_per_s),
+        required_worker_count=max(1, math.ceil(avalanche_cores / MAX_WORKER_UTILIZATION / (len(hub.machines) - 1))),
+        memory_mb=models_mb + control_mb + worker_mb * max(machine.worker_count for machine in hub.machines),
+        disk_mb=models_mb + (backlog_bytes + patches_bytes) / 1e6,
     )
+
+
+def _compute_hub_cores(fleet: Fleet, hub: Hub, capacity: CapacitySettings, escalations_per_s: float) -> float:
+    """Wake-ups dominate the workers' cost until batches are large. `hub_poll_ms` limits their rate."""
+    worker_count = sum(machine.worker_count for machine in hub.machines)
+    rows_per_wake_up = 1 + escalations_per_s / worker_count * max(
+        fleet.cascade.hub_poll_ms / 1000, WORKER_WAKE_UP_CPU_S
+    )
+    row_cpu_s = max(WORKER_WAKE_UP_CPU_S / rows_per_wake_up, 1 / capacity.escalations_per_hub_cpu_second)
+    tower_count = len(fleet.towers_by_hub_id[hub.id])
+    return HUB_BASE_CPU_CORES + tower_count * CPU_CORES_PER_TOWER + escalations_per_s * row_cpu_s
 
 
 def _compute_patch_bytes(trainable_mb: float) -> int:
@@ -120,8 +158,8 @@ def _compute_patch_bytes(trainable_mb: float) -> int:
 
 
 def _compute_storage_mb(capacity: CapacitySettings, generation_count: int) -> float:
-    trainable_hub_mb = capacity.hub_model_mb * capacity.hub_trainable_share
-    return capacity.hub_model_mb - trainable_hub_mb + generation_count * (trainable_hub_mb + capacity.tower_model_mb)
+    frozen_mb = capacity.hub_model_mb - capacity.trainable_hub_mb
+    return frozen_mb + generation_count * (capacity.trainable_hub_mb + capacity.tower_model_mb)
 
 
 def _list_round_trip_warnings(fleet: Fleet) -> Iterator[str]:

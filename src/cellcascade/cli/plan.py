@@ -25,7 +25,8 @@ def show_plan(
         f"For a {plan.capacity.tower_model_mb:g} MB tower model and a {plan.capacity.hub_model_mb:g} MB hub model, "
         "with every tower at its peak rate:\n",
         format_table([_describe_hub(hub) for hub in plan.hubs]),
-        f"\nWorkers, memory and disk are per machine. A core site needs {plan.core_disk_mb / 1000:.1f} GB for models.",
+        "\nWorkers, memory and disk are per machine. A core site needs "
+        f"{plan.core_memory_mb / 1000:.1f} GB of memory and {plan.core_disk_mb / 1000:.1f} GB of disk.",
         *(f"warning: {text}" for text in plan.warnings),
         *(f"error: {text}" for text in plan.errors),
     ]

@@ -22,5 +22,9 @@ class CapacitySettings(Section, frozen=True, omit_defaults=False):
     """Features in a request row."""
     class_count: Width = 4
     """Classes of the decision type that has the most."""
-    escalations_per_hub_cpu_second: Positive = 60_000.0
-    """Throughput of one fully loaded worker with the hub model. The default suits a 32-256-256-8 MLP."""
+    escalations_per_hub_cpu_second: Positive = 150_000.0
+    """Throughput of one fully loaded worker at 4 rows per request. The default suits a 32-256-256-8 MLP."""
+
+    @property
+    def trainable_hub_mb(self) -> float:
+        return self.hub_model_mb * self.hub_trainable_share

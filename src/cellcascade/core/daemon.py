@@ -8,6 +8,7 @@ from cellcascade.core.etcd.process import CLIENT_SOCKET_NAME, find_etcd, open_so
 from cellcascade.core.etcd.store import EtcdStore
 from cellcascade.core.etcd.supervisor import EtcdSupervisor
 from cellcascade.core.etcd.tunnel import PeerTunnel
+from cellcascade.core.heap_trimmer import HeapTrimmer
 from cellcascade.core.service import CoreService
 from cellcascade.core.sqlite_store import SqliteStore
 from cellcascade.core.store import Store
@@ -28,7 +29,11 @@ async def run_core(context: NodeContext, credentials: Credentials, data_director
     if credentials.signing_key is None:
         raise InputError(f"the credentials of core node {context.node_id} lack {SIGNING_KEY_FILE}")
     router = Router()
-    components: list[Component] = [HttpServer(context, credentials, router), CertificateMonitor(context, credentials)]
+    components: list[Component] = [
+        HeapTrimmer(),
+        HttpServer(context, credentials, router),
+        CertificateMonitor(context, credentials),
+    ]
     store: Store
     async with contextlib.AsyncExitStack() as stack:
         transport = await stack.enter_async_context(HttpTransport(context, credentials))

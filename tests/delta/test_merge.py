@@ -13,7 +13,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from cellcascade.config.learning import MAX_CLIP_NORM, LearningSettings
-from cellcascade.delta.codec import BLOCK_SIZE, count_blocks, encode_update, iterate_chunks
+from cellcascade.delta.codec import BLOCK_SIZE, count_blocks, encode_coefficients, encode_update, iterate_chunks
 from cellcascade.delta.content import build_delta_content
 from cellcascade.delta.fixed_point import FixedPointSum
 from cellcascade.delta.fold import fold_sum, recompute_tower_patch
@@ -73,6 +73,16 @@ def test_sum_with_mixed_value_sizes_is_added_exactly():
     core_sum.add_encoded_sum(data := hub_sum.encode_sum(), [entry])
     assert len(data) == 7 + (4 + 4 + 1 + 1 + 2 + 4 + 4) * chunk_size - 4 * 7 * BLOCK_SIZE
     assert core_sum.encode_sum() == data
+
+
+def test_sum_stays_exact_beyond_the_range_of_int32():
+    signs = np.zeros((count_blocks(SPEC.parameter_count), BLOCK_SIZE), np.float32)
+    signs[0] = 1
+    content = msgspec.structs.replace(create_content(0), update=encode_coefficients(SPEC.parameter_count, [signs]))
+    batch = build_batch([(0, content)])
+    single, repeated = (sum_batches([batch] * count).total for count in (1, 64))
+    assert (single.encode_sum()[0], repeated.encode_sum()[0]) == (4, 8)
+    assert fold_sum(repeated, 1.0) == fold_sum(single, 1.0)
 
 
 def test_missing_or_repeated_delta_changes_the_patch():

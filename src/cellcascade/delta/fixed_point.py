@@ -8,6 +8,7 @@ import itertools
 import math
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
@@ -22,6 +23,7 @@ MAX_WEIGHT = 256
 MAX_UPDATE_COUNT = 1 << 22
 
 _UNITS_PER_ONE = 1 << 26
+_MAX_INT32 = 2**31 - 1
 _SEGMENT_CHUNK_COUNT = 40
 _THREAD_COUNT = 4
 
@@ -41,6 +43,8 @@ class FixedPointSum:
         self.parameter_count = parameter_count
         self._total: NDArray[np.signedinteger] = np.zeros((count_blocks(parameter_count), BLOCK_SIZE), np.int32)
         self._magnitude_bound = 0
+        self._overflow: NDArray[np.signedinteger] | None = None
+        """The rest of the sum, in int64. Additions go to `_total`, because int32 halves their memory traffic."""
         self._total_weight = 0
         self._update_count = 0
 
@@ -52,10 +56,10 @@ class FixedPointSum:
         norm = BLOCK_SIZE * math.sqrt(np.square(magnitudes).cumsum().max(initial=0))  # `cumsum` adds in a fixed order.
         scale = _UNITS_PER_ONE * entry.clip_norm / max(norm, entry.clip_norm)
         units = np.rint(magnitudes * scale).astype(np.int64) * entry.weight
-        self._reserve_range([entry], int(units.max(initial=0)))
-        units = units.astype(self._total.dtype)
-        for blocks in iterate_chunks(len(self._total)):
-            self._total[blocks] += unpack_signs(update.packed_signs[blocks]) * units[blocks, None]
+        target = self._reserve_range([entry], int(units.max(initial=0)))
+        units = units.astype(target.dtype)
+        for blocks in iterate_chunks(len(target)):
+            target[blocks] += unpack_signs(update.packed_signs[blocks]) * units[blocks, None]
 
     def add_encoded_sum(self, data: bytes, entries: Sequence[ReceiptEntry]) -> None:
         """Add the result of another instance's `encode_sum`, which holds the updates of `entries`."""
@@ -68,13 +72,12 @@ class FixedPointSum:
             magnitude = max(executor.map(_compute_magnitude, segments), default=0)
             if magnitude > bound:
                 raise InputError(f"a value of the sum has magnitude {magnitude}; its entries allow at most {bound}")
-            self._reserve_range(entries, magnitude)
-            list(executor.map(self._add_segment, starts, segments))
+            target = self._reserve_range(entries, magnitude)
+            list(executor.map(partial(_add_segment, target), starts, segments))
 
     def encode_sum(self) -> bytes:
         parts = []
-        for blocks in iterate_chunks(len(self._total)):
-            chunk = self._total[blocks]
+        for chunk in self._iterate_sum_chunks():
             dtype = np.min_scalar_type(-_compute_magnitude(chunk) - 1)
             parts += [bytes([dtype.itemsize]), chunk.astype(dtype).tobytes()]
         return b"".join(parts)
@@ -82,8 +85,12 @@ class FixedPointSum:
     def iterate_mean_chunks(self, step: float) -> Iterator[Floats]:
         """Yield the coefficients of `step` times the weighted mean of the updates."""
         factor = step / (max(self._total_weight, 1) * _UNITS_PER_ONE)
+        for chunk in self._iterate_sum_chunks():
+            yield (chunk * factor).astype(np.float32)
+
+    def _iterate_sum_chunks(self) -> Iterator[NDArray[np.signedinteger]]:
         for blocks in iterate_chunks(len(self._total)):
-            yield (self._total[blocks] * factor).astype(np.float32)
+            yield self._total[blocks] if self._overflow is None else self._total[blocks] + self._overflow[blocks]
 
     def _parse_sum(self, data: bytes) -> list[NDArray[np.signedinteger]]:
         """Return views of the values in `data`, with one row per chunk.
@@ -108,19 +115,26 @@ class FixedPointSum:
             offset += chunks.nbytes
         return segments
 
-    def _add_segment(self, start: int, values: NDArray[np.signedinteger]) -> None:
-        target = self._total.reshape(-1)[start : start + values.size].reshape(values.shape)
-        target += values
-
-    def _reserve_range(self, entries: Sequence[ReceiptEntry], magnitude: int) -> None:
-        """Account for `entries`, which add at most `magnitude` to a value. int32 is twice as fast while it fits."""
+    def _reserve_range(self, entries: Sequence[ReceiptEntry], magnitude: int) -> NDArray[np.signedinteger]:
+        """Account for `entries`, which add at most `magnitude` to a value, and return the array to add them to."""
         if self._update_count + len(entries) > MAX_UPDATE_COUNT:
             raise InputError(f"a sum holds at most {MAX_UPDATE_COUNT} updates")
         self._update_count += len(entries)
         self._total_weight += sum(entry.weight for entry in entries)
+        if self._magnitude_bound + magnitude > _MAX_INT32:
+            if self._overflow is None:
+                self._overflow = np.zeros(self._total.shape, np.int64)
+            if magnitude > _MAX_INT32 // 4:  # Moving `_total` this often would cost more than it saves.
+                return self._overflow
+            self._overflow += self._total
+            self._total[:], self._magnitude_bound = 0, 0
         self._magnitude_bound += magnitude
-        if self._magnitude_bound > np.iinfo(self._total.dtype).max:
-            self._total = self._total.astype(np.int64)
+        return self._total
+
+
+def _add_segment(total: NDArray[np.signedinteger], start: int, values: NDArray[np.signedinteger]) -> None:
+    target = total.reshape(-1)[start : start + values.size].reshape(values.shape)
+    target += values
 
 
 def _compute_magnitude(values: NDArray[np.signedinteger]) -> int:

@@ -82,7 +82,9 @@ def test_rate_limit_converges_on_the_max_min_fair_rate_and_ends_with_the_overloa
         row_count = round(hub.get_rate_limit() * 0.009)
         hub.serve_demands(quiet_demands | {f"busy{index}": row_count for index in range(8)}, 5)
     assert 1000 <= hub.get_rate_limit() < 1500  # The busy towers share 7,800 rows/s.
-    hub.now_s += 0.5
+    for _ in range(10):  # 0.7 s, with bursts that must not keep the limit active.
+        hub.serve_demands({f"busy{index}": 8 for index in range(8)}, 10)
+        hub.serve_demands({f"busy{index}": 15 for index in range(8)}, 1)
     assert hub.get_rate_limit() == 0
 
 

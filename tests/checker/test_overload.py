@@ -14,6 +14,13 @@ def test_fair_shares_are_max_min_fair(total, expected):
     assert overload.compute_fair_shares(np.array([20.0, 2.0, 6.0]), total).tolist() == expected
 
 
+@pytest.mark.parametrize(("missed_bins", "expected_s"), [([], 0), ([10, 11], 0.2), ([10, 30], 2.1), ([45], None)])
+def test_recovery_ends_at_the_last_relapse(missed_bins, expected_s):
+    demand = np.full(50, 100)
+    on_time = np.where(np.isin(np.arange(50), missed_bins), 50, demand)
+    assert overload.find_recovery_seconds(demand, on_time, end_s=1) == expected_s
+
+
 def test_overload_figures_come_from_the_peak_and_the_remaining_cores(tmp_path, monkeypatch):
     history = SyntheticHistory()
     history.add_fault("kill", "m0", 2, 9)
@@ -26,7 +33,7 @@ def test_overload_figures_come_from_the_peak_and_the_remaining_cores(tmp_path, m
     scenario = Scenario(name="synthetic", phases=(Phase(duration_s=12),), quotas=QuotaSettings(hub_cores=0.5))
     monkeypatch.setattr(overload, "load_plan", lambda _: SimpleNamespace(scenario=scenario))
     # Each model call takes 16 s, so the best rate is that of 512 rows.
-    monkeypatch.setattr(overload, "time", SimpleNamespace(perf_counter=iter(range(0, 1000, 16)).__next__))
+    monkeypatch.setattr(overload, "time", SimpleNamespace(thread_time=iter(range(0, 1000, 16)).__next__))
     figures = overload.measure_overload(tmp_path)
     assert (figures.start_s, figures.end_s, figures.recovery_seconds) == (3, 7, 0.3)
     assert (figures.demand_rows_per_s, figures.goodput_rows_per_s, figures.capacity_rows_per_s) == (100, 25, 32)

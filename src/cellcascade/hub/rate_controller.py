@@ -7,11 +7,15 @@ from cellcascade.escalation_protocol import MAX_RATE_LIMIT
 _ACTIVATION_DELAY_S = 0.1
 _ACTIVATION_BATCH_COUNT = 6
 """The backlog after a stall is cleared in fewer batches, or in less than _ACTIVATION_DELAY_S."""
-_DEACTIVATION_DELAY_S = 0.4
+_DEACTIVATION_LOAD = 0.9
+"""Below this mean load, bursts still overflow single batches, but towers do better to hedge the refused rows."""
+_LOAD_TIME_CONSTANT_S = 0.25
 _TARGET_LOAD = 1.15
 """Offered rows per row of capacity. The excess keeps the batches full although arrivals vary."""
 _GAIN_PER_BATCH = 0.04
-_MAX_LOAD_ERROR = 2.0
+_MAX_LOAD_ERROR = 0.5
+_INITIAL_LIMIT_FACTOR = 2
+"""A new limit starts high and falls slowly, because an undershoot would deactivate it."""
 
 
 class RateController:
@@ -20,7 +24,8 @@ class RateController:
     def __init__(self) -> None:
         self._rows_per_s = 0.0
         self._shedding_batch_count = 0
-        self._first_shedding_s = self._last_shedding_s = 0.0
+        self._first_shedding_s = self._adjusted_s = 0.0
+        self._mean_load = 0.0
 
     def get_rate_limit(self) -> int:
         """Return the rows per second that each tower may send, or 0 for no limit."""
@@ -29,25 +34,28 @@ class RateController:
     def record_complete_batch(self, load: float, now_s: float) -> None:
         """Record a batch that shed no row. `load` is its row count divided by the rows that fit its time limit."""
         self._shedding_batch_count = 0
-        if now_s - self._last_shedding_s >= _DEACTIVATION_DELAY_S:
-            self._rows_per_s = 0.0
-        elif self._rows_per_s:
-            self._adjust_limit(load)
+        if self._rows_per_s:
+            self._adjust_limit(load, now_s)
 
     def record_shedding_batch(self, load: float, mean_tower_rows_per_s: float, now_s: float) -> None:
         """`mean_tower_rows_per_s` is the capacity divided by the batch's towers, from which a new limit starts."""
         if not self._shedding_batch_count:
             self._first_shedding_s = now_s
         self._shedding_batch_count += 1
-        self._last_shedding_s = now_s
         if self._rows_per_s:
-            self._adjust_limit(load)
+            self._adjust_limit(load, now_s)
         elif (
             self._shedding_batch_count >= _ACTIVATION_BATCH_COUNT
             and now_s - self._first_shedding_s >= _ACTIVATION_DELAY_S
         ):
-            self._rows_per_s = min(mean_tower_rows_per_s, MAX_RATE_LIMIT)
+            self._rows_per_s = min(_INITIAL_LIMIT_FACTOR * mean_tower_rows_per_s, MAX_RATE_LIMIT)
+            self._mean_load, self._adjusted_s = load, now_s
 
-    def _adjust_limit(self, load: float) -> None:
+    def _adjust_limit(self, load: float, now_s: float) -> None:
+        self._mean_load = load + (self._mean_load - load) * math.exp((self._adjusted_s - now_s) / _LOAD_TIME_CONSTANT_S)
+        self._adjusted_s = now_s
+        if self._mean_load < _DEACTIVATION_LOAD:
+            self._rows_per_s = 0.0
+            return
         load_error = min(load - _TARGET_LOAD, _MAX_LOAD_ERROR)
         self._rows_per_s = min(max(self._rows_per_s * (1 - _GAIN_PER_BATCH * load_error), 1), MAX_RATE_LIMIT)

@@ -35,7 +35,7 @@ class OverloadFigures(msgspec.Struct):
     min_fair_share_ratio: float
     """The same ratio for the worst single tower."""
     recovery_seconds: float | None
-    """From `end_s` to the start of the first 1 s window in which 99% of the rows were on time."""
+    """From `end_s` until every later 1 s window has 99% of its rows on time."""
 
 
 def measure_overload(output_directory: Path) -> OverloadFigures:
@@ -92,11 +92,13 @@ def compute_fair_shares(demands: NDArray[np.float64], total: float) -> NDArray[n
 
 
 def find_recovery_seconds(demand: NDArray[np.int64], on_time: NDArray[np.int64], end_s: int) -> float | None:
-    for start in range(end_s * BINS_PER_S, len(demand) - BINS_PER_S + 1):
+    recovery_s = None
+    for start in reversed(range(end_s * BINS_PER_S, len(demand) - BINS_PER_S + 1)):
         window = slice(start, start + BINS_PER_S)
-        if on_time[window].sum() >= NORMAL_ON_TIME_SHARE * demand[window].sum() > 0:
-            return (start - end_s * BINS_PER_S) / BINS_PER_S
-    return None
+        if on_time[window].sum() < NORMAL_ON_TIME_SHARE * demand[window].sum():
+            break
+        recovery_s = (start - end_s * BINS_PER_S) / BINS_PER_S
+    return recovery_s
 
 
 def _count_escalations(history: History, host_directory: Path) -> NDArray[np.int64]:
@@ -126,8 +128,8 @@ def _measure_model_rows_per_s(model: ServedModel) -> float:
     elapsed_s, round_count = dict.fromkeys(_BATCH_ROW_COUNTS, 0.0), 0
     while sum(elapsed_s.values()) < _MODEL_TIMING_S:
         for row_count in elapsed_s:
-            start_s = time.perf_counter()
+            start_s = time.thread_time()
             model.compute_logits(features[:row_count])
-            elapsed_s[row_count] += time.perf_counter() - start_s
+            elapsed_s[row_count] += time.thread_time() - start_s
         round_count += 1
     return max(round_count * row_count / seconds for row_count, seconds in elapsed_s.items())

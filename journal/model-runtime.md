@@ -46,7 +46,7 @@ Importing ONNX Runtime and `onnx` adds 37 MB of resident memory.
 Importing ONNX Runtime holds the GIL for 26 to 41 ms, which a running tower pays once if it starts with a small
 built-in model and later receives another kind. Loading the shared library first through `dlopen`, with the GIL released,
 took only 3 to 5 ms and left 30 to 38 ms: the time is in the module's initialization. Importing it in every tower would
-break the memory limit, so this remains a documented limit.
+break the memory limit, so this remained a documented limit until the [C API](#the-c-api) replaced the module.
 
 ## Stalls while a model loads
 
@@ -64,3 +64,28 @@ The load is a C client at 2,000 decisions/s against a tower that is pinned to on
 - The PyTorch stall was first attributed to garbage collection and then to lazy initialization. Importing the plug-in
   before `gc.freeze` did not remove it, and a warm-up step gained nothing. The example's `torch.set_num_threads(1)` had
   not prevented the pools of other threads.
+
+## The C API
+
+Preloading traded the stall for memory, and a deployed tower needs neither. The `onnxruntime` wheel also contains
+`libonnxruntime.so`, whose C API is a table of functions with stable indexes. `model/onnx_c_api.py` calls 17 of them
+through ctypes, which releases the GIL for loading the library and for creating the environment and each session.
+
+A small-model tower on one CPU, at 2,000 decisions/s, was made to load ONNX Runtime for its second generation:
+
+| Three runs each | Python module | C API |
+| --- | --- | --- |
+| Slowest local answer | 49, 57, 46 ms | 16, 12, 11 ms |
+| `local_deadline` fallbacks of 36,195 | 86, 98, 61 | 21, 1, 0 |
+
+`init` therefore no longer sets `preload_onnx_runtime`. Importing `onnx` still holds the GIL for up to 6 ms.
+
+The first version created and released its tensors in each call, like the Python module, and was slower. Serving now
+binds one pair of buffers for each batch size, so a batch takes one foreign call. Microseconds for 32-256-256-8,
+interleaved with the Python module in one process:
+
+| Rows | Tensors per call, against the module | Bound buffers, against the module |
+| --- | --- | --- |
+| 1 | 36 against 21 | 18 against 22 |
+| 256 | 344 against 317 | 540 against 563 |
+| 16, after a 3 ms sleep | 391 against 290 | 286 against 300 |

@@ -27,7 +27,7 @@ def load_runtime(model: Model, for_hub: bool = False) -> Runtime:
     if layers and not large_layers and not for_hub:
         return MlpRuntime(model)
 
-    # ONNX Runtime adds 30 MB of resident memory, which a tower with a small model does not need.
+    # ONNX Runtime adds 35 MB of resident memory, which a tower with a small model does not need.
     from cellcascade.model.mlp_graph import build_mlp_graph
     from cellcascade.model.onnx_graph import parse_graph
     from cellcascade.model.onnx_session import OnnxRuntime

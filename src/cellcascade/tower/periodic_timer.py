@@ -1,7 +1,7 @@
 """A periodic event-loop timer on a Linux timerfd.
 
 libuv's timers are rounded to milliseconds, and are late by the duration of the preceding timer callbacks. A timerfd
-keeps its period exactly and needs no call to restart it (journal/serving-efficiency.md).
+keeps its period exactly and needs no call to restart it (journal/tower-latency.md).
 """
 
 import asyncio

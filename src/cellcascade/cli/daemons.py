@@ -44,6 +44,8 @@ def run_daemon(role_name: str, description: str, arguments: list[str]) -> None:
     run_node = _import_runner(role, fleet_file.fleet, options)
     # Once threads exist, each growth of the descriptor table blocks the process for an RCU grace period.
     os.close(fcntl.fcntl(2, fcntl.F_DUPFD, min(descriptor_limit, 4096) - 1))
+    if role != Role.CORE:
+        disable_huge_pages()
     sys.setswitchinterval(THREAD_SWITCH_INTERVAL_S)
     gc.freeze()  # A full collection over the imported modules would take longer than the local deadline.
     try:
@@ -95,7 +97,6 @@ def _import_runner(role: Role, fleet: Fleet, options: argparse.Namespace) -> Nod
         from cellcascade.tower.daemon import preload_modules, run_tower
 
         preload_modules(fleet.learning)
-        disable_huge_pages()
         enable_pacing(len(options.id))
         watermarks = options.watermark_directory or options.run_directory
         return lambda context, credentials: run_tower(context, credentials, options.run_directory, watermarks)

@@ -9,7 +9,7 @@ from cellcascade.delta.codec import parse_update
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import ModelRef
 from cellcascade.generation.messages import BlobRequest
-from cellcascade.generation.model_store import list_model_blobs, load_model, load_spec, save_model
+from cellcascade.generation.model_store import list_model_blobs, load_model, load_spec, save_patched_model
 from cellcascade.generation.transfer import BlobUnavailableError, ChunkSource, download_blob
 from cellcascade.generation.waiting import cancel_tasks
 from cellcascade.model.spec import Floats, Model
@@ -147,7 +147,7 @@ def _apply_patches(
         parse_update(blobs.read_blob(patch), len(vector)).add_to(vector)
     model = replace_trainable_vector(base, vector)
     if compute_spec_ref(model.spec) == expected_ref:
-        save_model(blobs, model)
+        save_patched_model(blobs, model)
         return model
     for ref in base.spec.list_blobs():  # The base was probably damaged after its verification.
         blobs.verify_blob(ref.sha256)

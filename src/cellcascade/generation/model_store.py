@@ -20,6 +20,13 @@ def save_model(blobs: BlobStore, model: Model) -> BlobRef:
     return compute_spec_ref(model.spec)
 
 
+def save_patched_model(blobs: BlobStore, model: Model) -> None:
+    """Like `save_model`, without hashing the trainable tensors a second time."""
+    for ref, data in _collect_trainable_blobs(model).items():
+        blobs.write_hashed_blob(ref, data)
+    save_model(blobs, model)
+
+
 def load_spec(blobs: BlobStore, spec_ref: BlobRef) -> ModelSpec:
     return decode_spec(blobs.read_blob(spec_ref))
 
@@ -36,10 +43,7 @@ def copy_model(blobs: BlobStore, spec_ref: BlobRef, patched_model: Model | None 
     The trainable tensors of `patched_model` are already private, and are used wherever their hashes match.
     """
     spec = load_spec(blobs, spec_ref)
-    copies = {}
-    if patched_model:
-        views = collect_blobs(patched_model)
-        copies = {entry.blob: views[entry.blob].toreadonly() for entry in patched_model.spec.tensors if entry.trainable}
+    copies = _collect_trainable_blobs(patched_model) if patched_model else {}
     return assemble_model(spec, {ref: copies.get(ref) or _copy_blob(blobs, ref) for ref in spec.list_blobs()})
 
 
@@ -53,6 +57,11 @@ def list_model_blobs(blobs: BlobStore, spec_ref: BlobRef) -> list[BlobRef]:
 
 def has_model(blobs: BlobStore, spec_ref: BlobRef) -> bool:
     return all(blobs.has_blob(ref) for ref in list_model_blobs(blobs, spec_ref))
+
+
+def _collect_trainable_blobs(model: Model) -> dict[BlobRef, memoryview]:
+    views = collect_blobs(model)
+    return {tensor.blob: views[tensor.blob].toreadonly() for tensor in model.spec.tensors if tensor.trainable}
 
 
 def _copy_blob(blobs: BlobStore, ref: BlobRef) -> memoryview:

@@ -60,10 +60,14 @@ class BlobStore:
     def write_blob(self, data: bytes | memoryview) -> BlobRef:
         """Store `data` durably, unless the store already holds it."""
         ref = compute_blob_ref(data)
+        self.write_hashed_blob(ref, data)
+        return ref
+
+    def write_hashed_blob(self, ref: BlobRef, data: bytes | memoryview) -> None:
+        """Like `write_blob`, for private memory from which the caller has just computed `ref`."""
         if not self.has_blob(ref):
             self._disk.write_file(f"blobs/{ref.sha256}", data)
             self._block_checksums[ref.sha256] = _compute_checksums(data)
-        return ref
 
     def read_blob(self, ref: BlobRef) -> bytes:
         """Return a verified copy of the blob, or raise MissingBlobError."""

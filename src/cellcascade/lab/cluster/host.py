@@ -25,6 +25,7 @@ from cellcascade.lab.history import FaultRecord
 from cellcascade.lab.network.control import NetworkControl
 from cellcascade.lab.network.kernel import create_kernel_network
 from cellcascade.lab.plan import HostPaths, Plan, ProcessPlan
+from cellcascade.node.process import disable_huge_pages
 
 BACKGROUND_WEIGHT = 0.25
 HUB_WEIGHT = 2
@@ -56,6 +57,7 @@ async def open_host(plan: Plan, paths: HostPaths, cleanup: Cleanup) -> AsyncIter
     """Yield the host with its links up. The caller starts the daemons."""
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    disable_huge_pages()  # The agent and the core nodes share CPUs with hubs, relays and load processes.
     for name in ("logs", "requests", "decisions", "samples", "links", "archive"):
         (paths.host_history / name).mkdir(parents=True)
     tower_ids, machine_ids = (plan.list_nodes(paths.host_index, role) for role in (Role.TOWER, Role.HUB))

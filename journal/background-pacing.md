@@ -16,6 +16,8 @@ patches, hashes, writes and quantizes 40 MB asks for a whole core more.
 same functions run at full speed on hubs, on the core and in the simulation. Training keeps its own asynchronous pauses,
 because it lasts long enough that it must not occupy an executor thread.
 
+The pause was later changed to count only the idle time of the process; see [tracing-stalls.md](tracing-stalls.md).
+
 Each step, on an overloaded host, in 75 s runs of 150,095 decisions:
 
 | Paced | Misses | Misses per activation |

@@ -41,7 +41,7 @@ class QuotaSettings(Section, frozen=True):
     """CPUs that each hub machine has to itself, if the host has enough. Relays then cannot preempt its workers."""
     poll_idle_cpus: bool = False
     """Keep the CPUs from halting. Turn it on to measure latency on a virtual machine, where it removes wake-up delays
-    of 5 to 20 ms (journal/lab-scheduling.md). It is off because it runs every CPU at full load."""
+    of 5 to 20 ms (journal/tracing-stalls.md). It is off because it runs every CPU at full load."""
 
 
 class ModelSettings(Section, frozen=True):

@@ -1,0 +1,74 @@
+# Tracing the late decisions
+
+## Problem
+
+The storm, the routine rollout and the flood had 1,332, 191 and 148 late decisions. They correlated with steal time, and the
+hypervisor got the blame. That was only a part of it.
+
+## Method
+
+`perf record -k mono` captured `sched_switch`, `sched_waking` and a 1 ms CPU clock with kernel stacks on the lab's CPUs. The
+history has each request's times on the same clock. For every answer older than 12 ms, a script divided the wait of the tower's
+event loop into running, blocked on the GIL, runnable behind a named task, and runnable on a CPU that was not executing.
+
+Unless stated, a figure is one run of 45 towers on 10 cores of a virtual machine whose other cores were in use. Steal time
+changes from minute to minute, so only large differences mean anything.
+
+## Storm
+
+| Variant | On time | Late | `local_deadline` fallbacks | Steal |
+| --- | --- | --- | --- | --- |
+| 9 processes, no placement | 99.94% | 1 | 1,977 | 0.1% |
+| 9 processes on 6 reserved CPUs | 99.54% | 36 | 4,863 | 10% |
+| 6 processes, a CPU each | 99.91% | 20 | 812 | 5.5% |
+| 5 processes, a CPU each | 99.98% | 0 | 52 | 2.4% |
+| The same, with CPUs that never halt | 100% | 0 | 0 | 0.2% |
+
+1. **The load generator preempted the towers.** In the first row, a slow answer spent 8.6 of its 16 ms behind the generator, on
+   a machine that was 57% idle. A write to a Unix socket tends to wake the reader on the writer's CPU, and the generator has
+   real-time priority.
+2. **Steal time was almost all wake-up delay.** In 40 s, each CPU that slept and woke had 11 to 17 delays above 5 ms, of up to
+   19 ms. CPUs that spun at the same time had none. An earlier trial of idle loops had shown no gain, probably because the first
+   cause hid it.
+
+`quotas.poll_idle_cpus` has costs. The kernel no longer finds an idle CPU to pull waiting tasks to, and an idle-priority core node
+on a crowded CPU once took 15 s to publish instead of 1.4 s. Both findings concern the lab and virtual machines, not the product.
+
+## Routine rollout
+
+All rows have CPUs that never halt. The period is 20 s instead of 60, so towers also train three times as often.
+
+| Variant | On time | Late | Fallbacks | Rollout | Largest share of the wait |
+| --- | --- | --- | --- | --- | --- |
+| A process for each tower | 99.26% | 86 | 4,917 | 15.5 s | Other towers' threads clearing huge pages |
+| The same, without huge pages | 99.24% | 111 | 3,337 | 14.8 s | Saturated CPUs: each wake-up finds a cold cache |
+| 7 towers per process; threads reserve slots in a fixed 60% share | 99.34% | 14 | 4,675 | 14.2 s | Huge pages |
+| The same, without huge pages | 99.55% | 14 | 2,574 | 12.9 s | Seven runnable threads against one event loop |
+| Threads wait for idle time of the process instead | 99.99% | 0 | 55 | 14.9 s | `munmap` of 40 MB ([tower-latency.md](tower-latency.md)) |
+
+NumPy asks for huge pages for large arrays. Clearing one is not preemptible here, and takes milliseconds if the host must first
+back it. Towers and hubs now disable them.
+
+A fixed share was the wrong model. Serving, training and downloading already took 40% or more of the CPU, so the sum passed 100%,
+and the scheduler then gave the event loop one share in eight. A pause now ends only when the whole process has been idle for long
+enough, and threads pause one at a time.
+
+## What small pages cost
+
+At 133 towers on 28 cores, the rollout took 22 s, of which 10 s was patching. Each tower touched 120 MB of new memory: the patched
+vector, its file, and a second copy read back for serving.
+
+| Change | Rollout |
+| --- | --- |
+| Before (with the 20 s delta period) | 22.0 s |
+| Copy the base while the patch downloads; serve the patched copy (60 s delta period from here on) | 15.5 s |
+| Hash the result once; small pages on hubs and in the lab; four relays instead of two | 11.3 s |
+
+The rows combine changes, and the last also ran on a quieter host. Their own gains, in CPU time for one 40 MB model:
+
+| Step | Before | After |
+| --- | --- | --- |
+| Copy the base | 37 ms | The same, but during the download |
+| Decode the patch: a table for each byte and a 16 x 16 product, instead of a 128 x 128 product | 60 ms | 26 ms |
+| Hash it again when saving | 39 ms | 0 |
+| Free it and read it back | 73 ms | 0 |

@@ -9,7 +9,7 @@ _ACTIVATION_BATCH_COUNT = 6
 """The backlog after a stall is cleared in fewer batches, or in less than _ACTIVATION_DELAY_S."""
 _DEACTIVATION_LOAD = 0.9
 """Below this mean load, bursts still overflow single batches, but towers do better to hedge the refused rows."""
-_LOAD_TIME_CONSTANT_S = 0.25
+_LOAD_TIME_CONSTANT_S = 0.4
 _TARGET_LOAD = 1.15
 """Offered rows per row of capacity. The excess keeps the batches full although arrivals vary."""
 _GAIN_PER_BATCH = 0.04

@@ -52,7 +52,6 @@ from cellcascade.storage.file_disk import FileDisk
 from cellcascade.telemetry.messages import COUNTER_NAMES, REPORT_TOWER, NodeReport
 from cellcascade.telemetry.reporting import HubTelemetry
 
-PERIOD_S = 20
 PHASES = (("start", 25), ("before", 20), ("outage", 40), ("after", 20))
 HUB_LOG_NAME = "hubs.log"
 
@@ -105,7 +104,7 @@ async def run_tower(tower_id: str, machines: list[Machine], content: DeltaConten
             await machine.router.dispatch_request(Peer(tower_id, Role.TOWER), REPORT_TOWER.name, report)
         except CallError:
             machine_index += 1
-        sequence, phase = divmod(report_index, int(PERIOD_S / interval_s))
+        sequence, phase = divmod(report_index, int(context.fleet.release.generation_period_s / interval_s))
         if head and phase == 0:
             delta = Delta(DeltaId(tower_id, "0" * 16, sequence), replace(content, base_generation=head))
             payload = compute_blob_ref(data := msgspec.msgpack.encode(delta))
@@ -169,7 +168,7 @@ def measure_phases(core: CoreProcesses, first_leader_id: str) -> list[dict[str, 
     return rows
 
 
-def measure_failover(hub_count: int, towers_per_hub: int, process_count: int) -> list[dict[str, object]]:
+def measure_failover(hub_count: int, towers_per_hub: int, period_s: int, process_count: int) -> list[dict[str, object]]:
     workload = RadioSimulator()
     rows = workload.draw_training_rows(1000, seed=0)
     pair = train_model_pair(rows, workload.heads, workload.tower_feature_count, step_count=0)
@@ -179,7 +178,7 @@ def measure_failover(hub_count: int, towers_per_hub: int, process_count: int) ->
         fleet = build_fleet(hub_count, block)
         core = CoreProcesses(Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="cellcascade-"))), fleet)
         towers = [Tower(id=f"{hub.id}-t{index}", hub=hub.id) for hub in fleet.hubs for index in range(towers_per_hub)]
-        fleet = replace(fleet, towers=tuple(towers), release=ReleaseSettings(generation_period_s=PERIOD_S))
+        fleet = replace(fleet, towers=tuple(towers), release=ReleaseSettings(generation_period_s=period_s))
         fleet = replace(fleet, deltas=DeltaSettings(repair_interval_s=4))  # Only lowers the hubs' own CPU use.
         core.fleet = fleet  # The towers are added afterwards, because they need no credentials.
         (core.directory / "fleet.toml").write_bytes(msgspec.toml.encode(fleet))
@@ -200,6 +199,7 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--hubs", type=int, default=60)
     parser.add_argument("--towers-per-hub", type=int, default=150)
+    parser.add_argument("--period-s", type=int, default=20, help="period of deltas and generations")
     parser.add_argument("--processes", type=int, default=3, help="processes that share the hub machines")
     options = parser.parse_args()
-    print(format_table(measure_failover(options.hubs, options.towers_per_hub, options.processes)))
+    print(format_table(measure_failover(options.hubs, options.towers_per_hub, options.period_s, options.processes)))

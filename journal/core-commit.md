@@ -17,7 +17,7 @@ disks could continue the chain but could not know which deltas it had folded.
 
 ## Intake
 
-Sixty concurrent uploads are 2.4 GB, so chunks are spooled to disk and at most three batches are open at once.
+Sixty concurrent uploads are 2.4 GB, so chunks are spooled to disk and at most six batches are open at once.
 `cellcascade bench core` uploads all batches at once without their link budgets, so they all finish together and the
 time from the last chunk includes the backlog. Each cell gives three rounds of one run; runs were not alternated.
 
@@ -32,9 +32,30 @@ Timed alternately, five times each, loading one batch took 88 to 95 ms with the 
 is SHA-256. Peak memory was 717 MB with 60 hubs and 930 MB with 120.
 
 About 4 s do not depend on the hub count: 1.3 s to validate and calibrate the dense model on one core, at least 1.2 s to
-send 45 MB to a second node within the link budget, and the rest to patch, train, hash and sync. The backlog adds some
-45 ms for each batch, because additions to the one sum are serial. Two sums in parallel would shorten it, and were not
-built: at real link budgets, batches do not arrive within one second.
+send 45 MB to a second node within the link budget, and the rest to patch, train, hash and sync. The backlog added some
+45 ms for each batch.
+
+### The backlog of 120 batches
+
+A batch costs 33 ms of CPU to hash and 35 to 45 ms to check and add. These runs had reserved cores of a fully loaded
+machine, and only the last three 4-core figures (marked *) are consecutive runs. Each figure is one round, in seconds.
+
+| Version, cumulative | 4 cores | 8 cores |
+| --- | --- | --- |
+| Before | 9.9, 10.5, 11.7, 10.9* | |
+| One NumPy call per run of chunks instead of per chunk | 10.4, 9.8, 11.3, 9.1, 8.4 | 8.5 |
+| Four threads per addition, six batches open, spool files deleted in a thread | 7.6, 8.6 | |
+| The hub model trains while the tower model is validated | | 8.5 |
+| Additions in int32, moved to int64 about every 29 batches | 9.0* | |
+| One SHA-256 call per batch | 8.2* | 6.8, 6.7, 8.1 |
+
+Threads alone gained nothing on 8 cores, although the same steps in isolation fell from 53 to 21 ms a batch. The guesses
+were memory bandwidth and the scheduler. The cause was the hash: it took the interpreter lock after every 256 KB, so six
+concurrent loads needed 112 ms each. With one call they need 45 ms. The gains of the concurrent training and of int32 are
+within the noise of these runs; in isolation, an addition takes 15 ms in int32 and 18 to 25 ms in int64.
+
+Two options were rejected. Hashing chunks as they arrive would no longer detect a damaged spool file. Admitting few uploads
+at a time would shorten the measured interval, but delay the commit at real link budgets.
 
 ## Wrong guesses
 

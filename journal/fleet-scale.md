@@ -37,9 +37,8 @@ hub polls timed out, and one rollout took 32 s instead of about 10. Every hub ma
 second: up to 54,000 IDs/s with two periods of backlog. Each timeout then cost a new TLS handshake.
 
 A machine now offers an ID when it is new, and again when the head or site changes, when a batch is due, or after a quarter
-period. In a virtual-time test, one delta is offered at most 18 times in 100 s instead of about 300. After a round in which no site
-answered, polls wait four times longer. The cause was inferred from logs and code, not profiled, and the full fleet has not
-been run again.
+period. In a virtual-time test, one delta is offered at most 18 times in 100 s instead of about 300. That cause was inferred from
+logs and code, and the full fleet has not been run again. [core-load.md](core-load.md) profiles the same load on one machine.
 
 ## A background thread took the whole quota
 

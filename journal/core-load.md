@@ -1,0 +1,58 @@
+# The core under a whole fleet's calls
+
+## Problem
+
+In the run with 9,000 towers, the leading site and its etcd member used 0.8 to 1.2 cores after a failover
+([fleet-scale.md](fleet-scale.md)). Repeated delta offers were blamed and reduced, without a measurement.
+
+`tools/measure_core_failover.py` runs the production sync, delta and telemetry code of 180 hub machines against three real
+core nodes, over TLS, and stops the leader for 40 s. Like the fleet run, it compresses a period to 20 s. Unlike it, hubs poll
+at the default 1 s instead of 5 s, and links have no delay. All runs share 4 cores with the hubs, which use 2 to 2.6 of them.
+
+## Profile
+
+With the offers already reduced, the site still used 0.87 to 0.97 core during the outage. **There was no single cause.**
+Shares of the event loop's samples, from one profile before and one after; the changes were not timed separately:
+
+| Work | Follows | Before | After | Change |
+| --- | --- | --- | --- | --- |
+| Storing tower reports | Towers | 11% | 5-7% | Rates and totals are computed when someone reads them |
+| Canary verdicts | Towers | 6% | 3% | At most 4,500 reports are evaluated per second |
+| Counting towers for the heartbeat | Towers | 4% | under 1% | Connected towers are kept in order of their last report |
+| Offers | Towers, per period | 6% | 4% | A repeated offer changes no record |
+| Decoding requests | Towers | 8% | 7% | None that mattered |
+| TLS, HTTP, the event loop, etcd's tunnel | Hubs | The rest | The rest | At most 10 quorum reads a second; certificate dates are cached |
+
+## Result
+
+Cores of the surviving site during the outage. Each figure is one run; the pairs with 9,000 towers alternated.
+
+| Version | Towers | Period | Daemon | etcd |
+| --- | --- | --- | --- | --- |
+| Before | 9,000 | 20 s | 0.74, 0.81, 0.83 | 0.13, 0.16, 0.07 |
+| After | 9,000 | 20 s | 0.54, 0.62, 0.62 | 0.07, 0.08, 0.08 |
+| After | 900 | 20 s | 0.41 | 0.09 |
+| After | 9,000 | 900 s, the default; no batch or commit in the interval | 0.34 | 0.09 |
+
+In the 20 s after the other site returns, the daemon used 0.73, 0.84 and 0.84 before, and 0.52, 0.77 and 0.69 after.
+Ten times the towers cost 1.5 times the CPU, so hubs dominate, but towers are not free. The remainder is mostly their
+reports. Hubs could aggregate those, but `status` and the canary test need single towers. That was not built, because a site
+at the default period is two-thirds idle and `report_interval_s` scales this cost.
+
+## Duplicate batches
+
+The takeover delay kept running while the core was unreachable, so after an outage of over 15 s a second machine uploaded
+the same batch, and after 30 s the third. Failed attempts no longer count. At the default period, the same could happen
+without any fault: a 41 MB batch takes over 12 s on one machine's share of the uplink, and machines ask the core only every
+9 s. The default delay is now 45 s at that period. Both were found by reading and reproduced in virtual time. The tool does
+not show them: its batches are small, and its 0 to 23 duplicates a run come with saturated hub processes.
+
+## Polling a silent site
+
+| Option | Result |
+| --- | --- |
+| Cancel a poll after 1.5 s | Each timeout costs a busy site a TLS handshake |
+| Wait 6 s after a round without a response | A silent site blocks the polls of the other one for 6 s |
+| Move on after 1.5 s, and leave the poll pending for 6 s (chosen) | A late response counts and keeps its connection |
+
+At most two polls per site are pending. Without that limit, they would queue without bound for a small link budget.

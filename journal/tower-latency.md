@@ -22,7 +22,15 @@ Without a reserved CPU, on three CPUs, a missed row had also waited 4 ms on aver
 generator. The benchmark now gives the tower one CPU for all its threads, and the table was measured that way.
 
 The model call itself takes 2.1 ms for ten rows, and streaming its 10 MB of weights takes 1.0 ms. Contention on the host at
-times doubles that, which no change to the tower removes.
+times doubles that, which no change to the tower removes. With all changes, in runs of 240,165 decisions:
+
+| Placement | Tower cores | Misses | Peak resident |
+| --- | --- | --- | --- |
+| One reserved CPU, and two for the lab | 0.65 | 25 (0.01%) | 313 MB |
+| Slower host; one reserved CPU, and one for the lab | 0.77 | 667 (0.28%) | 325 MB |
+| At the same time, on four CPUs shared with the lab | 0.74 | 2,728 (1.1%) | 305 MB |
+
+The last two runs were not traced.
 
 | Attempt | Result |
 | --- | --- |

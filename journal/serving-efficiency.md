@@ -55,7 +55,7 @@ step and never sleeps, for the peers too.
 `bench hub` reaches 4.0 to 4.3 times mosec at 1 row and 3.0 to 3.2 times at 4 rows, against a target of 5. At 4 rows,
 a saturated worker spent 30% in the kernel (on loopback this includes delivery to the receiver), 24% in the model, 14%
 in AES-GCM calls and the rest in Python and NumPy. Removing all of that rest would give about 1.45 times the present
-rate, so 5 times at 4 rows also needs a cheaper network path.
+rate, so 5 times at 4 rows also needs a cheaper network path. [hub-datagram-cost.md](hub-datagram-cost.md) continues from there.
 
 ## `hub_peak`
 
@@ -75,3 +75,30 @@ Before the last step, nearly all misses were in the two seconds in which every t
 The longer window costs latency: escalated p99.9 is about 45 ms, against 33 to 39 ms outside the rollout with the
 default. A datagram of eight rows takes 4.4 ms at 2 Mbps. With 100 Mbps physical links, the default window and a quota
 of one core per machine, p99.9 was 26.5, 29.3 and 30.3 ms, and one row of six million was late.
+
+### Reaching 30 ms at 2 Mbps
+
+Towers escalate between 600 and 1,100 rows/s, which takes up to 63% of an uplink. Replaying the recorded arrivals through
+a 2 Mbps FIFO, with no batching and no processing time, gives a p99.9 of 26.7 ms. The target leaves 3.3 ms for everything else.
+
+Runs of 14 s on an idle 32-core VM, with `poll_idle_cpus` except in the first line:
+
+| `client_poll_ms`, `batch_window_ms`, `hub_poll_ms` | Escalated p99.9 | Hub cores | Cores of all towers |
+| --- | --- | --- | --- |
+| 5, 9, 2.5 | 46.8, 43.9, 44.4 ms | 1.35 | 11.7 |
+| 2, 0, 2 (the tower processes nearly saturate) | 36.8, 32.6, 31.3 ms | 1.47 | 15.1 |
+| 4, 0, 1 | 30.1 ms | 1.62 | 12.2 |
+| 3, 0, 1.5 (chosen) | 30.3 ms | 1.53 | 13.3 |
+| The same, once towers read responses before they hedge | 28.8, 28.5 ms | 1.45 | 13.4 |
+| The same, once hedges wait for the uplink's queue; 30 s | 28.0, 28.3 ms | 1.40 | 12.9 |
+| 5, 4, 2.5 (the defaults), with that code | 38.7 ms | 1.3 | 11.4 |
+
+The two lines before the last each had a third run, during which the host withheld the VM's CPUs for 36 and 16 s in total,
+against about 1 s in the others. They gave 50.1 ms with 7,732 `deadline` violations, and 37.7 ms with 61. The run of the
+defaults directly followed those.
+
+A burst that queued on the uplink looked overdue, and its hedge lengthened that queue. In the replay, hedging 1.2% of the batches
+took p99.9 from 28.0 to 32.4 ms. Eight real towers at 44% escalations gave 29.3 ms without hedging and 34.2 ms with it. The hedge
+timer now allows for the queue of a link at the budget's rate, but never so long that a second attempt would miss the deadline,
+which gives 28.4 ms in the replay. At full size the gain was only 0.5 ms. Datagrams of at most 6 rows, oldest first, gained nothing
+in the replay.

@@ -1,0 +1,67 @@
+# The hub's cost per datagram
+
+`bench hub` reached 3.6 times mosec at 1 row per request and 3.3 times at 4, against a target of 5. Unless stated, a figure
+is one run on a 32-vCPU AMD EPYC VM that had other load, so a difference below 5% is noise.
+
+## Roofline
+
+| Measurement | Result |
+| --- | --- |
+| The model, 256 rows per call | 1.0 µs per row on some vCPUs and 1.9 on others at the same moment, presumably from a busy SMT sibling |
+| One AES-GCM call | 0.85 µs for 138 bytes, 1.05 µs for 525 |
+| `recvmmsg` | 1.4 µs per datagram |
+| `sendmmsg`, which on loopback includes delivery | 10 µs per datagram |
+| A dependent load | 7 ns within 512 KiB; 200 ns beyond 2 MiB; 70 to 170 ns after a 2.5 ms sleep |
+
+Receiving, decrypting and the model need 6.5 to 10 µs for a request of 4 rows. That is 400,000 to 620,000 rows per CPU-second,
+or about 10 times mosec, before any response is sent. A saturated worker now takes 13 µs: model 5.1, receiving 2.0,
+authentication 2.0, decoding and encoding 1.9, softmax 0.3, sealing 1.0 and sending 0.7.
+
+## Changes
+
+Rows per CPU-second near saturation, in some steps beyond the latency limit. Each line includes those above it.
+
+| Change | 1 row | 4 rows |
+| --- | --- | --- |
+| Before | 49,000 | 129,000 |
+| One datagram for a batch's responses to a session; batches of 1,024 instead of 512; no wait after a full batch | 82,000 | 161,000 |
+| Receiving, decrypting and decoding 64 datagrams at a time, so that their five copies stay in L2 | 82,000 | 196,000 |
+| Fixed `malloc` thresholds, which remove 300 page faults per batch | Not measured | 226,000 |
+| Fewer objects per request in the session table | 109,000 (batches of 2,048) | Within noise |
+| 150 connections in the benchmark instead of 450 | Not measured alone | About 12% more, from the stage times |
+
+The last line corrects the benchmark. Each client spread its requests over three sessions, while a peer's client has one
+connection. With 450 connections, one whole run gave ratios of 8.2 and 4.1.
+
+**Coalescing is most of the gain, and a fleet rarely triggers it.** A benchmark connection sends over 1,000 requests a second,
+for the peers too, whose responses can share a TCP segment. A real tower batches its rows into about 250 datagrams a second and
+spreads them over all workers. In a replay of the arrivals of `hub_peak`, coalescing saves 4% of the responses. It matters
+where rows are too wide to share a datagram, and after a stall. With it disabled, the final code reaches 57,000 and 150,000
+rows per CPU-second, about 4 and 3.3 times mosec.
+
+## Result
+
+| Run | 1 row | Ratio | 4 rows | Ratio |
+| --- | --- | --- | --- | --- |
+| Machine with other load | 98,800 | 6.2 | 233,200 | 5.3 |
+| Idle machine | 155,700 | 8.4 | 304,300 | 5.2 |
+| Idle machine | 128,800 | 6.5 | 263,200 | **4.2** |
+
+At mosec's best request rate, the ratios are 2.2 to 3.2. A benchmark connection stays with its worker, so the worker on the slowest
+vCPU sets the highest passing rate, and the others then run smaller batches. In the third run, p99 was 9 ms at 147,000 requests/s
+and 37 ms at 163,000. One, two and three workers kept p99 within 40 ms at 200,000, 400,000 and 600,000 rows/s, and missed it at 20% more.
+
+## What failed
+
+| Option | Result |
+| --- | --- |
+| Decoding a batch with NumPy gathers instead of slices | 0.3 µs less per request at 1,024, but 150 µs more per batch of 30, which is the usual size |
+| List comprehensions for the responses | 0.05 µs less per request |
+| Always waiting `hub_poll_ms` after a batch | 4 to 11% more rows per CPU-second at 150,000 requests/s, for a p99 of about 30 ms instead of 15 to 22 |
+| Shortening that wait by the model's time only | 4%, with more expired requests |
+| Batches of 2,048 | At 4 rows they exceed `hub_batch_limit_ms` (computed) |
+| `decrypt_into`; AES-OCB | No gain; 7 to 40% slower |
+| The layers as 1 by 1 convolutions, which fuse bias and ReLU | 5 to 12% of the model, or 2 to 5% of the worker; not worth a second graph form |
+| 96 or 1,024 rows per model call; huge pages for the heap | Within noise |
+
+Tower-to-worker affinity was not built. A real tower seldom has two datagrams in one batch even then.

@@ -28,8 +28,8 @@ changes from minute to minute, so only large differences mean anything.
    a machine that was 57% idle. A write to a Unix socket tends to wake the reader on the writer's CPU, and the generator has
    real-time priority.
 2. **Steal time was almost all wake-up delay.** In 40 s, each CPU that slept and woke had 11 to 17 delays above 5 ms, of up to
-   19 ms. CPUs that spun at the same time had none. An earlier trial of idle loops had shown no gain, probably because the first
-   cause hid it.
+   19 ms. CPUs that spun at the same time had none. An earlier trial of idle loops ([baseline.md](baseline.md))
+   showed no gain, in runs that had no violation without them.
 
 `quotas.poll_idle_cpus` has costs. The kernel no longer finds an idle CPU to pull waiting tasks to, and an idle-priority core node
 on a crowded CPU once took 15 s to publish instead of 1.4 s. Both findings concern the lab and virtual machines, not the product.

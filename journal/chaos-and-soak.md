@@ -29,8 +29,23 @@ used up the 8 ms margin.
 
 Over 1,055 generations, descriptors and disk use were flat. Memory grew, more slowly with time. Medians of the first, fifth and
 last tenth of the run, in MB: a tower 63, 67, 68; a hub machine 206, 224, 226; the leading core site with its etcd member 222, 282, 288.
-The other two core nodes still gained 1 to 2 MB per 100 generations at the end. etcd keeps its log in memory until its first
-snapshot, which the run did not reach, so that plateau is expected but was not observed.
+The other two core nodes still gained 1 to 2 MB per 100 generations at the end. The guess was etcd's log, which stays in
+memory until its first snapshot. **Most of it was the daemon's allocator.** Two runs of the scenario with 3 towers and a
+0.15 s heartbeat, which fills etcd's log faster, measured each process. Anonymous memory of the witness in MB:
+
+| Generations | About 250 | 350 | 450 | 550 | 713 |
+| --- | --- | --- | --- | --- | --- |
+| Daemon, before | 70 | 71 | 75 | 84 | 84 |
+| Daemon, with one arena and `malloc_trim` every 10 s | 45 | 45 | 47 | 47 | |
+| etcd, first run | 33 | 36 | 38 | 36 | 38 |
+| etcd, second run | 41 | 43 | 44 | 46 | |
+
+Between generations 544 and 713, the memory of Python's own objects did not change by one page on either follower, while
+glibc's per-thread arenas grew to 30 and 36 MB. Most arenas held 3 to 7 MB, about the size of one blob of labelled rows.
+One arena without trimming still left 11 MB free, against 17. The leading site's daemon fell from 160-200 MB to 105-130.
+
+In the first run, all three etcd members were level or falling over the last 170 generations, at 38 to 46 MB. The second run
+ended before that point, with the witness's member still gaining about 1.5 MB per 100 generations.
 
 Local p99.9 stepped from 7.5 to 9.7 ms halfway through. The CPU use of the load generator and of the relay rose by a quarter or more at the
 same time, as did the tower's, which points to the host and not to a leak.

@@ -38,16 +38,16 @@ send 45 MB to a second node within the link budget, and the rest to patch, train
 ### The backlog of 120 batches
 
 A batch costs 33 ms of CPU to hash and 35 to 45 ms to check and add. These runs had reserved cores of a fully loaded
-machine, and only the last three 4-core figures (marked *) are consecutive runs. Each figure is one round, in seconds.
+machine, and only the three marked figures are consecutive runs. Each figure is one round, in seconds.
 
 | Version, cumulative | 4 cores | 8 cores |
 | --- | --- | --- |
-| Before | 9.9, 10.5, 11.7, 10.9* | |
+| Before | 9.9, 10.5, 11.7, 10.9† | |
 | One NumPy call per run of chunks instead of per chunk | 10.4, 9.8, 11.3, 9.1, 8.4 | 8.5 |
 | Four threads per addition, six batches open, spool files deleted in a thread | 7.6, 8.6 | |
 | The hub model trains while the tower model is validated | | 8.5 |
-| Additions in int32, moved to int64 about every 29 batches | 9.0* | |
-| One SHA-256 call per batch | 8.2* | 6.8, 6.7, 8.1 |
+| Additions in int32, moved to int64 about every 29 batches | 9.0† | |
+| One SHA-256 call per batch | 8.2† | 6.8, 6.7, 8.1 |
 
 Threads alone gained nothing on 8 cores, although the same steps in isolation fell from 53 to 21 ms a batch. The guesses
 were memory bandwidth and the scheduler. The cause was the hash: it took the interpreter lock after every 256 KB, so six

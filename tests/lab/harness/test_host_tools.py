@@ -15,7 +15,7 @@ import pytest
 from cellcascade.errors import InputError
 from cellcascade.lab.cluster.cleanup import Cleanup
 from cellcascade.lab.cluster.idle_polling import poll_idle_cpus
-from cellcascade.lab.cluster.placement import assign_reserved_cpus
+from cellcascade.lab.cluster.placement import assign_reserved_cpus, sort_cpus
 from cellcascade.lab.cluster.quotas import create_run_cgroup
 from cellcascade.lab.faults.clock import build_clock_environment, set_clock_offset
 from cellcascade.lab.faults.disk import copy_directory, corrupt_files
@@ -151,3 +151,10 @@ def test_idle_polling_is_pinned_at_idle_priority_and_ends_with_the_run():
         assert process.cpu_affinity() == [cpu]
         assert os.sched_getscheduler(process.pid) == os.SCHED_IDLE
     assert not process.is_running()
+
+
+def test_the_cpu_that_handles_disk_interrupts_is_not_reserved(prepare_shard, tmp_path):
+    path = tmp_path / "softirqs"
+    path.write_text("      CPU0 CPU1 CPU2 CPU3\nTIMER: 9 9 9 1\nBLOCK: 0 0 0 7\n")
+    plan, _ = prepare_shard([], "quotas.tower_cpu_share=0.75")
+    assert list(assign_reserved_cpus(plan, 0, sort_cpus(range(4), path)).values()) == [[2], [1], [0]]

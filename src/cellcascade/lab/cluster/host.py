@@ -15,7 +15,7 @@ from cellcascade.lab.checker.observer import Observer
 from cellcascade.lab.cluster.cleanup import Cleanup
 from cellcascade.lab.cluster.daemon import Daemon, HostServices, stop_daemons
 from cellcascade.lab.cluster.idle_polling import poll_idle_cpus
-from cellcascade.lab.cluster.placement import assign_reserved_cpus, restrict_affinity
+from cellcascade.lab.cluster.placement import assign_reserved_cpus, restrict_affinity, sort_cpus
 from cellcascade.lab.cluster.quotas import Cgroup, create_run_cgroup
 from cellcascade.lab.cluster.shard import Shard, ShardSpec, start_shard
 from cellcascade.lab.cluster.sharding import divide_load, divide_relays
@@ -66,7 +66,7 @@ async def open_host(plan: Plan, paths: HostPaths, cleanup: Cleanup) -> AsyncIter
     async with AsyncExitStack() as stack:
         cpus = os.sched_getaffinity(0)
         stack.enter_context(poll_idle_cpus(cpus if plan.scenario.quotas.poll_idle_cpus else ()))
-        reserved_cpus = assign_reserved_cpus(plan, paths.host_index, cpus)
+        reserved_cpus = assign_reserved_cpus(plan, paths.host_index, sort_cpus(cpus))
         stack.enter_context(restrict_affinity(cpus.difference(*reserved_cpus.values())))
         appender = stack.enter_context(closing(FileAppender()))
         observer = stack.enter_context(closing(Observer(paths.host_history, paths.data)))

@@ -1,28 +1,38 @@
 """Assigns a host's processes to its CPUs."""
 
 import os
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Sequence
 from contextlib import contextmanager
+from pathlib import Path
 
 from cellcascade.config.fleet import Role
 from cellcascade.lab.plan import Plan
 
 
-def assign_reserved_cpus(plan: Plan, host_index: int, cpus: Collection[int]) -> dict[str, list[int]]:
-    """Return the CPUs of each process that has reserved ones. Hubs take at most half of what the towers leave."""
+def sort_cpus(cpus: Collection[int], softirqs_path: Path = Path("/proc/softirqs")) -> list[int]:
+    """Return `cpus`, starting with those that handle the most disk interrupts, which all nodes of the host cause."""
+    if not softirqs_path.exists():  # Some sandboxes hide it.
+        return sorted(cpus)
+    rows = {line.split()[0]: line.split() for line in softirqs_path.read_text().splitlines()}
+    counts = dict(zip(rows["CPU0"], rows["BLOCK:"][1:], strict=True))
+    return sorted(cpus, key=lambda cpu: (-int(counts[f"CPU{cpu}"]), cpu))
+
+
+def assign_reserved_cpus(plan: Plan, host_index: int, cpus: Sequence[int]) -> dict[str, list[int]]:
+    """Return each process's reserved CPUs, from the end of `cpus`. Hubs take at most half of what the towers leave."""
     assignment = _assign_tower_cpus(plan, host_index, cpus)
-    free_cpus = sorted(set(cpus).difference(*assignment.values()))
+    free_cpus = sorted(set(cpus).difference(*assignment.values()), key=cpus.index)
     machine_ids, cpu_count = plan.list_nodes(host_index, Role.HUB), plan.scenario.quotas.hub_cpu_count
     if cpu_count and 2 * cpu_count * len(machine_ids) <= len(free_cpus):
         assignment |= {machine_id: [free_cpus.pop() for _ in range(cpu_count)] for machine_id in machine_ids}
     return assignment
 
 
-def _assign_tower_cpus(plan: Plan, host_index: int, cpus: Collection[int]) -> dict[str, list[int]]:
+def _assign_tower_cpus(plan: Plan, host_index: int, cpus: Sequence[int]) -> dict[str, list[int]]:
     """Return the CPUs of each tower process: one of its own if enough are reserved, and otherwise all reserved ones."""
     names = [process.name for process in plan.list_processes(host_index) if process.role is Role.TOWER]
     reserved_count = min(round(len(cpus) * plan.scenario.quotas.tower_cpu_share), len(cpus) - 1)
-    reserved = sorted(cpus, reverse=True)[:reserved_count]
+    reserved = list(reversed(cpus))[:reserved_count]
     if len(names) <= len(reserved):
         return {name: [cpu] for name, cpu in zip(names, reserved, strict=False)}
     return dict.fromkeys(names, reserved) if reserved else {}

@@ -10,6 +10,7 @@ import signal
 import sys
 import traceback
 from collections.abc import Callable, Coroutine
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -28,6 +29,8 @@ from cellcascade.storage.file_disk import FileDisk
 
 THREAD_SWITCH_INTERVAL_S = 0.0002
 """How long a background thread may keep the interpreter lock from the event loop. Python's default is 5 ms."""
+TOWER_THREAD_COUNT = 4
+"""Each runnable thread reduces the event loop's share of a CPU. A tower has at most three long operations at a time."""
 
 NodeRunner = Callable[[NodeContext, Credentials], Coroutine[None, None, None]]
 
@@ -47,9 +50,8 @@ def run_daemon(role_name: str, description: str, arguments: list[str]) -> None:
     if role != Role.CORE:
         disable_huge_pages()
     sys.setswitchinterval(THREAD_SWITCH_INTERVAL_S)
-    gc.freeze()  # A full collection over the imported modules would take longer than the local deadline.
     try:
-        uvloop.run(_run_nodes(nodes, run_node, fleet_file))
+        uvloop.run(_run_nodes(role, nodes, run_node, fleet_file))
     except ExceptionGroup as group:
         error = get_first_error(group)
         details = "".join(traceback.format_exception(error))
@@ -109,15 +111,21 @@ def _import_runner(role: Role, fleet: Fleet, options: argparse.Namespace) -> Nod
     return lambda context, credentials: run_core(context, credentials, options.data / context.node_id)
 
 
-async def _run_nodes(nodes: list[tuple[NodeContext, Credentials]], run_node: NodeRunner, fleet_file: FleetFile) -> None:
+async def _run_nodes(
+    role: Role, nodes: list[tuple[NodeContext, Credentials]], run_node: NodeRunner, fleet_file: FleetFile
+) -> None:
     """Run until SIGTERM or SIGINT. Cancellation makes each node drain."""
     asyncio.get_running_loop().set_exception_handler(_handle_loop_exception)
+    if role == Role.TOWER:
+        asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(TOWER_THREAD_COUNT))
     stop_requested = asyncio.Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(signal_number, stop_requested.set)
     async with asyncio.TaskGroup() as group:
         tasks = [group.create_task(run_node(*node)) for node in nodes]
         tasks.append(group.create_task(fleet_file.watch_changes([context for context, _ in nodes])))
+        await asyncio.sleep(0)  # The nodes create their components.
+        gc.freeze()  # A full collection over those and the imported modules would take longer than the local deadline.
         await stop_requested.wait()
         for task in tasks:
             task.cancel()

@@ -102,6 +102,9 @@ class MemoryLink:
         self.live_machines = MACHINE_IDS
         self._transmit = transmit
 
+    def is_unresponsive(self):
+        return False
+
     def list_live_machines(self):
         return self.live_machines
 

@@ -316,3 +316,17 @@ def test_malformed_response_still_gives_each_row_one_finite_decision(kept_bytes,
     cascade.add_rows([0.1, 0.2])
     assert len(cascade.collect_reasons()) == 2
     assert all(np.isfinite(record["probabilities"]).all() for record in cascade.decisions.values())
+
+
+@pytest.mark.parametrize(("delays_ms", "expected"), [([], FallbackReason.TIMEOUT), ([12], FallbackReason.NONE)])
+def test_an_unresponsive_link_is_still_tried_but_with_a_shorter_timeout(delays_ms, expected):
+    cascade = Cascade()
+    cascade.link.is_unresponsive = lambda: True
+    cascade.list_delays_ms = lambda _: delays_ms
+    cascade.add_rows([0.1])
+    cascade.advance_time(30)
+    assert cascade.decisions[0]["reason"] == expected
+    cascade.link.is_unresponsive = lambda: False
+    cascade.list_delays_ms = lambda _: [45]
+    cascade.add_rows([0.1])
+    assert cascade.collect_reasons() == [expected, FallbackReason.NONE]

@@ -186,3 +186,13 @@ async def test_tower_on_an_oversubscribed_link_gains_credit_and_loses_it_with_th
     await wait_until(lambda: tower.get_escalation_credit_bytes() > 1.5 * guaranteed_burst_bytes)
     await network.stop_node("a0")
     await wait_until(lambda: tower.get_escalation_credit_bytes() <= guaranteed_burst_bytes)
+
+
+async def test_link_is_unresponsive_only_while_no_machine_answers(network):
+    await network.start_hub_machine("a0")
+    tower = await network.start_tower()
+    await wait_until(lambda: tower.list_live_machines() and not tower.is_unresponsive())
+    await network.stop_node("a0")
+    await wait_until(tower.is_unresponsive)
+    await network.start_hub_machine("a0")
+    await wait_until(lambda: tower.list_live_machines() and not tower.is_unresponsive())

@@ -38,7 +38,11 @@ async def tower():
     port, outcomes = find_free_port(), []
     context = create_context(build_fleet(http_port=port), "tower-0-0")
     link = SimpleNamespace(
-        list_live_machines=list, get_escalation_credit_bytes=int, max_payload_bytes=1400, exchange_overhead_bytes=112
+        list_live_machines=list,
+        is_unresponsive=bool,
+        get_escalation_credit_bytes=int,
+        max_payload_bytes=1400,
+        exchange_overhead_bytes=112,
     )
     with tempfile.TemporaryDirectory() as directory:
         service = DecisionService(context, link, Path(directory, "tower.sock"), outcomes.append)

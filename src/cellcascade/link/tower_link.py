@@ -63,6 +63,11 @@ class TowerLink(Transport):
         """Return the hub machines that have a session. The caller detects a slow or silent one."""
         return tuple([machine_id for machine_id, machine in self._sessions.machines.items() if machine.is_live()])
 
+    def is_unresponsive(self) -> bool:
+        """Return whether every live machine has left a heartbeat unanswered. The count includes the one in flight."""
+        machines = self._sessions.machines.values()
+        return all(machine.missed_heartbeat_count > 1 for machine in machines if machine.is_live())
+
     def get_session(self, machine_id: str) -> TowerSession | None:
         """For load generators that seal requests in advance. Datagrams sealed this way bypass the budget."""
         return self._sessions.machines[machine_id].session

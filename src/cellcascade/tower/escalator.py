@@ -17,6 +17,8 @@ from cellcascade.tower.worker_selector import HubWorker, WorkerSelector
 
 _EXCHANGE_LIFETIME_NS = 200_000_000
 """A response this late is no use to a client, but it still measures the worker's latency."""
+_UNRESPONSIVE_TIME_LIMIT_NS = 30_000_000
+"""While the link is probably down, a row is still sent, but its client does not wait until the deadline."""
 _SHEDDING_MEMORY_NS = 100_000_000
 _MIN_HEDGE_SLACK_NS = 4_000_000
 _TRANSMISSION_SLACK_NS = 2_000_000
@@ -37,6 +39,8 @@ class EscalationLink(Protocol):
     def exchange_overhead_bytes(self) -> int: ...
 
     def list_live_machines(self) -> Sequence[str]: ...
+
+    def is_unresponsive(self) -> bool: ...
 
     def get_escalation_credit_bytes(self) -> int: ...
 
@@ -82,6 +86,7 @@ class Escalator:
         self._exchange_id = 0
         self._flush_at_ns = 0.0
         self._link_shedding_until_ns = 0
+        self._is_link_unresponsive = False
         self._hedge_policy = HedgePolicy()
 
     def add_rows(self, rows: list[DecisionRow]) -> None:
@@ -104,6 +109,7 @@ class Escalator:
                 self._selector.record_failure(batch.worker)
                 self._hedge_batch(batch, now_ns)
         if self._queued_rows and now_ns >= self._flush_at_ns:
+            self._is_link_unresponsive = self._link.is_unresponsive()
             queued_rows, self._queued_rows = self._queued_rows, {}
             for model, rows in queued_rows.items():
                 self._flush_rows(model, rows, now_ns)
@@ -117,6 +123,7 @@ class Escalator:
         exchange = self._exchanges.pop(exchange_id, None)
         if exchange is None or version != FORMAT_VERSION or generation != exchange.generation:
             return
+        self._is_link_unresponsive = False
         self._hedge_policy.record_response(exchange.sent_ns)
         if rate_limit != exchange.worker.rate_limit:
             exchange.worker.set_rate_limit(rate_limit, now_ns)
@@ -143,6 +150,8 @@ class Escalator:
 
     @property
     def _time_limit_ns(self) -> float:
+        if self._is_link_unresponsive:
+            return _UNRESPONSIVE_TIME_LIMIT_NS
         return ESCALATED_DEADLINE_NS - self._context.fleet.cascade.escalated_margin_ms * 1e6
 
     def _flush_rows(self, model: ServedModel, rows: list[DecisionRow], now_ns: int) -> None:

@@ -47,6 +47,9 @@ class VirtualEscalationLink:
         self.on_escalation_response: Callable[[bytes], None] = lambda payload: None
         self._node = node
 
+    def is_unresponsive(self) -> bool:
+        return False  # The simulated link has no heartbeats.
+
     def list_live_machines(self) -> list[str]:
         context = self._node.context
         return [machine.id for machine in context.fleet.get_hub(context.node_id).machines]

@@ -330,14 +330,3 @@ def test_an_unresponsive_link_is_still_tried_but_with_a_shorter_timeout(delays_m
     cascade.list_delays_ms = lambda _: [45]
     cascade.add_rows([0.1])
     assert cascade.collect_reasons() == [expected, FallbackReason.NONE]
-
-
-def test_an_overdue_batch_falls_back_before_its_deadline_while_all_workers_limit_rates():
-    cascade = Cascade()
-    cascade.set_rate_limits(**dict.fromkeys(MACHINE_IDS, 1000))
-    cascade.apply_load(100)
-    cascade.advance_time(20)
-    cascade.list_delays_ms = lambda _: []
-    cascade.add_rows([0.1])
-    cascade.advance_time(30)
-    assert cascade.decisions[100]["reason"] == FallbackReason.TIMEOUT

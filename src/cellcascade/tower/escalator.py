@@ -107,10 +107,7 @@ class Escalator:
             if batch.rows and now_ns >= batch.hedge_at_ns:
                 batch.hedge_at_ns = now_ns + _HEDGE_RECHECK_NS
                 self._selector.record_failure(batch.worker)
-                if not self._hedge_batch(batch, now_ns) and batch.worker.rate_limit:
-                    # An overloaded worker drops late requests, so waiting would only risk the client's deadline.
-                    self.deliver_fallbacks(batch.rows, FallbackReason.TIMEOUT)
-                    self._remove_delivered(batch)
+                self._hedge_batch(batch, now_ns)
         if self._queued_rows and now_ns >= self._flush_at_ns:
             self._is_link_unresponsive = self._link.is_unresponsive()
             queued_rows, self._queued_rows = self._queued_rows, {}

@@ -129,7 +129,7 @@ def test_clock_step_moves_only_the_wall_clock_of_a_running_process(tmp_path):
 
 @pytest.mark.parametrize(
     ("share", "cpu_count", "expected"),
-    [(0.5, 8, [[7, 4], [6, 4], [5, 4]]), (0.5, 4, [[3, 2]] * 3), (1, 2, [[1]] * 3), (0.5, 1, []), (0, 8, [])],
+    [(0.5, 8, [[7], [6], [5]]), (0.5, 4, [[3, 2]] * 3), (1, 2, [[1]] * 3), (0.5, 1, []), (0, 8, [])],
 )
 def test_towers_get_reserved_cpus_and_leave_at_least_one(prepare_shard, share, cpu_count, expected):
     plan, _ = prepare_shard([], f"quotas.tower_cpu_share={share}")

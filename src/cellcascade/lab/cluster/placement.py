@@ -29,15 +29,12 @@ def assign_reserved_cpus(plan: Plan, host_index: int, cpus: Sequence[int]) -> di
 
 
 def _assign_tower_cpus(plan: Plan, host_index: int, cpus: Sequence[int]) -> dict[str, list[int]]:
-    """Return the CPUs of each tower process: one of its own if enough are reserved, and otherwise all reserved ones.
-
-    Surplus CPUs are shared, so that a tower can move when another program of the host occupies its own.
-    """
+    """Return the CPUs of each tower process: one of its own if enough are reserved, and otherwise all reserved ones."""
     names = [process.name for process in plan.list_processes(host_index) if process.role is Role.TOWER]
     reserved_count = min(round(len(cpus) * plan.scenario.quotas.tower_cpu_share), len(cpus) - 1)
     reserved = list(reversed(cpus))[:reserved_count]
     if len(names) <= len(reserved):
-        return {name: [cpu, *reserved[len(names) :]] for name, cpu in zip(names, reserved, strict=False)}
+        return {name: [cpu] for name, cpu in zip(names, reserved, strict=False)}
     return dict.fromkeys(names, reserved) if reserved else {}
 
 

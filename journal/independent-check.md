@@ -4,7 +4,8 @@ The lab starts the daemons, injects the faults and judges the result, and it cal
 the page cache, its full disk is a file size limit, and its recomputation uses the production gate and fold. A shared wrong
 assumption would pass. [tools/audit](../tools/audit/README.md) was therefore written separately from the product and the lab,
 and imports neither. The client protocol and the deployment came from the docs alone. The layouts of manifests, receipts and
-deltas, and the fold's arithmetic, had to be read from the source.
+deltas, and the fold's arithmetic, had to be read from the source. It reads only the IP headers of a link's packets, so
+version 2 of the tower link needed no change to it.
 
 ## Promises and evidence
 
@@ -14,6 +15,7 @@ deltas, and the fold's arithmetic, had to be read from the source.
 | The tag names the generation that computed the decision, on the hub too | Every decision is recomputed in float64 from `cellcascade export`, with its gate |
 | An acknowledged delta is synced on two machines | Files hashed on the hubs' disks before the tower's logged acknowledgement; real power loss |
 | Each acknowledged delta is folded once | Receipts, and the difference between consecutive exports against a second implementation of the fold |
+| A delta is superseded only if its tower model was replaced | Lineages computed from the exports, against each receipt. Added for `2700925`; earlier runs accepted any superseded delta. |
 | Stale deltas are refused and never folded; verdicts are final | The raw delta's base against the head that the admitting machine logged |
 | The active generation only rises, across restarts too | The tags that each client received |
 | One content hash per number; a rollback repeats its source | Both sites' archives, the manifest chain, repeated `generations` listings, all nodes' logs, exports |
@@ -24,8 +26,9 @@ deltas, and the fold's arithmetic, had to be read from the source.
 | Revoking and re-homing need no restart, and a revoked tower gets no hub answer | Client records |
 | Failover is automatic; no daemon exits; operator commands succeed | Exit statuses; commit times |
 
-Not covered: outages of days, more than 22 towers, the HTTP API, ONNX imports, a single-site core and CPU quotas. The priority
-of escalations over sync is not judged. Twenty towers shared an address, so only two tower links were measured singly. The
+Not covered: outages of days, more than 22 towers, the HTTP API, ONNX imports, ONNX Runtime on a tower, 8-bit layers, an active
+hub rate limit, a single-site core and CPU quotas. Neither the priority of escalations over sync nor fairness in an overload is
+judged. Twenty towers shared an address, so only two tower links were measured singly. The
 network's MTU was 60,000 bytes, so TCP links carried fewer headers than they would at 1,500.
 
 ## Method
@@ -38,30 +41,31 @@ sealed every 3 s, and the generation period was 4 s.
 | --- | --- |
 | Mixed, 400 s | For each role: kill, pause, empty, old, corrupt and full disk, and a clock step. Five partitions, two of them one-way. Loss, duplication and reordering during the rollout of a 1.1 MB model that escalates 70%. Re-homing, revocation, four rollbacks and a weak canary. Power loss of a whole hub, of the whole core, and of everything. |
 | Combined, 290 s | Seven power losses of everything. Each time, one machine of each hub, one core site and seven towers return with an old, empty or corrupt disk, and twenty towers without a watermark. |
+| Overload, 140 s | Twenty towers get 500 decisions/s instead of 50, with larger access and core budgets. Two imports of a hub model alone, while deltas are pending. Then a 14 MB hub model with 70% escalations, while a real-time process takes about 75% of each CPU of one hub for 32 s. Three kills and a pause. |
 
 A power loss cannot be timed to a millisecond. The daemon is therefore stopped with SIGSTOP at `commit_started`,
 `generation_committed` or a delta's write, and loses its unsynced writes seconds later.
 
 ## Can the checks fail?
 
-`check_mutations.py` inserts 24 violations into a real record, one at a time. All 24 were reported.
+`check_mutations.py` inserts 25 violations into a real record, one at a time. All 25 were reported.
 
 A control run replaced `os.fsync` with a no-op on the hub machines and cut the power once. It lost 25 of 132 acknowledged
 deltas, which `exactly_once` reported. The hashes of the copies still matched: only the power loss tests durability.
 
 ## Results
 
-| | Mixed, `58f7fd8` | Combined, `97d7662` | Mixed, `e73b650` | Mixed, `84a85b9` |
-| --- | --- | --- | --- | --- |
-| Decisions, all recomputed | 1,914,392 | 1,237,642 | 1,913,804 | 1,912,898 |
-| Late decisions | 14 | 0 | 0 | 0 |
-| Violations of the other checks | 0 | 0 | 0 | 0 |
-| Generations | 57 | 30 | 53 | 61 |
-| Deltas acknowledged, each in one receipt | 1,927 | 1,351 | 1,971 | 2,019 |
-| Of those, superseded | 159 | 0 | 189 | 185 |
-| Deltas refused as stale | 239 | 0 | 248 | 247 |
-| Highest budget ratio | 0.873 | 0.243 | 0.870 | 0.883 |
-| Slowest rollback | 2.5 s | | 2.2 s | 2.0 s |
+| | Mixed, `58f7fd8` | Combined, `97d7662` | Mixed, `e73b650` | Mixed, `84a85b9` | Mixed, `2700925` | Combined, `2700925` | Overload, `2700925` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Decisions, all recomputed | 1,914,392 | 1,237,642 | 1,913,804 | 1,912,898 | 1,914,010 | 1,251,712 | 1,839,403 |
+| Late decisions | 14 | 0 | 0 | 0 | 2 | 1 | 1 |
+| Violations of the other checks | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| Generations | 57 | 30 | 53 | 61 | 56 | 34 | 14 |
+| Deltas acknowledged, each in one receipt | 1,927 | 1,351 | 1,971 | 2,019 | 2,010 | 1,401 | 651 |
+| Of those, superseded | 159 | 0 | 189 | 185 | 153 | 0 | 321 |
+| Deltas refused as stale | 239 | 0 | 248 | 247 | 236 | 0 | 0 |
+| Highest budget ratio | 0.873 | 0.243 | 0.870 | 0.883 | 0.886 | 0.243 | 0.823 |
+| Slowest rollback | 2.5 s | | 2.2 s | 2.0 s | 2.1 s | | 1.2 s |
 
 The 14 late decisions fell within 1.2 s, on two towers of one machine that were training or loading the 1.1 MB model. Local
 answers took up to 25 ms and fallbacks up to 65 ms. The recorder was over 8 ms late in that interval despite its real-time
@@ -69,11 +73,18 @@ priority, which suggests the machine. That is not proven: `record_stalls.py` was
 a stall on that machine nor a late decision. At `84a85b9`, the machine with twenty towers stalled five times, for up to 22 ms,
 and no decision was late.
 
-`84a85b9` was run once, with the same schedule and checks. It precedes the change to the order of core polls in `54f9a73`.
+Each schedule was run once at `2700925`, and each failed the `deadline` check. All four late decisions were local answers on
+the machine with twenty towers.
+
+| Schedule | Latency | Evidence |
+| --- | --- | --- |
+| Mixed | 20.5 ms, two rows of one frame | A recorded CPU stall of 9.5 ms ended just before the answer arrived |
+| Combined | 22.1 ms | No recorded stall. The recorder sent nothing to any tower for 19 ms after this request, so the answer may have been waiting for it. It writes its files synchronously. |
+| Overload | 24.9 ms | No recorded stall. The request was sent 6.9 ms late, and other tower processes returned deadline fallbacks at that time. The cause is unknown. |
 
 ## Findings
 
-No check reported these. They came from reading the timelines of runs that passed.
+No check reported these. They came from reading the timelines.
 
 | Finding | Evidence | Outcome |
 | --- | --- | --- |
@@ -82,6 +93,7 @@ No check reported these. They came from reading the timelines of runs that passe
 | An import refused the whole fleet's deltas while it was only a canary | 84 `replaced` refusals in 12 s, for an import that was then rolled back | Fixed. `e73b650` had none during the canary. |
 | An acknowledged delta's update is not applied if its model is replaced first | The superseded deltas above, after an import and after a rollback across it | An exception to the promise: the parameter layouts differ |
 | An interrupted upload is judged for staleness again | One `stale` refusal after its payload was sent | Harmless |
+| A hub with slow CPUs looks like a full link | For 31 s of the overload, 30% of escalations were on time. 160,647 rows fell back with `LINK_BUDGET`, 58,328 with `TIMEOUT` and 1,034 with `HUB_OVERLOADED`, while twenty towers averaged 0.26 of their 2 Mbps. No `HUB_OVERLOADED` came within 10 ms, so the rate limit shed nothing. | Open; no promise is broken. Probably the timeouts shrink the tower's congestion window, and a closed window is reported as no credit. Service was normal within 2 s of the fault's end. |
 | The lab's checker passed seven invalid histories | See [checker.md](checker.md) | Fixed; all seven now fail |
 
 A tower that restarts with its disk and watermark answers `not_ready` for up to about 0.15 s, and escalates again after 0.3 to 0.9 s.

@@ -15,7 +15,7 @@ CHECKS = {
     "deadline": [check_decisions.check_deadlines],
     "generation_match": [check_decisions.check_outputs],
     "delta_durability": [check_deltas.check_copies],
-    "exactly_once": [check_deltas.check_receipts, check_deltas.check_weights],
+    "exactly_once": [check_deltas.check_receipts, check_deltas.check_lineages, check_deltas.check_weights],
     "staleness": [check_deltas.check_staleness],
     "monotonic_generation": [check_decisions.check_monotonicity],
     "content_hash": [check_fleet.check_content],

@@ -16,6 +16,10 @@ def format_delta_id(receipt_entry: list) -> str:
     return ".".join(map(str, receipt_entry[0]))
 
 
+def get_base(history: History, delta_id: str) -> int:
+    return msgspec.msgpack.decode(history.deltas[delta_id])["content"]["base_generation"]
+
+
 def list_folds(history: History) -> defaultdict[str, list[int]]:
     folds = defaultdict(list)
     for number, generation in history.generations.items():
@@ -39,6 +43,30 @@ def check_receipts(history: History) -> Iterator[str]:
     for delta_id in sorted(folds.keys() | history.group_events("delta_acknowledged", "delta_id").keys()):
         if len(folds[delta_id]) != 1:
             yield f"{delta_id} is in the receipts of generations {folds[delta_id]}"
+
+
+def compute_lineages(history: History) -> dict[int, int]:
+    """Return the import from which each generation's tower model descends, from the exports and not the manifests."""
+    lineages: dict[int, int] = {}
+    for number, generation in sorted(history.generations.items()):
+        is_continuation = generation.kind != "import" or any(
+            lineages[recent] == lineages[number - 1]
+            and np.array_equal(history.generations[recent].tower.get_vector(), generation.tower.get_vector())
+            for recent in range(max(number - 1 - MAX_STALENESS, 1), number)
+        )
+        lineages[number] = lineages[generation.restores or number - 1] if is_continuation else number
+    return lineages
+
+
+def check_lineages(history: History) -> Iterator[str]:
+    """A receipt lists a delta as superseded if and only if the tower model of its base was replaced."""
+    lineages = compute_lineages(history)
+    for number, generation in history.generations.items():
+        for field in ("entries", "superseded"):
+            for delta_id in map(format_delta_id, generation.receipt[field]):
+                lineage = lineages[get_base(history, delta_id)]
+                if (lineage == lineages[number]) != (field == "entries"):
+                    yield f"{delta_id} of {lineage=} is in `{field}` of generation {number}, lineage {lineages[number]}"
 
 
 def compute_mean_coefficients(history: History, entries: list[list]) -> np.ndarray:
@@ -83,17 +111,15 @@ def check_staleness(history: History) -> Iterator[str]:
     def find_head(events: list[dict], time_s: float) -> int:
         return max((event["generation"] for event in events if event["time_s"] < time_s), default=0)
 
-    def get_base(delta_id: str) -> int:
-        return msgspec.msgpack.decode(history.deltas[delta_id])["content"]["base_generation"]
-
     for delta_id in sorted(accepted_ids):
         head = min((find_head(heads[event["node"]], event["time_s"]) for event in admissions[delta_id]), default=np.inf)
-        if head - get_base(delta_id) > MAX_STALENESS:
-            yield f"{delta_id} has base {get_base(delta_id)} and was admitted at head {head}"
+        if head - (base := get_base(history, delta_id)) > MAX_STALENESS:
+            yield f"{delta_id} has base {base} and was admitted at head {head}"
     for event in history.events["delta_refused"]:
         delta_id = event["delta_id"]
         if delta_id in accepted_ids:
             yield f"{delta_id} was refused, and also acknowledged or folded"
         head = find_head(history.events["head_learned"], event["time_s"] + CLOCK_TOLERANCE_S)
-        if not event["reason"] or (event["reason"] == "stale" and head - get_base(delta_id) <= MAX_STALENESS):
-            yield f"{delta_id} has base {get_base(delta_id)} and was refused as {event['reason']!r} at head {head}"
+        reason = event["reason"]
+        if not reason or (reason == "stale" and head - get_base(history, delta_id) <= MAX_STALENESS):
+            yield f"{delta_id} has base {get_base(history, delta_id)} and was refused as {reason!r} at head {head}"

@@ -14,7 +14,7 @@ MUTATIONS = {
     "deadline": ["drop_response", "duplicate_response", "delay_local", "delay_escalated", "return_not_ready"],
     "generation_match": ["retag_decision", "use_previous_hub_model", "label_escalation_local"],
     "delta_durability": ["delay_copies"],
-    "exactly_once": ["lose_delta", "fold_delta_twice", "list_unfolded_delta"],
+    "exactly_once": ["lose_delta", "fold_delta_twice", "list_unfolded_delta", "supersede_current_deltas"],
     "staleness": ["admit_stale_delta", "refuse_folded_delta"],
     "monotonic_generation": ["retag_decision"],
     "content_hash": ["activate_other_content", "fork_manifest"],
@@ -61,6 +61,11 @@ def apply_mutation(history: History, name: str) -> None:
             receipts[1]["superseded"].append(receipts[0]["entries"][0])
         case "list_unfolded_delta":
             receipts[1]["entries"].append(receipts[0]["entries"].pop())
+        case "supersede_current_deltas":
+            number = max(number for number, item in history.generations.items() if item.receipt["entries"])
+            generation = history.generations[number]
+            generation.receipt["superseded"] += generation.receipt["entries"]
+            generation.receipt["entries"], generation.tower = [], history.generations[number - 1].tower
         case "admit_stale_delta":
             admission = events["delta_admitted"][-1]
             events["head_learned"].append(admission | {"time_s": 0, "generation": admission["base_generation"] + 4})

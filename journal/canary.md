@@ -31,6 +31,15 @@ is two telemetry hops of up to 2 s each.
 | Low-confidence decisions, of 597,016 | 30,766 | 103,958 |
 | On-time share (worst second) | 99.96% (99.2%) | 99.51% (95.6%) |
 
+## With and without validation
+
+This was measured offline on one round with a harmful delta, not in a scenario.
+
+| | On | Off |
+| --- | --- | --- |
+| Log loss of the candidate's tower model | 0.336 to 0.342 | 0.443 |
+| Low-confidence share | 5.0% to 5.6% | 10.3% |
+
 ## Details
 
 - A hash below a fixed fraction selects a binomial number of towers: at 4% of 150 towers, more than 5% in about a quarter

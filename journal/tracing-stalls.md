@@ -72,3 +72,32 @@ The rows combine changes, and the last also ran on a quieter host. Their own gai
 | Decode the patch: a table for each byte and a 16 x 16 product, instead of a 128 x 128 product | 60 ms | 26 ms |
 | Hash it again when saving | 39 ms | 0 |
 | Free it and read it back | 73 ms | 0 |
+
+## Flood
+
+These runs have all 1,112 towers and a 45 s outage, on 28 to 32 cores. The last three rows are the full scenario.
+
+| Variant | Late | Largest share of the wait |
+| --- | --- | --- |
+| 66 towers per process, a CPU each | 3,401 and 2,478 | The CPU that takes all disk interrupts; full garbage collections of 60 ms; up to 36 threads per process |
+| 8 per process on shared CPUs that halt | 25 | Not traced |
+| 5 per process on shared CPUs, without the interrupt CPU | 20 | Not traced |
+| 53 per process, without the interrupt CPU; components frozen out of garbage collection | 6 | Not traced; all in the first 4 s after the return |
+| That, with four threads per process | 3 | Not traced; all before the return |
+| That, full length | 3 | Not traced; all on partitioned towers, which waited 50 ms for each escalation |
+| A 30 ms timeout while heartbeats are unanswered | 49 | 48 in one stall of a load process; 1 on a partitioned tower |
+| Two spare CPUs to which pinned towers may move | 3 | Reverted: with two CPUs fewer for the rest, connected towers fell to 99.83%, and `hub_peak` to 91% |
+
+## Overload
+
+A row that times out has only 10 ms left, so the late rows of the overload were mostly timeouts. Giving up as soon as a
+rate-limiting worker was overdue raised timeouts from 2,800 to 3,900-6,100, and late decisions went from 2 and 0 to 6 and 0. It was
+reverted (7e72050).
+
+## Unexplained
+
+- A load process sometimes stops for 95 to 103 ms. That equals the `SCHED_RR` time slice, so it may be queued behind a relay. No
+  trace caught one. It caused 48 late decisions in the flood, and its machine had 2,432 of the 2,768 in a 450-tower run of
+  `fleet_9000`.
+- In the overload's trace, towers lost 10 to 25 ms at a time to another program of the host, or to a CPU that did not execute
+  although it reported no steal time.

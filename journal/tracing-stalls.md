@@ -96,8 +96,8 @@ reverted (7e72050).
 
 ## Unexplained
 
-- A load process sometimes stops for 95 to 103 ms. That equals the `SCHED_RR` time slice, so it may be queued behind a relay. No
-  trace caught one. It caused 48 late decisions in the flood, and its machine had 2,432 of the 2,768 in a 450-tower run of
-  `fleet_9000`.
+- A single process sometimes stops for 95 to 107 ms. That equals the `SCHED_RR` time slice, so the first guess was a load process
+  queued behind a relay. It then also happened to a tower process on its own CPU, which points to the host. No trace caught one.
+  One such stall caused the 56 late decisions of the full storm, and another caused 48 in the flood.
 - In the overload's trace, towers lost 10 to 25 ms at a time to another program of the host, or to a CPU that did not execute
   although it reported no steal time.

@@ -27,6 +27,10 @@ def summarize_backlog(events, return_time_s):
     commit_times_s = [event["time_s"] for event in events["generation_committed"]]
     admitted_heads = {event["delta_id"]: event["head_generation"] for event in events["delta_admitted"]}
     backlog_ids = {event["delta_id"] for event in events["delta_sealed"] if event["time_s"] < return_time_s}
+    if not backlog_ids:
+        sys.exit(
+            f"error: the logs have no delta sealed before {return_time_s:g} s; `lab agent` keeps them under --data"
+        )
     acknowledged, refused = (
         [event for event in events[name] if event["delta_id"] in backlog_ids and event["time_s"] > return_time_s]
         for name in ("delta_acknowledged", "delta_refused")

@@ -330,3 +330,12 @@ def test_an_unresponsive_link_is_still_tried_but_with_a_shorter_timeout(delays_m
     cascade.list_delays_ms = lambda _: [45]
     cascade.add_rows([0.1])
     assert cascade.collect_reasons() == [expected, FallbackReason.NONE]
+
+
+@pytest.mark.parametrize(("credit", "expected"), [(0, FallbackReason.LINK_BUDGET), (None, FallbackReason.TIMEOUT)])
+def test_backoff_after_timeouts_is_not_reported_as_a_full_link(credit, expected):
+    cascade = Cascade()
+    cascade.link.get_escalation_credit_bytes = lambda: credit
+    cascade.add_rows([0.1])
+    assert cascade.collect_reasons() == [expected]
+    assert cascade.requests == []

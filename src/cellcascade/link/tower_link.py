@@ -72,11 +72,14 @@ class TowerLink(Transport):
         """For load generators that seal requests in advance. Datagrams sealed this way bypass the budget."""
         return self._sessions.machines[machine_id].session
 
-    def get_escalation_credit_bytes(self) -> int:
-        """Return the wire bytes, of requests and responses together, that escalations may use now."""
+    def get_escalation_credit_bytes(self) -> int | None:
+        """Return the wire bytes, of requests and responses together, that escalations may use now.
+
+        Return None while escalations are suspended because recent ones timed out, whether on the link or in the hub.
+        """
         now_s = time.monotonic()
         if not self._exchanges.escalation_window.is_open(now_s):
-            return 0
+            return None
         self._exchanges.expire_exchanges(now_s)
         return self._exchanges.budget.get_available_bytes(TrafficClass.ESCALATION, now_s)
 

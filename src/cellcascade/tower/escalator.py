@@ -42,7 +42,7 @@ class EscalationLink(Protocol):
 
     def is_unresponsive(self) -> bool: ...
 
-    def get_escalation_credit_bytes(self) -> int: ...
+    def get_escalation_credit_bytes(self) -> int | None: ...
 
     def receive_datagrams(self) -> None: ...
 
@@ -179,11 +179,13 @@ class Escalator:
                 if worker is None:
                     self.deliver_fallbacks(rows, FallbackReason.HUB_OVERLOADED)
                     return
-            credit_bytes = link.get_escalation_credit_bytes() - overhead_bytes
-            row_count = min(datagram_rows, credit_bytes // (request_row_bytes + response_row_bytes))
+            credit_bytes = link.get_escalation_credit_bytes()
+            payload_bytes = (credit_bytes or 0) - overhead_bytes
+            row_count = min(datagram_rows, payload_bytes // (request_row_bytes + response_row_bytes))
             if row_count <= 0:
                 self._link_shedding_until_ns = now_ns + _SHEDDING_MEMORY_NS
-                self.deliver_fallbacks(rows, FallbackReason.LINK_BUDGET)
+                reason = FallbackReason.TIMEOUT if credit_bytes is None else FallbackReason.LINK_BUDGET
+                self.deliver_fallbacks(rows, reason)
                 return
             self._start_batch(_Batch(rows[:row_count], worker), now_ns)
             rows = rows[row_count:]

@@ -26,8 +26,8 @@ version 2 of the tower link needed no change to it.
 | Revoking and re-homing need no restart, and a revoked tower gets no hub answer | Client records |
 | Failover is automatic; no daemon exits; operator commands succeed | Exit statuses; commit times |
 
-Not covered: outages of days, more than 22 towers, the HTTP API, ONNX imports, ONNX Runtime on a tower, 8-bit layers, an active
-hub rate limit, a single-site core and CPU quotas. Neither the priority of escalations over sync nor fairness in an overload is
+Not covered: outages of days, more than 22 towers, the HTTP API, ONNX imports, ONNX Runtime on a tower, 8-bit layers, a hub
+rate limit that stays active, a single-site core and CPU quotas. Neither the priority of escalations over sync nor fairness in an overload is
 judged. Twenty towers shared an address, so only two tower links were measured singly. The
 network's MTU was 60,000 bytes, so TCP links carried fewer headers than they would at 1,500.
 
@@ -55,17 +55,17 @@ deltas, which `exactly_once` reported. The hashes of the copies still matched: o
 
 ## Results
 
-| | Mixed, `58f7fd8` | Combined, `97d7662` | Mixed, `e73b650` | Mixed, `84a85b9` | Mixed, `2700925` | Combined, `2700925` | Overload, `2700925` |
+| | Mixed, `58f7fd8` | Combined, `97d7662` | Mixed, `e73b650` | Mixed, `84a85b9` | Mixed, `2700925` | Combined, `2700925` | Overload, `2700925` | Mixed, `757569b` | Overload, `757569b` |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| Decisions, all recomputed | 1,914,392 | 1,237,642 | 1,913,804 | 1,912,898 | 1,914,010 | 1,251,712 | 1,839,403 |
-| Late decisions | 14 | 0 | 0 | 0 | 2 | 1 | 1 |
-| Violations of the other checks | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
-| Generations | 57 | 30 | 53 | 61 | 56 | 34 | 14 |
-| Deltas acknowledged, each in one receipt | 1,927 | 1,351 | 1,971 | 2,019 | 2,010 | 1,401 | 651 |
-| Of those, superseded | 159 | 0 | 189 | 185 | 153 | 0 | 321 |
-| Deltas refused as stale | 239 | 0 | 248 | 247 | 236 | 0 | 0 |
-| Highest budget ratio | 0.873 | 0.243 | 0.870 | 0.883 | 0.886 | 0.243 | 0.823 |
-| Slowest rollback | 2.5 s | | 2.2 s | 2.0 s | 2.1 s | | 1.2 s |
+| Decisions, all recomputed | 1,914,392 | 1,237,642 | 1,913,804 | 1,912,898 | 1,914,010 | 1,251,712 | 1,839,403 | 1,918,208 | 1,841,339 |
+| Late decisions | 14 | 0 | 0 | 0 | 2 | 1 | 1 | 28 | 28 |
+| Violations of the other checks | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| Generations | 57 | 30 | 53 | 61 | 56 | 34 | 14 | 60 | 14 |
+| Deltas acknowledged, each in one receipt | 1,927 | 1,351 | 1,971 | 2,019 | 2,010 | 1,401 | 651 | 2,019 | 649 |
+| Of those, superseded | 159 | 0 | 189 | 185 | 153 | 0 | 321 | 197 | 314 |
+| Deltas refused as stale | 239 | 0 | 248 | 247 | 236 | 0 | 0 | 238 | 0 |
+| Highest budget ratio | 0.873 | 0.243 | 0.870 | 0.883 | 0.886 | 0.243 | 0.823 | 0.869 | 0.821 |
+| Slowest rollback | 2.5 s | | 2.2 s | 2.0 s | 2.1 s | | 1.2 s | 1.6 s | 1.2 s |
 
 The 14 late decisions fell within 1.2 s, on two towers of one machine that were training or loading the 1.1 MB model. Local
 answers took up to 25 ms and fallbacks up to 65 ms. The recorder was over 8 ms late in that interval despite its real-time
@@ -82,6 +82,17 @@ the machine with twenty towers.
 | Combined | 22.1 ms | No recorded stall. The recorder sent nothing to any tower for 19 ms after this request, so the answer may have been waiting for it. It writes its files synchronously. |
 | Overload | 24.9 ms | No recorded stall. The request was sent 6.9 ms late, and other tower processes returned deadline fallbacks at that time. The cause is unknown. |
 
+The mixed and overload schedules were run once more at `757569b`, on new virtual machines. Both failed the `deadline` check,
+with more late decisions than before, and passed the other twelve checks. One run per commit cannot separate the effect of the
+machines from that of the change.
+
+| Schedule | Late decisions | Evidence |
+| --- | --- | --- |
+| Mixed | 27 local answers, up to 24.2 ms | Requests within 3 ms, on both towers of one machine. They overlap a recorded CPU stall of 9.3 ms. |
+| Mixed | 1 local answer, 20.1 ms | No recorded stall. The request was sent 4.0 ms late, and the machine's other tower took up to 18 ms at that time. |
+| Overload | 17 local answers, up to 28.4 ms | Requests within 4 ms, on four towers of one machine. They overlap a recorded CPU stall of 14.8 ms. |
+| Overload | 11 `TIMEOUT` fallbacks, 60.1 to 61.7 ms | Four occasions while the hub was slow, on the machine with twenty towers. No recorded stall, and the recorder was under 2 ms late. That machine's 55,686 expired escalations took 51.1 ms at the median and 57.3 ms at p99.9, so the 10 ms of `escalated_margin_ms` is nearly used up with twenty towers on four cores. |
+
 ## Findings
 
 No check reported these. They came from reading the timelines.
@@ -93,7 +104,27 @@ No check reported these. They came from reading the timelines.
 | An import refused the whole fleet's deltas while it was only a canary | 84 `replaced` refusals in 12 s, for an import that was then rolled back | Fixed. `e73b650` had none during the canary. |
 | An acknowledged delta's update is not applied if its model is replaced first | The superseded deltas above, after an import and after a rollback across it | An exception to the promise: the parameter layouts differ |
 | An interrupted upload is judged for staleness again | One `stale` refusal after its payload was sent | Harmless |
-| A hub with slow CPUs looks like a full link | For 31 s of the overload, 30% of escalations were on time. 160,647 rows fell back with `LINK_BUDGET`, 58,328 with `TIMEOUT` and 1,034 with `HUB_OVERLOADED`, while twenty towers averaged 0.26 of their 2 Mbps. No `HUB_OVERLOADED` came within 10 ms, so the rate limit shed nothing. | Open; no promise is broken. Probably the timeouts shrink the tower's congestion window, and a closed window is reported as no credit. Service was normal within 2 s of the fault's end. |
+| A hub with slow CPUs was reported as a full link | At `2700925`, twenty towers returned 117,242 `LINK_BUDGET` fallbacks in 31 s while they averaged 0.26 of their 2 Mbps. Their back-off after timeouts was reported as no credit. | Fixed in `6302517`: the back-off reports `TIMEOUT`. At `757569b`, those towers returned no `LINK_BUDGET`. See [below](#fallback-reasons-with-a-slow-hub). |
+| The hub's rate limit does not engage when its CPUs are slow | A row that the limit sheds gets `HUB_OVERLOADED` at once. At `2700925`, none came within 10 ms. At `757569b`, 2,451 did, against 113,570 `TIMEOUT` fallbacks. All but 27 of the 2,451 came in the 3 s after a second of the three machines stopped. | Open; the rate limit is unchanged. Service was normal within 2 s of the fault's end in both runs. |
 | The lab's checker passed seven invalid histories | See [checker.md](checker.md) | Fixed; all seven now fail |
 
 A tower that restarts with its disk and watermark answers `not_ready` for up to about 0.15 s, and escalates again after 0.3 to 0.9 s.
+
+### Fallback reasons with a slow hub
+
+These are the twenty towers with 500 decisions/s, during 31 s of the overload schedule's CPU fault.
+
+| | `2700925` | `757569b` |
+| --- | --- | --- |
+| Hub answers | 52,759 | 118,578 |
+| `LINK_BUDGET` | 117,242 | 0 |
+| `TIMEOUT` | 53,662 | 89,130 |
+| `HUB_OVERLOADED` | 857 | 14,928 |
+| Mbps per tower, of a budget of 2 | 0.26 | 0.44 |
+
+The fix changes only the reported reason, so it does not explain the additional hub answers. The runs used different virtual
+machines, and the hub was probably less overloaded in the second.
+
+The two towers with 2,000 decisions/s escalate more than the 1,215 rows/s that a link carries. The one on the slow hub went from
+36,629 `LINK_BUDGET` fallbacks to 460. In the 0.5 s before each of the 460, it sent at least 1,200 rows/s, as estimated from
+the client's latencies. The one on the healthy hub still reports its full link: 6,776 fallbacks before the fix, and 6,835 after.

@@ -64,3 +64,11 @@ async def test_paced_work_yields_to_the_rest_of_the_process_but_never_stops(
     clock.other_cpu_share = other_cpu_share
     await asyncio.to_thread(clock.use_cpu, 100)
     assert clock.cpu_s / clock.wall_s == pytest.approx(expected_share, rel=0.05)
+
+
+async def test_bytes_are_sliced_only_if_pacing_is_enabled():
+    data = bytes(range(256)) * 2049
+    assert list(pacing.iterate_paced_slices(data)) == [data]
+    pacing.enable_pacing(tower_count=1)
+    slices = list(pacing.iterate_paced_slices(data))
+    assert len(slices) == 3 and b"".join(slices) == data

@@ -73,6 +73,11 @@ def iterate_paced(items: Iterable[ItemT]) -> Iterator[ItemT]:
 
 
 def iterate_paced_slices(data: bytes | memoryview) -> Iterator[memoryview]:
-    """Yield consecutive views of the bytes of `data`, paced like `iterate_paced`."""
+    """Yield consecutive views of the bytes of `data`, paced like `iterate_paced`.
+
+    Without pacing there is one view, because a consumer contends for the interpreter lock again after each.
+    """
     view = memoryview(data).cast("B")
+    if not is_pacing_enabled():
+        return iter([view])
     return iterate_paced(view[offset : offset + _SLICE_BYTES] for offset in range(0, len(view), _SLICE_BYTES))

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import hashlib
 from collections import OrderedDict
 from collections.abc import AsyncIterator, Sequence
 from dataclasses import dataclass, field
@@ -20,7 +19,7 @@ from cellcascade.link.rpc import Peer, RetryLaterError, Router
 from cellcascade.model.spec import ModelSpec
 from cellcascade.model.tensors import decode_spec
 from cellcascade.node.context import NodeContext
-from cellcascade.storage.blob_ref import BlobRef
+from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
 
 MAX_ROUND_DELTA_COUNT = 200_000
 MAX_REPORTED_DELTA_COUNT = 50_000
@@ -156,8 +155,7 @@ class BatchIntake:
 
     def _load_batch(self, name: str, ref: BlobRef, machine_id: str) -> Batch:
         data = self._context.disk.map_file(name)
-        # One call, because `compute_blob_ref` would contend for the interpreter lock after each slice.
-        if BlobRef(hashlib.sha256(data).hexdigest(), len(data)) != ref:
+        if compute_blob_ref(data) != ref:
             raise RetryLaterError(f"the {len(data)} bytes received for batch {ref.sha256} have a different hash")
         try:
             batch = msgspec.msgpack.decode(data, type=_MappedBatch)

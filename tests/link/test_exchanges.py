@@ -22,17 +22,17 @@ class Tower:
         secret, address = bytes([session_id]) * 32, ("127.0.0.1", 1)
         table.apply_update(SessionUpdate(session_id, f"t{session_id}", secret, 0.0))
         self.requests, self.responses, self.metrics = [], [], defaultdict(float)
-        self._machine = MachineState("a", address, TowerSession(KeyGrant(session_id, secret), None, address, 0.0, 1e3))
+        self.machine = MachineState("a", address, TowerSession(KeyGrant(session_id, secret), None, address, 0.0, 1e3))
         self.exchanges = ExchangeTable(
             LinkSettings(), 1e7, lambda datagram, _: self.requests.append(datagram), self.metrics, 0.0
         )
 
-    def send_request(self, request_id):
+    def send_request(self, request_id, lifetime_s=1.0, channel=FIRST_WORKER_CHANNEL):
         def record_response(payload, sent_s, now_s):
             self.responses.append((request_id, payload))
 
-        route = (self._machine, FIRST_WORKER_CHANNEL, TrafficClass.ESCALATION)
-        assert self.exchanges.send_request(*route, b"", MAX_RESPONSE_BYTES, record_response, NOW_S, 1.0)
+        route = (self.machine, channel, TrafficClass.ESCALATION)
+        assert self.exchanges.send_request(*route, b"", MAX_RESPONSE_BYTES, record_response, NOW_S, lifetime_s)
         return self.requests[-1]
 
 
@@ -73,3 +73,24 @@ def test_responses_to_one_tower_share_one_authenticated_datagram(table):
     assert tower.responses == [(0, b"first"), (1, b"second")]
     expected_bytes = len(datagram) - ENVELOPE_BYTES + tower.exchanges.datagram_overhead_bytes
     assert tower.metrics["link_bytes_total:down"] == expected_bytes
+
+
+def test_expiry_of_the_last_exchange_does_not_drop_the_other_responses(table):
+    tower = Tower(1, table)
+    tower.send_request(0, channel=FIRST_WORKER_CHANNEL + 1)
+    requests = [tower.send_request(1), tower.send_request(2, lifetime_s=0.01)]
+    _, (datagram,) = answer_requests(table, requests, [b"pending", b"expired"])
+    tower.exchanges.expire_exchanges(NOW_S + 0.5)
+    for _ in range(2):
+        tower.exchanges.handle_datagram(datagram, NOW_S + 0.5)
+    assert tower.responses == [(1, b"pending")]
+
+
+def test_replayed_datagram_does_not_count_as_a_response(table):
+    tower = Tower(1, table)
+    _, (datagram,) = answer_requests(table, [tower.send_request(0), tower.send_request(1)], [b"first", b"second"])
+    tower.send_request(2)
+    tower.exchanges.handle_datagram(datagram, NOW_S)
+    tower.machine.missed_heartbeat_count, expected_metrics = 3, tower.metrics.copy()
+    tower.exchanges.handle_datagram(datagram, NOW_S)
+    assert (tower.machine.missed_heartbeat_count, tower.metrics) == (3, expected_metrics)

@@ -24,6 +24,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 FORMAT_VERSION = 2
 HEADER = struct.Struct("!III")
+SESSION_ID_BYTES = 4
 _EXCHANGE_ID = struct.Struct("!II")
 EXCHANGE_ID_BYTES = _EXCHANGE_ID.size
 """`session_id` and `counter`, which a response repeats."""

@@ -9,7 +9,13 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from cellcascade.config.links import LinkSettings
 from cellcascade.link.budget import LinkBudget, TrafficClass
 from cellcascade.link.congestion import EscalationWindow, Pacer
-from cellcascade.link.envelope import ENVELOPE_BYTES, EXCHANGE_ID_BYTES, IP_UDP_HEADER_BYTES, open_responses
+from cellcascade.link.envelope import (
+    ENVELOPE_BYTES,
+    EXCHANGE_ID_BYTES,
+    IP_UDP_HEADER_BYTES,
+    SESSION_ID_BYTES,
+    open_responses,
+)
 from cellcascade.link.tower_budget import build_tower_limits, compute_control_bytes_per_machine
 from cellcascade.link.tower_session import MachineState
 
@@ -112,24 +118,13 @@ class ExchangeTable:
         exchange_id = datagram[:EXCHANGE_ID_BYTES]
         exchange = self._exchanges.get(exchange_id)
         if exchange is None:
-            return
-        machine = exchange.machine
-        if len(datagram) < ENVELOPE_BYTES:
-            if datagram == exchange_id and machine.session is not None and exchange.sent_s >= machine.session.created_s:
-                machine.is_reset = True
-            return
-        responses = open_responses(exchange.cipher, datagram)
-        if not responses:
-            return
-        self._metrics["link_bytes_total:down"] += len(datagram) - ENVELOPE_BYTES + self.datagram_overhead_bytes
-        machine.is_reset = False
-        machine.missed_heartbeat_count = 0
-        for answered_id, payload in responses:
-            if answered := self._exchanges.get(answered_id):
-                refund_bytes = answered.response_bytes - len(payload) - self.datagram_overhead_bytes
-                self._release_exchange(answered_id, refund_bytes, now_s)
-                self.escalation_window.record_response(answered.sent_s)
-                answered.on_response(payload, answered.sent_s, now_s)
+            # The header names only the last exchange of a coalesced datagram, and the others may still be pending.
+            for cipher in self._list_pending_ciphers(datagram[:SESSION_ID_BYTES]):
+                self._deliver_responses(cipher, datagram, now_s)
+        elif datagram != exchange_id:
+            self._deliver_responses(exchange.cipher, datagram, now_s)
+        elif exchange.machine.session is not None and exchange.sent_s >= exchange.machine.session.created_s:
+            exchange.machine.is_reset = True
 
     def expire_exchanges(self, now_s: float) -> None:
         """Forget unanswered requests. Nothing is refunded, because the response may have been sent and lost."""
@@ -138,6 +133,27 @@ class ExchangeTable:
             for exchange_id, exchange in list(self._exchanges.items()):
                 if now_s > exchange.release_s:
                     self._release_exchange(exchange_id, 0, now_s)
+
+    def _list_pending_ciphers(self, session_id: bytes) -> set[AESGCM]:
+        """Return the response cipher of each channel on which the session awaits a response."""
+        return {
+            exchange.cipher
+            for exchange_id, exchange in self._exchanges.items()
+            if exchange_id[:SESSION_ID_BYTES] == session_id
+        }
+
+    def _deliver_responses(self, cipher: AESGCM, datagram: bytes, now_s: float) -> None:
+        machine = None
+        for exchange_id, payload in open_responses(cipher, datagram):
+            if exchange := self._exchanges.get(exchange_id):
+                machine = exchange.machine
+                refund_bytes = exchange.response_bytes - len(payload) - self.datagram_overhead_bytes
+                self._release_exchange(exchange_id, refund_bytes, now_s)
+                self.escalation_window.record_response(exchange.sent_s)
+                exchange.on_response(payload, exchange.sent_s, now_s)
+        if machine is not None:
+            machine.is_reset, machine.missed_heartbeat_count = False, 0
+            self._metrics["link_bytes_total:down"] += len(datagram) - ENVELOPE_BYTES + self.datagram_overhead_bytes
 
     def _release_exchange(self, exchange_id: bytes, refund_bytes: int, now_s: float) -> None:
         exchange = self._exchanges.pop(exchange_id)

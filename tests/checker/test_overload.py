@@ -1,10 +1,12 @@
 from types import SimpleNamespace
 
+import msgspec
 import numpy as np
 import pytest
 
 from cellcascade.client import FallbackReason, Source
 from cellcascade.lab import overload
+from cellcascade.lab.history import MODEL_TIMINGS_NAME, ModelTiming
 from cellcascade.lab.scenario import Phase, QuotaSettings, Scenario
 from tests.checker.synthetic_history import ROWS_PER_S, SyntheticHistory
 
@@ -32,8 +34,8 @@ def test_overload_figures_come_from_the_peak_and_the_remaining_cores(tmp_path, m
     history.check(tmp_path)
     scenario = Scenario(name="synthetic", phases=(Phase(duration_s=12),), quotas=QuotaSettings(hub_cores=0.5))
     monkeypatch.setattr(overload, "load_plan", lambda _: SimpleNamespace(scenario=scenario))
-    # Each model call takes 16 s, so the best rate is that of 512 rows.
-    monkeypatch.setattr(overload, "time", SimpleNamespace(thread_time=iter(range(0, 1000, 16)).__next__))
+    timings = [ModelTiming({"m0": 99, "m1": 30, "m2": 34}), ModelTiming({"m0": 99, "m1": 20, "m2": 20})]
+    (tmp_path / "history/hosts/0" / MODEL_TIMINGS_NAME).write_bytes(msgspec.json.Encoder().encode_lines(timings))
     figures = overload.measure_overload(tmp_path)
     assert (figures.start_s, figures.end_s, figures.recovery_seconds) == (3, 7, 0.3)
     assert (figures.demand_rows_per_s, figures.goodput_rows_per_s, figures.capacity_rows_per_s) == (100, 25, 32)

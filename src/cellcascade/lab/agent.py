@@ -19,6 +19,7 @@ from cellcascade.lab.faults.effects import sleep_until
 from cellcascade.lab.faults.injector import FaultInjector
 from cellcascade.lab.history import HostInfo
 from cellcascade.lab.load.recorder import LoadProgress
+from cellcascade.lab.model_timing import record_model_timing
 from cellcascade.lab.progress import ProgressDisplay
 
 POLL_INTERVAL_S = 0.1
@@ -43,6 +44,7 @@ class Agent:
             coroutines = self._restart_crashed_daemons(), self._sample_resources(), self._display.run()
             background_tasks = [tasks.create_task(coroutine) for coroutine in coroutines]
             ready_seconds = await self._start_cluster()
+            await asyncio.to_thread(record_model_timing, self._host)
             delay_s = LOAD_START_DELAY_S if start_unix_s is None else start_unix_s - time.time()
             if delay_s < LOAD_START_DELAY_S:
                 raise RunError(f"the host took {ready_seconds:.0f} s to start, which is too late for --start-at")
@@ -50,6 +52,7 @@ class Agent:
             load_end_ns = start_ns + int(self._scenario.duration_s * 1e9)
             hub_cpu_seconds, tower_cpu_seconds = await self._apply_load(start_ns)
             end_ns = await self._wait_until_settled(load_end_ns / 1e9)
+            await asyncio.to_thread(record_model_timing, self._host)
             for task in background_tasks:
                 task.cancel()
         return HostInfo(

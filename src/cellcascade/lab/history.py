@@ -10,6 +10,7 @@
         links/<link name>.<n>.bin  TRAFFIC_DTYPE records; the files of one link name are added up
         faults.jsonl               FaultRecord
         resources.jsonl            ResourceSample
+        model_timings.jsonl        ModelTiming, before and after the load, if the scenario sets `model.hub_timing_s`
         observations.jsonl         files that the observer found on the nodes' disks
         archive/                   the audit archive that the host's daemons share
 
@@ -44,6 +45,7 @@ SOURCE_ERROR = 255
 TRAFFIC_DTYPE = np.dtype([("time_ns", "<i8"), ("up_bytes", "<u4"), ("down_bytes", "<u4")])
 """Wire bytes offered to a link, before its limiter, in the TRAFFIC_BIN_NS from `time_ns`. Empty bins are omitted."""
 TRAFFIC_BIN_NS = 10_000_000
+MODEL_TIMINGS_NAME = "model_timings.jsonl"
 
 
 class RunInfo(msgspec.Struct, kw_only=True):
@@ -88,6 +90,11 @@ class ResourceSample(msgspec.Struct, kw_only=True):
     """Resident memory in which a shared page counts once across its users. Measured for hub machines only."""
     descriptor_count: int
     disk_bytes: int
+
+
+class ModelTiming(msgspec.Struct):
+    rows_per_cpu_second: dict[str, float]
+    """The rate of the hub model alone, at its best batch size, on the CPUs of each hub machine."""
 
 
 class SampledDecision(msgspec.Struct, array_like=True):

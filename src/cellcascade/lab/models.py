@@ -7,6 +7,7 @@ from pathlib import Path
 from cellcascade.config.fleet import Role
 from cellcascade.generation.model_store import list_model_blobs, load_model, save_model
 from cellcascade.lab.plan import HostPaths, Plan, StoredPair
+from cellcascade.lab.recurrent_model import create_recurrent_model
 from cellcascade.lab.scenario import ModelSettings
 from cellcascade.lab.workload import Workload
 from cellcascade.model.pair import train_model_pair
@@ -29,8 +30,11 @@ def train_pair(plan_directory: Path, settings: ModelSettings, workload: Workload
         step_count=settings.training_step_count,
         seed=seed,
     )
+    hub = pair.hub
+    if step_count := settings.hub_recurrent_step_count:
+        hub = create_recurrent_model(workload.hub_feature_count, step_count, workload.heads, seed)
     blobs = _open_blobs(plan_directory)
-    return StoredPair(save_model(blobs, pair.tower), save_model(blobs, pair.hub), pair.gates)
+    return StoredPair(save_model(blobs, pair.tower), save_model(blobs, hub), pair.gates)
 
 
 def load_pair(plan_directory: Path, stored: StoredPair) -> ModelPair:

@@ -1,6 +1,5 @@
 """Goodput, capacity, fairness and recovery time of a finished run in which one hub was overloaded."""
 
-import time
 from pathlib import Path
 
 import msgspec
@@ -10,14 +9,13 @@ from numpy.typing import NDArray
 from cellcascade.errors import InputError
 from cellcascade.lab.checker.decisions import TowerHistory
 from cellcascade.lab.checker.history import History
+from cellcascade.lab.history import MODEL_TIMINGS_NAME, ModelTiming
 from cellcascade.lab.plan import load_plan
-from cellcascade.model.served_model import ServedModel
 
 BINS_PER_S = 10
 NORMAL_ON_TIME_SHARE = 0.99
 _PEAK_DEMAND_SHARE = 0.8
-_BATCH_ROW_COUNTS = (64, 128, 256, 512)
-_MODEL_TIMING_S = 10.0
+_HOST_DIRECTORY = Path("history/hosts/0")
 
 
 class OverloadFigures(msgspec.Struct):
@@ -26,8 +24,10 @@ class OverloadFigures(msgspec.Struct):
     """The measured interval: from the first to the last second with at least 80% of the highest demand."""
     demand_rows_per_s: float
     goodput_rows_per_s: float
+    timed_capacities_rows_per_s: list[float]
+    """The hub model alone, at its best batch size, on the remaining hub cores, before and after the load."""
     capacity_rows_per_s: float
-    """The hub model alone, at its best batch size, on the cores of the hub machines that were not killed."""
+    """The higher of the two."""
     demand_capacity_ratio: float
     goodput_capacity_ratio: float
     least_busy_fair_share_ratio: float
@@ -39,27 +39,20 @@ class OverloadFigures(msgspec.Struct):
 
 
 def measure_overload(output_directory: Path) -> OverloadFigures:
-    """Evaluate the clients' records, and time the hub model on this machine."""
+    """Evaluate the clients' records against the run's timings of the hub model."""
     history = History(output_directory / "history")
     if len(history.summaries) != 1 or len(history.fleet.hubs) != 1:
         raise InputError(f"{output_directory} must be a run of one hub on one machine")
-    demand, on_time = _count_escalations(history, output_directory / "history" / "hosts" / "0")
+    demand, on_time = _count_escalations(history, output_directory / _HOST_DIRECTORY)
     start_s, end_s = find_peak_interval(demand.sum(axis=0))
     tower_demand, tower_goodput = (
         counts[:, start_s * BINS_PER_S : end_s * BINS_PER_S].sum(axis=1) / (end_s - start_s)
         for counts in (demand, on_time)
     )
-    quota_cores = load_plan(output_directory / "plan").scenario.quotas.hub_cores or np.inf
-    core_count = sum(
-        min(machine.worker_count, quota_cores) * _compute_uptime_share(history, machine.id, start_s, end_s)
-        for machine in history.fleet.hubs[0].machines
-    )
     if not tower_goodput.any():
         raise InputError(f"{output_directory} has no on-time escalation from {start_s} to {end_s} s")
-    manifest = history.archive.manifests[max(history.archive.manifests)]
-    hub_model = history.archive.load_model(manifest.hub.spec)
-    model = ServedModel(manifest.number, manifest.feature_count, manifest.gates, hub_model, for_hub=True)
-    capacity = core_count * _measure_model_rows_per_s(model)
+    capacities = _compute_capacities(history, output_directory, start_s, end_s)
+    capacity = max(capacities)
     order = np.argsort(tower_demand)[np.count_nonzero(tower_demand == 0) :]
     fair_shares = compute_fair_shares(tower_demand, tower_goodput.sum())
     least_busy = order[: max(1, len(order) // 4)]
@@ -68,6 +61,7 @@ def measure_overload(output_directory: Path) -> OverloadFigures:
         end_s=end_s,
         demand_rows_per_s=float(tower_demand.sum()),
         goodput_rows_per_s=float(tower_goodput.sum()),
+        timed_capacities_rows_per_s=capacities,
         capacity_rows_per_s=capacity,
         demand_capacity_ratio=float(tower_demand.sum() / capacity),
         goodput_capacity_ratio=float(tower_goodput.sum() / capacity),
@@ -117,19 +111,22 @@ def _count_escalations(history: History, host_directory: Path) -> NDArray[np.int
     return np.array(counts).swapaxes(0, 1)
 
 
+def _compute_capacities(history: History, output_directory: Path, start_s: int, end_s: int) -> list[float]:
+    """Return the rows per second of the cores that were up from `start_s` to `end_s`, for each ModelTiming."""
+    path = output_directory / _HOST_DIRECTORY / MODEL_TIMINGS_NAME
+    if not path.exists():
+        raise InputError(f"{path} does not exist; run the scenario with --set model.hub_timing_s=6")
+    quota_cores = load_plan(output_directory / "plan").scenario.quotas.hub_cores or np.inf
+    core_counts = {
+        machine.id: min(machine.worker_count, quota_cores) * _compute_uptime_share(history, machine.id, start_s, end_s)
+        for machine in history.fleet.hubs[0].machines
+    }
+    return [
+        sum(core_counts[machine_id] * rate for machine_id, rate in timing.rows_per_cpu_second.items())
+        for timing in msgspec.json.Decoder(ModelTiming).decode_lines(path.read_bytes())
+    ]
+
+
 def _compute_uptime_share(history: History, machine_id: str, start_s: int, end_s: int) -> float:
     kills = history.index.get_faults(machine_id, {"kill"})
     return 1 - sum(max(0, min(kill.end_s, end_s) - max(kill.start_s, start_s)) for kill in kills) / (end_s - start_s)
-
-
-def _measure_model_rows_per_s(model: ServedModel) -> float:
-    """Return the rate of the best batch size. The sizes alternate, so a change in CPU speed affects all alike."""
-    features = np.random.default_rng(0).standard_normal((max(_BATCH_ROW_COUNTS), model.feature_count), np.float32)
-    elapsed_s, round_count = dict.fromkeys(_BATCH_ROW_COUNTS, 0.0), 0
-    while sum(elapsed_s.values()) < _MODEL_TIMING_S:
-        for row_count in elapsed_s:
-            start_s = time.thread_time()
-            model.compute_logits(features[:row_count])
-            elapsed_s[row_count] += time.thread_time() - start_s
-        round_count += 1
-    return max(round_count * row_count / seconds for row_count, seconds in elapsed_s.items())

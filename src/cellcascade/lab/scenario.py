@@ -48,6 +48,10 @@ class ModelSettings(Section, frozen=True):
     tower_hidden_widths: tuple[Count, ...] = (32,)
     hub_hidden_widths: tuple[Count, ...] = (256, 256)
     """The hidden layers set the cost of a row."""
+    hub_recurrent_step_count: Annotated[int, msgspec.Meta(ge=0)] = 0
+    """Above 0, the hub model is an untrained recurrent network with this many steps and a state of 256 values."""
+    hub_timing_s: NonNegative = 0.0
+    """Time the hub model alone for this long before and after the load, which `lab overload` needs."""
     tower_table_mb: NonNegative = 0.0
     hub_table_mb: NonNegative = 0.0
     """An incompressible, sparsely accessed table adds size without cost."""

@@ -19,7 +19,7 @@ _QUANTIZED_LIMIT = 127  # With 7-bit activations, the 16-bit pair sums of AVX2 c
 _QUANTIZATION_SLICE_ROWS = 64
 
 
-class _GraphBuilder:
+class GraphBuilder:
     def __init__(self) -> None:
         self.nodes: list[onnx.NodeProto] = []
         self.tensors: dict[str, NDArray[Any]] = {}
@@ -38,12 +38,19 @@ class _GraphBuilder:
         self.nodes.append(helper.make_node(operator, names, [output], **attributes))
         return output
 
+    def build_graph(self, name: str, feature_count: int, logit_count: int) -> onnx.ModelProto:
+        """Return the graph whose logits are the output of the last node."""
+        self.nodes[-1].output[0] = LOGITS_NAME
+        inputs, outputs = [describe_matrix(FEATURES_NAME, feature_count)], [describe_matrix(LOGITS_NAME, logit_count)]
+        graph = helper.make_graph(self.nodes, name, inputs, outputs)
+        return helper.make_model(graph, opset_imports=[helper.make_opsetid("", _OPSET_VERSION)], ir_version=_IR_VERSION)
+
 
 def build_mlp_graph(
     model: Model, quantized_layers: Collection[int] = ()
 ) -> tuple[onnx.ModelProto, dict[str, NDArray[Any]]]:
     """Return the graph of `model` and the tensors that it refers to."""
-    builder = _GraphBuilder()
+    builder = GraphBuilder()
     values = FEATURES_NAME
     for index, (weight, bias) in enumerate(list_layers(model.tensors)):
         if index > 0:
@@ -64,14 +71,10 @@ def build_mlp_graph(
             indexes = builder.add_node("Mod", hashes, np.array(len(table), np.int64))
             offsets = builder.add_node("Gather", builder.add_tensor(name, table), indexes)
             values = builder.add_node("Add", values, offsets)
-    builder.nodes[-1].output[0] = LOGITS_NAME
-    inputs = [describe_matrix(FEATURES_NAME, model.spec.feature_count)]
-    graph = helper.make_graph(builder.nodes, "mlp", inputs, [describe_matrix(LOGITS_NAME, model.spec.logit_count)])
-    opsets = [helper.make_opsetid("", _OPSET_VERSION)]
-    return helper.make_model(graph, opset_imports=opsets, ir_version=_IR_VERSION), builder.tensors
+    return builder.build_graph("mlp", model.spec.feature_count, model.spec.logit_count), builder.tensors
 
 
-def _add_quantized_product(builder: _GraphBuilder, values: str, weight: Floats) -> str:
+def _add_quantized_product(builder: GraphBuilder, values: str, weight: Floats) -> str:
     """Multiply non-negative `values` by `weight`. Each row has its own scale, so it is independent of its batch."""
     quantized_weight, column_scales = _quantize_weight(weight)
     maxima = builder.add_node("Max", builder.add_node("ReduceMax", values, axes=[1]), np.array(1e-20, np.float32))
@@ -83,7 +86,7 @@ def _add_quantized_product(builder: _GraphBuilder, values: str, weight: Floats) 
     return builder.add_node("Mul", builder.add_node("Mul", product, row_scales), column_scales)
 
 
-def _add_float64_product(builder: _GraphBuilder, values: str, weight: Floats) -> str:
+def _add_float64_product(builder: GraphBuilder, values: str, weight: Floats) -> str:
     """Float32 rounding depends on the batch size, and a later quantized layer would amplify the difference."""
     values = builder.add_node("Cast", values, to=TensorProto.DOUBLE)
     return builder.add_node("Cast", builder.add_node("MatMul", values, weight.astype(np.float64)), to=TensorProto.FLOAT)

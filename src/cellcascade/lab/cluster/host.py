@@ -44,6 +44,7 @@ class Host:
     appender: FileAppender
     cpu_quotas: str
     errors: list[str]
+    reserved_cpus: dict[str, list[int]]
 
     def record_fault(self, kind: str, node_ids: Sequence[str], start_ns: int, detail: str) -> None:
         """Add a fault or action that ends now to the history."""
@@ -104,7 +105,17 @@ async def open_host(plan: Plan, paths: HostPaths, cleanup: Cleanup) -> AsyncIter
         ]
         try:
             yield Host(
-                plan, paths, daemons, relays, load_shards, network, tracker, appender, cpu_quotas, services.errors
+                plan,
+                paths,
+                daemons,
+                relays,
+                load_shards,
+                network,
+                tracker,
+                appender,
+                cpu_quotas,
+                services.errors,
+                reserved_cpus,
             )
         finally:
             await stop_daemons(daemons)

@@ -28,11 +28,12 @@ class CostlyHub:
     def __init__(self, call_cost_s=0.0, **settings):
         self._call_cost_s = call_cost_s
         self.now_s = 0.0
-        self.engine = EscalationEngine(CascadeSettings(**settings), lambda: self.now_s)
+        self.engine = EscalationEngine(CascadeSettings(hub_batch_limit_ms=9, **settings), lambda: self.now_s)
         models = [load_served_model(generation, for_hub=True) for generation in (1, 2)]
         for model in models:
             model.compute_logits = self._add_cost(model.compute_logits)
         self.engine.set_models(models)
+        self.now_s = 0.0  # Exclude the calibration.
 
     def serve_demands(self, demands, batch_count):
         """Return the rows answered per tower, where `demands` gives each tower's rows per batch."""

@@ -8,27 +8,42 @@ from numpy.typing import NDArray
 
 from cellcascade.client_protocol import FallbackReason
 from cellcascade.config.cascade import CascadeSettings
-from cellcascade.escalation_protocol import FORMAT_VERSION, GENERATION_KEY, RESPONSE_STATUS
+from cellcascade.escalation_protocol import FORMAT_VERSION, GENERATION_KEY, REQUEST_HEADER, RESPONSE_STATUS
+from cellcascade.hub.model_cost import CostEstimator, ModelCost
 from cellcascade.hub.rate_controller import RateController
 from cellcascade.hub.request_batch import GenerationRows, RequestBatch, RowSelection
 from cellcascade.model.served_model import ServedModel
 
-_MIN_SLICE_ROWS = 64
-"""The time limit is checked between slices of rows. With fewer rows, reading the weights dominates the cost."""
+_MIN_LIMIT_SHARE = 0.5
+_MIN_ROW_TIME_SHARE = 0.75
+"""The share of the time limit that is always available for rows, beyond the fixed cost of the model calls."""
+_LIFETIME_FACTOR = 1.25
+_TARGET_EXPIRING_SHARE = 0.02
+_LIMIT_SHARE_GAIN = 0.3
 _USAGE_TIME_CONSTANT_S = 3.0
 _USAGE_DECAY_INTERVAL_S = 0.1
 
 
 class EscalationEngine:
-    def __init__(self, settings: CascadeSettings, get_time_s: Callable[[], float]) -> None:
+    def __init__(
+        self,
+        settings: CascadeSettings,
+        get_time_s: Callable[[], float],
+        get_cpu_time_s: Callable[[], float] | None = None,
+    ) -> None:
+        """`get_cpu_time_s` returns the calling thread's CPU time. The default is `get_time_s`."""
         self.settings = settings
         self.answered_row_count = 0
         self.shed_row_count = 0
         self.model_time_s = 0.0
+        self.min_lifetime_s = 0.0
+        """A request that expires sooner than this after the start of a batch belongs in `refuse_requests`."""
+        self._previous_duration_s = 0.0
         self._get_time_s = get_time_s
         self._models: dict[bytes, ServedModel] = {}
-        self._rows_per_s = 0.0
-        """The rate of the fastest slice in the latest batch."""
+        self._costs = CostEstimator(get_cpu_time_s or get_time_s)
+        self._limit_share = 1.0
+        """The share of `hub_batch_limit_ms` in use. It falls while batches are too long for the requests' deadlines."""
         self._usage: dict[str, float] = {}
         """Rows that each tower was given in contended batches, with exponential decay."""
         self._usage_time_s = get_time_s()
@@ -36,7 +51,15 @@ class EscalationEngine:
 
     def set_models(self, models: Iterable[ServedModel]) -> None:
         """Serve exactly `models`. Another thread may call this."""
-        self._models = {GENERATION_KEY.pack(FORMAT_VERSION, model.generation): model for model in models}
+        models_by_key = {GENERATION_KEY.pack(FORMAT_VERSION, model.generation): model for model in models}
+        for model in models_by_key.values():
+            self._costs.calibrate_model(model)
+        self._models = models_by_key
+
+    def record_batch_duration(self, duration_s: float) -> None:
+        """`duration_s` includes the batch's I/O. One slow batch is a stall, which does not predict the next."""
+        self.min_lifetime_s = _LIFETIME_FACTOR * min(duration_s, self._previous_duration_s)
+        self._previous_duration_s = duration_s
 
     def create_batch(self) -> RequestBatch:
         return RequestBatch(self._models)
@@ -46,29 +69,35 @@ class EscalationEngine:
         batch.add_requests(payloads)
         return self.answer_batch(batch, get_tower_id)
 
-    def answer_batch(self, batch: RequestBatch, get_tower_id: Callable[[int], str]) -> list[bytes]:
-        """Return one response for each request of `batch`. `get_tower_id` maps a request's index to its sender."""
+    def refuse_requests(self, payloads: Sequence[bytes], batch: RequestBatch) -> list[bytes]:
+        """Return the responses to `payloads`, which would expire before `batch` is answered."""
+        self._limit_share -= _LIMIT_SHARE_GAIN * len(payloads) / (len(payloads) + len(batch.headers))
+        status = self._pack_status(FallbackReason.HUB_OVERLOADED)
+        return [payload[: REQUEST_HEADER.size] + status for payload in payloads]
+
+    def answer_batch(self, batch: RequestBatch, get_tower_id: Callable[[int], str], late_count: int = 0) -> list[bytes]:
+        """Return one response for each request of `batch`. `get_tower_id` maps a request's index to its sender.
+
+        `late_count` further requests were expired or refused; they count as load.
+        """
         responses, groups = batch.headers, batch.decode_rows()
         for index in batch.unavailable_indices:
             responses[index] += RESPONSE_STATUS.pack(FallbackReason.GENERATION_UNAVAILABLE, 0)
-        row_count = answered_count = sum(len(group.features) for group in groups)
-        limit_s = self.settings.hub_batch_limit_ms / 1e3
-        capacity_rows = max(self._rows_per_s * limit_s, _MIN_SLICE_ROWS)
-        if self.settings.hub_shedding and row_count > capacity_rows:
-            answered_count = self._compute_until_limit(groups, get_tower_id, limit_s)
-        elif row_count:
-            parts = [(group, slice(None)) for group in groups if len(group.features)]
-            self._rows_per_s = self._compute_slice(parts, row_count)
-        self.answered_row_count += answered_count
-        self.shed_row_count += row_count - answered_count
-        controller, now_s = self._rate_controller, self._get_time_s()
-        if answered_count < row_count:
-            reason, tower_count = FallbackReason.HUB_OVERLOADED, len(set(map(get_tower_id, range(len(responses)))))
-            controller.record_shedding_batch(row_count / answered_count, self._rows_per_s / tower_count, now_s)
-        else:
-            reason = FallbackReason.NONE
-            controller.record_complete_batch(min(row_count / capacity_rows, 1), now_s)
-        status = RESPONSE_STATUS.pack(reason, controller.get_rate_limit() if self.settings.hub_rate_limit else 0)
+        shed_count = 0
+        if row_count := sum([len(group.features) for group in groups]):
+            cost, start_s = self._costs.predict_cost(groups, row_count), self._get_time_s()
+            end_s = self._plan_batch_end(cost, start_s)
+            shed_count = row_count - self._compute_rows(groups, row_count, cost, end_s, get_tower_id)
+            self.answered_row_count += row_count - shed_count
+            self.shed_row_count += shed_count
+            now_s, late_row_count = self._get_time_s(), late_count * row_count / len(responses)
+            load = (now_s - start_s + (shed_count + late_row_count) * cost.row_s) / max(end_s - start_s, cost.row_s)
+            if self._rate_controller.record_batch(load, now_s):
+                tower_count = len(set(map(get_tower_id, range(len(responses)))))
+                self._rate_controller.activate_limit((row_count - shed_count) / (now_s - start_s) / tower_count)
+        elif not late_count:
+            self._rate_controller.record_batch(0, self._get_time_s())
+        status = self._pack_status(FallbackReason.HUB_OVERLOADED if shed_count else FallbackReason.NONE)
         for group in groups:
             results, row_bytes, offset = group.probabilities.tobytes(), 4 * group.model.gate.class_count, 0
             for index, count, answered in zip(
@@ -78,25 +107,51 @@ class EscalationEngine:
                 offset += count * row_bytes
         return responses
 
-    def _compute_slice(self, parts: Iterable[tuple[GenerationRows, RowSelection]], row_count: int) -> float:
-        """Return the rate in rows per second."""
+    def _pack_status(self, reason: FallbackReason) -> bytes:
+        return RESPONSE_STATUS.pack(
+            reason, self._rate_controller.get_rate_limit() if self.settings.hub_rate_limit else 0
+        )
+
+    def _plan_batch_end(self, cost: ModelCost, start_s: float) -> float:
+        if self._limit_share < 1:
+            share = self._limit_share + _LIMIT_SHARE_GAIN * _TARGET_EXPIRING_SHARE
+            self._limit_share = min(max(share, _MIN_LIMIT_SHARE), 1)
+        limit_s = self._limit_share * self.settings.hub_batch_limit_ms / 1e3
+        return start_s + max(limit_s, cost.fixed_s + _MIN_ROW_TIME_SHARE * limit_s)
+
+    def _compute_rows(
+        self,
+        groups: list[GenerationRows],
+        row_count: int,
+        cost: ModelCost,
+        end_s: float,
+        get_tower_id: Callable[[int], str],
+    ) -> int:
+        """Return how many of the `row_count` rows of `groups` were computed."""
+        if self.settings.hub_shedding and row_count > cost.count_rows(end_s - self._get_time_s()):
+            return self._compute_until_limit(groups, cost, end_s, get_tower_id)
+        self._compute_slice([(group, slice(None)) for group in groups if len(group.features)], row_count, cost)
+        return row_count
+
+    def _compute_slice(
+        self, parts: Iterable[tuple[GenerationRows, RowSelection]], row_count: int, cost: ModelCost
+    ) -> None:
         start_s = self._get_time_s()
         for group, selection in parts:
             group.compute_rows(selection)
         elapsed_s = self._get_time_s() - start_s
         self.model_time_s += elapsed_s
-        return row_count / max(elapsed_s, 1e-9)
+        self._costs.record_duration(cost.fixed_s + row_count * cost.row_s, elapsed_s)
 
     def _compute_until_limit(
-        self, groups: list[GenerationRows], get_tower_id: Callable[[int], str], limit_s: float
+        self, groups: list[GenerationRows], cost: ModelCost, end_s: float, get_tower_id: Callable[[int], str]
     ) -> int:
-        """Compute rows in fair order until `limit_s` has passed, and return how many were computed."""
-        end_s = self._get_time_s() + limit_s
+        """Compute rows in fair order until `end_s`, and return how many were computed."""
         tower_ids = [get_tower_id(index) for group in groups for index in group.request_indices]
         row_counts = [count for group in groups for count in group.row_counts]
         order = self._order_rows(tower_ids, row_counts)
-        computed_count, slice_rows = 0, max(int(self._rows_per_s * limit_s), _MIN_SLICE_ROWS)
-        while 0 < min(len(order) - computed_count, _MIN_SLICE_ROWS) <= slice_rows:
+        computed_count, slice_rows = 0, max(cost.count_rows(end_s - self._get_time_s()), 1)
+        while True:
             selected = order[computed_count : computed_count + slice_rows]
             parts, start = [], 0
             for group in groups:
@@ -104,10 +159,11 @@ class EscalationEngine:
                 if len(selection := selected[(selected >= start) & (selected < stop)] - start):
                     parts.append((group, selection))
                 start = stop
-            rows_per_s = self._compute_slice(parts, len(selected))
-            self._rows_per_s = max(rows_per_s, self._rows_per_s) if computed_count else rows_per_s
+            self._compute_slice(parts, len(selected), cost)
             computed_count += len(selected)
-            slice_rows = int(self._rows_per_s * (end_s - self._get_time_s()))
+            slice_rows = cost.count_rows(end_s - self._get_time_s())
+            if computed_count == len(order) or slice_rows * cost.row_s <= 2 * cost.fixed_s:
+                break
         request_of_row = np.repeat(np.arange(len(row_counts)), row_counts)
         answered_counts = np.bincount(request_of_row[order[:computed_count]], minlength=len(row_counts)).tolist()
         for tower_id, count in zip(tower_ids, answered_counts, strict=True):

@@ -23,33 +23,38 @@ class RateController:
 
     def __init__(self) -> None:
         self._rows_per_s = 0.0
-        self._shedding_batch_count = 0
-        self._first_shedding_s = self._adjusted_s = 0.0
+        self._overloaded_batch_count = 0
+        self._overload_start_s = self._adjusted_s = 0.0
         self._mean_load = 0.0
 
     def get_rate_limit(self) -> int:
         """Return the rows per second that each tower may send, or 0 for no limit."""
         return math.ceil(self._rows_per_s)
 
-    def record_complete_batch(self, load: float, now_s: float) -> None:
-        """Record a batch that shed no row. `load` is its row count divided by the rows that fit its time limit."""
-        self._shedding_batch_count = 0
-        if self._rows_per_s:
-            self._adjust_limit(load, now_s)
+    def record_batch(self, load: float, now_s: float) -> bool:
+        """Return whether the caller must call `activate_limit`.
 
-    def record_shedding_batch(self, load: float, mean_tower_rows_per_s: float, now_s: float) -> None:
-        """`mean_tower_rows_per_s` is the capacity divided by the batch's towers, from which a new limit starts."""
-        if not self._shedding_batch_count:
-            self._first_shedding_s = now_s
-        self._shedding_batch_count += 1
+        `load` is the time that all requests of the batch would have needed, divided by its time limit.
+        """
         if self._rows_per_s:
             self._adjust_limit(load, now_s)
-        elif (
-            self._shedding_batch_count >= _ACTIVATION_BATCH_COUNT
-            and now_s - self._first_shedding_s >= _ACTIVATION_DELAY_S
-        ):
-            self._rows_per_s = min(_INITIAL_LIMIT_FACTOR * mean_tower_rows_per_s, MAX_RATE_LIMIT)
-            self._mean_load, self._adjusted_s = load, now_s
+            return False
+        if load <= 1:
+            self._overloaded_batch_count = 0
+            return False
+        if not self._overloaded_batch_count:
+            self._overload_start_s = now_s
+        self._overloaded_batch_count += 1
+        self._mean_load, self._adjusted_s = _TARGET_LOAD, now_s
+        return (
+            self._overloaded_batch_count >= _ACTIVATION_BATCH_COUNT
+            and now_s - self._overload_start_s >= _ACTIVATION_DELAY_S
+        )
+
+    def activate_limit(self, mean_tower_rows_per_s: float) -> None:
+        """`mean_tower_rows_per_s` is the worker's rate divided by the towers of its latest batch."""
+        self._rows_per_s = min(_INITIAL_LIMIT_FACTOR * mean_tower_rows_per_s, MAX_RATE_LIMIT)
+        self._overloaded_batch_count = 0
 
     def _adjust_limit(self, load: float, now_s: float) -> None:
         self._mean_load = load + (self._mean_load - load) * math.exp((self._adjusted_s - now_s) / _LOAD_TIME_CONSTANT_S)

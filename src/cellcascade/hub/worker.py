@@ -11,7 +11,6 @@ import sys
 import threading
 import time
 import traceback
-from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from weakref import WeakValueDictionary
@@ -44,8 +43,6 @@ from cellcascade.storage.blob_store import MIN_MAPPED_BYTES, BlobStore
 from cellcascade.storage.file_disk import FileDisk
 
 _THREAD_SWITCH_INTERVAL_S = 0.0002
-_EXPIRY_LEAD_FACTOR = 1.25
-_MAX_EXPIRY_LEAD_S = 0.02
 _NICENESS_INCREMENT = -10
 """Gives escalations precedence over the control process and over model loading when CPU time is short."""
 _PAGE_BYTES = 4096
@@ -93,21 +90,19 @@ class Worker:
     def __init__(self, worker_index: int, max_datagram_bytes: int, data_directory: Path) -> None:
         self._max_datagram_bytes = max_datagram_bytes
         self._sessions = SessionTable(FIRST_WORKER_CHANNEL + worker_index)
-        self._engine = EscalationEngine(CascadeSettings(), time.monotonic)
+        self._engine = EscalationEngine(CascadeSettings(), time.monotonic, time.thread_time)
         self._loader = ModelLoader(data_directory)
         self._loader_thread = ThreadPoolExecutor(1)
         self._has_loaded = threading.Event()
 
     def serve_escalations(self, batch_socket: DatagramBatchSocket) -> None:
         self._has_loaded.wait()
-        busy_s = previous_busy_s = 0.0
         while True:
             batch_socket.wait_until_readable()
             start_s, poll_s = time.monotonic(), self._engine.settings.hub_poll_ms / 1e3
-            # Drop the requests that would expire before this batch ends. One slow batch is a stall, not a trend.
-            lead_s = min(_EXPIRY_LEAD_FACTOR * min(busy_s, previous_busy_s), _MAX_EXPIRY_LEAD_S)
-            batch_socket.send_replies(*self._answer_datagrams(batch_socket.receive_batch(), start_s + lead_s))
-            busy_s, previous_busy_s = time.monotonic() - start_s, busy_s
+            self._serve_batch(batch_socket, start_s, start_s + self._engine.min_lifetime_s)
+            busy_s = time.monotonic() - start_s
+            self._engine.record_batch_duration(busy_s)
             if (idle_s := min(poll_s, 2 * poll_s - busy_s)) > 0 and not batch_socket.is_batch_full:
                 select.select([], [], [], idle_s)  # time.sleep fails under libfaketime, which the lab uses.
 
@@ -125,16 +120,33 @@ class Worker:
             os._exit(1)
         os._exit(0)
 
-    def _answer_datagrams(self, chunks: Iterable[list[bytes]], now_s: float) -> tuple[list[int], list[bytes]]:
-        batch, received_count = self._engine.create_batch(), 0
+    def _serve_batch(self, batch_socket: DatagramBatchSocket, start_s: float, expected_end_s: float) -> None:
+        """Refuse the requests that expire before `expected_end_s`, drop the expired ones, and answer the others."""
+        engine, sessions = self._engine, self._sessions
+        batch, received_count, expired_count = engine.create_batch(), 0, 0
         states: list[ReplyState] = []
-        for datagrams in chunks:
-            payloads, chunk_states = self._sessions.open_requests(datagrams, now_s, received_count)
+        expiring_states: list[ReplyState] = []
+        expiring_payloads: list[bytes] = []
+        for datagrams in batch_socket.receive_batch():
+            payloads, chunk_states = sessions.open_requests(datagrams, expected_end_s, received_count)
             batch.add_requests(payloads)
             states += chunk_states
+            if len(payloads) < len(datagrams):  # The replay window excludes those that are already open.
+                payloads, chunk_states = sessions.open_requests(datagrams, start_s, received_count)
+                expiring_payloads += payloads
+                expiring_states += chunk_states
+                expired_count += len(sessions.open_requests(datagrams, 0)[0])
             received_count += len(datagrams)
-        responses = self._engine.answer_batch(batch, lambda index: states[index][0].tower_id)
-        return self._sessions.seal_responses(states, responses, self._max_datagram_bytes)
+        if expiring_states:
+            self._send_responses(batch_socket, expiring_states, engine.refuse_requests(expiring_payloads, batch))
+        late_count = expired_count + len(expiring_states)
+        responses = engine.answer_batch(batch, lambda index: states[index][0].tower_id, late_count)
+        self._send_responses(batch_socket, states, responses)
+
+    def _send_responses(
+        self, batch_socket: DatagramBatchSocket, states: list[ReplyState], responses: list[bytes]
+    ) -> None:
+        batch_socket.send_replies(*self._sessions.seal_responses(states, responses, self._max_datagram_bytes))
 
     def _handle_command(self, command: Command) -> None:
         engine = self._engine

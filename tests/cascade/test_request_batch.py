@@ -1,6 +1,8 @@
 import numpy as np
 
-from tests.cascade.support import create_engine, draw_features, encode_request
+from cellcascade.client_protocol import FallbackReason
+from cellcascade.escalation_protocol import RESPONSE_STATUS
+from tests.cascade.support import create_engine, decode_response, draw_features, encode_request
 
 
 def test_rows_are_grouped_by_generation_across_chunks():
@@ -13,5 +15,8 @@ def test_rows_are_grouped_by_generation_across_chunks():
     first, second = batch.decode_rows()
     assert (first.request_indices, first.row_counts) == ([0, 1, 4, 5], [2, 1, 0, 3])
     assert (second.request_indices, second.row_counts) == ([2], [4])
-    assert batch.unavailable_indices == [3]
+    responses = batch.encode_responses([first, second], RESPONSE_STATUS.pack(FallbackReason.NONE, 0))
+    reasons, probabilities = zip(*map(decode_response, responses), strict=True)
+    assert reasons == (*3 * [FallbackReason.NONE], FallbackReason.GENERATION_UNAVAILABLE, *2 * [FallbackReason.NONE])
+    assert list(map(len, probabilities)) == [2, 1, 4, 0, 0, 3]
     np.testing.assert_array_equal(np.concatenate([first.features, second.features]), features)

@@ -80,9 +80,7 @@ class EscalationEngine:
 
         `late_count` further requests were expired or refused; they count as load.
         """
-        responses, groups = batch.headers, batch.decode_rows()
-        for index in batch.unavailable_indices:
-            responses[index] += RESPONSE_STATUS.pack(FallbackReason.GENERATION_UNAVAILABLE, 0)
+        request_count, groups = len(batch.headers), batch.decode_rows()
         shed_count = 0
         if row_count := sum([len(group.features) for group in groups]):
             cost, start_s = self._costs.predict_cost(groups, row_count), self._get_time_s()
@@ -90,22 +88,15 @@ class EscalationEngine:
             shed_count = row_count - self._compute_rows(groups, row_count, cost, end_s, get_tower_id)
             self.answered_row_count += row_count - shed_count
             self.shed_row_count += shed_count
-            now_s, late_row_count = self._get_time_s(), late_count * row_count / len(responses)
+            now_s, late_row_count = self._get_time_s(), late_count * row_count / request_count
             load = (now_s - start_s + (shed_count + late_row_count) * cost.row_s) / max(end_s - start_s, cost.row_s)
             if self._rate_controller.record_batch(load, now_s):
-                tower_count = len(set(map(get_tower_id, range(len(responses)))))
+                tower_count = len(set(map(get_tower_id, range(request_count))))
                 self._rate_controller.activate_limit((row_count - shed_count) / (now_s - start_s) / tower_count)
         elif not late_count:
             self._rate_controller.record_batch(0, self._get_time_s())
         status = self._pack_status(FallbackReason.HUB_OVERLOADED if shed_count else FallbackReason.NONE)
-        for group in groups:
-            results, row_bytes, offset = group.probabilities.tobytes(), 4 * group.model.gate.class_count, 0
-            for index, count, answered in zip(
-                group.request_indices, group.row_counts, group.answered_counts, strict=True
-            ):
-                responses[index] += status + results[offset : offset + answered * row_bytes]
-                offset += count * row_bytes
-        return responses
+        return batch.encode_responses(groups, status)
 
     def _pack_status(self, reason: FallbackReason) -> bytes:
         return RESPONSE_STATUS.pack(

@@ -2,20 +2,60 @@
 
 import contextlib
 import os
+import select
+import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Literal
 
 import msgspec
 
 LogSink = Callable[[dict[str, Any]], None]
 
+MAX_QUEUED_BYTES = 1 << 20
 
-def write_to_stderr(record: dict[str, Any]) -> None:
-    """Add both clocks to `record` and write it with one system call. A full log disk does not stop the node."""
-    line = msgspec.json.encode({"time": time.time(), "monotonic_ns": time.monotonic_ns(), **record}, enc_hook=str)
-    with contextlib.suppress(OSError):
-        os.write(2, line + b"\n")
+
+class LogWriter:
+    """Never waits for the log's reader. A line is written at once if possible, so that a crash does not lose it."""
+
+    def __init__(self, descriptor: int) -> None:
+        self._descriptor = descriptor
+        self._poller = select.poll()
+        self._poller.register(descriptor, select.POLLOUT)
+        self._executor = ThreadPoolExecutor(1)
+        self._lock = threading.Lock()
+        self._queued_bytes = 0
+        self._dropped_count = 0
+
+    def write_record(self, record: dict[str, Any]) -> None:
+        """Add both clocks to `record` and write it. Drop it if MAX_QUEUED_BYTES are already waiting."""
+        record = {"time": time.time(), "monotonic_ns": time.monotonic_ns(), **record}
+        with self._lock:
+            if self._queued_bytes >= MAX_QUEUED_BYTES:
+                self._dropped_count += 1
+                return
+            if self._dropped_count:
+                record["dropped_line_count"], self._dropped_count = self._dropped_count, 0
+            line = msgspec.json.encode(record, enc_hook=str) + b"\n"
+            if not self._queued_bytes and self._poller.poll(0):
+                self._write_bytes(line[: select.PIPE_BUF])  # A writable pipe accepts this much without blocking.
+                line = line[select.PIPE_BUF :]
+            if line:
+                self._queued_bytes += len(line)
+                self._executor.submit(self._write_queued, line)
+
+    def _write_queued(self, data: bytes) -> None:
+        self._write_bytes(data)
+        with self._lock:
+            self._queued_bytes -= len(data)
+
+    def _write_bytes(self, data: bytes) -> None:
+        with contextlib.suppress(OSError):  # A full log disk does not stop the node.
+            os.write(self._descriptor, data)
+
+
+write_to_stderr = LogWriter(2).write_record
 
 
 class EventLog:

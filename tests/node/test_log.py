@@ -1,0 +1,33 @@
+import json
+import os
+import threading
+
+from cellcascade.node.log import MAX_QUEUED_BYTES, LogWriter
+
+
+def test_line_is_written_before_the_call_returns():
+    read_descriptor, write_descriptor = os.pipe2(os.O_NONBLOCK)
+    with open(read_descriptor, "rb") as reader, open(write_descriptor, "wb"):
+        LogWriter(write_descriptor).write_record({"event": "started"})
+        assert json.loads(reader.readline())["event"] == "started"
+
+
+def test_stopped_reader_does_not_block_and_every_line_is_written_or_counted():
+    read_descriptor, write_descriptor = os.pipe()
+    writer, record_count = LogWriter(write_descriptor), 2 * MAX_QUEUED_BYTES // 3000
+
+    def write_records():
+        for index in range(record_count):
+            writer.write_record({"index": index, "text": "x" * (index % 2 * 6000)})
+
+    with open(write_descriptor, "wb"), open(read_descriptor, "rb") as reader:
+        thread = threading.Thread(target=write_records)
+        thread.start()
+        thread.join(30)
+        assert not thread.is_alive()
+        records = [json.loads(reader.readline()) for _ in range(100)]
+        writer.write_record({"index": "last"})
+        while (record := json.loads(reader.readline()))["index"] != "last":
+            records.append(record)
+    assert [record["index"] for record in records] == list(range(len(records)))
+    assert record["dropped_line_count"] == record_count - len(records) > 0

@@ -3,7 +3,6 @@
 import argparse
 import asyncio
 import fcntl
-import gc
 import os
 import resource
 import signal
@@ -23,7 +22,7 @@ from cellcascade.link.credentials import Credentials, load_credentials
 from cellcascade.link.sockets import is_closed_tls_error
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import EventLog
-from cellcascade.node.process import FleetFile, disable_huge_pages, open_data_directory
+from cellcascade.node.process import FleetFile, disable_huge_pages, limit_collection_pauses, open_data_directory
 from cellcascade.pacing import enable_pacing
 from cellcascade.storage.file_disk import FileDisk
 from cellcascade.tower.library_pages import unmap_library_pages
@@ -128,7 +127,7 @@ async def _run_nodes(
         tasks = [group.create_task(run_node(*node)) for node in nodes]
         tasks.append(group.create_task(fleet_file.watch_changes([context for context, _ in nodes])))
         await asyncio.sleep(0)  # The nodes create their components.
-        gc.freeze()  # A full collection over those and the imported modules would take longer than the local deadline.
+        limit_collection_pauses(len(nodes))
         await stop_requested.wait()
         for task in tasks:
             task.cancel()

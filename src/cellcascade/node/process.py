@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import ctypes
 import fcntl
+import gc
 import os
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -47,6 +48,17 @@ def open_data_directory(directory: Path) -> FileDisk:
 def disable_huge_pages() -> None:
     """Use only small pages. Clearing a huge page can occupy a CPU for milliseconds, and cannot be preempted."""
     ctypes.CDLL(None).prctl(_PR_SET_THP_DISABLE, *map(ctypes.c_ulong, (1, 0, 0, 0)))
+
+
+def limit_collection_pauses(node_count: int) -> None:
+    """Exclude all present objects from garbage collection, which would otherwise outlast the local deadline.
+
+    A full collection still takes 0.6 ms for each node. Nodes that share a process would also trigger it `node_count`
+    times as often, so its threshold grows to keep the frequency of a single node (journal/tracing-stalls.md).
+    """
+    gc.freeze()
+    young_threshold, middle_threshold, full_threshold = gc.get_threshold()
+    gc.set_threshold(young_threshold, middle_threshold, full_threshold * node_count)
 
 
 @dataclass(frozen=True)

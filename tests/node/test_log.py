@@ -1,6 +1,7 @@
 import json
 import os
 import threading
+from itertools import pairwise
 
 from cellcascade.node.log import MAX_QUEUED_BYTES, LogWriter
 
@@ -26,8 +27,9 @@ def test_stopped_reader_does_not_block_and_every_line_is_written_or_counted():
         thread.join(30)
         assert not thread.is_alive()
         records = [json.loads(reader.readline()) for _ in range(100)]
-        writer.write_record({"index": "last"})
-        while (record := json.loads(reader.readline()))["index"] != "last":
-            records.append(record)
-    assert [record["index"] for record in records] == list(range(len(records)))
-    assert record["dropped_line_count"] == record_count - len(records) > 0
+        writer.write_record({"index": record_count})
+        while records[-1]["index"] != record_count:
+            records.append(json.loads(reader.readline()))
+    assert records[0]["index"] == 0 and len(records) < record_count
+    for previous, record in pairwise(records):
+        assert record["index"] == previous["index"] + 1 + record.get("dropped_line_count", 0)

@@ -10,11 +10,13 @@ from cellcascade.client_protocol import ESCALATED_DEADLINE_NS, FrameDecoder, Fra
 from cellcascade.errors import InputError
 from cellcascade.node.context import NodeContext
 from cellcascade.tower.periodic_timer import PeriodicTimer
+from cellcascade.tower.poll_policy import PollPolicy
 
 MAX_CONNECTION_COUNT = 256
 MAX_UNSENT_BYTES = 2 << 20
 """A client that leaves more than this unread is disconnected."""
-_READ_BYTES = 64 << 10
+_READ_BUFFER = memoryview(bytearray(64 << 10))
+"""Shared by all connections. The decoder copies its contents before the next read."""
 _ACCEPT_RETRY_S = 0.1
 _POLL_COUNT = 8
 """A connection is polled until this many reads in sequence have found at most one frame."""
@@ -34,8 +36,8 @@ class ClientConnection:
     def read_frames(self) -> list[FrameRun]:
         """Return the frames that the available bytes complete."""
         try:
-            if data := self.socket.recv(_READ_BYTES):
-                return self._decoder.decode_runs(data)
+            if size_bytes := self.socket.recv_into(_READ_BUFFER):
+                return self._decoder.decode_runs(_READ_BUFFER[:size_bytes])
             self.stop_reading()
         except BlockingIOError:
             pass
@@ -93,8 +95,8 @@ class ClientConnection:
 class ClientListener:
     """Passes each connection's frames to `handle_frames`, and then calls `process_batch` once for all of them.
 
-    A wake-up and a model call cost more than many rows, so a connection whose requests overlap is polled every
-    `client_poll_ms`. Any other connection, such as one that waits for each response, is read as soon as it has data.
+    A wake-up and a model call cost more than many rows, so a connection whose requests overlap is polled at an
+    interval. Any other connection, such as one that waits for each response, is read as soon as it has data.
     """
 
     def __init__(
@@ -103,11 +105,13 @@ class ClientListener:
         socket_path: Path,
         handle_frames: Callable[[ClientConnection, list[FrameRun]], None],
         process_batch: Callable[[], None],
+        poll_policy: PollPolicy,
     ) -> None:
         self._context = context
         self._socket_path = socket_path
         self._handle_frames = handle_frames
         self._process_batch = process_batch
+        self._poll_policy = poll_policy
         self._connections: list[ClientConnection] = []
         self._polled_connections: list[ClientConnection] = []
         self.poll_timer = PeriodicTimer(self._poll_connections)
@@ -177,7 +181,7 @@ class ClientListener:
         self._process_batch()
 
     def _get_poll_interval_ns(self) -> int:
-        return self._context.fleet.cascade.client_poll_ms * 1_000_000
+        return self._poll_policy.get_interval_ns(self._context.fleet.cascade.client_poll_ms)
 
     def _read_connection(self, connection: ClientConnection) -> None:
         try:

@@ -31,6 +31,7 @@ from cellcascade.node.context import NodeContext
 from cellcascade.tower.client_listener import ClientConnection, ClientListener
 from cellcascade.tower.decision_row import DecisionRow, DecisionSink, deliver_decisions, deliver_errors
 from cellcascade.tower.escalator import EscalationLink, Escalator
+from cellcascade.tower.poll_policy import PollPolicy
 
 MAX_QUEUED_ROWS = 8192
 _MAX_BATCH_ROWS = 128
@@ -55,7 +56,10 @@ class DecisionService:
         self._on_outcomes = on_outcomes
         self._get_time_ns = get_time_ns
         self._escalator = Escalator(context, link)
-        self._listener = ClientListener(context, socket_path, self._handle_frames, self._process_batch)
+        self._poll_policy = PollPolicy()
+        self._listener = ClientListener(
+            context, socket_path, self._handle_frames, self._process_batch, self._poll_policy
+        )
         self._queued_rows: list[DecisionRow] = []
         self._timer: asyncio.TimerHandle | None = None
         self._timer_ns = math.inf
@@ -188,7 +192,9 @@ class DecisionService:
         features: Floats = np.ndarray(
             (len(rows), model.feature_count), np.float32, b"".join([row.features for row in rows])
         )
+        start_ns = self._get_time_ns()
         all_logits = model.compute_logits(features).tolist()
+        self._poll_policy.record_model_call(self._get_time_ns() - start_ns)
         confident_rows, uncertain_rows = [], []
         for row, logits in zip(rows, all_logits, strict=True):
             if row.decision_type not in model.class_counts:

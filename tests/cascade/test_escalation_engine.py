@@ -23,9 +23,11 @@ FEATURES = draw_features(40)
 
 
 class CostlyHub:
-    """An engine whose virtual clock advances by 0.1 ms for each computed row."""
+    """An engine whose virtual clock advances by `row_cost_s` for each computed row."""
 
-    def __init__(self, call_cost_s=0.0, **settings):
+    def __init__(self, call_cost_s=0.0, row_cost_s=1e-4, **settings):
+        self.row_cost_s = row_cost_s
+        self.latest_rate_limit = 0
         self._call_cost_s = call_cost_s
         self.now_s = 0.0
         self.engine = EscalationEngine(CascadeSettings(hub_batch_limit_ms=9, **settings), lambda: self.now_s)
@@ -42,11 +44,33 @@ class CostlyHub:
         for _ in range(batch_count):
             for index, response in enumerate(self.engine.answer_requests(payloads, tower_ids.__getitem__)):
                 reason, probabilities = decode_response(response)
+                self.latest_rate_limit = RESPONSE_HEADER.unpack_from(response)[-1]
                 expected = compute_expected(create_pair(1 + index % 2).hub, FEATURES[: len(probabilities)])
                 assert np.allclose(probabilities, expected, atol=1e-4)
                 assert len(probabilities) == demands[tower_ids[index]] or reason == FallbackReason.HUB_OVERLOADED
                 answered[tower_ids[index]] += len(probabilities)
         return answered
+
+    def serve_arrivals(self, duration_s, tower_rows_per_s, request_cost_s):
+        """Run a worker's loop for 50 towers whose requests of 2 rows expire after 30 ms. Return the last rate limit."""
+        payload, generator = encode_request(1, FEATURES[:2]), np.random.default_rng(0)
+        arrival_s, end_s, rate_limit = self.now_s, self.now_s + duration_s, 0
+        while self.now_s < end_s:
+            start_s = self.now_s = max(self.now_s, arrival_s)
+            tower_ids, late_count = [], 0
+            while arrival_s <= start_s:
+                if arrival_s + 0.03 < start_s + self.engine.min_lifetime_s:
+                    late_count += 1
+                else:
+                    tower_ids.append(f"tower{generator.integers(50)}")
+                arrival_s += generator.exponential(2 / 50 / min(tower_rows_per_s, rate_limit or np.inf))
+            batch = self.engine.create_batch()
+            batch.add_requests([payload] * len(tower_ids))
+            self.now_s += request_cost_s * len(tower_ids)
+            for response in self.engine.answer_batch(batch, tower_ids.__getitem__, late_count):
+                rate_limit = RESPONSE_HEADER.unpack_from(response)[-1]
+            self.engine.record_batch_duration(self.now_s - start_s)
+        return rate_limit
 
     def get_rate_limit(self):
         (response,) = self.engine.answer_requests([encode_request(1, FEATURES[:0])], str)
@@ -54,7 +78,7 @@ class CostlyHub:
 
     def _add_cost(self, compute_logits):
         def compute_slowly(features):
-            self.now_s += self._call_cost_s + 1e-4 * len(features)
+            self.now_s += self._call_cost_s + self.row_cost_s * len(features)
             return compute_logits(features)
 
         return compute_slowly
@@ -79,8 +103,9 @@ def test_overload_is_shared_max_min_fairly_within_the_time_limit():
 def test_rate_limit_converges_on_the_max_min_fair_rate_and_ends_with_the_overload():
     hub, quiet_demands = CostlyHub(), {f"quiet{index}": 2 for index in range(10)}
     hub.serve_demands(quiet_demands | {f"busy{index}": 40 for index in range(8)}, 20)
+    batch_s = hub.now_s / 20
     for _ in range(100):
-        row_count = round(hub.get_rate_limit() * 0.009)
+        row_count = round(hub.latest_rate_limit * batch_s)
         hub.serve_demands(quiet_demands | {f"busy{index}": row_count for index in range(8)}, 5)
     assert 1000 <= hub.get_rate_limit() < 1500  # The busy towers share 7,800 rows/s.
     for _ in range(10):  # 0.7 s, with bursts that must not keep the limit active.
@@ -95,6 +120,43 @@ def test_no_rate_limit_after_a_short_backlog_or_when_it_is_disabled(settings, ba
     for _ in range(5):
         hub.serve_demands({f"tower{index}": 30 for index in range(10)}, batch_count)
         assert hub.get_rate_limit() == 0
+
+
+@pytest.mark.parametrize(("row_cost_s", "request_cost_s"), [(1e-4, 1e-5), (1e-6, 1e-4)])
+def test_rate_limit_engages_when_the_worker_gets_a_quarter_of_its_cpu(row_cost_s, request_cost_s):
+    hub = CostlyHub(row_cost_s=row_cost_s)
+    tower_capacity_rows_per_s = 1 / (row_cost_s + request_cost_s / 2) / 50
+    assert hub.serve_arrivals(0.5, 0.7 * tower_capacity_rows_per_s, request_cost_s) == 0
+    hub.row_cost_s *= 4
+    rate_limit = hub.serve_arrivals(6, 0.7 * tower_capacity_rows_per_s, 4 * request_cost_s)
+    assert 0.9 < rate_limit / (tower_capacity_rows_per_s / 4) < 1.6
+
+
+def test_model_with_a_high_cost_per_row_keeps_the_time_limit():
+    hub = CostlyHub(row_cost_s=1e-3)
+    hub.serve_demands({f"tower{index}": 30 for index in range(10)}, 1)
+    assert 0.007 < hub.now_s < 0.011
+
+
+def test_earlier_slow_calls_do_not_shed_rows_that_fit():
+    hub = CostlyHub(row_cost_s=1e-5)
+    hub.row_cost_s = 1e-3
+    hub.serve_demands({"tower": 1}, 10)
+    hub.row_cost_s = 1e-5
+    assert hub.serve_demands({f"tower{index}": 40 for index in range(20)}, 1).total() == 800
+
+
+def test_batches_are_shorter_only_while_requests_expire():
+    hub = CostlyHub()
+
+    def measure_batch_s(late_count):
+        for _ in range(100):
+            batch, start_s = hub.engine.create_batch(), hub.now_s
+            batch.add_requests([encode_request(1, FEATURES)] * 5)
+            hub.engine.answer_batch(batch, str, late_count)
+        return hub.now_s - start_s
+
+    assert measure_batch_s(late_count=1) < 0.005 < 0.008 < measure_batch_s(late_count=0)
 
 
 def test_model_with_a_high_cost_per_call_keeps_an_efficient_batch():

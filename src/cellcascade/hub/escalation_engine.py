@@ -14,14 +14,17 @@ from cellcascade.hub.rate_controller import RateController
 from cellcascade.hub.request_batch import GenerationRows, RequestBatch, RowSelection
 from cellcascade.model.served_model import ServedModel
 
-_MIN_LIMIT_SHARE = 0.5
 _MIN_ROW_TIME_SHARE = 0.75
 """The share of the time limit that is always available for rows, beyond the fixed cost of the model calls."""
 _LIFETIME_FACTOR = 1.25
-_TARGET_EXPIRING_SHARE = 0.02
+_TARGET_LATE_SHARE = 0.02
+"""The time limit shrinks while more than this share of the requests would expire before their batch ends."""
+_MIN_LIMIT_SHARE = 0.5
 _LIMIT_SHARE_GAIN = 0.3
-_USAGE_TIME_CONSTANT_S = 3.0
+_USAGE_TIME_CONSTANT_S = 10.0
 _USAGE_DECAY_INTERVAL_S = 0.1
+
+_SlicePart = tuple[GenerationRows, RowSelection]
 
 
 class EscalationEngine:
@@ -38,12 +41,13 @@ class EscalationEngine:
         self.model_time_s = 0.0
         self.min_lifetime_s = 0.0
         """A request that expires sooner than this after the start of a batch belongs in `refuse_requests`."""
-        self._previous_duration_s = 0.0
+        self._previous_duration_s = self._compute_s = self._overhead_s = 0.0
+        """The duration of the latest batch, and its parts inside and outside `_compute_rows`."""
         self._get_time_s = get_time_s
         self._models: dict[bytes, ServedModel] = {}
         self._costs = CostEstimator(get_cpu_time_s or get_time_s)
         self._limit_share = 1.0
-        """The share of `hub_batch_limit_ms` in use. It falls while batches are too long for the requests' deadlines."""
+        """The share of `hub_batch_limit_ms` that is the current time limit."""
         self._usage: dict[str, float] = {}
         """Rows that each tower was given in contended batches, with exponential decay."""
         self._usage_time_s = get_time_s()
@@ -59,7 +63,7 @@ class EscalationEngine:
     def record_batch_duration(self, duration_s: float) -> None:
         """`duration_s` includes the batch's I/O. One slow batch is a stall, which does not predict the next."""
         self.min_lifetime_s = _LIFETIME_FACTOR * min(duration_s, self._previous_duration_s)
-        self._previous_duration_s = duration_s
+        self._previous_duration_s, self._overhead_s = duration_s, duration_s - self._compute_s
 
     def create_batch(self) -> RequestBatch:
         return RequestBatch(self._models)
@@ -69,9 +73,8 @@ class EscalationEngine:
         batch.add_requests(payloads)
         return self.answer_batch(batch, get_tower_id)
 
-    def refuse_requests(self, payloads: Sequence[bytes], batch: RequestBatch) -> list[bytes]:
-        """Return the responses to `payloads`, which would expire before `batch` is answered."""
-        self._limit_share -= _LIMIT_SHARE_GAIN * len(payloads) / (len(payloads) + len(batch.headers))
+    def refuse_requests(self, payloads: Sequence[bytes]) -> list[bytes]:
+        """Return the responses to `payloads`, which expire within `min_lifetime_s`."""
         status = self._pack_status(FallbackReason.HUB_OVERLOADED)
         return [payload[: REQUEST_HEADER.size] + status for payload in payloads]
 
@@ -81,52 +84,47 @@ class EscalationEngine:
         `late_count` further requests were expired or refused; they count as load.
         """
         request_count, groups = len(batch.headers), batch.decode_rows()
-        shed_count = 0
-        if row_count := sum([len(group.features) for group in groups]):
-            cost, start_s = self._costs.predict_cost(groups, row_count), self._get_time_s()
-            end_s = self._plan_batch_end(cost, start_s)
-            shed_count = row_count - self._compute_rows(groups, row_count, cost, end_s, get_tower_id)
-            self.answered_row_count += row_count - shed_count
-            self.shed_row_count += shed_count
-            now_s, late_row_count = self._get_time_s(), late_count * row_count / request_count
-            load = (now_s - start_s + (shed_count + late_row_count) * cost.row_s) / max(end_s - start_s, cost.row_s)
-            if self._rate_controller.record_batch(load, now_s):
-                tower_count = len(set(map(get_tower_id, range(request_count))))
-                self._rate_controller.activate_limit((row_count - shed_count) / (now_s - start_s) / tower_count)
-        elif not late_count:
-            self._rate_controller.record_batch(0, self._get_time_s())
-        status = self._pack_status(FallbackReason.HUB_OVERLOADED if shed_count else FallbackReason.NONE)
-        return batch.encode_responses(groups, status)
+        row_count = sum([len(group.features) for group in groups])
+        start_s, limit_s = self._get_time_s(), self._limit_share * self.settings.hub_batch_limit_ms / 1e3
+        answered_count = self._compute_rows(groups, row_count, limit_s, get_tower_id) if row_count else 0
+        now_s = self._get_time_s()
+        self._compute_s = now_s - start_s
+        self.answered_row_count += answered_count
+        duration_s = self._compute_s + self._overhead_s
+        if answered_count < row_count:
+            self.shed_row_count += row_count - answered_count
+            reason, load = FallbackReason.HUB_OVERLOADED, row_count / answered_count
+        else:
+            reason, load = FallbackReason.NONE, duration_s / limit_s if duration_s < limit_s else 1
+        if late_count or self._limit_share < 1:
+            load *= 1 + late_count / max(request_count, 1)
+            self._adjust_limit_share(late_count / max(late_count + request_count, 1))
+        if self._rate_controller.record_batch(load, request_count, now_s) and answered_count and duration_s:
+            tower_count = len(set(map(get_tower_id, range(request_count))))
+            self._rate_controller.activate_limit(answered_count / duration_s / tower_count, now_s)
+        return batch.encode_responses(groups, self._pack_status(reason))
 
     def _pack_status(self, reason: FallbackReason) -> bytes:
         return RESPONSE_STATUS.pack(
             reason, self._rate_controller.get_rate_limit() if self.settings.hub_rate_limit else 0
         )
 
-    def _plan_batch_end(self, cost: ModelCost, start_s: float) -> float:
-        if self._limit_share < 1:
-            share = self._limit_share + _LIMIT_SHARE_GAIN * _TARGET_EXPIRING_SHARE
-            self._limit_share = min(max(share, _MIN_LIMIT_SHARE), 1)
-        limit_s = self._limit_share * self.settings.hub_batch_limit_ms / 1e3
-        return start_s + max(limit_s, cost.fixed_s + _MIN_ROW_TIME_SHARE * limit_s)
+    def _adjust_limit_share(self, late_share: float) -> None:
+        share = self._limit_share + _LIMIT_SHARE_GAIN * (_TARGET_LATE_SHARE - late_share)
+        self._limit_share = min(max(share, _MIN_LIMIT_SHARE), 1)
 
     def _compute_rows(
-        self,
-        groups: list[GenerationRows],
-        row_count: int,
-        cost: ModelCost,
-        end_s: float,
-        get_tower_id: Callable[[int], str],
+        self, groups: list[GenerationRows], row_count: int, limit_s: float, get_tower_id: Callable[[int], str]
     ) -> int:
         """Return how many of the `row_count` rows of `groups` were computed."""
-        if self.settings.hub_shedding and row_count > cost.count_rows(end_s - self._get_time_s()):
-            return self._compute_until_limit(groups, cost, end_s, get_tower_id)
+        cost = self._costs.predict_cost(groups, row_count)
+        limit_s = max(limit_s, cost.fixed_s + _MIN_ROW_TIME_SHARE * limit_s)
+        if self.settings.hub_shedding and row_count > cost.count_rows(limit_s):
+            return self._compute_until_limit(groups, cost, limit_s, get_tower_id)
         self._compute_slice([(group, slice(None)) for group in groups if len(group.features)], row_count, cost)
         return row_count
 
-    def _compute_slice(
-        self, parts: Iterable[tuple[GenerationRows, RowSelection]], row_count: int, cost: ModelCost
-    ) -> None:
+    def _compute_slice(self, parts: list[_SlicePart], row_count: int, cost: ModelCost) -> None:
         start_s = self._get_time_s()
         for group, selection in parts:
             group.compute_rows(selection)
@@ -135,27 +133,22 @@ class EscalationEngine:
         self._costs.record_duration(cost.fixed_s + row_count * cost.row_s, elapsed_s)
 
     def _compute_until_limit(
-        self, groups: list[GenerationRows], cost: ModelCost, end_s: float, get_tower_id: Callable[[int], str]
+        self, groups: list[GenerationRows], cost: ModelCost, limit_s: float, get_tower_id: Callable[[int], str]
     ) -> int:
-        """Compute rows in fair order until `end_s`, and return how many were computed."""
+        """Compute rows in fair order for about `limit_s`, and return how many were computed."""
         tower_ids = [get_tower_id(index) for group in groups for index in group.request_indices]
         row_counts = [count for group in groups for count in group.row_counts]
         order = self._order_rows(tower_ids, row_counts)
-        computed_count, slice_rows = 0, max(cost.count_rows(end_s - self._get_time_s()), 1)
+        computed_count, slice_rows, end_s = 0, max(cost.count_rows(limit_s), 1), self._get_time_s() + limit_s
         while True:
             selected = order[computed_count : computed_count + slice_rows]
-            parts, start = [], 0
-            for group in groups:
-                stop = start + len(group.features)
-                if len(selection := selected[(selected >= start) & (selected < stop)] - start):
-                    parts.append((group, selection))
-                start = stop
-            self._compute_slice(parts, len(selected), cost)
+            self._compute_slice(_split_selection(groups, selected), len(selected), cost)
             computed_count += len(selected)
+            cost = self._costs.predict_cost(groups, len(order))
             slice_rows = cost.count_rows(end_s - self._get_time_s())
             if computed_count == len(order) or slice_rows * cost.row_s <= 2 * cost.fixed_s:
                 break
-        request_of_row = np.repeat(np.arange(len(row_counts)), row_counts)
+        request_of_row = np.arange(len(row_counts)).repeat(row_counts)
         answered_counts = np.bincount(request_of_row[order[:computed_count]], minlength=len(row_counts)).tolist()
         for tower_id, count in zip(tower_ids, answered_counts, strict=True):
             self._usage[tower_id] = self._usage.get(tower_id, 0) + count
@@ -172,11 +165,25 @@ class EscalationEngine:
             decay = math.exp((self._usage_time_s - now_s) / _USAGE_TIME_CONSTANT_S)
             self._usage = {tower_id: usage * decay for tower_id, usage in self._usage.items() if usage * decay > 0.1}
             self._usage_time_s = now_s
-        planned_usage = self._usage.copy()
+        planned_usage: dict[str, float] = {}
         offsets, row_index = [], 0
         for tower_id, count in zip(tower_ids, row_counts, strict=True):
-            usage = planned_usage.get(tower_id, 0)
+            usage = planned_usage.get(tower_id) or self._usage.get(tower_id, 0)
             planned_usage[tower_id] = usage + count
             offsets.append(usage - row_index)
             row_index += count
-        return np.argsort(np.repeat(offsets, row_counts) + np.arange(row_index))
+        return np.argsort(np.array(offsets).repeat(row_counts) + np.arange(row_index))
+
+
+def _split_selection(groups: list[GenerationRows], selected: NDArray[np.intp]) -> list[_SlicePart]:
+    """Convert `selected`, which indexes the concatenated rows of `groups`, to the row indices of each group."""
+    if len(groups) == 1:
+        return [(groups[0], selected)]
+    parts: list[_SlicePart] = []
+    start = 0
+    for group in groups:
+        stop = start + len(group.features)
+        if len(selection := selected[(selected >= start) & (selected < stop)] - start):
+            parts.append((group, selection))
+        start = stop
+    return parts

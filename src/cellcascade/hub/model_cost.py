@@ -9,7 +9,9 @@ import numpy as np
 from cellcascade.hub.request_batch import GenerationRows
 from cellcascade.model.served_model import ServedModel
 
-_CALIBRATION_ROWS = 24
+_KERNEL_ROWS = 12
+"""ONNX Runtime's matrix kernels take 12, 6 or 4 rows at a time. Any remainder reads the weights once more."""
+_CALIBRATION_ROWS = 2 * _KERNEL_ROWS
 _CALIBRATION_CALL_COUNT = 3
 _MAX_FIXED_COST_ROWS = 100
 """Bounds the error of a calibration during which the CPU changes speed."""
@@ -26,8 +28,9 @@ class ModelCost(NamedTuple):
     row_s: float
 
     def count_rows(self, duration_s: float) -> int:
-        """Return how many rows one call computes in `duration_s`."""
-        return int((duration_s - self.fixed_s) / self.row_s)
+        """Return how many rows one call computes in about `duration_s`."""
+        row_count = int((duration_s - self.fixed_s) / self.row_s)
+        return round(row_count / _KERNEL_ROWS) * _KERNEL_ROWS if row_count > 2 * _KERNEL_ROWS else row_count
 
 
 class CostEstimator:

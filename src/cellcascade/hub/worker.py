@@ -121,25 +121,25 @@ class Worker:
         os._exit(0)
 
     def _serve_batch(self, batch_socket: DatagramBatchSocket, start_s: float, expected_end_s: float) -> None:
-        """Refuse the requests that expire before `expected_end_s`, drop the expired ones, and answer the others."""
+        """Answer the requests that outlive `expected_end_s`.
+
+        A refusal spares a tower the timeout, but costs nearly as much as the answer of a small model. Only one chunk's
+        expiring requests are therefore refused. The others are dropped without decryption.
+        """
         engine, sessions = self._engine, self._sessions
-        batch, received_count, expired_count = engine.create_batch(), 0, 0
+        batch, received_count, has_refused = engine.create_batch(), 0, False
         states: list[ReplyState] = []
-        expiring_states: list[ReplyState] = []
-        expiring_payloads: list[bytes] = []
         for datagrams in batch_socket.receive_batch():
             payloads, chunk_states = sessions.open_requests(datagrams, expected_end_s, received_count)
             batch.add_requests(payloads)
             states += chunk_states
-            if len(payloads) < len(datagrams):  # The replay window excludes those that are already open.
+            if len(payloads) < len(datagrams) and not has_refused:
+                # The replay window excludes the requests that are already open.
                 payloads, chunk_states = sessions.open_requests(datagrams, start_s, received_count)
-                expiring_payloads += payloads
-                expiring_states += chunk_states
-                expired_count += len(sessions.open_requests(datagrams, 0)[0])
+                if has_refused := bool(payloads):
+                    self._send_responses(batch_socket, chunk_states, engine.refuse_requests(payloads))
             received_count += len(datagrams)
-        if expiring_states:
-            self._send_responses(batch_socket, expiring_states, engine.refuse_requests(expiring_payloads, batch))
-        late_count = expired_count + len(expiring_states)
+        late_count = received_count - len(states) if has_refused else 0  # Invalid datagrams alone are no overload.
         responses = engine.answer_batch(batch, lambda index: states[index][0].tower_id, late_count)
         self._send_responses(batch_socket, states, responses)
 

@@ -1,0 +1,32 @@
+"""One batch of a worker's loop, on a loopback socket and at a chosen time."""
+
+import socket
+
+from cellcascade.client_protocol import FallbackReason
+from cellcascade.hub.datagram_batch import DatagramBatchSocket
+from cellcascade.hub.worker import Worker
+from cellcascade.hub.worker_messages import UpdateSessions
+from cellcascade.link.envelope import FIRST_WORKER_CHANNEL, HEADER, SessionUpdate, derive_ciphers, open_responses
+from tests.cascade.support import create_engine, decode_response, draw_features, encode_request
+
+SESSION = SessionUpdate(1 << 24, "tower", b"s" * 32, 0.0)
+
+
+def test_expired_request_is_dropped_and_expiring_request_is_refused_before_the_batch(tmp_path):
+    worker = Worker(0, 1472, tmp_path)
+    worker._engine = create_engine(1)
+    worker._handle_command(UpdateSessions([SESSION]))
+    request_cipher, response_cipher = derive_ciphers(SESSION.secret, FIRST_WORKER_CHANNEL)
+    with socket.socket(type=socket.SOCK_DGRAM) as hub_socket, socket.socket(type=socket.SOCK_DGRAM) as tower_socket:
+        hub_socket.bind(("127.0.0.1", 0))
+        tower_socket.connect(hub_socket.getsockname())
+        tower_socket.settimeout(10)
+        for counter, expiry_ms in enumerate([1030, 990, 1005], 1):
+            header = HEADER.pack(SESSION.session_id, counter, expiry_ms)
+            tower_socket.send(header + request_cipher.encrypt(header, encode_request(1, draw_features(3)), None))
+        worker._serve_batch(DatagramBatchSocket(hub_socket, 1472), start_s=1.0, expected_end_s=1.015)
+        for expected in [(3, FallbackReason.HUB_OVERLOADED, 0), (1, FallbackReason.NONE, 3)]:
+            datagram = tower_socket.recv(1472)
+            ((_, payload),) = open_responses(response_cipher, datagram)
+            reason, probabilities = decode_response(payload)
+            assert (HEADER.unpack_from(datagram)[1], reason, len(probabilities)) == expected

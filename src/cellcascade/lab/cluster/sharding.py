@@ -6,7 +6,7 @@ from cellcascade.config.fleet import Role
 from cellcascade.lab.load.arrivals import compute_tower_rates
 from cellcascade.lab.plan import Plan
 
-REQUESTS_PER_LOAD_PROCESS = 12_000
+REQUESTS_PER_LOAD_PROCESS = 7_000
 PACKETS_PER_RELAY = 20_000
 """Both are per second."""
 ROWS_PER_REQUEST_COST = 16

@@ -145,8 +145,9 @@ def test_hub_machines_get_disjoint_cpus_if_the_host_has_enough(prepare_shard, cp
 
 def test_idle_polling_is_pinned_at_idle_priority_and_ends_with_the_run():
     cpu = min(os.sched_getaffinity(0))
+    cleanup = Cleanup()
     other_children = set(psutil.Process().children())
-    with poll_idle_cpus([cpu]):
+    with closing(cleanup), poll_idle_cpus([cpu], cleanup):
         (process,) = set(psutil.Process().children()) - other_children
         assert process.cpu_affinity() == [cpu]
         assert os.sched_getscheduler(process.pid) == os.SCHED_IDLE

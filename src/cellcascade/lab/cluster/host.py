@@ -66,7 +66,7 @@ async def open_host(plan: Plan, paths: HostPaths, cleanup: Cleanup) -> AsyncIter
 
     async with AsyncExitStack() as stack:
         cpus = os.sched_getaffinity(0)
-        stack.enter_context(poll_idle_cpus(cpus if plan.scenario.quotas.poll_idle_cpus else ()))
+        stack.enter_context(poll_idle_cpus(cpus if plan.scenario.quotas.poll_idle_cpus else (), cleanup))
         reserved_cpus = assign_reserved_cpus(plan, paths.host_index, sort_cpus(cpus))
         stack.enter_context(restrict_affinity(cpus.difference(*reserved_cpus.values())))
         appender = stack.enter_context(closing(FileAppender()))

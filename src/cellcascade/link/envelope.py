@@ -15,7 +15,6 @@ import hmac
 import secrets
 import struct
 from array import array
-from collections import defaultdict
 from collections.abc import Sequence
 
 import msgspec
@@ -137,18 +136,22 @@ class SessionTable:
         Return the index of a request from the recipient of each datagram, and the datagrams. They are never larger in
         total than separate ones, for which the tower has reserved budget.
         """
-        pairs_by_session: defaultdict[HubSession, list[tuple[int, bytes]]] = defaultdict(list)
-        last_indices = {}
+        groups: dict[HubSession, tuple[int, list[tuple[int, bytes]]]] = {}
         for (session, counter, index), payload in zip(states, payloads, strict=True):
-            pairs_by_session[session].append((counter, payload))
-            last_indices[session] = index
+            if session in groups:
+                groups[session][1].append((counter, payload))
+            else:
+                groups[session] = (index, [(counter, payload)])
         pair_bytes = _MAX_PAIR_PREFIX_BYTES + max(map(len, payloads), default=0)
         max_pair_count = max(1, (max_datagram_bytes - ENVELOPE_BYTES - _MAX_ARRAY_PREFIX_BYTES) // pair_bytes)
         indices, datagrams = [], []
-        for session, pairs in pairs_by_session.items():
-            for start in range(0, len(pairs), max_pair_count):
-                indices.append(last_indices[session])
-                datagrams.append(self._seal_pairs(session, pairs[start : start + max_pair_count]))
+        for session, (index, pairs) in groups.items():
+            while len(pairs) > max_pair_count:
+                indices.append(index)
+                datagrams.append(self._seal_pairs(session, pairs[:max_pair_count]))
+                del pairs[:max_pair_count]
+            indices.append(index)
+            datagrams.append(self._seal_pairs(session, pairs))
         return indices, datagrams
 
     def _seal_pairs(self, session: HubSession, pairs: list[tuple[int, bytes]]) -> bytes:

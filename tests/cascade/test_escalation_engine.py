@@ -139,11 +139,11 @@ def test_model_with_a_high_cost_per_row_keeps_the_time_limit():
 
 
 def test_earlier_slow_calls_do_not_shed_rows_that_fit():
-    hub = CostlyHub(row_cost_s=1e-5)
+    hub = CostlyHub()
     hub.row_cost_s = 1e-3
-    hub.serve_demands({"tower": 1}, 10)
-    hub.row_cost_s = 1e-5
-    assert hub.serve_demands({f"tower{index}": 40 for index in range(20)}, 1).total() == 800
+    hub.serve_demands({"tower": 40}, 10)
+    hub.row_cost_s = 1e-4
+    assert hub.serve_demands({"first": 40, "second": 40}, 1).total() == 80
 
 
 def test_batches_are_shorter_only_while_requests_expire():

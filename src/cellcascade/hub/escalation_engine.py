@@ -14,11 +14,15 @@ from cellcascade.hub.rate_controller import RateController
 from cellcascade.hub.request_batch import GenerationRows, RequestBatch, RowSelection
 from cellcascade.model.served_model import ServedModel
 
+_SMALL_BATCH_S = 0.001
+"""A batch that needs less CPU time than this with any loaded model is computed without predicting its duration."""
 _MIN_ROW_TIME_SHARE = 0.75
 """The share of the time limit that is always available for rows, beyond the fixed cost of the model calls."""
 _LIFETIME_FACTOR = 1.25
 _TARGET_LATE_SHARE = 0.02
 """The time limit shrinks while more than this share of the requests would expire before their batch ends."""
+_MAX_LATE_SHARE = 0.1
+"""Bounds the effect of one stall on the time limit."""
 _MIN_LIMIT_SHARE = 0.5
 _LIMIT_SHARE_GAIN = 0.3
 _USAGE_TIME_CONSTANT_S = 10.0
@@ -46,6 +50,7 @@ class EscalationEngine:
         self._get_time_s = get_time_s
         self._models: dict[bytes, ServedModel] = {}
         self._costs = CostEstimator(get_cpu_time_s or get_time_s)
+        self._small_batch_rows = 0
         self._limit_share = 1.0
         """The share of `hub_batch_limit_ms` that is the current time limit."""
         self._usage: dict[str, float] = {}
@@ -56,8 +61,8 @@ class EscalationEngine:
     def set_models(self, models: Iterable[ServedModel]) -> None:
         """Serve exactly `models`. Another thread may call this."""
         models_by_key = {GENERATION_KEY.pack(FORMAT_VERSION, model.generation): model for model in models}
-        for model in models_by_key.values():
-            self._costs.calibrate_model(model)
+        costs = map(self._costs.calibrate_model, models_by_key.values())
+        self._small_batch_rows = min([max(cost.count_rows(_SMALL_BATCH_S), 0) for cost in costs], default=0)
         self._models = models_by_key
 
     def record_batch_duration(self, duration_s: float) -> None:
@@ -86,7 +91,7 @@ class EscalationEngine:
         request_count, groups = len(batch.headers), batch.decode_rows()
         row_count = sum([len(group.features) for group in groups])
         start_s, limit_s = self._get_time_s(), self._limit_share * self.settings.hub_batch_limit_ms / 1e3
-        answered_count = self._compute_rows(groups, row_count, limit_s, get_tower_id) if row_count else 0
+        answered_count = self._compute_rows(groups, row_count, limit_s, get_tower_id)
         now_s = self._get_time_s()
         self._compute_s = now_s - start_s
         self.answered_row_count += answered_count
@@ -110,27 +115,32 @@ class EscalationEngine:
         )
 
     def _adjust_limit_share(self, late_share: float) -> None:
-        share = self._limit_share + _LIMIT_SHARE_GAIN * (_TARGET_LATE_SHARE - late_share)
+        share = self._limit_share + _LIMIT_SHARE_GAIN * (_TARGET_LATE_SHARE - min(late_share, _MAX_LATE_SHARE))
         self._limit_share = min(max(share, _MIN_LIMIT_SHARE), 1)
 
     def _compute_rows(
         self, groups: list[GenerationRows], row_count: int, limit_s: float, get_tower_id: Callable[[int], str]
     ) -> int:
         """Return how many of the `row_count` rows of `groups` were computed."""
+        parts: list[_SlicePart] = [(group, slice(None)) for group in groups if len(group.features)]
+        if row_count <= self._small_batch_rows or not self.settings.hub_shedding:
+            self._compute_slice(parts)
+            return row_count
         cost = self._costs.predict_cost(groups, row_count)
         limit_s = max(limit_s, cost.fixed_s + _MIN_ROW_TIME_SHARE * limit_s)
-        if self.settings.hub_shedding and row_count > cost.count_rows(limit_s):
+        if row_count > cost.count_rows(limit_s):
             return self._compute_until_limit(groups, cost, limit_s, get_tower_id)
-        self._compute_slice([(group, slice(None)) for group in groups if len(group.features)], row_count, cost)
+        self._costs.record_duration(cost, row_count, self._compute_slice(parts))
         return row_count
 
-    def _compute_slice(self, parts: list[_SlicePart], row_count: int, cost: ModelCost) -> None:
+    def _compute_slice(self, parts: list[_SlicePart]) -> float:
+        """Return the elapsed seconds."""
         start_s = self._get_time_s()
         for group, selection in parts:
             group.compute_rows(selection)
         elapsed_s = self._get_time_s() - start_s
         self.model_time_s += elapsed_s
-        self._costs.record_duration(cost.fixed_s + row_count * cost.row_s, elapsed_s)
+        return elapsed_s
 
     def _compute_until_limit(
         self, groups: list[GenerationRows], cost: ModelCost, limit_s: float, get_tower_id: Callable[[int], str]
@@ -142,7 +152,7 @@ class EscalationEngine:
         computed_count, slice_rows, end_s = 0, max(cost.count_rows(limit_s), 1), self._get_time_s() + limit_s
         while True:
             selected = order[computed_count : computed_count + slice_rows]
-            self._compute_slice(_split_selection(groups, selected), len(selected), cost)
+            self._costs.record_duration(cost, len(selected), self._compute_slice(_split_selection(groups, selected)))
             computed_count += len(selected)
             cost = self._costs.predict_cost(groups, len(order))
             slice_rows = cost.count_rows(end_s - self._get_time_s())

@@ -42,12 +42,13 @@ class CostEstimator:
         self._slowdown = 1.0
         self._sampled_cpu_s = 0.0
 
-    def calibrate_model(self, model: ServedModel) -> None:
-        """Call this before `model` serves requests. It does nothing for a model that is already calibrated."""
+    def calibrate_model(self, model: ServedModel) -> ModelCost:
+        """Return the CPU time of `model`. The first call measures it, and must precede the model's first request."""
         if model not in self._cpu_costs:
             batch_s, single_s = self._time_call(model, _CALIBRATION_ROWS), self._time_call(model, 1)
             row_s = max((batch_s - single_s) / (_CALIBRATION_ROWS - 1), single_s / _MAX_FIXED_COST_ROWS, _MIN_ROW_S)
             self._cpu_costs[model] = ModelCost(max(single_s - row_s, 0), row_s)
+        return self._cpu_costs[model]
 
     def predict_cost(self, groups: Iterable[GenerationRows], row_count: int) -> ModelCost:
         """Return the elapsed time of one call for each of `groups`, and the mean of their `row_count` rows."""
@@ -59,7 +60,9 @@ class CostEstimator:
                 rows_s += cost.row_s * count
         return ModelCost(fixed_s * self._slowdown, rows_s * self._slowdown / row_count)
 
-    def record_duration(self, predicted_s: float, elapsed_s: float) -> None:
+    def record_duration(self, cost: ModelCost, row_count: int, elapsed_s: float) -> None:
+        """`cost` is the latest result of `predict_cost`. A sample's weight is proportional to its CPU time."""
+        predicted_s = cost.fixed_s + row_count * cost.row_s
         self._sampled_cpu_s = _DECAY_PER_SAMPLE * self._sampled_cpu_s + predicted_s / self._slowdown
         self._slowdown = max(
             self._slowdown + min(elapsed_s - predicted_s, _MAX_ERROR_S) / self._sampled_cpu_s, _MIN_SLOWDOWN

@@ -33,7 +33,17 @@ is two telemetry hops of up to 2 s each.
 
 ## With and without validation
 
-This was measured offline on one round with a harmful delta, not in a scenario.
+`scenarios/escalation_avalanche.toml` with 40 towers, no fault and 18 s generations, one run each. The weak pair is published at
+28 of 40 s, without canaries. Off is `skip_validation = true`.
+
+| | On | Off |
+| --- | --- | --- |
+| The weak pair | Refused: it escalates 40.5% of 1,248 recent rows | Released to all |
+| Low-confidence decisions, of 638,604 | 27,547 | 90,550 |
+| Fullest link window | 10% | 62% |
+| On-time share | 100% | 100% |
+
+The validation of learned generations was measured offline, on one round with a harmful delta, because the lab's towers produce none.
 
 | | On | Off |
 | --- | --- | --- |

@@ -22,7 +22,8 @@ from cellcascade.lab.plan import Plan, load_plan
 PROGRESS_INTERVAL_NS = 250_000_000
 DRAIN_NS = 750_000_000
 """How long responses are awaited after the last request."""
-MAX_STEPS_BETWEEN_POLLS = 32
+MAX_POLL_INTERVAL_NS = 300_000
+"""A response is timestamped when it is read, so overdue requests may delay a read by only this much."""
 MIN_WRITE_BYTES = 128 << 10
 SLICES_PER_S = 25
 """A slice has a fixed cost of about a millisecond, so a process with many quiet towers uses longer slices."""
@@ -84,9 +85,7 @@ def _run_schedules(schedules: list[Iterator[int]], poller: Poller) -> None:
     while heap:
         poller.handle_events(heap[0][0] - time.monotonic_ns())
         now_ns = time.monotonic_ns()
-        for _ in range(MAX_STEPS_BETWEEN_POLLS):
-            if not heap or heap[0][0] > now_ns:
-                break
+        while heap and heap[0][0] <= now_ns and time.monotonic_ns() < now_ns + MAX_POLL_INTERVAL_NS:
             _, index, schedule = heap[0]
             if (due_ns := next(schedule, None)) is None:
                 heapq.heappop(heap)

@@ -15,6 +15,18 @@ def test_onnx_runtime_agrees_with_numpy():
     np.testing.assert_allclose(load_runtime(model, for_hub=True).compute_logits(features), expected, atol=1e-5)
 
 
+@pytest.mark.parametrize("widths", [(16,), (32, 256, 256), (48, 16, 80), (30, 100)])
+@pytest.mark.parametrize("table_bytes", [0, 100_000])
+def test_hub_runtime_agrees_with_numpy_at_each_batch_size(widths, table_bytes):
+    model, generator = create_mlp(widths, HEADS, seed=0, table_bytes=table_bytes), np.random.default_rng(0)
+    for tensor in model.tensors.values():
+        tensor += 0.05 * generator.standard_normal(tensor.shape, np.float32)
+    features = generator.standard_normal((300, widths[0]), np.float32)
+    expected, runtime = MlpRuntime(model).compute_logits(features), load_runtime(model, for_hub=True)
+    for row_count in (0, 1, 2, 7, 256, 300):
+        np.testing.assert_allclose(runtime.compute_logits(features[:row_count]), expected[:row_count], atol=1e-4)
+
+
 def test_linear_model_computes_the_affine_function_of_its_leading_columns():
     model, features = create_mlp((3,), HEADS, seed=0), draw_rows(5).features
     expected = features[:, :3] @ model.tensors["layer0.weight"]

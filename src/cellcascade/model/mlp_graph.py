@@ -1,6 +1,7 @@
 """The built-in MLP as an ONNX graph, optionally with 8-bit arithmetic in its large layers."""
 
-from collections.abc import Collection
+import platform
+from collections.abc import Collection, Sequence
 from typing import Any
 
 import numpy as np
@@ -17,6 +18,11 @@ _OPSET_VERSION = 17
 _IR_VERSION = 8
 _QUANTIZED_LIMIT = 127  # With 7-bit activations, the 16-bit pair sums of AVX2 cannot saturate.
 _QUANTIZATION_SLICE_ROWS = 64
+_CHANNEL_BLOCK_SIZE = 16
+_MAX_CONVOLUTION_BYTES = 2 << 20
+"""Convolutions need a transposed copy of the weights, which processes cannot share."""
+
+_Layers = Sequence[tuple[Floats, Floats]]
 
 
 class GraphBuilder:
@@ -47,21 +53,14 @@ class GraphBuilder:
 
 
 def build_mlp_graph(
-    model: Model, quantized_layers: Collection[int] = ()
+    model: Model, quantized_layers: Collection[int] = (), for_large_batches: bool = False
 ) -> tuple[onnx.ModelProto, dict[str, NDArray[Any]]]:
     """Return the graph of `model` and the tensors that it refers to."""
-    builder = GraphBuilder()
-    values = FEATURES_NAME
-    for index, (weight, bias) in enumerate(list_layers(model.tensors)):
-        if index > 0:
-            values = builder.add_node("Relu", values)
-        bias_name = builder.add_tensor(f"layer{index}.bias", bias)
-        if index in quantized_layers:
-            values = builder.add_node("Add", _add_quantized_product(builder, values, weight), bias_name)
-        elif index < max(quantized_layers, default=0):
-            values = builder.add_node("Add", _add_float64_product(builder, values, weight), bias_name)
-        else:
-            values = builder.add_node("Gemm", values, builder.add_tensor(f"layer{index}.weight", weight), bias_name)
+    builder, layers = GraphBuilder(), list_layers(model.tensors)
+    if for_large_batches and not quantized_layers and _has_fast_convolutions(layers):
+        values = _add_convolutions(builder, layers)
+    else:
+        values = _add_matrix_products(builder, layers, quantized_layers)
     lookup = LookupTables(model.tensors, model.spec.feature_count)
     if lookup.tables:
         is_positive = builder.add_node("Greater", FEATURES_NAME, np.zeros((), np.float32))
@@ -72,6 +71,44 @@ def build_mlp_graph(
             offsets = builder.add_node("Gather", builder.add_tensor(name, table), indexes)
             values = builder.add_node("Add", values, offsets)
     return builder.build_graph("mlp", model.spec.feature_count, model.spec.logit_count), builder.tensors
+
+
+def _add_matrix_products(builder: GraphBuilder, layers: _Layers, quantized_layers: Collection[int]) -> str:
+    values = FEATURES_NAME
+    for index, (weight, bias) in enumerate(layers):
+        if index > 0:
+            values = builder.add_node("Relu", values)
+        bias_name = builder.add_tensor(f"layer{index}.bias", bias)
+        if index in quantized_layers:
+            values = builder.add_node("Add", _add_quantized_product(builder, values, weight), bias_name)
+        elif index < max(quantized_layers, default=0):
+            values = builder.add_node("Add", _add_float64_product(builder, values, weight), bias_name)
+        else:
+            values = builder.add_node("Gemm", values, builder.add_tensor(f"layer{index}.weight", weight), bias_name)
+    return values
+
+
+def _has_fast_convolutions(layers: _Layers) -> bool:
+    """ONNX Runtime's channel-blocked kernels need x86-64 and aligned widths. Its other convolutions are slower."""
+    return (
+        platform.machine() == "x86_64"
+        and all(len(weight) % _CHANNEL_BLOCK_SIZE == 0 for weight, _ in layers)
+        and sum(weight.nbytes for weight, _ in layers) <= _MAX_CONVOLUTION_BYTES
+    )
+
+
+def _add_convolutions(builder: GraphBuilder, layers: _Layers) -> str:
+    """Treat rows as pixels and `layers` as 1 by 1 convolutions, whose kernel includes the bias and the ReLU.
+
+    Compared with Gemm, 256 rows take about 5% less time, and one row takes 2 µs more (journal/hub-datagram-cost.md).
+    """
+    pixels = builder.add_node("Unsqueeze", FEATURES_NAME, np.array([0, 1], np.int64))
+    values = builder.add_node("Transpose", pixels, perm=[0, 3, 1, 2])
+    for index, (weight, bias) in enumerate(layers):
+        if index > 0:
+            values = builder.add_node("Relu", values)
+        values = builder.add_node("Conv", values, weight.T[:, :, np.newaxis, np.newaxis], bias)
+    return builder.add_node("Flatten", builder.add_node("Transpose", values, perm=[0, 2, 3, 1]), axis=3)
 
 
 def _add_quantized_product(builder: GraphBuilder, values: str, weight: Floats) -> str:

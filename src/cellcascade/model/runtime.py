@@ -33,7 +33,9 @@ def load_runtime(model: Model, for_hub: bool = False) -> Runtime:
     from cellcascade.model.onnx_session import OnnxRuntime
 
     if layers:
-        return OnnxRuntime(model.spec, *build_mlp_graph(model, quantized_layers=large_layers))
+        return OnnxRuntime(
+            model.spec, *build_mlp_graph(model, quantized_layers=large_layers, for_large_batches=for_hub)
+        )
     return OnnxRuntime(model.spec, parse_graph(model), model.tensors)
 
 

@@ -65,3 +65,38 @@ and 37 ms at 163,000. One, two and three workers kept p99 within 40 ms at 200,00
 | 96 or 1,024 rows per model call; huge pages for the heap | Within noise |
 
 Tower-to-worker affinity was not built. A real tower seldom has two datagrams in one batch even then.
+
+## Three small gains on a newer CPU
+
+The ratio at 4 rows was still 4.0 to 4.7. The figures below are from 7 vCPUs of a busy AMD EPYC (Zen 5) VM, whose speed varied by
+20% between runs. Each variant therefore alternated with the others every few batches, which resolves about 1%.
+
+A worker at 430 requests of 4 rows per batch took 12.7 µs per request: model 4.9, softmax and copies 0.7, `recvmmsg` 1.1,
+authentication 2.2, decoding and encoding 1.0, sealing 1.0, sending 1.2 and the rest 0.6. The model, the kernel and the AES-GCM calls
+are about 8.4 µs of that. The other Python is about 40 operations per request, none of which takes more than 2.5%.
+
+| Change | Its own gain at 300 to 800 requests per batch | At 25, as in `hub_peak` |
+| --- | --- | --- |
+| `RequestBatch` decodes and encodes with fewer objects, and does not concatenate the result of a single model call | 0 to 2% | 2% |
+| One dictionary instead of two for grouping the responses | 1 to 3% | 1 to 2% |
+| The layers as 1 by 1 convolutions, for the peers too | 1 to 3% | None |
+| A period that grows with the batch's datagram count (`compute_idle_time_s`) | 4.3, 2.8 and 2.2% at 135,000, 170,000 and 200,000 requests/s | None |
+
+The last two had been rejected above, and are kept now because nothing larger is left. Both are trade-offs:
+
+- Convolutions take 2 µs more for one row and break even at about 48 rows. With widths of 30-100-100-7 they were slower at every
+  batch size, so only widths that are multiples of 16 use them.
+- The longer period raises p99 from about 10 to 13 ms at 165,000 requests/s. Like coalescing, it needs datagram rates that 150 real
+  towers do not reach. After a batch of 25 datagrams, the wait is at most 7% of `hub_poll_ms` longer, and never exceeds it.
+
+| What failed | Result |
+| --- | --- |
+| Always waiting `hub_poll_ms` | 12% at 135,000 requests/s, but twice the p99, and no gain at the best passing rate |
+| 8-bit arithmetic in the 256 by 256 layer | 27% of the model, but logits change by up to 0.03, and the benchmark's tolerance is 0.001 |
+| OpenBLAS for that layer | 0.77 µs per row against 0.69; both are bound by the FMA units |
+| Huge pages for the heap; a larger `tcache_count` | 1 to 2%; below 1% |
+| `PYTHONMALLOC=malloc` with huge pages | 3 to 13% slower |
+| Decrypting straight from the receive buffer | 1 to 2% for large batches and none for small ones; it would couple the session table to the socket |
+| No garbage collection; 128 or 256 datagrams per `recvmmsg`; 96 to 240 rows per model call | Within noise, or slower |
+| The replay window, decoding and coalescing in NumPy | Not built. It would save an estimated 10% of a large batch, but its 50 calls take about 6 µs each after a sleep, which adds 25% to a batch of 25 |
+| The control process | 0.018 core with 150 idle towers and 0.012 without; its profile is flat |

@@ -20,7 +20,7 @@ def test_replies_reach_their_senders_across_chunks_and_batches(monkeypatch):
         while received_count < SENDER_COUNT:
             batch_socket.wait_until_readable()
             datagrams = [datagram for chunk in batch_socket.receive_batch() for datagram in chunk]
-            assert batch_socket.is_batch_full == (len(datagrams) == 128)
+            assert batch_socket.batch_fill_ratio == len(datagrams) / 128
             indices = list(reversed(range(len(datagrams))))
             batch_socket.send_replies(indices, [b"reply " + datagrams[index] for index in indices])
             received_count += len(datagrams)

@@ -20,7 +20,7 @@ class CascadeSettings(Section, frozen=True):
     escalated_margin_ms: DelayMs = 10.0
     """Part of the 60 ms deadline that is reserved for timer delay and for delivery to the client."""
     hub_poll_ms: ShortDelayMs = 2.5
-    """Time for which a hub worker lets requests accumulate after a batch. A batch longer than this shortens it."""
+    """Time for which a hub worker lets requests accumulate after a batch. A longer batch may shorten it."""
     hub_batch_limit_ms: DelayMs = 12.0
     """A hub worker sheds the rows of a batch that it has not computed after this long, or sooner if requests expire."""
     latency_aware_routing: bool = True

@@ -65,8 +65,8 @@ class DatagramBatchSocket:
         )
         self._requests = _MessageVector(_CHUNK_DATAGRAMS, max_datagram_bytes)
         self._replies = _MessageVector(MAX_BATCH_DATAGRAMS, max_datagram_bytes)
-        self.is_batch_full = False
-        """Whether the last batch ended at MAX_BATCH_DATAGRAMS, and not because the socket was empty."""
+        self.batch_fill_ratio = 0.0
+        """The datagram count of the last batch, divided by MAX_BATCH_DATAGRAMS."""
 
     def wait_until_readable(self) -> None:
         select.select([self._socket], [], [])
@@ -74,7 +74,7 @@ class DatagramBatchSocket:
     def receive_batch(self) -> Iterator[list[bytes]]:
         """Yield the queued datagrams in chunks, without blocking. A long datagram is truncated."""
         requests, buffer, descriptor = self._requests, self._requests.buffer, self._socket.fileno()
-        self.is_batch_full = False
+        self.batch_fill_ratio = 0.0
         for start in range(0, MAX_BATCH_DATAGRAMS, _CHUNK_DATAGRAMS):
             requests.address_pointers[:] = self._address_pointers[start : start + _CHUNK_DATAGRAMS]
             count = _libc.recvmmsg(descriptor, requests.pointer, _CHUNK_DATAGRAMS, socket.MSG_DONTWAIT, None)
@@ -82,11 +82,11 @@ class DatagramBatchSocket:
                 if (code := ctypes.get_errno()) != errno.EAGAIN:
                     raise OSError(code, f"recvmmsg failed: {os.strerror(code)}")
                 return
+            self.batch_fill_ratio = (start + count) / MAX_BATCH_DATAGRAMS
             sizes = requests.transferred_sizes[:count].tolist()
             yield [buffer[offset : offset + size] for offset, size in zip(requests.offsets, sizes, strict=False)]
             if count < _CHUNK_DATAGRAMS:
                 return
-        self.is_batch_full = True
 
     def send_replies(self, indices: Sequence[int], datagrams: Sequence[bytes]) -> None:
         """Send each of `datagrams` to the sender at its index in the last received batch. Drop those that fail."""

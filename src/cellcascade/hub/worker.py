@@ -46,6 +46,8 @@ _THREAD_SWITCH_INTERVAL_S = 0.0002
 _NICENESS_INCREMENT = -10
 """Gives escalations precedence over the control process and over model loading when CPU time is short."""
 _PAGE_BYTES = 4096
+_PERIOD_GROWTH_POLLS = 3
+"""Saves 2 to 4% of the CPU time beyond 45,000 datagrams/s, for 3 ms of p99 latency (journal/hub-datagram-cost.md)."""
 
 
 class ModelLoader:
@@ -103,7 +105,7 @@ class Worker:
             self._serve_batch(batch_socket, start_s, start_s + self._engine.min_lifetime_s)
             busy_s = time.monotonic() - start_s
             self._engine.record_batch_duration(busy_s)
-            if (idle_s := min(poll_s, 2 * poll_s - busy_s)) > 0 and not batch_socket.is_batch_full:
+            if idle_s := compute_idle_time_s(poll_s, busy_s, batch_socket.batch_fill_ratio):
                 select.select([], [], [], idle_s)  # time.sleep fails under libfaketime, which the lab uses.
 
     def read_commands(self) -> None:
@@ -170,6 +172,16 @@ class Worker:
         self._engine.set_models(models)
         self._has_loaded.set()
         _send_reply(LoadResult(command.sequence, error))
+
+
+def compute_idle_time_s(poll_s: float, busy_s: float, fill_ratio: float) -> float:
+    """Return how long requests accumulate after a batch that took `busy_s`. It is at most `poll_s`.
+
+    The target period is twice `poll_s`, so a slow model is not delayed further. It grows with the batch's
+    `fill_ratio`, because a batch of hundreds of datagrams then needs fewer sends per request.
+    """
+    period_s = (2 + _PERIOD_GROWTH_POLLS * fill_ratio) * poll_s
+    return 0 if fill_ratio == 1 else min(max(period_s - busy_s, 0), poll_s)
 
 
 def _send_reply(reply: Reply) -> None:

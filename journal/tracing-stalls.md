@@ -94,10 +94,29 @@ A row that times out has only 10 ms left, so the late rows of the overload were 
 rate-limiting worker was overdue raised timeouts from 2,800 to 3,900-6,100, and late decisions went from 2 and 0 to 6 and 0. It was
 reverted (7e72050).
 
+## A second host
+
+These runs have 27 to 300 towers on 10 cores of a newer virtual machine, whose other cores were in use. The trace has only the
+CPU clock and context switches, and a monitor recorded the kernel's count of migrated pages.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| Full garbage collections in the flood | Each process of 53 towers stopped once, after about 180 s, for 27 to 35 ms. It had 30,000 live objects, mostly of coroutines, so a later `gc.freeze` would not help. | The threshold grows with the number of towers. This postpones the pause to the interval of a single tower, which is beyond the scenario's end. It does not shorten it; a single tower's share is 0.6 ms. |
+| A saturated load process | It used half a CPU, mostly to wake towers on other CPUs. When the host slowed down, it ran for 27 ms without a pause and read responses late. | 7,000 requests/s for each process instead of 12,000 |
+| Late reads while the load catches up | It sent 32 overdue requests between two reads. | A read at least every 0.3 ms. With load processes slowed tenfold for 30 ms each second, late decisions went from 77 and 41 to 30 and 34. |
+| Idle loops with a normal weight | `SCHED_IDLE` orders threads only within a cgroup or session. A core node took 28 s to publish in two runs. | The loops have an idle cgroup. Three pairs of runs did not reproduce the delay and showed no clear difference. |
+| Memory that the machine has never used | All towers that were patching stopped for 7 to 8 ms in `deferred_grow_zone`. | None |
+
+All four changes concern the lab. Reading the code for blocking calls found one defect of the product: daemons wrote their log
+from the event loop, so a reader that stopped would have suspended every decision. No trace showed it.
+
 ## Unexplained
 
 - A single process sometimes stops for 95 to 107 ms. That equals the `SCHED_RR` time slice, so the first guess was a load process
   queued behind a relay. It then also happened to a tower process on its own CPU, which points to the host. No trace caught one.
   One such stall caused the 56 late decisions of the full storm, and another caused 48 in the flood.
+- Once, every Python process blocked several times for 8 to 15 ms, including the idle loops, which make no blocking call. The kernel
+  had compacted 140,000 pages in those minutes, so the guess was that it was moving the interpreter's shared pages. A forced
+  compaction of 743,000 pages during a flood then caused no stall, so compaction stays enabled.
 - In the overload's trace, towers lost 10 to 25 ms at a time to another program of the host, or to a CPU that did not execute
   although it reported no steal time.

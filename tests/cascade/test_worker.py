@@ -1,13 +1,23 @@
-"""One batch of a worker's loop, on a loopback socket and at a chosen time."""
+"""The parts of a worker, without its process."""
 
 import socket
 
 from cellcascade.client_protocol import FallbackReason
+from cellcascade.generation.model_store import save_model
 from cellcascade.hub.datagram_batch import DatagramBatchSocket
-from cellcascade.hub.worker import Worker
+from cellcascade.hub.worker import ModelLoader, Worker
 from cellcascade.hub.worker_messages import UpdateSessions
 from cellcascade.link.envelope import FIRST_WORKER_CHANNEL, HEADER, SessionUpdate, derive_ciphers, open_responses
-from tests.cascade.support import create_engine, decode_response, draw_features, encode_request
+from cellcascade.storage.blob_store import BlobStore
+from cellcascade.storage.file_disk import FileDisk
+from tests.cascade.support import (
+    create_engine,
+    create_manifest,
+    create_pair,
+    decode_response,
+    draw_features,
+    encode_request,
+)
 
 SESSION = SessionUpdate(1 << 24, "tower", b"s" * 32, 0.0)
 
@@ -30,3 +40,16 @@ def test_expired_request_is_dropped_and_expiring_request_is_refused_before_the_b
             ((_, payload),) = open_responses(response_cipher, datagram)
             reason, probabilities = decode_response(payload)
             assert (HEADER.unpack_from(datagram)[1], reason, len(probabilities)) == expected
+
+
+def test_failed_calibration_omits_only_its_generation(tmp_path):
+    def calibrate_model(model):
+        if model.generation == 1:
+            raise MemoryError
+
+    for generation in (1, 2):
+        save_model(BlobStore(FileDisk(tmp_path)), create_pair(generation).hub)
+    manifests = [create_manifest(generation, create_pair(generation)) for generation in (1, 2)]
+    models, error = ModelLoader(tmp_path, calibrate_model).load_models(manifests)
+    assert [model.generation for model in models] == [2]
+    assert "generation 1" in error

@@ -49,7 +49,7 @@ class EscalationEngine:
         """The duration of the latest batch, and its parts inside and outside `_compute_rows`."""
         self._get_time_s = get_time_s
         self._models: dict[bytes, ServedModel] = {}
-        self._costs = CostEstimator(get_cpu_time_s or get_time_s)
+        self.costs = CostEstimator(get_cpu_time_s or get_time_s)
         self._small_batch_rows = 0
         self._limit_share = 1.0
         """The share of `hub_batch_limit_ms` that is the current time limit."""
@@ -61,7 +61,7 @@ class EscalationEngine:
     def set_models(self, models: Iterable[ServedModel]) -> None:
         """Serve exactly `models`. Another thread may call this."""
         models_by_key = {GENERATION_KEY.pack(FORMAT_VERSION, model.generation): model for model in models}
-        costs = map(self._costs.calibrate_model, models_by_key.values())
+        costs = map(self.costs.calibrate_model, models_by_key.values())
         self._small_batch_rows = min([max(cost.count_rows(_SMALL_BATCH_S), 0) for cost in costs], default=0)
         self._models = models_by_key
 
@@ -126,11 +126,11 @@ class EscalationEngine:
         if row_count <= self._small_batch_rows or not self.settings.hub_shedding:
             self._compute_slice(parts)
             return row_count
-        cost = self._costs.predict_cost(groups, row_count)
+        cost = self.costs.predict_cost(groups, row_count)
         limit_s = max(limit_s, cost.fixed_s + _MIN_ROW_TIME_SHARE * limit_s)
         if row_count > cost.count_rows(limit_s):
             return self._compute_until_limit(groups, cost, limit_s, get_tower_id)
-        self._costs.record_duration(cost, row_count, self._compute_slice(parts))
+        self.costs.record_duration(cost, row_count, self._compute_slice(parts))
         return row_count
 
     def _compute_slice(self, parts: list[_SlicePart]) -> float:
@@ -152,9 +152,9 @@ class EscalationEngine:
         computed_count, slice_rows, end_s = 0, max(cost.count_rows(limit_s), 1), self._get_time_s() + limit_s
         while True:
             selected = order[computed_count : computed_count + slice_rows]
-            self._costs.record_duration(cost, len(selected), self._compute_slice(_split_selection(groups, selected)))
+            self.costs.record_duration(cost, len(selected), self._compute_slice(_split_selection(groups, selected)))
             computed_count += len(selected)
-            cost = self._costs.predict_cost(groups, len(order))
+            cost = self.costs.predict_cost(groups, len(order))
             slice_rows = cost.count_rows(end_s - self._get_time_s())
             if computed_count == len(order) or slice_rows * cost.row_s <= 2 * cost.fixed_s:
                 break

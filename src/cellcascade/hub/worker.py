@@ -11,6 +11,7 @@ import sys
 import threading
 import time
 import traceback
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from weakref import WeakValueDictionary
@@ -53,7 +54,8 @@ _PERIOD_GROWTH_POLLS = 3
 class ModelLoader:
     """Loads hub models from the blob store. Generations that have a tensor in common share one mapping of it."""
 
-    def __init__(self, data_directory: Path) -> None:
+    def __init__(self, data_directory: Path, calibrate_model: Callable[[ServedModel], object]) -> None:
+        self._calibrate_model = calibrate_model
         self._disk = FileDisk(data_directory)
         self._blobs = BlobStore(self._disk)
         self._mappings: WeakValueDictionary[BlobRef, NDArray[np.uint8]] = WeakValueDictionary()
@@ -73,7 +75,9 @@ class ModelLoader:
     def _load_model(self, manifest: Manifest) -> ServedModel:
         spec = load_spec(self._blobs, manifest.hub.spec)
         model = assemble_model(spec, {ref: self._map_blob(ref) for ref in spec.list_blobs()})
-        return ServedModel(manifest.number, manifest.feature_count, manifest.gates, model, for_hub=True)
+        served_model = ServedModel(manifest.number, manifest.feature_count, manifest.gates, model, for_hub=True)
+        self._calibrate_model(served_model)
+        return served_model
 
     def _map_blob(self, ref: BlobRef) -> memoryview:
         """The control process has verified the blob, so a large one is not hashed again in every worker."""
@@ -93,7 +97,7 @@ class Worker:
         self._max_datagram_bytes = max_datagram_bytes
         self._sessions = SessionTable(FIRST_WORKER_CHANNEL + worker_index)
         self._engine = EscalationEngine(CascadeSettings(), time.monotonic, time.thread_time)
-        self._loader = ModelLoader(data_directory)
+        self._loader = ModelLoader(data_directory, self._engine.costs.calibrate_model)
         self._loader_thread = ThreadPoolExecutor(1)
         self._has_loaded = threading.Event()
 

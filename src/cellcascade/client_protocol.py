@@ -183,9 +183,9 @@ class FrameDecoder:
         """Return the frames that `data` completes. After an InputError, the stream cannot be resynchronized."""
         return [Frame(kind, width, payload) for kind, width, payloads in self.decode_runs(data) for payload in payloads]
 
-    def decode_runs(self, received: bytes | memoryview) -> list[FrameRun]:
+    def decode_runs(self, data: bytes) -> list[FrameRun]:
         """Like `decode_frames`, but parse a repeated header only once."""
-        data = self._remainder + received
+        data = self._remainder + data
         runs = []
         offset, size_bytes, header_bytes = 0, len(data), _HEADER.size
         while len(header := data[offset : offset + header_bytes]) == header_bytes:

@@ -255,17 +255,6 @@ async def test_escalations_expire_after_the_polling_of_their_connection_stops(to
     assert reasons.tolist() == [FallbackReason.TIMEOUT] * 3
 
 
-@pytest.mark.parametrize(("poll_delay_ms", "is_timer_expected"), [(2, False), (3.5, False), (4.5, True)])
-async def test_timer_starts_only_if_it_would_run_before_the_next_poll(
-    tower, monkeypatch, poll_delay_ms, is_timer_expected
-):
-    service = tower.service
-    monkeypatch.setattr(service._escalator, "get_next_timer_ns", lambda: tower.now_ns + 3 * 10**6)
-    monkeypatch.setattr(service._listener.poll_timer, "compute_delay_ns", lambda: poll_delay_ms * 10**6)
-    service._schedule_timer()
-    assert (service._timer is not None) == is_timer_expected
-
-
 async def test_response_in_the_socket_is_read_before_its_hedge_timer(tower, client):
     await tower.activate_generation(1, threshold=2)
     tower.held_responses = asyncio.Queue()

@@ -15,8 +15,7 @@ from cellcascade.tower.poll_policy import PollPolicy
 MAX_CONNECTION_COUNT = 256
 MAX_UNSENT_BYTES = 2 << 20
 """A client that leaves more than this unread is disconnected."""
-_READ_BUFFER = memoryview(bytearray(64 << 10))
-"""Shared by all connections. The decoder copies its contents before the next read."""
+_READ_BYTES = 64 << 10
 _ACCEPT_RETRY_S = 0.1
 _POLL_COUNT = 8
 """A connection is polled until this many reads in sequence have found at most one frame."""
@@ -36,8 +35,8 @@ class ClientConnection:
     def read_frames(self) -> list[FrameRun]:
         """Return the frames that the available bytes complete."""
         try:
-            if size_bytes := self.socket.recv_into(_READ_BUFFER):
-                return self._decoder.decode_runs(_READ_BUFFER[:size_bytes])
+            if data := self.socket.recv(_READ_BYTES):
+                return self._decoder.decode_runs(data)
             self.stop_reading()
         except BlockingIOError:
             pass

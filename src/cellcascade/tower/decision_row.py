@@ -1,8 +1,7 @@
 """A request row on its way through the tower, and the delivery of its result."""
 
 from collections.abc import Callable, Sequence
-
-import msgspec
+from dataclasses import dataclass
 
 from cellcascade.client_protocol import ErrorCode, FallbackReason, Source, get_decision_struct
 from cellcascade.model.served_model import ServedModel
@@ -11,7 +10,8 @@ DecisionSink = Callable[[int, bytes], None]
 """Receives the probability count and the bytes of one or more decision records."""
 
 
-class DecisionRow(msgspec.Struct, eq=False):
+@dataclass(slots=True, eq=False)
+class DecisionRow:
     sink: DecisionSink
     model: ServedModel
     """The generation that was active when the row arrived. Both the local and the hub answer come from it."""
@@ -31,15 +31,13 @@ def deliver_decisions(rows: Sequence[DecisionRow], source: Source, reason: Fallb
     generation, class_counts, width = model.generation, model.class_counts, model.gate.class_count
     pack = get_decision_struct(width).pack
     records: dict[DecisionSink, list[bytes]] = {}
-    sink = None
     for row in rows:
-        if row.sink is not sink:
-            parts = records.setdefault(sink := row.sink, [])
         assert not row.is_delivered, f"request {row.request_id} has two decisions"
         row.is_delivered = True
         values = row.probabilities
         action, class_count = values.index(max(values)), class_counts[row.decision_type]
-        parts.append(pack(row.request_id, generation, row.confidence, 0, source, reason, action, class_count, *values))
+        record = pack(row.request_id, generation, row.confidence, 0, source, reason, action, class_count, *values)
+        records.setdefault(row.sink, []).append(record)
     for sink, parts in records.items():
         sink(width, b"".join(parts))
 

@@ -36,8 +36,6 @@ from cellcascade.tower.poll_policy import PollPolicy
 MAX_QUEUED_ROWS = 8192
 _MAX_BATCH_ROWS = 128
 """Rows per model call. Between two calls, the event loop handles hub responses and deadlines."""
-_TIMER_RESOLUTION_NS = 1_000_000
-"""uvloop rounds delays to this. It is added to each, because an early timer would spin until it is due."""
 
 
 class DecisionService:
@@ -238,8 +236,8 @@ class DecisionService:
 
     def _schedule_timer(self) -> None:
         timer_ns = -math.inf if self._queued_rows else self._escalator.get_next_timer_ns()
-        delay_ns = timer_ns - self._get_time_ns() + _TIMER_RESOLUTION_NS
-        if delay_ns >= self._listener.poll_timer.compute_delay_ns():
+        now_ns = self._get_time_ns()
+        if timer_ns >= now_ns + self._listener.poll_timer.interval_ns:
             timer_ns = math.inf  # The next poll precedes it, and most responses arrive before their timer is needed.
         if timer_ns == self._timer_ns:
             return
@@ -247,7 +245,9 @@ class DecisionService:
             self._timer.cancel()
         self._timer, self._timer_ns = None, timer_ns
         if timer_ns < math.inf:
-            self._timer = asyncio.get_running_loop().call_later(max(delay_ns / 1e9, 0), self._handle_timer)
+            # uvloop rounds to milliseconds; without the addition, an early timer would spin until `timer_ns`.
+            delay_s = (timer_ns - now_ns) / 1e9 + 0.001
+            self._timer = asyncio.get_running_loop().call_later(max(delay_s, 0), self._handle_timer)
 
 
 def _check_payload_size(payload: bytes, record_bytes: int) -> None:

@@ -24,7 +24,6 @@ class PeriodicTimer:
         """Infinity while the timer is stopped."""
         self._callback = callback
         self._descriptor = -1
-        self._phase_ns = os.getpid() * _PHASE_MULTIPLIER_NS
 
     def start(self, interval_ns: int) -> None:
         """Run the callback every `interval_ns`. Expirations during a stall result in one call."""
@@ -33,15 +32,11 @@ class PeriodicTimer:
         if descriptor < 0:
             raise OSError(ctypes.get_errno(), "timerfd_create failed")
         self._descriptor, self.interval_ns = descriptor, interval_ns
-        delay_ns = int(self.compute_delay_ns())
+        delay_ns = interval_ns - (time.monotonic_ns() + os.getpid() * _PHASE_MULTIPLIER_NS) % interval_ns
         spec = _IntervalTimerSpec(*divmod(interval_ns, 10**9), *divmod(delay_ns, 10**9))
         result = _libc.timerfd_settime(descriptor, 0, spec, None)
         assert result == 0, f"timerfd_settime rejected interval_ns={interval_ns}"
         asyncio.get_running_loop().add_reader(descriptor, self._handle_expiration)
-
-    def compute_delay_ns(self) -> float:
-        """Return the time until the next expiration, or infinity while the timer is stopped."""
-        return self.interval_ns - (time.monotonic_ns() + self._phase_ns) % self.interval_ns
 
     def stop(self) -> None:
         if self._descriptor >= 0:

@@ -37,6 +37,22 @@ The last two runs were not traced.
 | Seven instead of eleven operators per quantized layer (`MatMulIntegerToFloat`, no `Relu`) | 2.11 against 2.10 ms |
 | No graph optimization, and no arena for initializers | Creating a session took 20 to 22 ms instead of 22 to 25 |
 
+### A shorter poll for a slow model
+
+The poll interval saves wake-ups, which matter little beside a slow model, and it takes 5 of the 12 ms. `tower/poll_policy.py`
+shortens it to as little as 3 ms. It keeps the model within 65% of a core, so that a slow host still has time for training and
+sync. The constants were not tuned. Misses in 240,165 decisions, of which the target allows 240:
+
+| Host | Version | Misses | Local p99 | Tower cores |
+| --- | --- | --- | --- | --- |
+| Up to 5 s of steal time per run on the tower's CPU; alternating runs | Before | 28, 109, 12 | 7.9, 8.3, 7.4 ms | 0.49, 0.52, 0.46 |
+| | After | 14, 18, 0 | 6.7, 6.3, 5.8 ms | 0.65, 0.63, 0.57 |
+| An older EPYC with 213 s of steal time on all CPUs; eight simultaneous runs | Before | 4,191 to 4,463 | | 0.63 to 0.64 |
+| | After | 2,479 to 3,422 | | 0.71 to 0.73 |
+
+The second host had 1 to 21 violations per run before and 2 to 37 after. The change adds less than 2 ms of tolerance, so it does
+not help against long stalls: one pair of 70 s runs on three CPUs each, with stalls of up to 28 ms, had 80 misses before and 128 after.
+
 ## CPU with the small model
 
 The target is 0.10 core. Timers around each function gave this division of 0.19 core, including their own cost:
@@ -76,4 +92,55 @@ framing, budget, routing, hedging, outcomes, training or sync, so the target lea
 | Pinning the loop to one CPU | 0.194 against 0.200 core, within the noise |
 | Huge pages for the heap and the libraries (`MADV_COLLAPSE`) | None: 216 against 193 µs |
 | A vectorized gate | 14 µs less per poll than plain loops, but it needs a second path for large logits |
-| Reading hub responses only at polls | Not built. It would save about 10%, and add up to 5 ms to an escalation whose p99 is 25 ms. |
+| Reading hub responses only at polls | Estimated at 10%; the prototype below saved 6% |
+
+### The host determines the figure
+
+Unchanged code took 0.166, 0.129 and 0.087 core in three runs within four minutes, as its host became idle. Alternating runs therefore
+cannot resolve a change of 10%. The comparisons below ran 16 labs at once, four per variant, and rotated the towers through
+each other's CPUs twice a second. Each figure is the mean of 12 or 24 runs of 24 s.
+
+| Change | Cores before | After |
+| --- | --- | --- |
+| No hedge timer that the next poll precedes (`33fce30`), and a reused read buffer | 0.112 | 0.113 |
+| Also rows constructed in C, and one sink lookup per run of rows (`b61c2dd`) | 0.112 | 0.113 |
+| All of these, at 40% escalations, `client_poll_ms = 3` and `batch_window_ms = 0` | 0.163 | 0.164 |
+| `batch_window_ms = 14` | 0.108 | 0.103 |
+| `client_poll_ms = 8` and `batch_window_ms = 15` | 0.112 (0.093 to 0.141) | 0.093 (0.073 to 0.117) |
+
+The code changes gained nothing and were reverted. Their figures include the two clock readings of the poll policy. A profile had
+attributed 5 ms/s to the 55 timers a second that were started and cancelled. Presumably a profile charges a cache miss to the
+first function that needs the line, and removing that function moves the miss to the next.
+
+The last row is not the default: it raises the local p99.9 from 6 to 9 ms, which halves the tolerance for stalls.
+
+A prototype that read hub responses only at polls took 0.167 against 0.177 core in one simultaneous pair, and lowered the on-time
+share of escalations from 100% to 99.87%. It was dropped.
+
+## Resident memory with the small model
+
+The same commit measured 59 or 67 MB, even on one machine. Anonymous memory is 29 MB in the 67 MB runs, and the rest is shared
+libraries. Linux 6.18 maps whole page-cache folios around a fault, and their size depends on how the file entered the cache. File-backed
+resident memory after the tower's imports, with copies of NumPy and `cryptography`:
+
+| The libraries were | Resident |
+| --- | --- |
+| Read from disk, as after a reboot | 23.6 MB |
+| Just written, 4 KiB at a time | 23.8 MB |
+| Just written, 64 KiB at a time | 25.1 MB |
+| Just written in one call | 30.1 MB |
+
+A tower now unmaps its libraries' unmodified pages once, after loading them (`tower/library_pages.py`). With fresh installations, the
+peak fell from 66.4-66.5 to 57.9-58.1 MB in alternating runs, and in one pair with a smaller baseline from 59.6 to 51.2 MB.
+
+**This lowers the resident set, but frees no memory.** The pages stay in the page cache, where they were already shared and
+reclaimable, and `RssAnon` is 29 MB before and after. The figure now omits library pages that only start-up uses.
+
+The first version tested only `Anonymous` in `smaps`. A relocated page that is swapped out counts as `Swap` instead, so on a machine
+with swap it would have been discarded, and the tower would have crashed. Review found this.
+
+| Attempt | Result |
+| --- | --- |
+| `malloc_trim` after start-up | 0.3 MB; not used |
+| Unmapping after all imports | The peak of 60.1 MB had already occurred |
+| Precompiled bytecode for this package | 1 MB less after the imports; Python writes it unless `PYTHONDONTWRITEBYTECODE` is set |

@@ -130,11 +130,11 @@ resident memory after the tower's imports, with copies of NumPy and `cryptograph
 | Just written, 64 KiB at a time | 25.1 MB |
 | Just written in one call | 30.1 MB |
 
-A tower now unmaps its libraries' unmodified pages once, after loading them (`tower/library_pages.py`). With fresh installations, the
+In `54b56e9`, a tower unmapped its libraries' unmodified pages once, after loading them. With fresh installations, the
 peak fell from 66.4-66.5 to 57.9-58.1 MB in alternating runs, and in one pair with a smaller baseline from 59.6 to 51.2 MB.
 
-**This lowers the resident set, but frees no memory.** The pages stay in the page cache, where they were already shared and
-reclaimable, and `RssAnon` is 29 MB before and after. The figure now omits library pages that only start-up uses.
+**That was reverted, because it lowers the figure but frees no memory.** The pages stay in the page cache, where they were already shared and
+reclaimable, and `RssAnon` is 29 MB before and after. It also added page faults to the first decisions.
 
 The first version tested only `Anonymous` in `smaps`. A relocated page that is swapped out counts as `Swap` instead, so on a machine
 with swap it would have been discarded, and the tower would have crashed. Review found this.

@@ -25,7 +25,6 @@ from cellcascade.node.log import EventLog
 from cellcascade.node.process import FleetFile, disable_huge_pages, limit_collection_pauses, open_data_directory
 from cellcascade.pacing import enable_pacing
 from cellcascade.storage.file_disk import FileDisk
-from cellcascade.tower.library_pages import unmap_library_pages
 
 THREAD_SWITCH_INTERVAL_S = 0.0002
 """How long a background thread may keep the interpreter lock from the event loop. Python's default is 5 ms."""
@@ -44,8 +43,6 @@ def run_daemon(role_name: str, description: str, arguments: list[str]) -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     fleet_file = FleetFile(options.fleet, lambda fleet: check_fleet(fleet, options.id))
     nodes = [_create_node(role, node_id, fleet_file, options) for node_id in options.id]
-    if role == Role.TOWER:
-        unmap_library_pages()
     run_node = _import_runner(role, fleet_file.fleet, options)
     # Once threads exist, each growth of the descriptor table blocks the process for an RCU grace period.
     os.close(fcntl.fcntl(2, fcntl.F_DUPFD, min(descriptor_limit, 4096) - 1))

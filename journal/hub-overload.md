@@ -99,3 +99,84 @@ load is 71% of that host's goodput on two machines; the cause of these relapses 
 | No bound on the overdue time of a limited worker | It fell after the deadline, so a machine that died while limiting was never avoided: 3,200 timeouts/s. | The overdue time precedes the deadline. |
 | End the limit after 0.4 s without shedding | Bursts kept it active at normal load, and recovery took up to 2.3 s. | It ends when the mean load is below 0.9. |
 | Start at the mean rate, and cut by up to 8% per batch | The limit fell to a third of its final value. | Start at twice that, and cut by at most 2%. |
+
+## Third design: a measured cost model
+
+The target is the avalanche's own 24,000 rows/s against a costly model. The scenario above raised the load instead, and is
+now `memory_bound_overload`. `avalanche_overload` has a recurrent model that reuses one 256 KB matrix: about 0.9 ms per call
+and 0.28 ms per row. Its fixed cost is smaller, so **the same hub reaches a higher share of the capacity on it**.
+
+The second design assumed a cheap row. Its minimum of 64 rows takes 19 ms here, so most requests expired in the socket.
+An expired request was not a shed row, so the rate limit did not engage. A hub with a quarter of a CPU failed in the same way.
+
+| Change | Reason |
+| --- | --- |
+| Time each model's fixed and per-row cost at load, and scale both by one running factor | It replaces the 64-row minimum, without the shrinking calls of the first design |
+| Count late requests, and the time outside the model, as load | The rate limit engages whatever makes the worker slow |
+| Refuse the requests that would expire during the batch | The tower falls back at once, not 10 ms before its deadline |
+| A limit of 12 ms, which shrinks while requests expire | Fewer batches on short links |
+| Round calls to multiples of 12 rows | 36 rows take 11.1 ms, and 37 take 12.4 |
+| An excess of 1.3 standard deviations of the arrivals, from 15% to 35% | A batch of 15 requests varies by a quarter |
+| Remember a tower's usage for 10 s instead of 3 | Quiet towers lost rows in their bursts: 96% to 97% of their fair share before, 101% after (96 towers, two runs each, with different excesses) |
+
+### Results
+
+These runs had 8 CPUs of a busy host: 72 towers at 420 decisions/s and 80% low confidence, so 24,600 rows/s for 12 s, which is 3.4 to
+4.0 times the capacity. Each remaining hub machine had one CPU, and the model was timed for 2 s. The full scenario has smaller
+requests, which cost more per row. A virtual CPU ran the model at half speed for seconds at a time, probably while it shared a
+physical core. That affects both goodput and the timed capacity, so **differences in goodput below about 15% are noise**.
+
+| 2 Mbps, three alternating runs | Second design | Third design |
+| --- | --- | --- |
+| Goodput, rows/s | 5,061, 5,742, 5,945 | 5,959, 5,552, 6,008 |
+| Timed capacity, rows/s | 6,176, 7,326, 7,150 | 6,384, 7,299, 7,180 |
+| Share | 82%, 78%, 83% | 93%, 76%, 84% |
+| `TIMEOUT` fallbacks | 210,000 to 227,000 | 1,000 to 1,200 |
+| Least busy quarter, share of its fair share | 79% to 83% | 97% to 98% |
+| Worst tower | 23% to 52% | 86% to 87% |
+| Recovery | 0.1 to 0.2 s | 0.2 to 0.3 s |
+| Late decisions | 0, 3, 0 | 0, 0, 0 |
+
+The gain is in fairness and timeouts. Goodput did not change measurably, and the 93% comes from a low timing of the capacity.
+Two runs on 100 Mbps links gave 84% and 71%, with 0 late decisions. With 96 towers on the same three tower CPUs, development runs had 0 to 63.
+
+| `memory_bound_overload`, 72 towers | Second design | Third design |
+| --- | --- | --- |
+| Goodput at 64,000 rows/s, 100 Mbps | 25,237, 26,665 (72%, 73%) | 24,230, 28,512 (68%, 80%) |
+| The same at 2 Mbps, which the busiest towers fill | 29,899 (81%), 0 late | 27,800 (74%), 170 late |
+| `quotas.hub_cores = 0.25`, 24,500 rows/s: goodput | 2,801 | 3,137 |
+| `TIMEOUT` and `HUB_OVERLOADED` fallbacks there | 248,288 and 2,101 | 6,644 and 241,927 |
+| Least busy quarter there | 80% | 98% |
+
+Each defence turned off on the recurrent model, one run each. The first three precede the bound on a stall's effect, below.
+
+| Setting | Goodput, rows/s | `TIMEOUT` fallbacks | Least busy quarter | Worst tower | Late |
+| --- | --- | --- | --- | --- | --- |
+| Defaults | 5,552 to 6,008 | 997 to 1,166 | 97% to 98% | 86% to 87% | 0 |
+| `hub_shedding = false` | 2,340 | 216,137 | 59% | 33% | 0 |
+| `hub_rate_limit = false` | 4,654 | 4,433 | 98% | 91% | 3 |
+| `fair_shedding = false` | 4,616 | 1,270 | 81% | 60% | 1 |
+| `hedging = false` | 5,622 | 793 | 98% | 87% | 0 |
+| A fixed excess of 15% | 5,559 | 914 | 98% | 87% | 0 |
+| No rounding to 12 rows | 5,656 | 881 | 98% | 89% | 0 |
+
+The last two are visible only in the faster worker's rows per second of model time: 3,186 and 3,094, against 3,251 to 3,326.
+
+### Why 90% is still missed
+
+A worker on a CPU at full speed answers 3,000 to 3,150 rows/s, and the model alone computes 3,500 to 3,650.
+
+| Loss | Share |
+| --- | --- |
+| The worker's time outside the model, 0.6 to 1.0 ms per batch. With 96 towers, `sendmmsg` takes 0.26 ms, encryption 0.13, decryption 0.09, ordering 0.09 and `recvmmsg` 0.07 | 5% to 8% |
+| The control process, which shares the CPU | 3% to 4% |
+| Calls of at most 36 rows instead of 256 | About 5% |
+
+### What failed
+
+| Attempt | Observation | Change |
+| --- | --- | --- |
+| Refuse every expiring request, and count the limit from the first datagram | Just past saturation with a small model, 67% to 94% were on time, against 98% to 100% before. A refusal costs nearly as much as its answer. | Refuse one chunk per batch, and count from the first model call |
+| Shrink the limit in proportion to all late requests | A run with many stalls had batches of 10 ms, 55% goodput, 641 late decisions and no recovery. The stalls' own part in that is unknown. | One batch shrinks it by at most 2.4% |
+| A limit of 15 ms | 2,006 timeouts against 900 to 1,600, and no more goodput | 12 ms |
+| Report outcomes in this scenario, as the avalanche does | With this model and a starved core, the deltas were not folded within the settling time | No outcomes, as in the earlier scenario |

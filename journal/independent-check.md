@@ -105,7 +105,7 @@ No check reported these. They came from reading the timelines.
 | An acknowledged delta's update is not applied if its model is replaced first | The superseded deltas above, after an import and after a rollback across it | An exception to the promise: the parameter layouts differ |
 | An interrupted upload is judged for staleness again | One `stale` refusal after its payload was sent | Harmless |
 | A hub with slow CPUs was reported as a full link | At `2700925`, twenty towers returned 117,242 `LINK_BUDGET` fallbacks in 31 s while they averaged 0.26 of their 2 Mbps. Their back-off after timeouts was reported as no credit. | Fixed in `6302517`: the back-off reports `TIMEOUT`. At `757569b`, those towers returned no `LINK_BUDGET`. See [below](#fallback-reasons-with-a-slow-hub). |
-| The hub's rate limit does not engage when its CPUs are slow | A row that the limit sheds gets `HUB_OVERLOADED` at once. At `2700925`, none came within 10 ms. At `757569b`, 2,451 did, against 113,570 `TIMEOUT` fallbacks. All but 27 of the 2,451 came in the 3 s after a second of the three machines stopped. | Open; the rate limit is unchanged. Service was normal within 2 s of the fault's end in both runs. |
+| The hub's rate limit does not engage when its CPUs are slow | A row that the limit sheds gets `HUB_OVERLOADED` at once. At `2700925`, none came within 10 ms. At `757569b`, 2,451 did, against 113,570 `TIMEOUT` fallbacks. All but 27 of the 2,451 came in the 3 s after a second of the three machines stopped. | Fixed in `0984212`, and confirmed in the lab with a CPU quota ([hub-overload.md](hub-overload.md#third-design-a-measured-cost-model)). Service was normal within 2 s of the fault's end in both runs. |
 | The lab's checker passed seven invalid histories | See [checker.md](checker.md) | Fixed; all seven now fail |
 
 A tower that restarts with its disk and watermark answers `not_ready` for up to about 0.15 s, and escalates again after 0.3 to 0.9 s.

@@ -100,3 +100,19 @@ The last two had been rejected above, and are kept now because nothing larger is
 | No garbage collection; 128 or 256 datagrams per `recvmmsg`; 96 to 240 rows per model call | Within noise, or slower |
 | The replay window, decoding and coalescing in NumPy | Not built. It would save an estimated 10% of a large batch, but its 50 calls take about 6 µs each after a sleep, which adds 25% to a batch of 25 |
 | The control process | 0.018 core with 150 idle towers and 0.012 without; its profile is flat |
+
+Whole runs of `bench hub`, in order, in rows per CPU-second. "Before" is `52b2f73` and "After" is `3bae236`.
+
+| Code | 1 row | mosec | Ratio | 4 rows | mosec | Ratio |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 121,600 | 11,700 | 10.4 | 256,700 | 42,900 | 6.0 |
+| All four changes, with huge pages | 135,400 | 14,700 | 9.2 | 279,600 | 44,200 | 6.3 |
+| The first two changes | 115,900 | 16,800 | 6.9 | 246,200 | 66,300 | **3.7** |
+| After | 144,400 | 17,400 | 8.3 | 288,600 | 62,600 | **4.6** |
+| Before | 106,800 | 16,400 | 6.5 | 232,900 | 53,700 | **4.3** |
+| After | 130,400 | 16,400 | 7.9 | 281,700 | 72,300 | **3.9** |
+| Before | 127,800 | 16,400 | 7.8 | 287,200 | 60,200 | **4.8** |
+| After | 160,300 | 18,200 | 8.8 | 334,000 | 57,600 | 5.8 |
+
+The target at 4 rows is met in one of three runs. The first two ratios are high only because mosec missed the latency limit at low
+rates. Against its best run, a ratio of 5 allows 11.1 µs per request, and the hub took 12.0 to 14.2.

@@ -12,7 +12,8 @@ DelayMs = Annotated[float, msgspec.Meta(ge=0, le=30)]
 
 class CascadeSettings(Section, frozen=True):
     client_poll_ms: Annotated[int, msgspec.Meta(ge=0, le=10)] = 5
-    """A tower reads a client whose requests overlap in batches at this interval. 0 reads each request at once."""
+    """A tower reads a client whose requests overlap in batches at this interval. 0 reads each request at once.
+    A slow tower model shortens the interval to as little as 3 ms."""
     batch_window_ms: DelayMs = 4.0
     """Minimum interval between a tower's escalation batches. It doubles while the link is out of credit."""
     local_margin_ms: ShortDelayMs = 8.0

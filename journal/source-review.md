@@ -51,3 +51,28 @@ The delta, link, sync and lab code was read line by line at the same time. The v
 - The checker's local percentile left out the slowest rows ([checker.md](checker.md)).
 - Left: the ledgers of folded IDs grow by one entry per tower restart, and each hub downloads the core's with every
   generation. At about 35 bytes an entry, 100 restarts of each of 9,000 towers would make that about 30 MB.
+
+## Reviewing the overload and batching changes
+
+The changes after `52b2f73` were read by a reviewer who wrote none of them.
+
+| Subject | Check | Result |
+| --- | --- | --- |
+| Unmapping library pages | `smaps_pte_entry` in `fs/proc/task_mmu.c` counts a swapped page as `Swap`, not as `Anonymous` | **Fixed** in `54b56e9`: `MADV_DONTNEED` could have discarded swapped relocations. `17f3722` removed the unmapping, which lowered the resident set but freed no memory |
+| Calibrating a hub model | It ran outside the loader's error handling | **Fixed** in `2f8c395`. One exception would have blocked the loading of all generations |
+| Refusing requests that are about to expire | A chunk is opened twice | The replay window admits each counter once, so no response nonce repeats |
+| Hub MLPs as convolutions | Compared with `Gemm` for 0 to 299 rows, and with NaN and infinite features | Logits differ by at most 6e-6, and a non-finite value stays in its row. The benchmark's peers use the same graph |
+
+These changes to the lab's method were judged by reading, without a rerun.
+
+| Change | Verdict |
+| --- | --- |
+| `avalanche_overload` uses a recurrent model at the avalanche's own load | Closer to the target's wording, but easier: a call has almost no fixed cost, and the load is 3.5 times lower. Accepted because `memory_bound_overload` keeps the old workload. Report both, and compare commits only within one |
+| Capacity is timed on the hub's CPUs, before and after the load | As strict: it takes the best batch size and the higher timing. It misses a change of CPU speed during the load |
+| More load processes; responses are read every 0.3 ms | As strict: the rates are unchanged, and latency still counts from the scheduled time |
+| Idle loops run in an idle cgroup, and in more scenarios | Accepted as a stated condition. Quotas and throttles still apply. A tower's own hardware does not poll |
+| The full-collection threshold grows with the towers in a process | Accepted. A process with one tower is unchanged |
+| The flood pins 53 towers to each CPU | Accepted. Faults, load and limits are unchanged, but tower quotas never throttle |
+| A tower waits only 30 ms while its heartbeats are unanswered | Not a change of method. The earlier fallback still counts as a miss |
+
+Rows three to six improve the lab's figures, not the product.

@@ -28,8 +28,8 @@ version 2 of the tower link needed no change to it.
 
 Not covered: outages of days, more than 22 towers, the HTTP API, ONNX imports, ONNX Runtime on a tower, 8-bit layers, a hub
 rate limit that stays active, a single-site core and CPU quotas. Neither the priority of escalations over sync nor fairness in an overload is
-judged. Twenty towers shared an address, so only two tower links were measured singly. The
-network's MTU was 60,000 bytes, so TCP links carried fewer headers than they would at 1,500.
+judged. Twenty towers shared an address, so only two tower links were measured singly. Before
+`0be4d60`, the network's MTU was 60,000 bytes, so TCP links carried fewer headers than they would at 1,500.
 
 ## Method
 
@@ -128,3 +128,50 @@ machines, and the hub was probably less overloaded in the second.
 The two towers with 2,000 decisions/s escalate more than the 1,215 rows/s that a link carries. The one on the slow hub went from
 36,629 `LINK_BUDGET` fallbacks to 460. In the 0.5 s before each of the 460, it sent at least 1,200 rows/s, as estimated from
 the client's latencies. The one on the healthy hub still reports its full link: 6,776 fallbacks before the fix, and 6,835 after.
+
+## The check of `0be4d60`
+
+The fault injector had been lost, so both schedules were rebuilt from the description above, and each was run once. They are
+not the same as before:
+
+- Ten machines had 26 cores. Twenty towers shared eight cores instead of four, and all records went to memory instead of disk.
+  Both changes favour the `deadline` check. No tower machine was less than 40% idle in any 2 s.
+- The MTU was 1,500 bytes. Tower links had a 10 ms round trip and 0.1% loss.
+- The mixed schedule took 355 s, with three rollbacks. After its power loss of everything, one core site, one machine of each
+  hub and five towers returned with an old, empty or corrupt disk.
+- The overload schedule took 150 s, with one import of a hub model alone, and a rollback during the avalanche while a hub machine
+  was down. The real-time process took 7.5 ms of every 10 ms.
+
+| | Mixed | Overload |
+| --- | --- | --- |
+| Decisions, all recomputed | 1,692,803 | 1,998,364 |
+| Late decisions | 1 | 3 |
+| Violations of the other checks | 0 | 0 |
+| Generations | 60 | 12 |
+| Deltas acknowledged, each in one receipt | 1,856 | 727 |
+| Of those, superseded | 87 | 452 |
+| Deltas refused as stale | 150 | 0 |
+| Highest budget ratio | 0.888 | 0.827 |
+| Slowest rollback | 1.7 s | 2.0 s |
+
+Both runs failed the `deadline` check. All 25 mutations of the mixed record were reported. Two stall recorders had written to one
+line of that record, which was split by hand; `record_stalls.py` now writes each line with one call.
+
+| Schedule | Late decisions | Evidence |
+| --- | --- | --- |
+| Mixed | 1 local answer, 25.8 ms | The recorder sent it 10.6 ms late despite its real-time priority. No stall was recorded then, but that machine had one exactly 120 s before and after. |
+| Overload | 3 `TIMEOUT` fallbacks of one frame, 60.1 ms | They overlap three recorded CPU stalls of 8.2 to 10.4 ms. |
+
+The twenty towers escalated about 7,000 rows/s during the avalanche:
+
+| Hub | On time | Lowest and highest tower |
+| --- | --- | --- |
+| Healthy | 99.96% | |
+| A quarter of each CPU for 31 s; one machine down for 6 s of those | 15.6% | 14% and 17% |
+| 1 to 2 s after the CPU fault | 100% | |
+| One machine paused | 99.92% | |
+| The 3 s after one machine was killed | 99.79% | |
+
+With all three slow machines up, these towers got 1,190 answers/s, where a quarter of their healthy rate is 1,770. The earlier
+runs were 30% and 53% on time, on other machines and with another injector and hub model. This check therefore cannot exclude a
+regression. [hub-overload.md](hub-overload.md) compares the old and the new hub under one CPU quota.

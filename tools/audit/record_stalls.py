@@ -22,7 +22,8 @@ def main() -> None:
         start_ns = time.monotonic_ns()
         time.sleep(INTERVAL_S)
         if (duration_ms := (time.monotonic_ns() - start_ns) / 1e6 - INTERVAL_S * 1000) > MIN_STALL_MS:
-            print(json.dumps({"event": "stall", "monotonic_ns": start_ns, "duration_ms": duration_ms}), flush=True)
+            event = {"event": "stall", "monotonic_ns": start_ns, "duration_ms": duration_ms}
+            os.write(1, f"{json.dumps(event)}\n".encode())  # One write, because all CPUs' recorders share a file.
 
 
 if __name__ == "__main__":

@@ -1,6 +1,6 @@
 # Alternating comparisons with earlier commits
 
-`12521a7` ran alternately with each earlier commit, three times each and without warm-up, on a 32-core AMD EPYC virtual machine.
+Each pair of commits ran alternately, three times each and without warm-up, on a 32-core AMD EPYC virtual machine.
 A cell lists every run in order. No run was discarded or repeated.
 
 ## Against `baseline` (`b010c17`)
@@ -32,9 +32,64 @@ Each commit ran its own lab. The send lag of `baseline` alone exceeds the 20 ms 
 generator's and not the product's. At 20,000 escalations a second the hub's batches are small, so its efficiency is far below
 that in `bench hub`.
 
-## Against `f4634a0`
+The same comparison for `85d7de6`, with at most 0.4 s of steal time per run:
 
-The benchmarks ran side by side, as [performance.md](../docs/performance.md) describes. The host was busy in four of the six runs.
+| Figure | `baseline` | `85d7de6` | Ratio of the medians |
+| --- | --- | --- | --- |
+| Escalations per hub CPU-second | 22,300; 22,900; 22,600 | 24,600; 25,400; 26,600 | 1.12 |
+| Cores of all towers | 3.37, 3.26, 3.29 | 3.35, 3.25, 3.05 | 0.99 |
+| Escalations on time | 99.60%, 99.57%, 99.58% | 99.989%, 99.988%, 99.987% | |
+| `local_deadline` fallbacks | 300, 75, 147 | 0, 3, 0 | |
+| `hub_overloaded` fallbacks | 0, 0, 0 | 5, 1, 8 | |
+| Local p99.9 | 9.8, 9.2, 9.6 ms | 6.8, 6.7, 6.6 ms | 0.70 |
+| Escalated p99.9 | 47.7, 48.2, 46.8 ms | 44.6, 44.7, 44.1 ms | 0.94 |
+| Violations, all `deadline` | 0, 4, 5 | 0, 0, 0 | |
+| Worst send lag of the load generator | 13.2, 19.2, 18.2 ms | 3.1, 3.6, 2.9 ms | |
+
+At this load `85d7de6` is no faster than `12521a7`. The towers' CPU gain of 8% did not recur: the ranges overlap.
+
+## `85d7de6` against `52b2f73`
+
+The hub and tower benchmarks ran side by side, as [performance.md](../docs/performance.md) describes. Only run 1 of `85d7de6` had
+a quiet host, so there is no quiet pair. The third runs, in bold, had similar steal time.
+
+| Figure | `52b2f73` | `85d7de6` |
+| --- | --- | --- |
+| Steal time of all CPUs, s | 21, 433, **116** | 0.4, 67, **124** |
+| Hub, 1 row: rows per CPU-second | 135,100; 66,500; **99,700** | 130,200; 132,700; **113,800** |
+| The same for mosec | 14,800; 14,900; **13,600** | 14,400; 11,800; **16,600** |
+| Ratio | 9.1, 4.5, **7.4** | 9.1, 11.2, **6.8** |
+| Ratio at mosec's rate | 3.7, 3.0, **3.5** | 3.7, 3.0, **3.0** |
+| Hub, 4 rows: rows per CPU-second | 274,800; 143,800; **219,800** | 259,500; 222,500; **224,200** |
+| The same for mosec | 50,800; 32,600; **46,400** | 71,200; 51,000; **49,500** |
+| Ratio | 5.4, 4.4, **4.7** | 3.6, 4.4, **4.5** |
+| Ratio at mosec's rate | 2.8, 1.6, **2.8** | 2.5, 2.4, **2.7** |
+| Small tower: cores | 0.110, 0.112, **0.112** | 0.103, 0.117, **0.098** |
+| Small tower: MB | 66.5, 66.6, **66.8** | 66.4, 66.5, **66.1** |
+| Small tower: misses | 0, 324, **4** | 0, 63, **0** |
+| Small tower: violations | 0, 49, **0** | 0, 13, **0** |
+| Dense tower, pinned: misses | 0.90%, 13.8%, **0.53%** | 0, 0, **0.68%** |
+| The same: violations | 630; 1,182; **9** | 0, 0, **16** |
+| The same: cores | 0.50, 0.60, **0.60** | 0.53, 0.55, **0.67** |
+| The same: MB | 317, 338, **310** | 324, 322, **337** |
+| Dense tower, unpinned: misses | 1.4%, 15.0%, **0.65%** | 0.008%, 0.29%, **0.95%** |
+| The same: violations | 508, 567, **34** | 0, 0, **29** |
+| The same: cores | 0.53, 0.60, **0.61** | 0.55, 0.59, **0.66** |
+| The same: MB | 322, 347, **316** | 305, 325, **321** |
+
+- These runs do not resolve a gain for the hub. Both medians of `85d7de6` lie within the range of `52b2f73`, whose first run is the
+  best of all six. [hub-datagram-cost.md](hub-datagram-cost.md) measures each change's few percent by finer alternation.
+- The median ratio at 4 rows fell from 4.7 to 4.4, because mosec was faster. Its best step had 55,000 requests/s on the quiet host,
+  and at most 37,000 in the other runs. It also uses the new convolution graph; that effect was not measured alone.
+- The dense tower's lower medians cannot be attributed to the shorter poll, because `52b2f73` had more steal time. In the third
+  pair, `85d7de6` had more misses and took about 10% more CPU.
+- `bench tower` counts violations without naming the promise, and they were not traced. The run on a quiet host had none.
+- The code of `bench merge`, `sync` and `core` is equal in both commits, so only `85d7de6` ran them, after the hub and the towers.
+  The core's commits are faster than those below, but had less steal time and fewer concurrent benchmarks.
+
+## `12521a7` against `f4634a0`
+
+All benchmarks ran at the same time, on disjoint CPU sets. The host was busy in four of the six runs.
 The comparable pair on a quiet host, in bold, is run 1 of `f4634a0` and run 2 of `12521a7`.
 
 | Figure | `f4634a0` | `12521a7` |

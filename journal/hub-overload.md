@@ -180,3 +180,10 @@ A worker on a CPU at full speed answers 3,000 to 3,150 rows/s, and the model alo
 | Shrink the limit in proportion to all late requests | A run with many stalls had batches of 10 ms, 55% goodput, 641 late decisions and no recovery. The stalls' own part in that is unknown. | One batch shrinks it by at most 2.4% |
 | A limit of 15 ms | 2,006 timeouts against 900 to 1,600, and no more goodput | 12 ms |
 | Report outcomes in this scenario, as the avalanche does | With this model and a starved core, the deltas were not folded within the settling time | No outcomes, as in the earlier scenario |
+
+## Two measures of capacity
+
+The target does not define capacity. All figures above use the model's rate, on which the full scenario reaches about 80%. After
+that miss, an independent reviewer judged the highest goodput over a sweep to be the more natural meaning, because the model's rate
+allows nothing for I/O or encryption. It is also the less strict one: it detects a collapse, such as the 2,340 rows/s without
+shedding, but not a constant overhead. [The results](../docs/results.md#overload) give both.

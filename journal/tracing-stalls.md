@@ -110,6 +110,9 @@ CPU clock and context switches, and a monitor recorded the kernel's count of mig
 All four changes concern the lab. Reading the code for blocking calls found one defect of the product: daemons wrote their log
 from the event loop, so a reader that stopped would have suspended every decision. No trace showed it.
 
+The full-size scenarios then had no late decision on this host. It is faster and had less steal time than the first, and the earlier
+commit did not run on it alone at full size, so the part of these changes in that result is unknown.
+
 ## Unexplained
 
 - A single process sometimes stops for 95 to 107 ms. That equals the `SCHED_RR` time slice, so the first guess was a load process
@@ -118,5 +121,6 @@ from the event loop, so a reader that stopped would have suspended every decisio
 - Once, every Python process blocked several times for 8 to 15 ms, including the idle loops, which make no blocking call. The kernel
   had compacted 140,000 pages in those minutes, so the guess was that it was moving the interpreter's shared pages. A forced
   compaction of 743,000 pages during a flood then caused no stall, so compaction stays enabled.
+- On the second host, all processes slow down for 15 to 30 ms at intervals of exactly 120 s.
 - In the overload's trace, towers lost 10 to 25 ms at a time to another program of the host, or to a CPU that did not execute
   although it reported no steal time.

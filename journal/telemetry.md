@@ -33,3 +33,16 @@ fleet the dashboard then showed 87% while the clients' running total was 85 to 8
 **A machine cut off from the core.** A tower stayed with any hub machine that accepted its reports, so a third of that
 hub's towers would have looked disconnected. A machine that cannot reach a site now answers "retry later", and the tower
 moves on.
+
+## Log lines over 4 KB
+
+The writer sent a line's first 4,096 bytes at once and queued the rest, so a kill between the two left half a line. Only
+`handler_failed` and `node_failed` (tracebacks) and events that quote an error have unbounded fields; the longest line in the
+logs of ordinary lab runs had 436 bytes. No event that the checker reads can be that long, but two readers were affected:
+
+- The lab discards an unfinished line at the end of a pipe, so it would have missed a `handler_failed` just before a kill.
+- In a file that is appended to across restarts (`2>>log.jsonl`, as `tools/audit` reads it), the next process's first line
+  would continue the fragment.
+
+Repairing each reader would leave the operator's own readers exposed. The writer now truncates the longest values in the
+middle, so that every line is one atomic write. The cost is the middle frames of a traceback over about 3,700 characters.

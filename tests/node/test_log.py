@@ -1,7 +1,10 @@
 import json
 import os
+import select
 import threading
 from itertools import pairwise
+
+import pytest
 
 from cellcascade.node.log import MAX_QUEUED_BYTES, LogWriter
 
@@ -11,6 +14,18 @@ def test_line_is_written_before_the_call_returns():
     with open(read_descriptor, "rb") as reader, open(write_descriptor, "wb"):
         LogWriter(write_descriptor).write_record({"event": "started"})
         assert json.loads(reader.readline())["event"] == "started"
+
+
+@pytest.mark.parametrize("text", ["x" * 4000, "x" * 100_000, '"\n' * 3000, "\0é€" * 3000], ids=len)
+def test_long_record_is_one_atomic_write_that_keeps_both_ends_of_its_values(text):
+    read_descriptor, write_descriptor = os.pipe2(os.O_NONBLOCK)
+    with open(read_descriptor, "rb"), open(write_descriptor, "wb"):
+        fields = {"event": "node_failed", "count": 3, "errors": [text], "traceback": f"first{text}last"}
+        LogWriter(write_descriptor).write_record(fields)
+        line = os.read(read_descriptor, select.PIPE_BUF)
+    record = json.loads(line)
+    assert line.endswith(b"\n") and (record["event"], record["count"]) == ("node_failed", 3)
+    assert record["traceback"].startswith(f"first{text[:100]}") and record["traceback"].endswith(f"{text[-100:]}last")
 
 
 def test_stopped_reader_does_not_block_and_every_line_is_written_or_counted():

@@ -14,6 +14,8 @@ import msgspec
 LogSink = Callable[[dict[str, Any]], None]
 
 MAX_QUEUED_BYTES = 1 << 20
+MAX_LINE_BYTES = select.PIPE_BUF
+"""A writable pipe accepts this much atomically and without blocking, so no kill or other writer splits a line."""
 
 
 class LogWriter:
@@ -37,11 +39,10 @@ class LogWriter:
                 return
             if self._dropped_count:
                 record["dropped_line_count"], self._dropped_count = self._dropped_count, 0
-            line = msgspec.json.encode(record, enc_hook=str) + b"\n"
+            line = _encode_line(record)
             if not self._queued_bytes and self._poller.poll(0):
-                self._write_bytes(line[: select.PIPE_BUF])  # A writable pipe accepts this much without blocking.
-                line = line[select.PIPE_BUF :]
-            if line:
+                self._write_bytes(line)
+            else:
                 self._queued_bytes += len(line)
                 self._executor.submit(self._write_queued, line)
 
@@ -53,6 +54,24 @@ class LogWriter:
     def _write_bytes(self, data: bytes) -> None:
         with contextlib.suppress(OSError):  # A full log disk does not stop the node.
             os.write(self._descriptor, data)
+
+
+def _encode_line(record: dict[str, Any]) -> bytes:
+    """Encode `record` in at most MAX_LINE_BYTES, by truncating its longest values."""
+    line = msgspec.json.encode(record, enc_hook=str)
+    for max_length in range(MAX_LINE_BYTES, 0, -128):
+        if len(line) < MAX_LINE_BYTES:
+            break
+        fields = {name: _truncate_value(value, max_length) for name, value in record.items()}
+        line = msgspec.json.encode(fields, enc_hook=str)
+    return line + b"\n"
+
+
+def _truncate_value(value: object, max_length: int) -> object:
+    """Keep both ends of a long value: a traceback ends with the exception, and an error message starts with it."""
+    if len(text := str(value)) <= max_length:
+        return value
+    return f"{text[: max_length // 2]} [truncated] {text[-max_length // 2 :]}"
 
 
 write_to_stderr = LogWriter(2).write_record

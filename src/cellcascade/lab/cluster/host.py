@@ -32,19 +32,14 @@ HUB_WEIGHT = 2
 """Relative to a tower process. Many towers depend on a hub machine, but a higher weight delays their decisions."""
 
 
-@dataclass
-class Host:
+@dataclass(frozen=True)
+class Host(HostServices):
     plan: Plan
-    paths: HostPaths
-    daemons: list[Daemon]
     relays: list[Shard]
     load_shards: list[Shard]
-    network: NetworkControl
     tracker: EventTracker
-    appender: FileAppender
     cpu_quotas: str
-    errors: list[str]
-    reserved_cpus: dict[str, list[int]]
+    daemons: list[Daemon]
 
     def record_fault(self, kind: str, node_ids: Sequence[str], start_ns: int, detail: str) -> None:
         """Add a fault or action that ends now to the history."""
@@ -92,33 +87,33 @@ async def open_host(plan: Plan, paths: HostPaths, cleanup: Cleanup) -> AsyncIter
         for relay in relays:
             await relay.receive_line()
         has_realtime_shards = all(os.sched_getscheduler(relay.process.pid) == os.SCHED_RR for relay in relays)
-        network = NetworkControl(relays, kernel)
-        services = HostServices(paths, cleanup, appender, network, handle_event, reserved_cpus, errors=[])
         processes = plan.list_processes(paths.host_index)
         # The daemons should match the agent on each CPU, but not at the price of delaying the shards.
         cgroups, cpu_quotas = _create_cgroups(
             processes, cleanup, len(cpus) if has_realtime_shards else BACKGROUND_WEIGHT
         )
-        daemons = [
-            Daemon(process, services, cgroups.get(process.name), getattr(plan.scenario.quotas, f"{process.role}_cores"))
-            for process in processes
-        ]
+        host = Host(
+            paths=paths,
+            cleanup=cleanup,
+            appender=appender,
+            network=NetworkControl(relays, kernel),
+            handle_event=handle_event,
+            reserved_cpus=reserved_cpus,
+            errors=[],
+            plan=plan,
+            relays=relays,
+            load_shards=load_shards,
+            tracker=tracker,
+            cpu_quotas=cpu_quotas,
+            daemons=[],
+        )
+        for process in processes:
+            node_cores = getattr(plan.scenario.quotas, f"{process.role}_cores")
+            host.daemons.append(Daemon(process, host, cgroups.get(process.name), node_cores))
         try:
-            yield Host(
-                plan,
-                paths,
-                daemons,
-                relays,
-                load_shards,
-                network,
-                tracker,
-                appender,
-                cpu_quotas,
-                services.errors,
-                reserved_cpus,
-            )
+            yield host
         finally:
-            await stop_daemons(daemons)
+            await stop_daemons(host.daemons)
         await asyncio.gather(*(shard.finish_output() for shard in relays + load_shards))
 
 

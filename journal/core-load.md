@@ -56,3 +56,18 @@ not show them: its batches are small, and its 0 to 23 duplicates a run come with
 | Move on after 1.5 s, and leave the poll pending for 6 s (chosen) | A late response counts and keeps its connection |
 
 At most two polls per site are pending. Without that limit, they would queue without bound for a small link budget.
+
+## Growth of the ledger
+
+Synthetic ledgers of 9,000 towers with 20, 60 and 260 boots each, two ranges a boot, gave the table in `docs/core.md`
+(one run each, on shared CPUs). The limits that they could reach:
+
+- etcd holds only a hash, and blobs travel in chunks, so neither bounds the size. Towers never fetch the ledger.
+- A hub's own ledger travels in one response of at most 64 MiB. With 300 towers and 260 boots it has 2.9 MB and decodes in 0.09 s.
+- Decoding holds the GIL. With weekly restarts of every tower, the pause passes the 4 s leader timeout before the end of
+  the fifth year. Leadership is not needed for safety, so that costs failovers, not a promise.
+
+Tried on the largest ledger (7.3 s, 940 MB): disabling the garbage collector during the decode gives 2.8 s; keeping each
+boot's ranges as `msgspec.Raw` gives 1.9 s and 380 MB with the same stored bytes. The second was not adopted, because hubs share the class
+and would no longer validate a peer's ranges on receipt. Dropping old boots is unsafe, because a hub that was cut off may resubmit
+a delta of any age. Reusing a boot ID after a restart is unsafe, because a tower with an old disk would repeat a delta ID.

@@ -50,7 +50,8 @@ The delta, link, sync and lab code was read line by line at the same time. The v
 - A restarted hub machine retried such a generation every second, in place of garbage collection.
 - The checker's local percentile left out the slowest rows ([checker.md](checker.md)).
 - Left: the ledgers of folded IDs grow by one entry per tower restart, and each hub downloads the core's with every
-  generation. At about 35 bytes an entry, 100 restarts of each of 9,000 towers would make that about 30 MB.
+  generation. At about 35 bytes an entry, 100 restarts of each of 9,000 towers would make that about 30 MB. It was
+  measured later ([core-load.md](core-load.md#growth-of-the-ledger)).
 
 ## Reviewing the overload and batching changes
 

@@ -91,3 +91,19 @@ transfer, which `hub_peak` and `rollout_storm` do with fewer processes.
 At full size on 32 cores, that workload first gave 99.61% and 350 deadline violations. With idle core nodes, a hub weight of 2
 and 20 CPUs reserved for towers, two seeds gave 100% and 99.998% and no violation. The first run also had about 9% steal against
 0 to 5% in the second, so the placement does not get all of the credit.
+
+## Quotas on cgroup v2
+
+The development kernel has cgroup v1, so the v2 code had run only against mock files. It then ran on Debian's Linux 6.1 and
+systemd 252 under QEMU's software emulation: one busy process, each quota for 2 s, then the clean-up process. Emulation says
+nothing about latency, and no whole scenario ran there.
+
+| Caller | Result |
+| --- | --- |
+| Root or a user, below a writable group that delegates `cpu` | Quotas of 0.25, 0.02, 0.5, none, 2 and 0.1 cores, set in that order, gave 0.24-0.25, 0.015-0.025, 0.50, 1.0, 1.0 and 0.10. The process was killed and its groups were removed. |
+| Root, before any unit has asked systemd for `cpu`; a user outside a delegated group; a container's root group | No quotas, with the reason. It named no remedy, and now does. |
+| A container's root group after `echo +cpu > cgroup.subtree_control` | **Bug.** The group has processes, so it becomes `domain threaded` and its children are invalid. `mkdir` succeeds, and idle polling then raised `EOPNOTSUPP`. Such a group is now skipped. |
+| The generated tower unit | Starts and stops cleanly. `cpu.max` is `10000 10000`, and the kernel throttled 363 of 1,877 periods. |
+
+The lab could enable `cpu` at the root itself, or move a container's processes into a leaf. Both changes would outlive the run and
+affect other processes, so `docs/lab.md` gives the commands instead. Each was run in the same guest.

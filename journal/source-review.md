@@ -18,7 +18,7 @@ Sources: man-pages 6.03, and `vfs.rst`, `sched-bwc.rst` and `cgroup-v2.rst` of L
 | `recvmmsg`: `MSG_WAITFORONE`, a broken timeout. `sendmmsg`: partial sends, at most 1,024 messages | Passes no timeout, and continues after a partial send | Matches |
 | `SIOCGSTAMP` must not be mixed with `SO_TIMESTAMPNS` | They are on different sockets | Matches |
 | cgroup v1 refuses a quota above an ancestor's | Raised `EINVAL`, which would end a lab run in a limited container | **Fixed** |
-| cgroup v2: no internal processes; a migration needs the common ancestor's `cgroup.procs`; burst at most the quota | Uses an ancestor that delegates `cpu`, and checks that file | Matches, by reading only. systemd's `CGROUP_DELEGATION.md` reserves such a group for systemd; the lab accepts that for the length of a run |
+| cgroup v2: no internal processes; a migration needs the common ancestor's `cgroup.procs`; burst at most the quota | Uses an ancestor that delegates `cpu`, and checks that file | Matches; a later run found one bug ([lab-scheduling.md](lab-scheduling.md#quotas-on-cgroup-v2)). systemd's `CGROUP_DELEGATION.md` reserves such a group for systemd; the lab accepts that for the length of a run |
 
 ## systemd
 

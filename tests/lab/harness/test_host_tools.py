@@ -47,6 +47,14 @@ def test_v2_without_delegation_gives_the_reason(tmp_path, user_service):
         create_run_cgroup(tmp_path)
 
 
+def test_v2_group_that_has_processes_and_delegates_cpu_is_skipped(tmp_path, user_service):
+    for path, group_type in ((user_service, "domain"), (user_service / "app.slice/terminal.scope", "domain threaded")):
+        (path / "cgroup.procs").touch()
+        (path / "cgroup.subtree_control").write_text("cpu\n")
+        (path / "cgroup.type").write_text(f"{group_type}\n")
+    assert create_run_cgroup(tmp_path).path.parent == user_service
+
+
 @pytest.fixture
 def cgroup():
     try:

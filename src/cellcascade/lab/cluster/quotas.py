@@ -79,9 +79,19 @@ def create_run_cgroup(proc_directory: Path = Path("/proc/self")) -> Cgroup:
         return own.create_child(name)
     # A v2 group with processes cannot have children with controllers, so the parent is usually an ancestor.
     for path in (own.path, *own.path.parents):
-        if _delegates_cpu(path) and os.access(path, os.W_OK) and os.access(path / "cgroup.procs", os.W_OK):
+        if _delegates_cpu(path) and _accepts_children(path):
             return Cgroup(path, 2).create_child(name)
-    raise PermissionError(f"no writable cgroup at or above {own.path} delegates the cpu controller")
+    raise PermissionError(
+        f"no writable domain cgroup at or above {own.path} delegates the cpu controller; "
+        "prefix the command with `systemd-run --user --scope -p Delegate=cpu` (as root, without `--user`)"
+    )
+
+
+def _accepts_children(path: Path) -> bool:
+    """A group with processes that delegates the cpu controller is "domain threaded": no process can join a child."""
+    type_path = path / "cgroup.type"
+    is_domain = not type_path.exists() or type_path.read_text() == "domain\n"  # The root has no type.
+    return is_domain and os.access(path, os.W_OK) and os.access(path / "cgroup.procs", os.W_OK)
 
 
 def _delegates_cpu(path: Path) -> bool:

@@ -64,7 +64,8 @@ def _format_status(core: CoreStatus, summary: FleetSummary) -> str:
     facts = {
         "Leader": core.leader_id,
         "Release": release + (" (paused)" if core.paused else ""),
-        "Towers": f"{towers.connected_count:,} of {towers.tower_count:,} connected; {_format_generations(towers)}",
+        "Towers": f"{towers.connected_count:,} of {towers.tower_count:,} connected"
+        + (f"; {_format_generations(towers)}" if towers.generation_counts else ""),
         "Decisions": f"{traffic.decisions_per_s:,.0f}/s",
         "Low confidence": format_share(traffic.low_confidence_share, 1),
         "On time": format_share(traffic.on_time_share, 2),

@@ -16,7 +16,7 @@ class DeltaService:
         self.store = DeltaStore(context)
         self.replica = DeltaReplica(context, transport, router, view, self.store)
         self._submitter = DeltaSubmitter(context, transport, view, self.store, self.replica)
-        self._admission = DeltaAdmission(context, router, view, self.store, self.replica, self._submitter.refusals)
+        DeltaAdmission(context, router, view, self.store, self.replica, self._submitter.refusals)  # Adds its handlers.
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:

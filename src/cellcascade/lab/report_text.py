@@ -26,13 +26,13 @@ def format_summary(report: Report) -> dict[str, str]:
         f"worst second {_format_figure(report.worst_second_on_time_escalation_share, '.2%')}), "
         f"{_format_figure(report.escalations_per_hub_cpu_second, ',.0f')} per hub CPU-second",
         "Fallbacks": fallbacks or "none",
-        "Latency p99.9": f"local {_format_figure(report.local_p999_ms, '.1f')} ms, "
-        f"escalated {_format_figure(report.escalated_p999_ms, '.1f')} ms "
+        "Latency p99.9": f"local {_format_figure(report.local_p999_ms, '.1f', ' ms')}, "
+        f"escalated {_format_figure(report.escalated_p999_ms, '.1f', ' ms')} "
         f"(worst send lag {report.max_send_lag_ms:.1f} ms)",
         "Link budget use": f"{report.max_link_budget_ratio:.1%} in the fullest 10 s window",
         "Generations": f"{report.generation_count}, longest rollout "
-        f"{_format_figure(report.max_rollout_seconds, '.1f')} s, "
-        f"longest rollback {_format_figure(report.max_rollback_seconds, '.1f')} s",
+        f"{_format_figure(report.max_rollout_seconds, '.1f', ' s')}, "
+        f"longest rollback {_format_figure(report.max_rollback_seconds, '.1f', ' s')}",
         "Deltas": f"{report.deltas_acknowledged:,} acknowledged, {report.deltas_folded:,} folded, "
         f"{report.deltas_refused:,} refused",
         "Log loss": _format_pair(report.log_loss.tower_only, report.log_loss.cascade),
@@ -53,5 +53,5 @@ def _format_pair(tower_only: float | None, cascade: float | None) -> str:
     return f"tower only {_format_figure(tower_only, '.4f')}, cascade {_format_figure(cascade, '.4f')}"
 
 
-def _format_figure(value: float | None, format_spec: str = ".3f") -> str:
-    return "n/a" if value is None else format(value, format_spec)
+def _format_figure(value: float | None, format_spec: str = ".3f", unit: str = "") -> str:
+    return "n/a" if value is None else format(value, format_spec) + unit

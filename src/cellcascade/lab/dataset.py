@@ -42,7 +42,7 @@ def load_dataset(traces_directory: Path | None, csv_path: Path | None, seed: int
 def _split_csv_rows(rows: LabelledRows) -> Dataset:
     """Hold out the last fifth of each decision type. A random split of correlated rows would overstate quality."""
     heads, is_held_out = [], np.zeros(len(rows), bool)
-    for decision_type in map(DecisionType, np.unique(rows.decision_types)):
+    for decision_type in map(DecisionType, np.unique(rows.decision_types).tolist()):
         indexes = np.flatnonzero(rows.decision_types == decision_type)
         if len(indexes) < _MIN_CSV_ROWS_PER_TYPE:
             raise InputError(f"training needs {_MIN_CSV_ROWS_PER_TYPE} {decision_type.label} rows; got {len(indexes)}")

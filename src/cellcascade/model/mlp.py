@@ -31,7 +31,8 @@ def create_mlp(
     """Return a model with random weights. `widths` is the feature count followed by the hidden layers' widths."""
     generator = np.random.default_rng(seed)
     logit_count = sum(head.class_count for head in heads)
-    layers, tables = {}, {}
+    layers: dict[str, Floats] = {}
+    tables = {}
     for index, shape in enumerate(itertools.pairwise([*widths, logit_count])):
         variance = (2 if index < len(widths) - 1 else 0.5) / shape[0]
         layers[f"layer{index}.weight"] = generator.standard_normal(shape, np.float32) * math.sqrt(variance)

@@ -229,6 +229,6 @@ class TowerHistory:
         if len(rows := np.flatnonzero(mask)):
             first_s, last_s = self._scheduled_s[rows[[0, -1]]]
             message = (
-                f"{self._tower_id}: {len(rows)} rows from {first_s:.3f} to {last_s:.3f} s: {describe_row(rows[0])}"
+                f"{self._tower_id}: {len(rows)} rows from {first_s:.3f} to {last_s:.3f} s: {describe_row(int(rows[0]))}"
             )
             self.violations.add_violation(promise, message, len(rows))

@@ -3,6 +3,7 @@
 import argparse
 import asyncio
 import fcntl
+import functools
 import os
 import resource
 import signal
@@ -59,7 +60,9 @@ def run_daemon(role_name: str, description: str, arguments: list[str]) -> None:
 
 
 def _create_parser(role: Role, description: str) -> argparse.ArgumentParser:
-    parser = argparse.ArgumentParser(f"cellcascade {role}", description=description)
+    # To find the terminal's width, argparse would import shutil and with it two compression libraries.
+    formatter = functools.partial(argparse.HelpFormatter, width=80)
+    parser = argparse.ArgumentParser(f"cellcascade {role}", description=description, formatter_class=formatter)
     parser.add_argument("--fleet", type=Path, required=True, help="the fleet file; changes apply without a restart")
     parser.add_argument("--id", action="append", required=True, help="the node's ID in the fleet file")
     parser.add_argument("--data", type=Path, required=True, help="the node stores its data in DATA/ID")

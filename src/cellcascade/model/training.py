@@ -41,13 +41,18 @@ def draw_random_integers(random: Random, count: int) -> NDArray[np.int64]:
     return np.frombuffer(random.randbytes(8 * count), np.int64) & np.iinfo(np.int64).max
 
 
+def draw_permutation(random: Random, count: int) -> NDArray[np.intp]:
+    """The code of the default, vectorized sort would add 0.3 MB to a tower."""
+    return draw_random_integers(random, count).argsort(kind="stable")
+
+
 def draw_batches(rows: LabelledRows, batch_rows: int, step_count: int, seed: int) -> Iterator[LabelledRows]:
     """Yield `step_count` batches of nearly equal size, shuffling `rows` before each pass."""
     random = Random(seed)
     batches_per_epoch = math.ceil(len(rows) / batch_rows)
     for step in range(step_count):
         if step % batches_per_epoch == 0:
-            order = draw_random_integers(random, len(rows)).argsort()
+            order = draw_permutation(random, len(rows))
         yield select_rows(rows, order[step % batches_per_epoch :: batches_per_epoch])
 
 

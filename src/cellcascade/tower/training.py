@@ -15,7 +15,13 @@ from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest
 from cellcascade.model.rows import allocate_rows, check_rows, concatenate_rows, select_rows
 from cellcascade.model.spec import LabelledRows, Model
-from cellcascade.model.training import compute_update, draw_batches, draw_random_integers, select_trainer
+from cellcascade.model.training import (
+    compute_update,
+    draw_batches,
+    draw_permutation,
+    draw_random_integers,
+    select_trainer,
+)
 from cellcascade.node.context import NodeContext
 
 _SLICE_CPU_S = 0.001
@@ -45,7 +51,7 @@ class OutcomeReservoir:
         if self._pending:
             self._sample_pending_rows()
         row_count = min(self.added_count, len(self._rows))
-        return select_rows(self._rows, draw_random_integers(self._random, row_count).argsort())
+        return select_rows(self._rows, draw_permutation(self._random, row_count))
 
     def _sample_pending_rows(self) -> None:
         rows, capacity = concatenate_rows(self._pending), len(self._rows)

@@ -7,8 +7,7 @@ from cellcascade.generation.model_store import save_model
 from cellcascade.hub.datagram_batch import DatagramBatchSocket
 from cellcascade.hub.worker import ModelLoader, Worker
 from cellcascade.hub.worker_messages import UpdateSessions
-from cellcascade.link.envelope import FIRST_WORKER_CHANNEL, HEADER, derive_ciphers, open_responses
-from cellcascade.link.session_table import SessionUpdate
+from cellcascade.link.envelope import FIRST_WORKER_CHANNEL, HEADER, SessionUpdate, derive_ciphers, open_responses
 from cellcascade.storage.blob_store import BlobStore
 from cellcascade.storage.file_disk import FileDisk
 from tests.cascade.support import (

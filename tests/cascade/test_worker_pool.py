@@ -14,8 +14,7 @@ import pytest
 from cellcascade.client_protocol import FallbackReason
 from cellcascade.generation.model_store import save_model
 from cellcascade.hub.worker_pool import WorkerPool
-from cellcascade.link.envelope import FIRST_WORKER_CHANNEL, HEADER, derive_ciphers
-from cellcascade.link.session_table import SessionUpdate
+from cellcascade.link.envelope import FIRST_WORKER_CHANNEL, HEADER, SessionUpdate, derive_ciphers
 from cellcascade.storage.blob_store import BlobStore
 from cellcascade.storage.file_disk import FileDisk
 from tests.cascade.support import (

@@ -1,7 +1,7 @@
 import pytest
 
+from cellcascade.link.envelope import REPLAY_WINDOW_SIZE, SessionTable, SessionUpdate
 from cellcascade.link.key_exchange import KeyGrant
-from cellcascade.link.session_table import REPLAY_WINDOW_SIZE, SessionTable, SessionUpdate
 from cellcascade.link.tower_session import TowerSession
 
 HUB_CREATED_S = 5000.0

@@ -7,10 +7,9 @@ import pytest
 
 from cellcascade.config.links import LinkSettings
 from cellcascade.link.budget import TrafficClass
-from cellcascade.link.envelope import ENVELOPE_BYTES, FIRST_WORKER_CHANNEL
+from cellcascade.link.envelope import ENVELOPE_BYTES, FIRST_WORKER_CHANNEL, SessionTable, SessionUpdate
 from cellcascade.link.exchanges import ExchangeTable
 from cellcascade.link.key_exchange import KeyGrant
-from cellcascade.link.session_table import SessionTable, SessionUpdate
 from cellcascade.link.tower_session import MachineState, TowerSession
 
 NOW_S = 100.0

@@ -7,10 +7,9 @@ import pytest
 
 from cellcascade.config.fleet import Hub, HubMachine
 from cellcascade.config.links import LinkSettings
-from cellcascade.link.envelope import FIRST_WORKER_CHANNEL
+from cellcascade.link.envelope import FIRST_WORKER_CHANNEL, SessionTable
 from cellcascade.link.frames import CHUNK_BYTES
 from cellcascade.link.rpc import RejectedError, RetryLaterError, UnreachableError
-from cellcascade.link.session_table import SessionTable
 from cellcascade.link.sockets import bind_socket
 from cellcascade.link.tower_budget import compute_handshake_bytes
 from tests.link.network import BULK_ECHO, ECHO, EchoRequest, EchoResponse, allocate_host

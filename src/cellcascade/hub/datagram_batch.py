@@ -2,20 +2,19 @@
 
 import ctypes
 import errno
+import mmap
 import os
 import select
 import socket
-import sys
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from itertools import accumulate
 
 import numpy as np
-from numpy.typing import NDArray
-
-from cellcascade.link.byte_table import ByteTable
 
 MAX_BATCH_DATAGRAMS = 1024
 
+_CHUNK_DATAGRAMS = 64
+"""The datagrams of one system call. Their buffers stay in the CPU cache, which those of a whole batch would not."""
 _ADDRESS_BYTES = 16  # struct sockaddr_in
 _IOVEC = np.dtype([("base", np.uintp), ("size", np.uintp)], align=True)
 _MSGHDR = np.dtype(
@@ -38,15 +37,21 @@ _libc.sendmmsg.argtypes = [ctypes.c_int, ctypes.c_void_p, ctypes.c_uint, ctypes.
 
 
 class _MessageVector:
-    """An array of MAX_BATCH_DATAGRAMS struct mmsghdr, each with one iovec."""
+    """An array of struct mmsghdr, each with one iovec into `buffer`."""
 
-    def __init__(self) -> None:
-        messages, iovecs = np.zeros(MAX_BATCH_DATAGRAMS, _MMSGHDR), np.zeros(MAX_BATCH_DATAGRAMS, _IOVEC)
+    def __init__(self, count: int, max_datagram_bytes: int) -> None:
+        # A slice of an mmap is a bytes object, which saves a conversion for each datagram.
+        self.buffer = mmap.mmap(-1, count * max_datagram_bytes, mmap.MAP_PRIVATE)
+        self.buffer_pointer: int = np.frombuffer(self.buffer, np.uint8).ctypes.data
+        self.offsets = list(range(0, len(self.buffer), max_datagram_bytes))
+        messages, iovecs = np.zeros(count, _MMSGHDR), np.zeros(count, _IOVEC)
         self.pointer: int = messages.ctypes.data
         self.data_pointers, self.data_sizes = iovecs["base"], iovecs["size"]
         self.address_pointers, self.transferred_sizes = messages["header"]["name"], messages["size"]
+        self.data_pointers[:] = self.buffer_pointer + np.array(self.offsets)
+        self.data_sizes[:] = max_datagram_bytes
         messages["header"]["name_size"] = _ADDRESS_BYTES
-        messages["header"]["iovecs"] = _compute_row_pointers(iovecs)
+        messages["header"]["iovecs"] = iovecs.ctypes.data + _IOVEC.itemsize * np.arange(count)
         messages["header"]["iovec_count"] = 1
 
 
@@ -54,40 +59,46 @@ class DatagramBatchSocket:
     def __init__(self, udp_socket: socket.socket, max_datagram_bytes: int) -> None:
         assert udp_socket.family == socket.AF_INET
         self._socket = udp_socket
-        self._addresses = np.zeros((MAX_BATCH_DATAGRAMS, _ADDRESS_BYTES), np.uint8)
-        self._received_data = np.zeros((MAX_BATCH_DATAGRAMS, max_datagram_bytes), np.uint8)
-        self._requests, self._replies = _MessageVector(), _MessageVector()
-        self._requests.address_pointers[:] = _compute_row_pointers(self._addresses)
-        self._requests.data_pointers[:] = _compute_row_pointers(self._received_data)
-        self._requests.data_sizes[:] = max_datagram_bytes
+        self._addresses = np.zeros(MAX_BATCH_DATAGRAMS * _ADDRESS_BYTES, np.uint8)
+        self._address_pointers = self._addresses.ctypes.data + _ADDRESS_BYTES * np.arange(
+            MAX_BATCH_DATAGRAMS, dtype=np.uintp
+        )
+        self._requests = _MessageVector(_CHUNK_DATAGRAMS, max_datagram_bytes)
+        self._replies = _MessageVector(MAX_BATCH_DATAGRAMS, max_datagram_bytes)
+        self.batch_fill_ratio = 0.0
+        """The datagram count of the last batch, divided by MAX_BATCH_DATAGRAMS."""
 
     def wait_until_readable(self) -> None:
         select.select([self._socket], [], [])
 
-    def receive_batch(self) -> ByteTable:
-        """Return the queued datagrams without blocking. A long one is truncated, and the next call overwrites all."""
-        requests = self._requests
-        count = _libc.recvmmsg(self._socket.fileno(), requests.pointer, MAX_BATCH_DATAGRAMS, socket.MSG_DONTWAIT, None)
-        if count < 0:
-            if (code := ctypes.get_errno()) != errno.EAGAIN:
-                raise OSError(code, f"recvmmsg failed: {os.strerror(code)}")
-            count = 0
-        return ByteTable(self._received_data[:count], requests.transferred_sizes[:count].astype(np.intp))
+    def receive_batch(self) -> Iterator[list[bytes]]:
+        """Yield the queued datagrams in chunks, without blocking. A long datagram is truncated."""
+        requests, buffer, descriptor = self._requests, self._requests.buffer, self._socket.fileno()
+        self.batch_fill_ratio = 0.0
+        for start in range(0, MAX_BATCH_DATAGRAMS, _CHUNK_DATAGRAMS):
+            requests.address_pointers[:] = self._address_pointers[start : start + _CHUNK_DATAGRAMS]
+            count = _libc.recvmmsg(descriptor, requests.pointer, _CHUNK_DATAGRAMS, socket.MSG_DONTWAIT, None)
+            if count < 0:
+                if (code := ctypes.get_errno()) != errno.EAGAIN:
+                    raise OSError(code, f"recvmmsg failed: {os.strerror(code)}")
+                return
+            self.batch_fill_ratio = (start + count) / MAX_BATCH_DATAGRAMS
+            sizes = requests.transferred_sizes[:count].tolist()
+            yield [buffer[offset : offset + size] for offset, size in zip(requests.offsets, sizes, strict=False)]
+            if count < _CHUNK_DATAGRAMS:
+                return
 
-    def send_replies(self, indices: NDArray[np.intp], datagrams: Sequence[bytes]) -> None:
+    def send_replies(self, indices: Sequence[int], datagrams: Sequence[bytes]) -> None:
         """Send each of `datagrams` to the sender at its index in the last received batch. Drop those that fail."""
         replies, count = self._replies, len(datagrams)
-        data, sizes = ctypes.c_char_p(b"".join(datagrams)), list(map(len, datagrams))
+        data, sizes = b"".join(datagrams), list(map(len, datagrams))
+        replies.buffer[: len(data)] = data
         replies.data_sizes[:count] = sizes
-        replies.data_pointers[:count] = list(accumulate(sizes, initial=int.from_bytes(data, sys.byteorder)))[:count]
-        replies.address_pointers[:count] = self._requests.address_pointers[indices]
+        replies.data_pointers[:count] = list(accumulate(sizes, initial=replies.buffer_pointer))[:count]
+        replies.address_pointers[:count] = self._address_pointers.take(indices)
         sent_count = 0
         while sent_count < count:
             pointer = replies.pointer + sent_count * _MMSGHDR.itemsize
             sent_count += max(
                 1, _libc.sendmmsg(self._socket.fileno(), pointer, count - sent_count, socket.MSG_DONTWAIT)
             )
-
-
-def _compute_row_pointers(array: NDArray[np.generic]) -> NDArray[np.uintp]:
-    return array.ctypes.data + array.strides[0] * np.arange(len(array), dtype=np.uintp)

@@ -11,14 +11,7 @@ from cellcascade.config.cascade import CascadeSettings
 from cellcascade.escalation_protocol import FORMAT_VERSION, GENERATION_KEY, REQUEST_HEADER, RESPONSE_STATUS
 from cellcascade.hub.model_cost import CostEstimator, ModelCost
 from cellcascade.hub.rate_controller import RateController
-from cellcascade.hub.request_batch import (
-    GenerationRows,
-    RowSelection,
-    decode_requests,
-    encode_refusals,
-    encode_responses,
-)
-from cellcascade.link.byte_table import ByteTable, build_table
+from cellcascade.hub.request_batch import GenerationRows, RequestBatch, RowSelection
 from cellcascade.model.served_model import ServedModel
 
 _SMALL_BATCH_S = 0.001
@@ -36,8 +29,6 @@ _USAGE_TIME_CONSTANT_S = 10.0
 _USAGE_DECAY_INTERVAL_S = 0.1
 
 _SlicePart = tuple[GenerationRows, RowSelection]
-_TowerLister = Callable[[], list[str]]
-"""Returns the sender of each request. Only an overloaded worker needs them."""
 
 
 class EscalationEngine:
@@ -79,24 +70,28 @@ class EscalationEngine:
         self.min_lifetime_s = _LIFETIME_FACTOR * min(duration_s, self._previous_duration_s)
         self._previous_duration_s, self._overhead_s = duration_s, duration_s - self._compute_s
 
+    def create_batch(self) -> RequestBatch:
+        return RequestBatch(self._models)
+
     def answer_requests(self, payloads: Sequence[bytes], get_tower_id: Callable[[int], str]) -> list[bytes]:
-        """The form of `answer_batch` for separate payloads. `get_tower_id` maps a payload's index to its sender."""
-        requests = build_table(payloads, REQUEST_HEADER.size)
-        return self.answer_batch(requests, lambda: list(map(get_tower_id, range(len(payloads))))).list_strings()
+        batch = self.create_batch()
+        batch.add_requests(payloads)
+        return self.answer_batch(batch, get_tower_id)
 
-    def refuse_requests(self, requests: ByteTable) -> ByteTable:
-        """Return the responses to `requests`, which expire within `min_lifetime_s`."""
-        return encode_refusals(requests, self._pack_status(FallbackReason.HUB_OVERLOADED))
+    def refuse_requests(self, payloads: Sequence[bytes]) -> list[bytes]:
+        """Return the responses to `payloads`, which expire within `min_lifetime_s`."""
+        status = self._pack_status(FallbackReason.HUB_OVERLOADED)
+        return [payload[: REQUEST_HEADER.size] + status for payload in payloads]
 
-    def answer_batch(self, requests: ByteTable, list_tower_ids: _TowerLister, late_count: int = 0) -> ByteTable:
-        """Return one response for each of `requests`.
+    def answer_batch(self, batch: RequestBatch, get_tower_id: Callable[[int], str], late_count: int = 0) -> list[bytes]:
+        """Return one response for each request of `batch`. `get_tower_id` maps a request's index to its sender.
 
         `late_count` further requests were expired or refused; they count as load.
         """
-        request_count, groups = len(requests.sizes), decode_requests(requests, self._models)
+        request_count, groups = len(batch.headers), batch.decode_rows()
         row_count = sum([len(group.features) for group in groups])
         start_s, limit_s = self._get_time_s(), self._limit_share * self.settings.hub_batch_limit_ms / 1e3
-        answered_count = self._compute_rows(groups, row_count, limit_s, list_tower_ids)
+        answered_count = self._compute_rows(groups, row_count, limit_s, get_tower_id)
         now_s = self._get_time_s()
         self._compute_s = now_s - start_s
         self.answered_row_count += answered_count
@@ -110,9 +105,9 @@ class EscalationEngine:
             load *= 1 + late_count / max(request_count, 1)
             self._adjust_limit_share(late_count / max(late_count + request_count, 1))
         if self._rate_controller.record_batch(load, request_count, now_s) and answered_count and duration_s:
-            tower_count = len(set(list_tower_ids()))
+            tower_count = len(set(map(get_tower_id, range(request_count))))
             self._rate_controller.activate_limit(answered_count / duration_s / tower_count, now_s)
-        return encode_responses(requests, groups, self._pack_status(reason))
+        return batch.encode_responses(groups, self._pack_status(reason))
 
     def _pack_status(self, reason: FallbackReason) -> bytes:
         return RESPONSE_STATUS.pack(
@@ -124,7 +119,7 @@ class EscalationEngine:
         self._limit_share = min(max(share, _MIN_LIMIT_SHARE), 1)
 
     def _compute_rows(
-        self, groups: list[GenerationRows], row_count: int, limit_s: float, list_tower_ids: _TowerLister
+        self, groups: list[GenerationRows], row_count: int, limit_s: float, get_tower_id: Callable[[int], str]
     ) -> int:
         """Return how many of the `row_count` rows of `groups` were computed."""
         parts: list[_SlicePart] = [(group, slice(None)) for group in groups if len(group.features)]
@@ -134,7 +129,7 @@ class EscalationEngine:
         cost = self.costs.predict_cost(groups, row_count)
         limit_s = max(limit_s, cost.fixed_s + _MIN_ROW_TIME_SHARE * limit_s)
         if row_count > cost.count_rows(limit_s):
-            return self._compute_until_limit(groups, cost, limit_s, list_tower_ids())
+            return self._compute_until_limit(groups, cost, limit_s, get_tower_id)
         self.costs.record_duration(cost, row_count, self._compute_slice(parts))
         return row_count
 
@@ -148,12 +143,11 @@ class EscalationEngine:
         return elapsed_s
 
     def _compute_until_limit(
-        self, groups: list[GenerationRows], cost: ModelCost, limit_s: float, sender_ids: list[str]
+        self, groups: list[GenerationRows], cost: ModelCost, limit_s: float, get_tower_id: Callable[[int], str]
     ) -> int:
         """Compute rows in fair order for about `limit_s`, and return how many were computed."""
-        counts = np.array([group.row_counts for group in groups])
-        nonempty = counts.nonzero()
-        tower_ids, row_counts = [sender_ids[index] for index in nonempty[1].tolist()], counts[nonempty].tolist()
+        tower_ids = [get_tower_id(index) for group in groups for index in group.request_indices]
+        row_counts = [count for group in groups for count in group.row_counts]
         order = self._order_rows(tower_ids, row_counts)
         computed_count, slice_rows, end_s = 0, max(cost.count_rows(limit_s), 1), self._get_time_s() + limit_s
         while True:
@@ -168,9 +162,9 @@ class EscalationEngine:
         answered_counts = np.bincount(request_of_row[order[:computed_count]], minlength=len(row_counts)).tolist()
         for tower_id, count in zip(tower_ids, answered_counts, strict=True):
             self._usage[tower_id] = self._usage.get(tower_id, 0) + count
-        counts[nonempty] = answered_counts
-        for group, group_counts in zip(groups, counts, strict=True):
-            group.answered_counts = group_counts
+        for group in groups:
+            group.answered_counts = answered_counts[: len(group.row_counts)]
+            del answered_counts[: len(group.row_counts)]
         return computed_count
 
     def _order_rows(self, tower_ids: list[str], row_counts: list[int]) -> NDArray[np.intp]:

@@ -1,48 +1,61 @@
-"""Decodes a batch of escalation requests into the rows of each generation, and encodes the responses.
+"""Decodes a batch of escalation requests into one table of rows for each generation."""
 
-Each step is one NumPy call for the whole batch: there is no object for a request or a row.
-"""
-
-from collections.abc import Mapping, Sequence
-from functools import lru_cache
+from collections import defaultdict
+from collections.abc import Iterable, Mapping, Sequence
+from io import BytesIO
+from itertools import compress
 
 import numpy as np
 from numpy.typing import NDArray
 
 from cellcascade.client_protocol import FallbackReason
-from cellcascade.escalation_protocol import GENERATION_KEY, REQUEST_HEADER, RESPONSE_HEADER, RESPONSE_STATUS
-from cellcascade.link.byte_table import ByteTable, build_prefix_mask
-from cellcascade.link.sockets import MAX_DATAGRAM_BYTES
+from cellcascade.escalation_protocol import GENERATION_KEY, REQUEST_HEADER, RESPONSE_STATUS
 from cellcascade.model.served_model import ServedModel
 
 _CALL_ROWS = 256
 """With more rows in one model call, the activations no longer fit the CPU cache."""
-_STATUS_COLUMNS = slice(REQUEST_HEADER.size, RESPONSE_HEADER.size)
+_KEY, _HEADER, _BODY = slice(GENERATION_KEY.size), slice(REQUEST_HEADER.size), slice(REQUEST_HEADER.size, None)
 _UNAVAILABLE_STATUS = RESPONSE_STATUS.pack(FallbackReason.GENERATION_UNAVAILABLE, 0)
 
 RowSelection = slice | NDArray[np.intp]
 
 
+class _GenerationRequests:
+    """The encoded rows of the requests for one generation."""
+
+    def __init__(self, model: ServedModel) -> None:
+        self.model = model
+        self.row_bytes = 1 + 4 * model.feature_count
+        self.request_indices: list[int] = []
+        self.row_counts: list[int] = []
+        self.chunks: list[bytes] = []
+
+    def add_payloads(self, request_indices: Iterable[int], payloads: Iterable[bytes]) -> None:
+        row_bytes, bodies = self.row_bytes, [payload[_BODY] for payload in payloads]
+        row_counts, chunk = [len(body) // row_bytes for body in bodies], b"".join(bodies)
+        if len(chunk) != sum(row_counts) * row_bytes:  # A request with a partial row gets no answers.
+            row_counts = [0 if len(body) % row_bytes else len(body) // row_bytes for body in bodies]
+            chunk = b"".join(compress(bodies, row_counts))
+        self.request_indices += request_indices
+        self.row_counts += row_counts
+        self.chunks.append(chunk)
+
+
 class GenerationRows:
     """The rows of all requests for one generation, and their results."""
 
-    def __init__(self, model: ServedModel, requests: ByteTable, is_member: NDArray[np.bool_]) -> None:
-        """`is_member` marks the requests for `model`. The `row_counts` of the others are 0."""
-        self.model, self.is_member = model, is_member
-        row_bytes, self.result_bytes = 1 + 4 * model.feature_count, 4 * model.gate.class_count
-        self.row_counts = _tabulate_row_counts(row_bytes, self.result_bytes)[requests.sizes] * is_member
-        self.answered_counts = self.row_counts
-        self.max_row_count = int(np.maximum.reduce(self.row_counts))
-        self._has_row = build_prefix_mask(self.row_counts, self.max_row_count)
-        rows = self._view_rows(requests, REQUEST_HEADER.size, row_bytes)
-        self.decision_types = rows[..., 0][self._has_row]
-        features = _view_as_items(rows[..., 1:])[self._has_row]
-        self.features = features.view(np.float32).reshape(-1, model.feature_count)
-        self.probabilities = np.empty((len(features), model.gate.class_count), np.float32)
+    def __init__(self, requests: _GenerationRequests) -> None:
+        table = np.frombuffer(b"".join(requests.chunks), np.uint8).reshape(-1, requests.row_bytes)
+        self.model = model = requests.model
+        self.request_indices = requests.request_indices
+        self.row_counts = self.answered_counts = requests.row_counts
+        self.decision_types = table[:, 0]
+        self.features = table[:, 1:].copy().view(np.float32)
+        self.probabilities = np.empty((len(table), model.gate.class_count), np.float32)
         if self.decision_types.tobytes().translate(None, bytes(model.class_counts)):
             is_known = np.isin(self.decision_types, list(model.class_counts))
             self.features[~is_known] = np.nan
-            self.decision_types[~is_known] = model.heads[0].decision_type
+            self.decision_types = np.where(is_known, self.decision_types, np.uint8(model.heads[0].decision_type))
 
     def compute_rows(self, selection: RowSelection) -> None:
         features = self.features[selection]
@@ -54,49 +67,52 @@ class GenerationRows:
         decision_types = self.decision_types[selection]
         self.probabilities[selection] = self.model.gate.compute_hub_probabilities(logits, decision_types)
 
-    def write_results(self, responses: ByteTable, status: bytes) -> None:
-        _view_as_items(responses.data[:, _STATUS_COLUMNS])[self.is_member] = status
-        results = self._view_rows(responses, RESPONSE_HEADER.size, self.result_bytes)
-        _view_as_items(results)[self._has_row] = _view_as_items(self.probabilities)
-        responses.sizes[:] += self.result_bytes * self.answered_counts
-
-    def _view_rows(self, table: ByteTable, header_bytes: int, row_bytes: int) -> NDArray[np.uint8]:
-        """The axes are the request, its row and the row's byte. `_has_row` distinguishes rows from padding."""
-        bodies = table.data[:, header_bytes : header_bytes + self.max_row_count * row_bytes]
-        return bodies.reshape(len(bodies), self.max_row_count, row_bytes)
+    def encode_results(self) -> Iterable[bytes]:
+        """Return the probabilities of the answered rows of each request."""
+        row_bytes = 4 * self.model.gate.class_count
+        results = map(BytesIO(self.probabilities.tobytes()).read, [count * row_bytes for count in self.row_counts])
+        if self.answered_counts == self.row_counts:
+            return results
+        return [result[: count * row_bytes] for result, count in zip(results, self.answered_counts, strict=True)]
 
 
-def decode_requests(requests: ByteTable, models: Mapping[bytes, ServedModel]) -> list[GenerationRows]:
-    """The keys of `models` are packed with GENERATION_KEY. A match across two keys only yields an empty group."""
-    keys = requests.data[:, : GENERATION_KEY.size].view(f"S{GENERATION_KEY.size}")[:, 0]
-    joined_keys = keys.tobytes()
-    return [GenerationRows(model, requests, keys == key) for key, model in models.items() if key in joined_keys]
+class RequestBatch:
+    """Takes payloads in chunks and keeps no reference to them, so the next chunk reuses their cached memory."""
 
+    def __init__(self, models: Mapping[bytes, ServedModel]) -> None:
+        """The keys of `models` are packed with GENERATION_KEY."""
+        self.headers: list[bytes] = []
+        self._models = models
+        self._requests: dict[bytes, _GenerationRequests] = {}
 
-def encode_responses(requests: ByteTable, groups: Sequence[GenerationRows], status: bytes) -> ByteTable:
-    """Return the response to each request. `status` is the packed RESPONSE_STATUS of those in `groups`."""
-    body_bytes = max([group.max_row_count * group.result_bytes for group in groups], default=0)
-    responses = encode_refusals(requests, _UNAVAILABLE_STATUS, body_bytes)
-    for group in groups:
-        group.write_results(responses, status)
-    return responses
+    def add_requests(self, payloads: Sequence[bytes]) -> None:
+        first_index, headers = len(self.headers), [payload[_HEADER] for payload in payloads]
+        self.headers += headers
+        if headers and (key := min(headers)[_KEY]) == max(headers)[_KEY]:  # All headers then start with `key`.
+            self._add_generation_requests(key, range(first_index, len(self.headers)), payloads)
+            return
+        payloads_by_key: defaultdict[bytes, dict[int, bytes]] = defaultdict(dict)
+        for index, payload in enumerate(payloads, first_index):
+            payloads_by_key[payload[_KEY]][index] = payload
+        for key, payloads_by_index in payloads_by_key.items():
+            self._add_generation_requests(key, payloads_by_index.keys(), payloads_by_index.values())
 
+    def decode_rows(self) -> list[GenerationRows]:
+        return [GenerationRows(requests) for requests in self._requests.values()]
 
-def encode_refusals(requests: ByteTable, status: bytes, padding_bytes: int = 0) -> ByteTable:
-    """Return a response without rows to each request."""
-    data = np.empty((len(requests.sizes), RESPONSE_HEADER.size + padding_bytes), np.uint8)
-    data[:, : REQUEST_HEADER.size] = requests.data[:, : REQUEST_HEADER.size]
-    _view_as_items(data[:, _STATUS_COLUMNS])[:] = status
-    return ByteTable(data, np.full(len(data), RESPONSE_HEADER.size, np.intp))
+    def encode_responses(self, groups: Sequence[GenerationRows], status: bytes) -> list[bytes]:
+        """Return the response to each request. `status` is the packed RESPONSE_STATUS of those in `groups`."""
+        headers = self.headers
+        if len(groups) == 1 and len(groups[0].request_indices) == len(headers):
+            return list(map(status.join, zip(headers, groups[0].encode_results(), strict=True)))
+        responses = [header + _UNAVAILABLE_STATUS for header in headers]
+        for group in groups:
+            for index, result in zip(group.request_indices, group.encode_results(), strict=True):
+                responses[index] = headers[index] + status + result
+        return responses
 
-
-@lru_cache(16)
-def _tabulate_row_counts(row_bytes: int, result_bytes: int) -> NDArray[np.intp]:
-    """Return the row count by request size. It is 0 with a partial row, or if no datagram can hold the response."""
-    counts, extra_bytes = np.divmod(np.arange(MAX_DATAGRAM_BYTES) - REQUEST_HEADER.size, row_bytes)
-    return np.where((counts > 0) & (extra_bytes == 0) & (counts * result_bytes < MAX_DATAGRAM_BYTES), counts, 0)
-
-
-def _view_as_items(array: NDArray[np.generic]) -> NDArray[np.void]:
-    """Merge the last axis into one opaque item, which NumPy copies several times faster than its values."""
-    return array.view(f"V{array.shape[-1] * array.itemsize}")[..., 0]
+    def _add_generation_requests(self, key: bytes, request_indices: Iterable[int], payloads: Iterable[bytes]) -> None:
+        if key in self._models:
+            if key not in self._requests:
+                self._requests[key] = _GenerationRequests(self._models[key])
+            self._requests[key].add_payloads(request_indices, payloads)

@@ -23,7 +23,7 @@ from numpy.typing import NDArray
 from cellcascade.config.cascade import CascadeSettings
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.model_store import load_spec
-from cellcascade.hub.datagram_batch import MAX_BATCH_DATAGRAMS, DatagramBatchSocket
+from cellcascade.hub.datagram_batch import DatagramBatchSocket
 from cellcascade.hub.escalation_engine import EscalationEngine
 from cellcascade.hub.worker_messages import (
     SIZE_PREFIX,
@@ -36,9 +36,7 @@ from cellcascade.hub.worker_messages import (
     UpdateSessions,
     encode_message,
 )
-from cellcascade.link.byte_table import ByteTable
-from cellcascade.link.envelope import FIRST_WORKER_CHANNEL
-from cellcascade.link.session_table import OpenRequests, SessionTable
+from cellcascade.link.envelope import FIRST_WORKER_CHANNEL, ReplyState, SessionTable
 from cellcascade.model.served_model import ServedModel
 from cellcascade.model.tensors import assemble_model
 from cellcascade.storage.blob_ref import BlobRef
@@ -49,8 +47,6 @@ _THREAD_SWITCH_INTERVAL_S = 0.0002
 _NICENESS_INCREMENT = -10
 """Gives escalations precedence over the control process and over model loading when CPU time is short."""
 _PAGE_BYTES = 4096
-_MAX_BATCH_REFUSALS = 64
-"""A refusal spares a tower the timeout, but costs nearly as much as the answer of a small model."""
 _PERIOD_GROWTH_POLLS = 3
 """Saves 2 to 4% of the CPU time beyond 45,000 datagrams/s, for 3 ms of p99 latency (journal/hub-datagram-cost.md)."""
 
@@ -104,17 +100,16 @@ class Worker:
         self._loader = ModelLoader(data_directory, self._engine.costs.calibrate_model)
         self._loader_thread = ThreadPoolExecutor(1)
         self._has_loaded = threading.Event()
-        self._rejected_request_count = 0
 
     def serve_escalations(self, batch_socket: DatagramBatchSocket) -> None:
         self._has_loaded.wait()
         while True:
             batch_socket.wait_until_readable()
             start_s, poll_s = time.monotonic(), self._engine.settings.hub_poll_ms / 1e3
-            datagram_count = self._serve_batch(batch_socket, start_s, start_s + self._engine.min_lifetime_s)
+            self._serve_batch(batch_socket, start_s, start_s + self._engine.min_lifetime_s)
             busy_s = time.monotonic() - start_s
             self._engine.record_batch_duration(busy_s)
-            if idle_s := compute_idle_time_s(poll_s, busy_s, datagram_count / MAX_BATCH_DATAGRAMS):
+            if idle_s := compute_idle_time_s(poll_s, busy_s, batch_socket.batch_fill_ratio):
                 select.select([], [], [], idle_s)  # time.sleep fails under libfaketime, which the lab uses.
 
     def read_commands(self) -> None:
@@ -131,24 +126,33 @@ class Worker:
             os._exit(1)
         os._exit(0)
 
-    def _serve_batch(self, batch_socket: DatagramBatchSocket, start_s: float, expected_end_s: float) -> int:
-        """Answer the requests that outlive `expected_end_s`, and return the number of datagrams."""
-        datagrams = batch_socket.receive_batch()
-        requests = self._sessions.open_requests(datagrams, expected_end_s)
-        if late_count := len(datagrams.sizes) - len(requests.sessions):
-            # The replay window excludes the requests that are already open.
-            refused = self._sessions.open_requests(datagrams, start_s, _MAX_BATCH_REFUSALS)
-            self._rejected_request_count += late_count
-            if refused.sessions:
-                self._send_responses(batch_socket, refused, self._engine.refuse_requests(refused.payloads))
-            else:
-                late_count = 0  # Invalid datagrams alone are no overload.
-        responses = self._engine.answer_batch(requests.payloads, requests.list_tower_ids, late_count)
-        self._send_responses(batch_socket, requests, responses)
-        return len(datagrams.sizes)
+    def _serve_batch(self, batch_socket: DatagramBatchSocket, start_s: float, expected_end_s: float) -> None:
+        """Answer the requests that outlive `expected_end_s`.
 
-    def _send_responses(self, batch_socket: DatagramBatchSocket, requests: OpenRequests, responses: ByteTable) -> None:
-        batch_socket.send_replies(*self._sessions.seal_responses(requests, responses, self._max_datagram_bytes))
+        A refusal spares a tower the timeout, but costs nearly as much as the answer of a small model. Only one chunk's
+        expiring requests are therefore refused. The others are dropped without decryption.
+        """
+        engine, sessions = self._engine, self._sessions
+        batch, received_count, has_refused = engine.create_batch(), 0, False
+        states: list[ReplyState] = []
+        for datagrams in batch_socket.receive_batch():
+            payloads, chunk_states = sessions.open_requests(datagrams, expected_end_s, received_count)
+            batch.add_requests(payloads)
+            states += chunk_states
+            if len(payloads) < len(datagrams) and not has_refused:
+                # The replay window excludes the requests that are already open.
+                payloads, chunk_states = sessions.open_requests(datagrams, start_s, received_count)
+                if has_refused := bool(payloads):
+                    self._send_responses(batch_socket, chunk_states, engine.refuse_requests(payloads))
+            received_count += len(datagrams)
+        late_count = received_count - len(states) if has_refused else 0  # Invalid datagrams alone are no overload.
+        responses = engine.answer_batch(batch, lambda index: states[index][0].tower_id, late_count)
+        self._send_responses(batch_socket, states, responses)
+
+    def _send_responses(
+        self, batch_socket: DatagramBatchSocket, states: list[ReplyState], responses: list[bytes]
+    ) -> None:
+        batch_socket.send_replies(*self._sessions.seal_responses(states, responses, self._max_datagram_bytes))
 
     def _handle_command(self, command: Command) -> None:
         engine = self._engine
@@ -163,7 +167,6 @@ class Worker:
                 totals = {
                     "escalations_answered_total": engine.answered_row_count,
                     "escalations_shed_total": engine.shed_row_count,
-                    "requests_rejected_total": self._rejected_request_count,
                     "model_seconds_total": engine.model_time_s,
                 }
                 _send_reply(Counters(totals))

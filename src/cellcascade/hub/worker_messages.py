@@ -6,7 +6,7 @@ import msgspec
 
 from cellcascade.config.cascade import CascadeSettings
 from cellcascade.generation.manifest import Manifest
-from cellcascade.link.session_table import SessionUpdate
+from cellcascade.link.envelope import SessionUpdate
 
 SIZE_PREFIX = struct.Struct("<I")
 

@@ -22,8 +22,7 @@ from cellcascade.hub.worker_messages import (
     UpdateSessions,
     encode_message,
 )
-from cellcascade.link.envelope import IP_UDP_HEADER_BYTES
-from cellcascade.link.session_table import SessionUpdate
+from cellcascade.link.envelope import IP_UDP_HEADER_BYTES, SessionUpdate
 from cellcascade.link.sockets import bind_socket
 from cellcascade.node.context import NodeContext
 

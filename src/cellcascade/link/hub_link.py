@@ -14,7 +14,6 @@ from typing import Any
 import msgspec
 
 from cellcascade.config.fleet import Role
-from cellcascade.link.byte_table import build_table
 from cellcascade.link.call_server import CallServer
 from cellcascade.link.call_status import run_handler
 from cellcascade.link.credentials import Credentials, PeerCertificate
@@ -24,12 +23,13 @@ from cellcascade.link.envelope import (
     ENVELOPE_BYTES,
     EXCHANGE_ID_BYTES,
     FORMAT_VERSION,
-    HEADER,
+    ReplyState,
+    SessionTable,
+    SessionUpdate,
 )
 from cellcascade.link.frames import HEARTBEAT_REQUEST, HEARTBEAT_RESPONSE, Demand, RequestKind
 from cellcascade.link.key_exchange import SESSION_LIFETIME_S, KeyGrant, KeyServer
 from cellcascade.link.rpc import RejectedError, Router
-from cellcascade.link.session_table import HubSession, SessionTable, SessionUpdate
 from cellcascade.link.sockets import (
     MAX_DATAGRAM_BYTES,
     RECEIVE_BATCH_SIZE,
@@ -158,23 +158,23 @@ class HubLink:
             while len(received) < RECEIVE_BATCH_SIZE:
                 received.append(self._socket.recvfrom(MAX_DATAGRAM_BYTES))
                 receive_delays_s.append(measure_receive_delay_s(self._socket))
-        if not received:
-            return 0
         now_s = time.monotonic()
-        requests = self._table.open_requests(build_table([datagram for datagram, _ in received], HEADER.size), now_s)
-        frames, indices = requests.payloads.list_strings(), requests.datagram_indices.tolist()
-        counters = requests.counters.tolist()
-        for frame, sender, counter, index in zip(frames, requests.sessions, counters, indices, strict=True):
-            session = self._sessions[sender.session_id]
-            send_response = partial(self._send_response, sender, counter, received[index][1])
+        frames, states = self._table.open_requests([datagram for datagram, _ in received], now_s)
+        for frame, state in zip(frames, states, strict=True):
+            _, _, index = state
+            datagram, address = received[index]
+            session = self._sessions[int.from_bytes(datagram[:4])]
             if len(frame) == HEARTBEAT_REQUEST.size and frame[0] == RequestKind.HEARTBEAT:
-                send_response(self._answer_heartbeat(session.update, frame, receive_delays_s[index], now_s))
+                self._send_response(
+                    state, address, self._answer_heartbeat(session.update, frame, receive_delays_s[index], now_s)
+                )
             else:
+                send_response = partial(self._send_response, state, address)
                 session.calls.handle_frame(frame, send_response, receive_delays_s[index], now_s)
                 if frame and frame[0] in (RequestKind.PUSH, RequestKind.PULL):
                     self._transfer_seen_s = now_s
-        if len(frames) < len(received):
-            self._context.metrics["datagrams_dropped_total"] += len(received) - len(frames)
+        if len(states) < len(received):
+            self._context.metrics["datagrams_dropped_total"] += len(received) - len(states)
             for datagram, address in received:
                 self._reset_unknown_session(datagram, address)
         return len(received)
@@ -189,8 +189,8 @@ class HubLink:
         if is_well_formed and int.from_bytes(datagram[:4]) not in self._sessions:
             self._send_datagram(datagram[:EXCHANGE_ID_BYTES], address)
 
-    def _send_response(self, sender: HubSession, counter: int, address: Any, frame: bytes) -> None:
-        self._send_datagram(self._table.seal_response(sender, counter, frame), address)
+    def _send_response(self, state: ReplyState, address: Any, frame: bytes) -> None:
+        self._send_datagram(self._table.seal_response(state, frame), address)
 
     def _send_datagram(self, datagram: bytes, address: Any) -> None:
         try:

@@ -19,7 +19,6 @@ class HeadSoftmax:
         self._logit_count = sum(head.class_count for head in heads)
         self._columns = np.zeros((self.class_count, len(DecisionType)), np.intp)
         self._padding = np.full((self.class_count, len(DecisionType)), -np.inf, np.float32)
-        self._has_padding = any(head.class_count < self.class_count for head in heads)
         self._scales = np.ones(len(DecisionType), np.float32)
         self._row_layouts: dict[int, tuple[slice, float, list[float]]] = {}
         start = 0
@@ -35,12 +34,10 @@ class HeadSoftmax:
 
     def compute_probabilities(self, logits: Floats, decision_types: NDArray[np.uint8]) -> Floats:
         # The layout is (class, row), because NumPy reduces over a short last axis slowly.
-        head_indexes = decision_types.astype(np.intp)
-        scores = logits.take(self._compute_flat_indexes(head_indexes))
-        if self._has_padding:
-            scores += self._padding.take(head_indexes, axis=1)
+        scores = logits.take(self._compute_flat_indexes(decision_types))
+        scores += self._padding.take(decision_types, axis=1)
         scores -= np.maximum.reduce(scores)
-        scores *= self._scales[head_indexes]
+        scores *= self._scales.take(decision_types)
         np.exp(scores, out=scores)
         scores /= np.add.reduce(scores)
         return np.ascontiguousarray(scores.T)
@@ -73,7 +70,7 @@ class HeadSoftmax:
         gradient = np.bincount(indexes.ravel(), errors.T.ravel(), logits.size) / len(rows)
         return gradient.astype(np.float32).reshape(logits.shape)
 
-    def _compute_flat_indexes(self, decision_types: NDArray[np.uint8 | np.intp]) -> NDArray[np.intp]:
+    def _compute_flat_indexes(self, decision_types: NDArray[np.uint8]) -> NDArray[np.intp]:
         indexes = self._columns.take(decision_types, axis=1)
         indexes += np.arange(0, len(decision_types) * self._logit_count, self._logit_count)
         return indexes

@@ -26,3 +26,14 @@ def test_replies_reach_their_senders_across_chunks_and_batches(monkeypatch):
             received_count += len(datagrams)
         assert [sender.recv(100) for sender in senders] == [b"reply %d" % index for index in range(SENDER_COUNT)]
         assert list(batch_socket.receive_batch()) == []
+
+
+def test_oversized_reply_is_dropped_and_the_next_is_sent():
+    with bind_socket(socket.SOCK_DGRAM, "127.0.0.1", 0) as server, socket.socket(type=socket.SOCK_DGRAM) as sender:
+        sender.settimeout(60)
+        sender.sendto(b"request", server.getsockname())
+        batch_socket = DatagramBatchSocket(server, 100)
+        batch_socket.wait_until_readable()
+        assert list(batch_socket.receive_batch()) == [[b"request"]]
+        batch_socket.send_replies([0, 0], [bytes(200_000), b"reply"])
+        assert sender.recv(100) == b"reply"

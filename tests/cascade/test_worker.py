@@ -6,7 +6,7 @@ from cellcascade.client_protocol import FallbackReason
 from cellcascade.generation.model_store import save_model
 from cellcascade.hub.datagram_batch import DatagramBatchSocket
 from cellcascade.hub.worker import ModelLoader, Worker
-from cellcascade.hub.worker_messages import UpdateSessions
+from cellcascade.hub.worker_messages import ReportCounters, UpdateSessions
 from cellcascade.link.envelope import FIRST_WORKER_CHANNEL, HEADER, SessionUpdate, derive_ciphers, open_responses
 from cellcascade.storage.blob_store import BlobStore
 from cellcascade.storage.file_disk import FileDisk
@@ -22,7 +22,7 @@ from tests.cascade.support import (
 SESSION = SessionUpdate(1 << 24, "tower", b"s" * 32, 0.0)
 
 
-def test_expired_request_is_dropped_and_expiring_request_is_refused_before_the_batch(tmp_path):
+def test_expired_request_is_dropped_and_expiring_request_is_refused_before_the_batch(tmp_path, monkeypatch):
     worker = Worker(0, 1472, tmp_path)
     worker._engine = create_engine(1)
     worker._handle_command(UpdateSessions([SESSION]))
@@ -40,6 +40,10 @@ def test_expired_request_is_dropped_and_expiring_request_is_refused_before_the_b
             ((_, payload),) = open_responses(response_cipher, datagram)
             reason, probabilities = decode_response(payload)
             assert (HEADER.unpack_from(datagram)[1], reason, len(probabilities)) == expected
+    replies = []
+    monkeypatch.setattr("cellcascade.hub.worker._send_reply", replies.append)
+    worker._handle_command(ReportCounters(worker._engine.settings))
+    assert replies[0].totals["escalation_requests_rejected_total"] == 2
 
 
 def test_failed_calibration_omits_only_its_generation(tmp_path):

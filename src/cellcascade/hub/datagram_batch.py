@@ -37,19 +37,13 @@ _libc.sendmmsg.argtypes = [ctypes.c_int, ctypes.c_void_p, ctypes.c_uint, ctypes.
 
 
 class _MessageVector:
-    """An array of struct mmsghdr, each with one iovec into `buffer`."""
+    """An array of struct mmsghdr, each with one iovec."""
 
-    def __init__(self, count: int, max_datagram_bytes: int) -> None:
-        # A slice of an mmap is a bytes object, which saves a conversion for each datagram.
-        self.buffer = mmap.mmap(-1, count * max_datagram_bytes, mmap.MAP_PRIVATE)
-        self.buffer_pointer: int = np.frombuffer(self.buffer, np.uint8).ctypes.data
-        self.offsets = list(range(0, len(self.buffer), max_datagram_bytes))
+    def __init__(self, count: int) -> None:
         messages, iovecs = np.zeros(count, _MMSGHDR), np.zeros(count, _IOVEC)
         self.pointer: int = messages.ctypes.data
         self.data_pointers, self.data_sizes = iovecs["base"], iovecs["size"]
         self.address_pointers, self.transferred_sizes = messages["header"]["name"], messages["size"]
-        self.data_pointers[:] = self.buffer_pointer + np.array(self.offsets)
-        self.data_sizes[:] = max_datagram_bytes
         messages["header"]["name_size"] = _ADDRESS_BYTES
         messages["header"]["iovecs"] = iovecs.ctypes.data + _IOVEC.itemsize * np.arange(count)
         messages["header"]["iovec_count"] = 1
@@ -63,8 +57,12 @@ class DatagramBatchSocket:
         self._address_pointers = self._addresses.ctypes.data + _ADDRESS_BYTES * np.arange(
             MAX_BATCH_DATAGRAMS, dtype=np.uintp
         )
-        self._requests = _MessageVector(_CHUNK_DATAGRAMS, max_datagram_bytes)
-        self._replies = _MessageVector(MAX_BATCH_DATAGRAMS, max_datagram_bytes)
+        # A slice of an mmap is a bytes object, which saves a conversion for each datagram.
+        self._buffer = mmap.mmap(-1, _CHUNK_DATAGRAMS * max_datagram_bytes, mmap.MAP_PRIVATE)
+        self._offsets = list(range(0, len(self._buffer), max_datagram_bytes))
+        self._requests, self._replies = _MessageVector(_CHUNK_DATAGRAMS), _MessageVector(MAX_BATCH_DATAGRAMS)
+        self._requests.data_pointers[:] = np.frombuffer(self._buffer, np.uint8).ctypes.data + np.array(self._offsets)
+        self._requests.data_sizes[:] = max_datagram_bytes
         self.batch_fill_ratio = 0.0
         """The datagram count of the last batch, divided by MAX_BATCH_DATAGRAMS."""
 
@@ -73,7 +71,7 @@ class DatagramBatchSocket:
 
     def receive_batch(self) -> Iterator[list[bytes]]:
         """Yield the queued datagrams in chunks, without blocking. A long datagram is truncated."""
-        requests, buffer, descriptor = self._requests, self._requests.buffer, self._socket.fileno()
+        requests, buffer, descriptor = self._requests, self._buffer, self._socket.fileno()
         self.batch_fill_ratio = 0.0
         for start in range(0, MAX_BATCH_DATAGRAMS, _CHUNK_DATAGRAMS):
             requests.address_pointers[:] = self._address_pointers[start : start + _CHUNK_DATAGRAMS]
@@ -84,7 +82,7 @@ class DatagramBatchSocket:
                 return
             self.batch_fill_ratio = (start + count) / MAX_BATCH_DATAGRAMS
             sizes = requests.transferred_sizes[:count].tolist()
-            yield [buffer[offset : offset + size] for offset, size in zip(requests.offsets, sizes, strict=False)]
+            yield [buffer[offset : offset + size] for offset, size in zip(self._offsets, sizes, strict=False)]
             if count < _CHUNK_DATAGRAMS:
                 return
 
@@ -92,9 +90,9 @@ class DatagramBatchSocket:
         """Send each of `datagrams` to the sender at its index in the last received batch. Drop those that fail."""
         replies, count = self._replies, len(datagrams)
         data, sizes = b"".join(datagrams), list(map(len, datagrams))
-        replies.buffer[: len(data)] = data
+        data_pointer = ctypes.cast(ctypes.c_char_p(data), ctypes.c_void_p).value
         replies.data_sizes[:count] = sizes
-        replies.data_pointers[:count] = list(accumulate(sizes, initial=replies.buffer_pointer))[:count]
+        replies.data_pointers[:count] = list(accumulate(sizes, initial=data_pointer))[:count]
         replies.address_pointers[:count] = self._address_pointers.take(indices)
         sent_count = 0
         while sent_count < count:

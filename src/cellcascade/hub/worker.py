@@ -100,6 +100,7 @@ class Worker:
         self._loader = ModelLoader(data_directory, self._engine.costs.calibrate_model)
         self._loader_thread = ThreadPoolExecutor(1)
         self._has_loaded = threading.Event()
+        self._rejected_request_count = 0
 
     def serve_escalations(self, batch_socket: DatagramBatchSocket) -> None:
         self._has_loaded.wait()
@@ -145,7 +146,9 @@ class Worker:
                 if has_refused := bool(payloads):
                     self._send_responses(batch_socket, chunk_states, engine.refuse_requests(payloads))
             received_count += len(datagrams)
-        late_count = received_count - len(states) if has_refused else 0  # Invalid datagrams alone are no overload.
+        rejected_count = received_count - len(states)
+        self._rejected_request_count += rejected_count
+        late_count = rejected_count if has_refused else 0  # Invalid datagrams alone are no overload.
         responses = engine.answer_batch(batch, lambda index: states[index][0].tower_id, late_count)
         self._send_responses(batch_socket, states, responses)
 
@@ -167,6 +170,7 @@ class Worker:
                 totals = {
                     "escalations_answered_total": engine.answered_row_count,
                     "escalations_shed_total": engine.shed_row_count,
+                    "escalation_requests_rejected_total": self._rejected_request_count,
                     "model_seconds_total": engine.model_time_s,
                 }
                 _send_reply(Counters(totals))

@@ -58,27 +58,19 @@ class Cascade:
             rows.append(DecisionRow(self._record, self.models[generation], *request, LOCAL_PROBABILITIES, confidence))
         self.escalator.add_rows(rows)
 
-    def advance_time(self, duration_ms, poll_interval_ns=np.inf):
-        self.escalator.handle_timers(self.now_ns, poll_interval_ns)
+    def advance_time(self, duration_ms):
+        self.escalator.handle_timers(self.now_ns)
         for _ in range(duration_ms):
             self.now_ns += MS
             while self._responses and self._responses[0][0] <= self.now_ns:
                 self.escalator.handle_response(heapq.heappop(self._responses)[1], self.now_ns)
             if self.escalator.get_next_timer_ns() <= self.now_ns:
-                self.escalator.handle_timers(self.now_ns, poll_interval_ns)
+                self.escalator.handle_timers(self.now_ns)
 
     def apply_load(self, row_count, interval_ms=2):
         for _ in range(row_count):
             self.add_rows([0.1])
             self.advance_time(interval_ms)
-
-    def apply_polled_load(self, row_counts):
-        """Add each of `row_counts` rows at a poll. Polls are 5 ms apart."""
-        for row_count in row_counts:
-            if row_count:
-                self.add_rows([0.1] * row_count, age_ms=2)
-            self.advance_time(4, poll_interval_ns=5 * MS)
-            self.now_ns += MS
 
     def set_rate_limits(self, **rate_limits):
         self.alter_response = lambda machine_id, response: (
@@ -168,38 +160,6 @@ def test_burst_that_queues_on_the_link_is_not_hedged():
     cascade.add_rows([0.1] * 70)
     assert set(cascade.collect_reasons()) == {FallbackReason.NONE}
     assert cascade.context.metrics["hedges_total"] == 0
-
-
-@pytest.mark.parametrize(
-    ("row_counts", "round_trip_ms", "batch_window_ms", "expected_rows_per_request"),
-    [([1], 13, 4, 3), ([1], 12, 0, 1), ([1], 22, 4, 1), ([4], 12, 4, 4), ([1, 1] + [0] * 18, 12, 4, 1)],
-    ids=["small batches", "no window", "long round trip", "large batches", "rare rows"],
-)
-def test_only_small_frequent_batches_with_spare_time_wait_for_later_polls(
-    row_counts, round_trip_ms, batch_window_ms, expected_rows_per_request
-):
-    cascade = Cascade(batch_window_ms=batch_window_ms)
-    cascade.list_delays_ms = lambda _: [round_trip_ms]
-    cascade.apply_polled_load(row_counts * 100)
-    cascade.requests.clear()
-    cascade.apply_polled_load(row_counts * 120)
-    assert 120 * sum(row_counts) / len(cascade.requests) == pytest.approx(expected_rows_per_request, rel=0.05)
-    assert set(cascade.collect_reasons()) == {FallbackReason.NONE}
-
-
-@pytest.mark.parametrize("round_trip_ms", [2, 8, 12, 14, 17])
-def test_deferred_batch_leaves_time_for_a_hedge_which_suspends_deferral(round_trip_ms):
-    cascade = Cascade()
-    cascade.list_delays_ms = lambda _: [round_trip_ms]
-    cascade.apply_polled_load([1] * 200)
-    cascade.requests.clear()
-    cascade.list_delays_ms = lambda _: [round_trip_ms] if len(cascade.requests) > 1 else []
-    cascade.apply_polled_load([1] * 20)
-    assert cascade.context.metrics["hedges_total"] >= 1
-    request_count = len(cascade.requests)
-    cascade.apply_polled_load([1] * 50)
-    assert len(cascade.requests) == request_count + 50
-    assert set(cascade.collect_reasons()) == {FallbackReason.NONE}
 
 
 def test_partitioned_tower_falls_back_at_once_and_resumes_promptly():

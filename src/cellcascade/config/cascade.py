@@ -15,8 +15,7 @@ class CascadeSettings(Section, frozen=True):
     """A tower reads a client whose requests overlap in batches at this interval. 0 reads each request at once.
     A slow tower model shortens the interval to as little as 3 ms."""
     batch_window_ms: DelayMs = 4.0
-    """Minimum interval between a tower's escalation batches. It doubles while the link is out of credit.
-    Unless it is 0, a small batch also waits for later polls while a hedge would still be answered in time."""
+    """Minimum interval between a tower's escalation batches. It doubles while the link is out of credit."""
     local_margin_ms: ShortDelayMs = 8.0
     """Part of the 20 ms deadline that is reserved for delivery to the client."""
     escalated_margin_ms: DelayMs = 10.0

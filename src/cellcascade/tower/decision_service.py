@@ -187,7 +187,7 @@ class DecisionService:
             self._link.receive_datagrams()  # A response that arrived during the model call must not be hedged.
         if uncertain_rows:
             self._escalator.add_rows(uncertain_rows)
-        self._escalator.handle_timers(self._get_time_ns(), self._listener.poll_timer.interval_ns)
+        self._escalator.handle_timers(self._get_time_ns())
         self._schedule_timer()
 
     def _decide_batch(self) -> list[DecisionRow]:

@@ -11,7 +11,6 @@ from cellcascade.client_protocol import ESCALATED_DEADLINE_NS, FallbackReason, S
 from cellcascade.escalation_protocol import FORMAT_VERSION, REQUEST_HEADER, RESPONSE_HEADER
 from cellcascade.model.served_model import ServedModel
 from cellcascade.node.context import NodeContext
-from cellcascade.tower.batch_policy import BatchPolicy
 from cellcascade.tower.decision_row import DecisionRow, deliver_decisions
 from cellcascade.tower.hedge_policy import HedgePolicy
 from cellcascade.tower.worker_selector import HubWorker, WorkerSelector
@@ -86,11 +85,9 @@ class Escalator:
         self._exchanges: dict[int, _Exchange] = {}
         self._exchange_id = 0
         self._flush_at_ns = 0.0
-        self._deferred_until_ns = 0.0
         self._link_shedding_until_ns = 0
         self._is_link_unresponsive = False
         self._hedge_policy = HedgePolicy()
-        self._batch_policy = BatchPolicy()
 
     def add_rows(self, rows: list[DecisionRow]) -> None:
         """Queue `rows`, which share one model and have their local answers, for the next `handle_timers`."""
@@ -98,13 +95,12 @@ class Escalator:
 
     def get_next_timer_ns(self) -> float:
         """Return infinity if no row is pending."""
-        timer_ns = max(self._flush_at_ns, self._deferred_until_ns) if self._queued_rows else math.inf
+        timer_ns = self._flush_at_ns if self._queued_rows else math.inf
         for batch in self._batches:
             timer_ns = min(timer_ns, batch.hedge_at_ns, batch.expires_at_ns)
         return timer_ns
 
-    def handle_timers(self, now_ns: int, poll_interval_ns: float = math.inf) -> None:
-        """Expire, hedge and send rows. A small batch may wait for the rows of a poll within `poll_interval_ns`."""
+    def handle_timers(self, now_ns: int) -> None:
         for batch in self._batches.copy():
             if now_ns >= batch.expires_at_ns:
                 self._expire_rows(batch, now_ns)
@@ -113,9 +109,12 @@ class Escalator:
                 self._selector.record_failure(batch.worker)
                 self._hedge_batch(batch, now_ns)
         if self._queued_rows and now_ns >= self._flush_at_ns:
-            self._deferred_until_ns = self._compute_latest_flush_ns()
-            if self._deferred_until_ns < now_ns + poll_interval_ns:
-                self._flush_queue(now_ns)
+            self._is_link_unresponsive = self._link.is_unresponsive()
+            queued_rows, self._queued_rows = self._queued_rows, {}
+            for model, rows in queued_rows.items():
+                self._flush_rows(model, rows, now_ns)
+            is_shedding = now_ns < self._link_shedding_until_ns
+            self._flush_at_ns = now_ns + self._context.fleet.cascade.batch_window_ms * (2e6 if is_shedding else 1e6)
 
     def handle_response(self, payload: bytes, now_ns: int) -> None:
         if len(payload) < RESPONSE_HEADER.size:
@@ -130,9 +129,7 @@ class Escalator:
             exchange.worker.set_rate_limit(rate_limit, now_ns)
         is_overloaded = code == FallbackReason.HUB_OVERLOADED or rate_limit > 0
         self._selector.record_response(exchange.worker, now_ns - exchange.sent_ns, is_overloaded, now_ns)
-        if is_overloaded:
-            self._batch_policy.record_congestion(now_ns)
-        elif code:
+        if code and not is_overloaded:
             self._selector.record_failure(exchange.worker)
         batch = exchange.batch
         if batch is None or not batch.rows:
@@ -156,26 +153,6 @@ class Escalator:
         if self._is_link_unresponsive:
             return _UNRESPONSIVE_TIME_LIMIT_NS
         return ESCALATED_DEADLINE_NS - self._context.fleet.cascade.escalated_margin_ms * 1e6
-
-    def _compute_latest_flush_ns(self) -> float:
-        if not self._context.fleet.cascade.batch_window_ms:
-            return 0
-        issue_times_ns = [row.issued_ns for rows in self._queued_rows.values() for row in rows]
-        return self._batch_policy.compute_latest_flush_ns(
-            row_count=len(issue_times_ns),
-            expires_at_ns=min(issue_times_ns) + self._time_limit_ns,
-            hedged_latency_ns=2 * self._selector.max_preferred_latency_ns + _MIN_HEDGE_SLACK_NS,
-        )
-
-    def _flush_queue(self, now_ns: int) -> None:
-        self._is_link_unresponsive = self._link.is_unresponsive()
-        queued_rows, self._queued_rows = self._queued_rows, {}
-        for model, rows in queued_rows.items():
-            self._flush_rows(model, rows, now_ns)
-        is_shedding = now_ns < self._link_shedding_until_ns
-        self._flush_at_ns = now_ns + self._context.fleet.cascade.batch_window_ms * (2e6 if is_shedding else 1e6)
-        self._deferred_until_ns = 0
-        self._batch_policy.record_flush(now_ns)
 
     def _flush_rows(self, model: ServedModel, rows: list[DecisionRow], now_ns: int) -> None:
         expired_ns = now_ns - self._time_limit_ns
@@ -230,7 +207,6 @@ class Escalator:
 
     def _hedge_batch(self, batch: _Batch, now_ns: int) -> bool:
         """Send `batch` to another machine, and return whether that was permitted and possible."""
-        self._batch_policy.record_congestion(now_ns)
         if (
             not self._context.fleet.cascade.hedging
             or batch.attempt_count == _MAX_ATTEMPT_COUNT

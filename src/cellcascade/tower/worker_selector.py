@@ -60,8 +60,6 @@ class WorkerSelector:
     """Rows go to the preferred workers. The others get only probes, until those show that they have recovered."""
 
     def __init__(self, context: NodeContext, list_live_machines: Callable[[], Sequence[str]]) -> None:
-        self.max_preferred_latency_ns = math.inf
-        """The highest sum of latency and deviation among the workers that get first attempts."""
         self._context = context
         self._list_live_machines = list_live_machines
         self._workers: dict[tuple[str, int], HubWorker] = {}
@@ -163,9 +161,6 @@ class WorkerSelector:
             for index in range(fleet.machines_by_id[machine_id].worker_count)
         }
         self._preferred = self._filter_fastest(self._workers.values(), now_ns)
-        self.max_preferred_latency_ns = max(
-            [worker.latency_ns + worker.deviation_ns for worker in self._preferred], default=math.inf
-        )
         self._spillover = self._filter_fastest(self._workers.values(), now_ns, _SPILLOVER_TOLERANCE_NS)
         self._refresh_at_ns = now_ns + _REFRESH_INTERVAL_NS
 

@@ -98,7 +98,7 @@ The last two had been rejected above, and are kept now because nothing larger is
 | `PYTHONMALLOC=malloc` with huge pages | 3 to 13% slower |
 | Decrypting straight from the receive buffer | 1 to 2% for large batches and none for small ones; it would couple the session table to the socket |
 | No garbage collection; 128 or 256 datagrams per `recvmmsg`; 96 to 240 rows per model call | Within noise, or slower |
-| The replay window, decoding and coalescing in NumPy | Not built. It would save an estimated 10% of a large batch, but its 50 calls take about 6 µs each after a sleep, which adds 25% to a batch of 25 |
+| The replay window, decoding and coalescing in NumPy | Estimated to save 10% of a large batch and to add 25% to a batch of 25. It was [built later](#a-columnar-worker) |
 | The control process | 0.018 core with 150 idle towers and 0.012 without; its profile is flat |
 
 Whole runs of `bench hub`, in order, in rows per CPU-second. "Before" is `52b2f73` and "After" is `3bae236`.
@@ -116,3 +116,38 @@ Whole runs of `bench hub`, in order, in rows per CPU-second. "Before" is `52b2f7
 
 The target at 4 rows is met in one of three runs. The first two ratios are high only because mosec missed the latency limit at low
 rates. Against its best run, a ratio of 5 allows 11.1 µs per request, and the hub took 12.0 to 14.2.
+
+## A columnar worker
+
+`perf` divided a worker's time at 170,000 requests/s of 4 rows: ONNX Runtime 33%, the interpreter 28%, the kernel 14%, libc 9%,
+`cryptography` 9% and NumPy 4%. The interpreter and `malloc` suggested 25% of headroom, so `b64f050` removed every object per request
+except the arguments and result of its AES-GCM call. Datagrams are the padded rows of one array. NumPy checks expiry and replay,
+gathers the rows, scatters the results and writes the coalesced MessagePack. The wire format is the same.
+
+Separate runs cannot resolve such differences. All variants were therefore loaded into the benchmark's three live workers, which switched
+between them every 120 ms, with every answer checked. Two copies of the same code differed by 1% at the highest rate and by up to 6%
+at the lowest. The figures are the worker's CPU time per request, relative to the list-based worker in the same run.
+
+| Variant | 12,000/s of 1 row (normal load) | 30,000/s of 4 (like `hub_peak`) | 160,000/s of 4 (benchmark) |
+| --- | --- | --- | --- |
+| List-based worker | 59-71 µs | 37-39 µs | 15-16 µs |
+| Columnar decoding and encoding | +7% | +4% | -1% |
+| Also coalescing | +13 to +21% | +6 to +8% | -2 to -4% |
+| Also expiry and replay, as a prototype that ignores forged and duplicate datagrams | +13 to +23% | +6 to +9% | -9 to -10% |
+| The same with all checks (`b64f050`) | +21% | +11% | -6 to -7% |
+| Lists, with fewer slices, no tuple per request and a shorter softmax | -5% | -1% | -2% |
+
+**The columnar worker was reverted.** It wins only at five times the datagram rate of a real hub's peak. After a sleep, its 70 additional
+NumPy calls cost more than the loops over a batch of 40. The last row was not kept either, because it couples the socket, the session table and
+the worker for a gain near the resolution of the method.
+
+The profile misled because removing an operation mostly moves its cache misses to the next one. Faster interpreters show the same:
+
+| Other attempt | Result at the benchmark's rate |
+| --- | --- |
+| Debian's CPython 3.11, built with profile-guided optimization; CPython 3.14 | 3.5% and 5% less time, in a test loop; no gain for batches of 25 |
+| `hub_poll_ms = 10` | 281,000 instead of 266,000 rows per CPU-second, at twice the p99 |
+| 120 rows per model call | 1% more time |
+
+With mosec and the hub measured in alternating steps of 3 s, eight pairs gave ratios of 4.7 to 5.3 at 4 rows. The three pairs in which both
+met the latency limit gave 4.9, 4.8 and 5.1. The ratio is thus about 5, and the spread of whole runs is mostly the host's drift.

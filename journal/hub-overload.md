@@ -187,3 +187,20 @@ The target does not define capacity. All figures above use the model's rate, on 
 that miss, an independent reviewer judged the highest goodput over a sweep to be the more natural meaning, because the model's rate
 allows nothing for I/O or encryption. It is also the less strict one: it detects a collapse, such as the 2,340 rows/s without
 shedding, but not a constant overhead. [The results](../docs/results.md#overload) give both.
+
+## A hub with a quarter of its CPU
+
+In [the audit](independent-check.md), such a hub answered 16% of the demand that it had served in full before. The lab reproduces this:
+20 towers escalate 7,100 rows/s, and a real-time process takes 7.5 ms of every 10 ms from each hub CPU.
+
+| Hub model | Second design | Third design | `TIMEOUT` fallbacks per second |
+| --- | --- | --- | --- |
+| 14 MB, as in the audit; one row takes 0.4 ms on this host | 4,675 rows/s | 4,907, 4,691 | 2,259 against about 100 |
+| 37 MB; one row takes 1.7 ms. With whole CPUs, 6,873 rows/s | 785 | 616, 846, 479, 875 | 6,324 against about 70 |
+
+The cause is the fixed cost of a call. At a quarter of the speed, reading the 37 MB takes 7 to 12 ms and the batch's I/O takes 2.4 ms.
+The deadline does not grow, so a batch has time for only three to seven rows. The audit's machines were slower, so its model probably
+behaved like the second. The runs show no regression beyond their own spread.
+
+Giving the rows at least as much time as the fixed cost gave 852 and 792 rows/s, against 479 and 875 in alternating runs, with two to three
+times the timeouts. It was not kept.

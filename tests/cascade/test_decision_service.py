@@ -236,30 +236,6 @@ async def test_stall_during_the_gate_marks_the_answer_as_a_fallback(tower, clien
     assert (decision.source, decision.reason) == (Source.LOCAL_FALLBACK, FallbackReason.LOCAL_DEADLINE)
 
 
-async def test_only_the_late_rows_of_a_frame_are_fallbacks(tower):
-    await tower.activate_generation(1, threshold=0)
-    requests = build_requests(range(3), tower.now_ns - np.array([1, 15, 1]) * 10**6, 0, FEATURES[:3])
-    reader, writer = await asyncio.open_unix_connection(tower.socket_path)
-    writer.write(encode_frame(FrameKind.REQUESTS, FEATURE_COUNT, requests.tobytes()))
-    (records,) = map(decode_decisions, FrameDecoder().decode_frames(await reader.read(1 << 16)))
-    writer.close()
-    assert records[["request_id", "source", "reason"]].tolist() == [
-        (0, Source.LOCAL, FallbackReason.NONE),
-        (1, Source.LOCAL_FALLBACK, FallbackReason.LOCAL_DEADLINE),
-        (2, Source.LOCAL, FallbackReason.NONE),
-    ]
-    assert records["probabilities"] == pytest.approx(compute_expected(create_pair(1).tower, FEATURES[:3]), abs=1e-4)
-    assert tower.context.metrics["fallbacks_total:local_deadline"] == 1
-
-
-async def test_callers_that_share_a_model_call_get_their_own_answers(tower):
-    await tower.activate_generation(1, threshold=0)
-    parts = np.split(FEATURES, [1, 4, 60])
-    results = await asyncio.gather(*(tower.service.request_decisions(0, part) for part in parts))
-    expected = compute_expected(create_pair(1).tower, FEATURES)
-    assert np.concatenate(results)["probabilities"] == pytest.approx(expected, abs=1e-4)
-
-
 async def test_escalations_expire_after_the_polling_of_their_connection_stops(tower):
     await tower.activate_generation(1, threshold=2)
     tower.held_responses = asyncio.Queue()

@@ -1,6 +1,5 @@
 """A model that is loaded to answer requests."""
 
-import struct
 from collections.abc import Sequence
 
 import numpy as np
@@ -20,8 +19,7 @@ class ServedModel:
         self.heads = model.spec.heads
         self.class_counts = {int(head.decision_type): head.class_count for head in self.heads}
         self.gate = ConfidenceGate(self.heads, gates)
-        self.logit_struct = struct.Struct(f"{model.spec.logit_count}f")
-        """The layout of one row of logits."""
+        self._logit_count = model.spec.logit_count
         self._runtime = load_runtime(model, for_hub)
         self._runtime.compute_logits(np.zeros((8, feature_count), np.float32))  # The first call is slow.
 

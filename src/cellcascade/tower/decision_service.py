@@ -1,11 +1,10 @@
 """The tower's decision path: client requests in, local inference and the gate, decisions or escalations out."""
 
 import asyncio
+import itertools
 import math
 import time
-from collections import deque
-from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
@@ -14,9 +13,11 @@ from numpy.typing import ArrayLike
 from cellcascade.client_protocol import (
     LOCAL_DEADLINE_NS,
     ErrorCode,
+    FallbackReason,
     FrameKind,
     FrameRun,
     Records,
+    Source,
     build_requests,
     get_decision_dtype,
     get_outcome_dtype,
@@ -28,25 +29,13 @@ from cellcascade.model.served_model import ServedModel
 from cellcascade.model.spec import Floats, LabelledRows, Model
 from cellcascade.node.context import NodeContext
 from cellcascade.tower.client_listener import ClientConnection, ClientListener
-from cellcascade.tower.decision_row import DecisionRow, DecisionSink, deliver_errors, encode_decision, mark_late
+from cellcascade.tower.decision_row import DecisionRow, DecisionSink, deliver_decisions, deliver_errors
 from cellcascade.tower.escalator import EscalationLink, Escalator
 from cellcascade.tower.poll_policy import PollPolicy
 
 MAX_QUEUED_ROWS = 8192
 _MAX_BATCH_ROWS = 128
 """Rows per model call. Between two calls, the event loop handles hub responses and deadlines."""
-
-
-@dataclass(slots=True)
-class _RequestRun:
-    """At most _MAX_BATCH_ROWS requests that arrived together from one client."""
-
-    sink: DecisionSink
-    model: ServedModel
-    """The generation that was active when they arrived."""
-    arrived_ns: int
-    requests: list[tuple[int, int, int, bytes]]
-    """The fields of `get_request_struct`."""
 
 
 class DecisionService:
@@ -69,8 +58,7 @@ class DecisionService:
         self._listener = ClientListener(
             context, socket_path, self._handle_frames, self._process_batch, self._poll_policy
         )
-        self._queued_runs: deque[_RequestRun] = deque()
-        self._queued_row_count = 0
+        self._queued_rows: list[DecisionRow] = []
         self._timer: asyncio.TimerHandle | None = None
         self._timer_ns = math.inf
         self._is_draining = False
@@ -87,7 +75,7 @@ class DecisionService:
         """Answer new requests with NOT_READY, and return when every accepted request has its decision."""
         self._is_draining = True
         self.active = None
-        while self._queued_runs or self._escalator.get_next_timer_ns() < math.inf:
+        while self._queued_rows or self._escalator.get_next_timer_ns() < math.inf:
             await asyncio.sleep(0.005)
             self._process_batch()
 
@@ -160,20 +148,21 @@ class DecisionService:
         return ErrorCode.NONE, ""
 
     def _queue_requests(self, feature_count: int, payload: bytes, sink: DecisionSink) -> None:
-        requests = list(get_request_struct(feature_count).iter_unpack(payload))
-        if (model := self.active) is None:
+        layout = get_request_struct(feature_count)
+        model, queued_rows = self.active, self._queued_rows
+        if model is None:
             code = ErrorCode.NOT_READY
         elif feature_count != model.feature_count:
             code = ErrorCode.WRONG_FEATURE_COUNT
-        elif self._queued_row_count >= MAX_QUEUED_ROWS:
+        elif len(queued_rows) >= MAX_QUEUED_ROWS:
             code = ErrorCode.OVERLOADED
         else:
             now_ns = self._get_time_ns()
-            for start in range(0, len(requests), _MAX_BATCH_ROWS):
-                self._queued_runs.append(_RequestRun(sink, model, now_ns, requests[start : start + _MAX_BATCH_ROWS]))
-            self._queued_row_count += len(requests)
+            for request_id, issued_ns, decision_type, features in layout.iter_unpack(payload):
+                issued_ns = issued_ns if 0 < issued_ns < now_ns else now_ns
+                queued_rows.append(DecisionRow(sink, model, request_id, issued_ns, decision_type, features))
             return
-        request_ids = [request[0] for request in requests]
+        request_ids = [request[0] for request in layout.iter_unpack(payload)]
         for start in range(0, len(request_ids), MAX_QUEUED_ROWS):
             self._reject_requests(sink, request_ids[start : start + MAX_QUEUED_ROWS], code)
 
@@ -182,7 +171,13 @@ class DecisionService:
         deliver_errors(sink, request_ids, code, self.active.feature_count if self.active else 0)
 
     def _process_batch(self) -> None:
-        uncertain_rows = self._decide_batch() if self._queued_runs else []
+        uncertain_rows = []
+        if rows := self._queued_rows[:_MAX_BATCH_ROWS]:
+            model = rows[0].model
+            if rows[-1].model is not model:
+                rows = list(itertools.takewhile(lambda row: row.model is model, rows))
+            del self._queued_rows[: len(rows)]
+            uncertain_rows = self._decide_rows(model, rows)
         if self._escalator.get_next_timer_ns() <= self._get_time_ns():
             self._link.receive_datagrams()  # A response that arrived during the model call must not be hedged.
         if uncertain_rows:
@@ -190,52 +185,28 @@ class DecisionService:
         self._escalator.handle_timers(self._get_time_ns())
         self._schedule_timer()
 
-    def _decide_batch(self) -> list[DecisionRow]:
-        """Evaluate the first queued runs in one model call, and return the rows that must be escalated."""
-        queue, model = self._queued_runs, self._queued_runs[0].model
-        runs = []
-        rows: list[bytes] = []
-        while queue and queue[0].model is model and len(rows) + len(queue[0].requests) <= _MAX_BATCH_ROWS:
-            runs.append(run := queue.popleft())
-            for request in run.requests:
-                rows.append(request[-1])
-        self._queued_row_count -= len(rows)
+    def _decide_rows(self, model: ServedModel, rows: list[DecisionRow]) -> list[DecisionRow]:
+        """Answer the confident rows, and return those that must be escalated."""
+        features: Floats = np.ndarray(
+            (len(rows), model.feature_count), np.float32, b"".join([row.features for row in rows])
+        )
         start_ns = self._get_time_ns()
-        logits = model.compute_logits(np.ndarray((len(rows), model.feature_count), np.float32, b"".join(rows)))
+        all_logits = model.compute_logits(features).tolist()
         self._poll_policy.record_model_call(self._get_time_ns() - start_ns)
-        logit_rows = model.logit_struct.iter_unpack(logits.tobytes())
-        uncertain_rows = []
-        for run in runs:
-            uncertain_rows += self._decide_run(run, logit_rows)
-        return uncertain_rows
-
-    def _decide_run(self, run: _RequestRun, logit_rows: Iterator[Sequence[float]]) -> list[DecisionRow]:
-        """Answer the confident requests of `run`, and return the others. Each consumes one of `logit_rows`.
-
-        A poll starts with cold caches. One pass that keeps only the record of a confident row lets the next row reuse
-        the memory of all its other objects (journal/tower-latency.md).
-        """
-        sink, model, arrived_ns = run.sink, run.model, run.arrived_ns
-        records, issue_times_ns, uncertain_rows = [], [], []
-        for request_id, issued_ns, decision_type, features in run.requests:
-            logits = next(logit_rows)
-            if decision_type not in model.class_counts:
-                self._reject_requests(sink, [request_id], ErrorCode.UNKNOWN_DECISION_TYPE)
+        confident_rows, uncertain_rows = [], []
+        for row, logits in zip(rows, all_logits, strict=True):
+            if row.decision_type not in model.class_counts:
+                self._reject_requests(row.sink, [row.request_id], ErrorCode.UNKNOWN_DECISION_TYPE)
                 continue
-            issued_ns = issued_ns if 0 < issued_ns < arrived_ns else arrived_ns
-            probabilities, confidence, is_low = model.gate.evaluate_tower_row(logits, decision_type)
+            row.probabilities, row.confidence, is_low = model.gate.evaluate_tower_row(logits, row.decision_type)
             if is_low:
-                uncertain_rows.append(
-                    DecisionRow(sink, model, request_id, issued_ns, decision_type, features, probabilities, confidence)
-                )
-            elif math.isnan(confidence):
-                self._reject_requests(sink, [request_id], ErrorCode.NON_FINITE)
+                uncertain_rows.append(row)
+            elif math.isnan(row.confidence):
+                self._reject_requests(row.sink, [row.request_id], ErrorCode.NON_FINITE)
             else:
-                records.append(encode_decision(model, request_id, decision_type, probabilities, confidence))
-                issue_times_ns.append(issued_ns)
-        if records:
-            self._deliver_local_records(run, records, issue_times_ns)
-        metrics, decision_count = self._context.metrics, len(records) + len(uncertain_rows)
+                confident_rows.append(row)
+        self._deliver_confident_rows(confident_rows)
+        metrics, decision_count = self._context.metrics, len(confident_rows) + len(uncertain_rows)
         metrics["decisions_total"] += decision_count
         metrics["low_confidence_total"] += len(uncertain_rows)
         if model is self.active:
@@ -243,15 +214,17 @@ class DecisionService:
             metrics["generation_low_confidence"] += len(uncertain_rows)
         return uncertain_rows
 
-    def _deliver_local_records(self, run: _RequestRun, records: list[bytes], issue_times_ns: list[int]) -> None:
+    def _deliver_confident_rows(self, rows: list[DecisionRow]) -> None:
         """The clock is read just before the write, because a stall after that makes a `LOCAL` answer late."""
-        width = run.model.gate.class_count
         late_ns = self._get_time_ns() - LOCAL_DEADLINE_NS + int(self._context.fleet.cascade.local_margin_ms * 1e6)
-        for index, issued_ns in enumerate(issue_times_ns):
-            if issued_ns < late_ns:
-                records[index] = mark_late(records[index], width)
-                self._context.metrics["fallbacks_total:local_deadline"] += 1
-        run.sink(width, b"".join(records))
+        local_rows: list[DecisionRow] = []
+        late_rows: list[DecisionRow] = []
+        for row in rows:
+            (local_rows if row.issued_ns >= late_ns else late_rows).append(row)
+        if local_rows:
+            deliver_decisions(local_rows, Source.LOCAL, FallbackReason.NONE)
+        if late_rows:
+            self._escalator.deliver_fallbacks(late_rows, FallbackReason.LOCAL_DEADLINE)
 
     def _handle_response(self, payload: bytes) -> None:
         self._escalator.handle_response(payload, self._get_time_ns())
@@ -262,7 +235,7 @@ class DecisionService:
         self._process_batch()
 
     def _schedule_timer(self) -> None:
-        timer_ns = -math.inf if self._queued_runs else self._escalator.get_next_timer_ns()
+        timer_ns = -math.inf if self._queued_rows else self._escalator.get_next_timer_ns()
         now_ns = self._get_time_ns()
         if timer_ns >= now_ns + self._listener.poll_timer.interval_ns:
             timer_ns = math.inf  # The next poll precedes it, and most responses arrive before their timer is needed.

@@ -117,6 +117,32 @@ The last row is not the default: it raises the local p99.9 from 6 to 9 ms, which
 A prototype that read hub responses only at polls took 0.167 against 0.177 core in one simultaneous pair, and lowered the on-time
 share of escalations from 100% to 99.87%. It was dropped.
 
+### Structural changes
+
+On a Zen 5 host, unchanged code took 0.148 to 0.186 core. **With no outcomes, training or sync and almost no escalations, it still took
+0.109**, beside 0.169 for the full load. Of the samples, 56% were in the interpreter, 22% in the kernel and 10% in NumPy and OpenBLAS.
+Parsing, the model, the gate and encoding took 300 µs for ten rows after a sleep of 5 ms, and 52 µs in a loop.
+
+Each figure below is one pair of simultaneous runs of 15 to 180 s whose towers exchanged their CPUs every 0.3 s. Identical variants
+differed by up to 5%. None of these changes was kept.
+
+| Change | CPU | Cost |
+| --- | --- | --- |
+| One pass over the rows, with an object only for those that escalate (`faf8ca0`) | -6% to +1%; mean -2% in eight pairs | One write per frame instead of per poll if a client's frames vary in size, which doubled their cost. Review found this. |
+| A batch of up to three rows waits for later polls while a hedge still fits (`a9eceb8`) | -1% to -7% in five pairs, with 60 exchanges a second instead of 83 | Median escalation 21 ms instead of 17; p99 28 instead of 22 |
+| In addition, reading responses at polls, with kernel timestamps for the latency estimates | -1% and +1%, with 20 to 60 fewer wake-ups a second | About 1 ms more per escalation |
+| `batch_window_ms = 14` | -6% | Median escalation 22 ms; p99 33 |
+| `client_poll_ms = 7` | -12% and -13% | Local p99.9 2 ms higher |
+| Huge pages for the whole heap | -2% and -6% | 5 MB |
+| Debian's Python 3.11, built with profile-guided optimization, instead of pyenv's | -3% to -6% in five pairs | None; 1 MB less |
+
+The single pass had saved 60 of 300 µs in isolation, which predicted 7%. Folding the biases into fewer NumPy calls gained nothing, and
+processing whole columns in NumPy took 60 µs more. Keeping the CPU from halting (`quotas.poll_idle_cpus`) still gave 0.149 core.
+
+Deferred batches left a hedge 4 ms of slack instead of about 10. At 0.1 to 0.3% loss, three runs with them missed seven escalations in
+total, and one run without them missed one. At 1% loss, where each hedge suspended the deferral, they missed 6 against 15 in 19,000.
+That does not prove harm, but the gain was too small to risk the main figure.
+
 ## Resident memory with the small model
 
 The same commit measured 59 or 67 MB, even on one machine. Anonymous memory is 29 MB in the 67 MB runs, and the rest is shared
@@ -144,3 +170,19 @@ with swap it would have been discarded, and the tower would have crashed. Review
 | `malloc_trim` after start-up | 0.3 MB; not used |
 | Unmapping after all imports | The peak of 60.1 MB had already occurred |
 | Precompiled bytecode for this package | 1 MB less after the imports; Python writes it unless `PYTHONDONTWRITEBYTECODE` is set |
+
+### Loading less
+
+A tower loaded `shutil`, and with it two compression libraries, because `argparse` asks for the terminal's width. Its shuffle used NumPy's
+vectorized sort. Each took 0.3 MB, and both were removed. The peak fell from 59.4-60.3 to 58.9-59.5 MB, and with a fresh installation from
+67.1 to 65.5 MB in one pair. **A fresh installation still misses the 60 MB target.** In runs of 180 s, the older one reaches 60.0 MB.
+
+| Rejected | Peak | Reason |
+| --- | --- | --- |
+| AES-GCM and Ed25519 verification through `ctypes` in the OpenSSL that `ssl` loads, instead of `cryptography`'s copy | 49.5 to 49.8 MB; 2% more CPU | A second implementation, with unsafe bindings of our own. A Python with a static OpenSSL has no `libcrypto.so`. Only 1.4 MB of the gain is anonymous memory. |
+| One `malloc` arena | 0.7 MB less | 40 misses with the dense model against 15, in one simultaneous run |
+| Also a fixed `mmap` threshold of 128 KiB | 1.7 MB less | 54 misses, and 0.70 core against 0.65 |
+| Precompiled bytecode | No change | Later allocations presumably reuse the compiler's memory |
+| Not importing `httptools`, `_strptime` and the IDNA codec | 0.6 MB less, estimated from their imports | HTTP is on by default, and `ssl` uses the others |
+
+A tower already avoids `numpy.random`, `cryptography.x509`, `safetensors`, `zstandard`, `sqlite3` and ONNX Runtime.

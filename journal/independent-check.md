@@ -56,7 +56,7 @@ deltas, which `exactly_once` reported. The hashes of the copies still matched: o
 ## Results
 
 | | Mixed, `58f7fd8` | Combined, `97d7662` | Mixed, `e73b650` | Mixed, `84a85b9` | Mixed, `2700925` | Combined, `2700925` | Overload, `2700925` | Mixed, `757569b` | Overload, `757569b` |
-| --- | --- | --- | --- | --- | --- | --- | --- |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | Decisions, all recomputed | 1,914,392 | 1,237,642 | 1,913,804 | 1,912,898 | 1,914,010 | 1,251,712 | 1,839,403 | 1,918,208 | 1,841,339 |
 | Late decisions | 14 | 0 | 0 | 0 | 2 | 1 | 1 | 28 | 28 |
 | Violations of the other checks | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
@@ -175,3 +175,48 @@ The twenty towers escalated about 7,000 rows/s during the avalanche:
 With all three slow machines up, these towers got 1,190 answers/s, where a quarter of their healthy rate is 1,770. The earlier
 runs were 30% and 53% on time, on other machines and with another injector and hub model. This check therefore cannot exclude a
 regression. [hub-overload.md](hub-overload.md#a-hub-with-a-quarter-of-its-cpu) has the cause, and compares both designs.
+
+## The check of `07ad29a`
+
+The mixed schedule was run once. **It failed the `deadline` check with 25 late decisions, and passed the other twelve checks.**
+The overload and combined schedules were not run.
+
+Ten machines had 23 cores: eight for twenty towers, four for the two busy towers, three for the second hub, two for the operator,
+and one for each other machine. Such machines differ in speed, and their network tunnels use their own CPUs. The process and disk
+faults, the MTU and the links' delay and loss were those of `0be4d60`. The network faults and power losses were rebuilt again:
+
+| Time, s | Fault |
+| --- | --- |
+| 94 to 101 | All packets from one machine of the first hub are lost |
+| 104 to 114 | The first hub is partitioned from the core |
+| 122 to 144 | Twenty towers are partitioned from all other machines |
+| 146 to 154 | One core site is partitioned from all other machines |
+| 191 to 217 | Tower links lose 3%, duplicate 3% and reorder 5% of their packets, during the rollout of the 1.1 MB model |
+| 238; 258; 284 | Power loss of the first hub; of the core; of every machine but the operator's |
+| 265 to 271 | All packets from the hubs to the two busy towers are lost |
+
+| | Mixed |
+| --- | --- |
+| Decisions, all recomputed | 1,688,141 |
+| Late decisions | 25 |
+| Violations of the other checks | 0 |
+| Generations | 60 |
+| Deltas acknowledged, each in one receipt | 1,842 |
+| Deltas superseded | 82 |
+| Deltas refused as stale | 159 |
+| Highest budget ratio | 0.913 |
+| Slowest rollback | 1.7 s |
+
+All 25 mutations of the record were reported. The slowest hub answer took 50.0 ms, and the slowest fallback 56.1 ms.
+
+All late decisions were local answers to four frames that were issued within 4 ms, at 196.15 s, to the two busy towers. Both towers
+were downloading the 1.1 MB model. Their recorder then sent and read nothing for 17 ms, despite its real-time priority, and sent its
+next request 15 ms late. That machine had its highest steal time of the run in those 2 s, 5.7%, and was 70% idle. This suggests the
+hypervisor, but `record_stalls.py` reported nothing then. It reports only single stalls of over 8 ms, so it would miss a series of shorter ones.
+
+| Late decisions | Evidence |
+| --- | --- |
+| 14 rows of three frames, up to 20.7 ms | They were the recorder's first read after the 17 ms. The record does not show when the tower wrote them. |
+| 11 rows of one frame, 23.5 ms | They were read after a second gap of 5 ms. A later batch followed them in the stream, with a request issued 7.2 ms after them that was still marked `local`, which a tower does for only 12 ms. That implies that the tower wrote them within 19.2 ms. |
+
+They count as late, because the check uses only the client's clock. The tower's decision code is the same as at `0be4d60`.

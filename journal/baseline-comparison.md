@@ -5,7 +5,7 @@ A cell lists every run in order. No run was discarded or repeated.
 
 ## Against `baseline` (`b010c17`)
 
-`baseline` has no `bench` command, so both commits ran this file with `cellcascade lab run`, alone on the machine.
+Both commits ran this file with `cellcascade lab run`, alone on the machine.
 Steal time was at most 1.7 s per run.
 
 ```toml
@@ -48,9 +48,52 @@ The same comparison for `85d7de6`, with at most 0.4 s of steal time per run:
 
 At this load `85d7de6` is no faster than `12521a7`. The towers' CPU gain of 8% did not recur: the ranges overlap.
 
+The same for `07ad29a`, again with at most 0.4 s of steal time:
+
+| Figure | `baseline` | `07ad29a` | Ratio of the medians |
+| --- | --- | --- | --- |
+| Escalations per hub CPU-second | 22,200; 23,300; 22,500 | 23,400; 26,000; 26,700 | 1.15 |
+| Cores of all towers | 3.40, 3.20, 3.30 | 3.48, 3.07, 3.01 | 0.93; the ranges overlap |
+| Escalations on time | 99.47%, 99.61%, 99.39% | 99.986%, 99.983%, 99.994% | |
+| `local_deadline` fallbacks | 259, 67, 166 | 0, 6, 0 | |
+| `hub_overloaded` fallbacks | 0, 0, 0 | 9, 9, 0 | |
+| Local p99.9 | 10.1, 9.1, 10.2 ms | 6.8, 6.6, 6.5 ms | 0.65 |
+| Escalated p99.9 | 48.2, 47.8, 48.0 ms | 43.9, 43.4, 44.4 ms | 0.91 |
+| Violations, all `deadline` | 0, 0, 71 | 0, 0, 0 | |
+| Worst send lag of the load generator | 19.2, 16.8, 23.3 ms | 3.1, 2.6, 2.4 ms | |
+
+## `07ad29a` against `e9cf973`
+
+`bench hub` and `bench tower` each ran alone, so the hub had all 8 of its load CPUs instead of the 4 in the next section.
+
+| Figure | `e9cf973` | `07ad29a` |
+| --- | --- | --- |
+| Hub: steal time of all CPUs, s | 0.2, 0.2, 242 | 0.2, 0.2, 88 |
+| Hub, 1 row: rows per CPU-second | 162,600; 129,100; 57,700 | 136,000; 171,000; 66,600 |
+| The same for mosec | 15,900; 18,800; 18,800 | 22,000; 14,300; 10,500 |
+| Ratio | 10.2, 6.9, 3.1 | 6.2, 12.0, 6.3 |
+| Ratio at mosec's rate | 3.5, 3.3, 2.4 | 2.7, 3.9, 2.5 |
+| Hub, 4 rows: rows per CPU-second | 303,600; 249,500; 157,200 | 243,000; 316,000; 220,400 |
+| The same for mosec | 59,800; 71,800; 46,000 | 74,200; 62,700; 39,400 |
+| Ratio | 5.1, 3.5, 3.4 | 3.3, 5.0, 5.6 |
+| Ratio at mosec's rate | 2.6, 2.3, 1.8 | 2.2, 2.8, 1.9 |
+| Towers: steal time of all CPUs, s | 0.1, 0.1, 0.1 | 0.1, 0.1, 0.1 |
+| Small tower: cores | 0.093, 0.092, 0.115 | 0.101, 0.092, 0.096 |
+| Small tower: MB | 66.6, 66.5, 66.9 | 64.8, 65.1, 65.1 |
+| Dense tower, pinned: misses | 21, 0, 6 | 0, 0, 0 |
+| The same: local p99.9, ms | 8.7, 7.1, 7.4 | 7.0, 7.3, 6.9 |
+| The same: cores | 0.58, 0.53, 0.47 | 0.54, 0.51, 0.50 |
+| The same: MB | 319, 314, 326 | 313, 323, 318 |
+
+- The hub's hot path is practically equal in both commits, so the six runs show variance and no gain. The ratio at 4 rows
+  reached 5 in three of them, with a median of 4.3. The 5.6 is a slow run of mosec, under steal time.
+- The only gain is the small tower's 1.5 MB ([tower-latency.md](tower-latency.md#loading-less)). No tower had a violation, and the
+  small one had no misses.
+- Only `07ad29a` ran `bench merge`, `sync` and `core`. [performance.md](../docs/performance.md) has their figures.
+
 ## `85d7de6` against `52b2f73`
 
-The hub and tower benchmarks ran side by side, as [performance.md](../docs/performance.md) describes. Only run 1 of `85d7de6` had
+The hub (8 CPUs) and both tower placements (7 each) ran at once on disjoint `taskset` sets. Only run 1 of `85d7de6` had
 a quiet host, so there is no quiet pair. The third runs, in bold, had similar steal time.
 
 | Figure | `52b2f73` | `85d7de6` |
@@ -85,7 +128,7 @@ a quiet host, so there is no quiet pair. The third runs, in bold, had similar st
   pair, `85d7de6` had more misses and took about 10% more CPU.
 - `bench tower` counts violations without naming the promise, and they were not traced. The run on a quiet host had none.
 - The code of `bench merge`, `sync` and `core` is equal in both commits, so only `85d7de6` ran them, after the hub and the towers.
-  The core's commits are faster than those below, but had less steal time and fewer concurrent benchmarks.
+  The core's commits (6.5 to 9.6 s) are faster than those below, but had less steal time and fewer concurrent benchmarks.
 
 ## `12521a7` against `f4634a0`
 

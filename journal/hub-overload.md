@@ -188,6 +188,11 @@ that miss, an independent reviewer judged the highest goodput over a sweep to be
 allows nothing for I/O or encryption. It is also the less strict one: it detects a collapse, such as the 2,340 rows/s without
 shedding, but not a constant overhead. [The results](../docs/results.md#overload) give both.
 
+At `0be4d60`, six runs had a goodput of 6,284 to 6,784 rows/s, which was 96% to 104% of a serving capacity of about 6,550, and recovered in
+0.2 s. A seventh, under a profiler, reached 71%. Two runs of `07ad29a`, with the same shedding code, did not reproduce this: 73% and 84%.
+The model alone ran at 5,200 to 6,700 rows/s instead of 7,200 to 8,200, and goodput kept its share of that rate. A sweep in a separate run
+is therefore a usable reference only while the host's speed is steady.
+
 ## A hub with a quarter of its CPU
 
 In [the audit](independent-check.md), such a hub answered 16% of the demand that it had served in full before. The lab reproduces this:

@@ -113,6 +113,15 @@ from the event loop, so a reader that stopped would have suspended every decisio
 The full-size scenarios then had no late decision on this host. It is faster and had less steal time than the first, and the earlier
 commit did not run on it alone at full size, so the part of these changes in that result is unknown.
 
+## A virtual CPU that stops every second
+
+At `07ad29a`, the escalated p99.9 of `hub_peak` was 33 to 41 ms, where the same decision code had given 28 to 32. One tower process at a
+time stalled, at multiples of about 1.05 s. The first guess was a periodic task of the towers.
+
+A fourth run sampled every CPU each millisecond. In each of 19 inspected stalls of 20 ms or more, one tower's CPU produced no sample for 10 to
+25 ms, and most gaps ended in user mode. The timer interrupt was not delivered, so the host had stopped that virtual CPU. The run had only 3 s of
+steal time. A stop of 17 ms each second, on one of 17 tower processes, delays 0.1% of the rows before any backlog, which is all that p99.9 allows.
+
 ## Unexplained
 
 - A single process sometimes stops for 95 to 107 ms. That equals the `SCHED_RR` time slice, so the first guess was a load process

@@ -137,7 +137,7 @@ at the lowest. The figures are the worker's CPU time per request, relative to th
 | The same with all checks (`b64f050`) | +21% | +11% | -6 to -7% |
 | Lists, with fewer slices, no tuple per request and a shorter softmax | -5% | -1% | -2% |
 
-**The columnar worker was reverted.** It wins only at five times the datagram rate of a real hub's peak. After a sleep, its 70 additional
+**The columnar worker was reverted.** It wins only at five times the datagram rate of a real hub's peak. After a sleep, its dozens of additional
 NumPy calls cost more than the loops over a batch of 40. The last row was not kept either, because it couples the socket, the session table and
 the worker for a gain near the resolution of the method.
 

@@ -195,17 +195,18 @@ is therefore a usable reference only while the host's speed is steady.
 
 ## A hub with a quarter of its CPU
 
-In [the audit](independent-check.md), such a hub answered 16% of the demand that it had served in full before. The lab reproduces this:
-20 towers escalate 7,100 rows/s, and a real-time process takes 7.5 ms of every 10 ms from each hub CPU.
+In [the audit](independent-check.md), such a hub answered 16% of the demand that it had served in full before. In the lab,
+20 towers escalate 7,100 rows/s, and a real-time process takes 7.5 ms of every 10 ms from each hub CPU. A model of the audit's size then
+answers about 68%, so that does not reproduce the result. Only a larger model does.
 
 | Hub model | Second design | Third design | `TIMEOUT` fallbacks per second |
 | --- | --- | --- | --- |
 | 14 MB, as in the audit; one row takes 0.4 ms on this host | 4,675 rows/s | 4,907, 4,691 | 2,259 against about 100 |
 | 37 MB; one row takes 1.7 ms. With whole CPUs, 6,873 rows/s | 785 | 616, 846, 479, 875 | 6,324 against about 70 |
 
-The cause is the fixed cost of a call. At a quarter of the speed, reading the 37 MB takes 7 to 12 ms and the batch's I/O takes 2.4 ms.
-The deadline does not grow, so a batch has time for only three to seven rows. The audit's machines were slower, so its model probably
-behaved like the second. The runs show no regression beyond their own spread.
+With the larger model, the cause is the fixed cost of a call. At a quarter of the speed, reading the 37 MB takes 7 to 12 ms and the batch's I/O takes 2.4 ms.
+The deadline does not grow, so a batch has time for only three to seven rows. The audit's model may have behaved the same on
+its machines, but it was not timed there. The runs show no regression beyond their own spread.
 
 Giving the rows at least as much time as the fixed cost gave 852 and 792 rows/s, against 479 and 875 in alternating runs, with two to three
 times the timeouts. It was not kept.

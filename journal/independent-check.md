@@ -174,7 +174,7 @@ The twenty towers escalated about 7,000 rows/s during the avalanche:
 
 With all three slow machines up, these towers got 1,190 answers/s, where a quarter of their healthy rate is 1,770. The earlier
 runs were 30% and 53% on time, on other machines and with another injector and hub model. This check therefore cannot exclude a
-regression. [hub-overload.md](hub-overload.md#a-hub-with-a-quarter-of-its-cpu) has the cause, and compares both designs.
+regression. [hub-overload.md](hub-overload.md#a-hub-with-a-quarter-of-its-cpu) has a probable cause, and compares both designs.
 
 ## The check of `07ad29a`
 

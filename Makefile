@@ -1,5 +1,7 @@
 # Every target installs what it needs into .venv/ and .tools/. None needs root.
 PYTHON ?= python3
+# pip installs it, so that PIP_FIND_LINKS or PIP_INDEX_URL can select a CPU build.
+TORCH ?= torch==2.13.0
 UV := $(shell command -v uv || echo .tools/uv/bin/uv)
 export PATH := $(CURDIR)/.venv/bin:$(PATH):$(CURDIR)/.tools/debian/usr/bin
 
@@ -20,6 +22,7 @@ lint: $(UV)
 	.venv/bin/python tools/generate_configuration_docs.py --check
 
 test: lint
+	$(PYTHON) -m pip --python .venv/bin/python install --quiet --no-compile $(TORCH)
 	tools/fetch-programs .tools/debian etcd-server prometheus libfaketime
 	.venv/bin/pytest -q -n auto --maxprocesses 12 -m "not cluster"
 	.venv/bin/pytest -q -m cluster

@@ -1,6 +1,6 @@
 from cryptography import x509
 
-from cellcascade.link.credentials import IDENTITY_FILE
+from cellcascade.link.identity.credentials import IDENTITY_FILE
 
 
 def read_certificate(directory):

@@ -15,7 +15,7 @@ LAYERS = [
     {"delta"},
     {"model", "link"},
     {"node"},
-    {"storage", "config", "client_protocol", "escalation_protocol", "csv_table"},
+    {"storage", "config", "protocol", "csv_table"},
     {"errors", "pacing", "__init__", "__version__"},
 ]
 DEPTHS = {package: depth for depth, packages in enumerate(LAYERS) for package in packages}

@@ -14,8 +14,8 @@ from cellcascade.generation.transfer_time import HubLinks
 from cellcascade.lab.checker.archive import Archive
 from cellcascade.lab.checker.violations import Violations
 from cellcascade.lab.history import ResourceSample
-from cellcascade.lab.report import Report
-from cellcascade.model.tensors import decode_spec
+from cellcascade.lab.report.fields import Report
+from cellcascade.model.format.tensors import decode_spec
 
 
 def compare_run(output_directory: Path) -> list[tuple[str, float, float | None]]:

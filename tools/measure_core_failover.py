@@ -26,24 +26,24 @@ import uvloop
 from msgspec.structs import replace
 
 from cellcascade.admin.core_client import connect_core
+from cellcascade.admin.training_data.radio import RadioSimulator
 from cellcascade.cli.tables import format_table
 from cellcascade.config.deltas import DeltaSettings
 from cellcascade.config.fleet import Hub, Role, Tower
 from cellcascade.config.release import ReleaseSettings
 from cellcascade.delta.content import build_delta_content
 from cellcascade.delta.records import Delta, DeltaContent, DeltaId
-from cellcascade.hub.delta_ledger import DeltaLedger, DeltaState, LedgerEntry
-from cellcascade.hub.delta_service import DeltaService
-from cellcascade.hub.generation_sync import HubGenerationSync
+from cellcascade.hub.deltas.ledger import DeltaLedger, DeltaState, LedgerEntry
+from cellcascade.hub.deltas.service import DeltaService
+from cellcascade.hub.generations.sync import HubGenerationSync
 from cellcascade.lab.bench.core import build_fleet, read_peak_bytes
 from cellcascade.lab.bench.core_processes import CoreProcesses
-from cellcascade.lab.radio import RadioSimulator
+from cellcascade.lab.scenario.topology import reserve_address_block
 from cellcascade.lab.simulation.disk import VirtualDisk
-from cellcascade.lab.topology import reserve_address_block
-from cellcascade.link.http_transport import HttpTransport
+from cellcascade.link.http.transport import HttpTransport
 from cellcascade.link.rpc import CallError, Peer, Priority, Router
-from cellcascade.model.pair import train_model_pair
 from cellcascade.model.spec import ModelPair
+from cellcascade.model.training.pair import train_model_pair
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import EventLog
 from cellcascade.node.process import run_components

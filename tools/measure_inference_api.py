@@ -12,7 +12,7 @@ import psutil
 import tritonclient.http.aio as triton
 import uvloop
 
-from cellcascade.lab.radio import RadioSimulator
+from cellcascade.admin.training_data.radio import RadioSimulator
 
 
 async def measure_tower(options: argparse.Namespace) -> dict[str, object]:

@@ -11,9 +11,9 @@ from collections import defaultdict
 
 import tomlkit
 
+from cellcascade.admin.training_data.radio import RadioSimulator
 from cellcascade.client import NotReadyError, TowerClient
 from cellcascade.config.fleet import load_fleet
-from cellcascade.lab.radio import RadioSimulator
 from tests.waiting import block_until
 
 SETTINGS = {

@@ -9,7 +9,7 @@ from cellcascade.admin.inventory import EXAMPLE_INVENTORY_PATH, read_inventory
 from cellcascade.config.fleet import load_fleet
 from cellcascade.config.links import LinkSettings
 from cellcascade.errors import InputError
-from cellcascade.link.credentials import load_credentials
+from cellcascade.link.identity.credentials import load_credentials
 from tests.certificates import read_certificate
 from tests.telemetry.support import build_fleet
 

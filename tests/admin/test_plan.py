@@ -6,7 +6,7 @@ from cellcascade.config.capacity import CapacitySettings
 from cellcascade.config.links import LinkSettings
 from cellcascade.errors import InputError
 from cellcascade.generation.transfer_time import check_model_sizes, check_recovery_time
-from cellcascade.model.mlp import create_mlp
+from cellcascade.model.serving.mlp import create_mlp
 from cellcascade.model.spec import DecisionType, Head
 from cellcascade.storage.blob_ref import BlobRef
 from tests.telemetry.support import build_fleet

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from cellcascade.admin.core_client import connect_core
 from cellcascade.lab.bench.core_processes import CoreProcesses
-from cellcascade.lab.topology import reserve_address_block
+from cellcascade.lab.scenario.topology import reserve_address_block
 from tests.core.support import build_fleet, wait_until
 
 

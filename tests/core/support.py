@@ -11,8 +11,8 @@ from cellcascade.config.release import ReleaseSettings
 from cellcascade.delta.content import build_delta_content
 from cellcascade.delta.merge import BatchBuilder
 from cellcascade.delta.records import Delta, DeltaId
-from cellcascade.model.pair import train_model_pair
 from cellcascade.model.spec import DecisionType, Head, LabelledRows
+from cellcascade.model.training.pair import train_model_pair
 from tests import waiting
 
 SITE_IDS = ("east", "west")

@@ -10,9 +10,9 @@ from cellcascade.delta.codec import encode_update, parse_update
 from cellcascade.delta.content import MAX_SAMPLE_BYTES, build_delta_content, validate_delta
 from cellcascade.delta.patch import apply_patch
 from cellcascade.errors import InputError
-from cellcascade.model.rows import encode_rows
+from cellcascade.model.format.rows import encode_rows
+from cellcascade.model.format.tensors import get_trainable_vector
 from cellcascade.model.spec import LabelledRows
-from cellcascade.model.tensors import get_trainable_vector
 from tests.model.synthetic import draw_rows, get_trained_pair
 
 

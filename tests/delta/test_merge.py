@@ -20,7 +20,7 @@ from cellcascade.delta.fold import fold_sum, recompute_tower_patch
 from cellcascade.delta.merge import BatchBuilder, BatchSum, SampleSet, compute_weight
 from cellcascade.delta.records import Delta, DeltaContent, Receipt
 from cellcascade.errors import InputError
-from cellcascade.model.mlp import create_mlp
+from cellcascade.model.serving.mlp import create_mlp
 from tests.delta.test_codec import decode_update
 from tests.model.synthetic import HEADS, draw_rows, encode_delta
 

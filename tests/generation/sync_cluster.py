@@ -16,17 +16,17 @@ from cellcascade.generation.messages import POLL_CORE, READ_BLOB, CoreRelease
 from cellcascade.generation.model_store import load_model, save_model
 from cellcascade.generation.signing import compute_manifest_hash, sign_record
 from cellcascade.generation.transfer import add_blob_handler, add_manifest_handler
-from cellcascade.hub.generation_sync import HubGenerationSync
+from cellcascade.hub.generations.sync import HubGenerationSync
 from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.lab.simulation.loop import VirtualLoop
 from cellcascade.lab.simulation.network import VirtualNetwork
 from cellcascade.link.rpc import Transport
-from cellcascade.model.mlp import create_mlp
+from cellcascade.model.format.tensors import compute_spec_ref
+from cellcascade.model.serving.mlp import create_mlp
 from cellcascade.model.spec import DecisionType, Gate, Head
-from cellcascade.model.tensors import compute_spec_ref
 from cellcascade.storage.blob_ref import compute_blob_ref
 from cellcascade.storage.blob_store import BlobStore
-from cellcascade.tower.generation_sync import TowerGenerationSync
+from cellcascade.tower.generations.sync import TowerGenerationSync
 
 SIGNING_KEY = Ed25519PrivateKey.from_private_bytes(bytes(32))
 VERIFY_KEY = SIGNING_KEY.public_key()

@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from cellcascade.generation.model_store import copy_model, save_model
-from cellcascade.model.mlp import create_mlp
+from cellcascade.model.serving.mlp import create_mlp
 from cellcascade.storage.blob_store import MIN_MAPPED_BYTES, BlobStore, MissingBlobError
 from cellcascade.storage.file_disk import FileDisk
 from tests.generation.sync_cluster import HEADS

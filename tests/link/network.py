@@ -10,14 +10,14 @@ from random import Random
 
 import msgspec
 
+from cellcascade.admin.authority import create_authority
 from cellcascade.config.fleet import CoreNode, Fleet, Hub, HubMachine, Role, Tower
 from cellcascade.config.links import LinkSettings
-from cellcascade.link.authority import create_authority
-from cellcascade.link.credentials import load_credentials
-from cellcascade.link.hub_link import HubLink
+from cellcascade.link.datagram.hub_link import HubLink
+from cellcascade.link.datagram.tower_link import TowerLink
+from cellcascade.link.identity.credentials import load_credentials
 from cellcascade.link.rpc import Method, Priority, RejectedError, RetryLaterError, Router
 from cellcascade.link.sockets import bind_socket
-from cellcascade.link.tower_link import TowerLink
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import EventLog
 

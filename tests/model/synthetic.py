@@ -6,8 +6,8 @@ import msgspec
 import numpy as np
 
 from cellcascade.delta.records import Delta, DeltaId
-from cellcascade.model.pair import train_model_pair
 from cellcascade.model.spec import DecisionType, Head, LabelledRows
+from cellcascade.model.training.pair import train_model_pair
 
 HEADS = (Head(DecisionType.HANDOFF, 3), Head(DecisionType.INTERFERENCE, 2))
 TOWER_FEATURE_COUNT = 6

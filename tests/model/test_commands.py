@@ -7,12 +7,12 @@ import pytest
 from cellcascade.cli.models import train_models
 from cellcascade.config.learning import LearningSettings
 from cellcascade.errors import InputError
-from cellcascade.model.evaluation import evaluate_pair
-from cellcascade.model.files import read_model
+from cellcascade.model.format.files import read_model
 from cellcascade.model.publication import MAX_TOWER_GRAPH_BYTES, prepare_model_pair
 from cellcascade.model.spec import DecisionType
+from cellcascade.model.training.evaluation import evaluate_pair
+from tests.model.format.test_files import export_classifiers, write_graph
 from tests.model.synthetic import HEADS, draw_rows
-from tests.model.test_files import export_classifiers, write_graph
 
 SETTINGS = LearningSettings()
 

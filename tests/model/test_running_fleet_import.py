@@ -6,13 +6,13 @@ from skl2onnx import to_onnx
 from sklearn.ensemble import RandomForestClassifier
 from sklearn.linear_model import LogisticRegression
 
+from cellcascade.admin.training_data.radio import RadioSimulator
 from cellcascade.client import Source
 from cellcascade.config.learning import LearningSettings
-from cellcascade.lab.radio import RadioSimulator
-from cellcascade.model.evaluation import evaluate_pair
-from cellcascade.model.files import read_model
+from cellcascade.model.format.files import read_model
 from cellcascade.model.publication import prepare_model_pair
 from cellcascade.model.spec import DecisionType
+from cellcascade.model.training.evaluation import evaluate_pair
 from tests.admin.running_fleet import RunningFleet
 
 pytestmark = pytest.mark.cluster

@@ -1,6 +1,6 @@
+from cellcascade.admin.authority import create_authority
 from cellcascade.config.fleet import Role
-from cellcascade.link.authority import create_authority
-from cellcascade.link.credentials import load_credentials
+from cellcascade.link.identity.credentials import load_credentials
 from cellcascade.telemetry import certificate_monitor
 from tests.certificates import read_certificate
 from tests.telemetry.support import build_fleet, create_context, run_components

@@ -4,7 +4,7 @@ import pytest
 from cellcascade.config.fleet import Role
 from cellcascade.config.links import LinkSettings
 from cellcascade.config.telemetry import TelemetrySettings
-from cellcascade.core.fleet_status import FleetStatus
+from cellcascade.core.dashboard.fleet_status import FleetStatus
 from cellcascade.link.rpc import Peer, RejectedError, Router
 from cellcascade.telemetry.messages import COUNTER_NAMES, REPORT_HUB, REPORT_TOWER, HubReport
 from cellcascade.telemetry.reporting import HubTelemetry, TowerTelemetry

@@ -15,11 +15,11 @@ from cellcascade.generation import operator_messages as messages
 from cellcascade.generation.model_store import list_model_blobs, load_model
 from cellcascade.generation.transfer import PeerSource, download_blob
 from cellcascade.generation.upload import compute_disk_timeout_s, upload_chunk
-from cellcascade.link.credentials import Credentials
-from cellcascade.link.http_transport import HttpTransport
+from cellcascade.link.http.transport import HttpTransport
+from cellcascade.link.identity.credentials import Credentials
 from cellcascade.link.rpc import Empty, Method, RequestT, ResponseT, RetryLaterError, Transport, UnreachableError
+from cellcascade.model.format.tensors import collect_blobs, compute_spec_ref
 from cellcascade.model.spec import ModelPair
-from cellcascade.model.tensors import collect_blobs, compute_spec_ref
 from cellcascade.storage.blob_store import BlobStore
 from cellcascade.storage.file_disk import FileDisk
 

@@ -18,13 +18,13 @@ from typing import Any
 import msgspec
 import tomlkit
 
+from cellcascade.admin.authority import DEFAULT_VALIDITY_DAYS, create_authority, load_authority
 from cellcascade.admin.inventory import check_addresses
 from cellcascade.admin.monitoring import render_prometheus_files
 from cellcascade.admin.systemd import render_units
 from cellcascade.admin.validation import check_fleet
 from cellcascade.config.fleet import Fleet, Role, check_node_id, load_fleet
 from cellcascade.errors import InputError
-from cellcascade.link.authority import DEFAULT_VALIDITY_DAYS, create_authority, load_authority
 from cellcascade.storage.file_disk import FileDisk
 
 FLEET_FILE = "fleet.toml"

@@ -5,14 +5,14 @@ from collections.abc import Iterator
 
 import msgspec
 
-from cellcascade.client_protocol import ESCALATED_DEADLINE_NS
 from cellcascade.config.capacity import CapacitySettings
 from cellcascade.config.fleet import Fleet, Hub
 from cellcascade.delta.codec import compute_update_bytes
 from cellcascade.generation.transfer_time import MAX_RECOVERY_S, HubLinks
-from cellcascade.link.budget import BYTES_PER_S_PER_MBPS
-from cellcascade.link.tower_budget import ESCALATION_SHARE
-from cellcascade.model.rows import compute_encoded_rows_bytes
+from cellcascade.link.budget.buckets import BYTES_PER_S_PER_MBPS
+from cellcascade.link.budget.tower_budget import ESCALATION_SHARE
+from cellcascade.model.format.rows import compute_encoded_rows_bytes
+from cellcascade.protocol.client import ESCALATED_DEADLINE_NS
 
 AVALANCHE_ESCALATION_SHARE = 0.4
 MAX_WORKER_UTILIZATION = 0.7

@@ -4,7 +4,7 @@ from collections.abc import Collection
 
 from cellcascade.config.fleet import Fleet, Role
 from cellcascade.generation.transfer_time import check_recovery_time
-from cellcascade.link.http_budget import compute_share_mbps
+from cellcascade.link.budget.http_budget import compute_share_mbps
 
 
 def check_fleet(fleet: Fleet, node_ids: Collection[str]) -> None:

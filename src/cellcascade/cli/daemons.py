@@ -19,7 +19,7 @@ import uvloop
 from cellcascade.admin.validation import check_fleet
 from cellcascade.config.fleet import Fleet, Role
 from cellcascade.errors import InputError, get_first_error
-from cellcascade.link.credentials import Credentials, load_credentials
+from cellcascade.link.identity.credentials import Credentials, load_credentials
 from cellcascade.link.sockets import is_closed_tls_error
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import EventLog

@@ -10,11 +10,11 @@ from typing import Annotated
 import typer
 from rich.console import Console
 
+from cellcascade.admin.authority import DEFAULT_VALIDITY_DAYS
 from cellcascade.admin.deployment import FLEET_FILE, Deployment, create_deployment, open_deployment
 from cellcascade.admin.inventory import EXAMPLE_INVENTORY_PATH, read_inventory
 from cellcascade.admin.validation import check_fleet
 from cellcascade.cli.options import DEFAULT_FLEET_PATH, FleetOption, JsonOption, print_result
-from cellcascade.link.authority import DEFAULT_VALIDITY_DAYS
 
 LOCAL_INSTRUCTIONS = """\
 Start the fleet on this machine, and publish a first model pair:

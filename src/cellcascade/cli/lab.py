@@ -41,7 +41,7 @@ def run_lab(
 ) -> None:
     """Run a scenario on this machine and check it. Exits with 1 on any violation."""
     from cellcascade.lab.runner import run_scenario
-    from cellcascade.lab.scenario import load_scenario
+    from cellcascade.lab.scenario.file import load_scenario
 
     scenario = load_scenario(scenario_path, _list_overrides(overrides, seed))
     with _report_run_error():
@@ -53,7 +53,7 @@ def run_lab(
 def check_history(directory: Annotated[Path, typer.Argument(help="Output directory of a run.")]) -> None:
     """Check a run's history and write report.json and report.html. Exits with 1 on any violation."""
     from cellcascade.lab.checker.run import check_run
-    from cellcascade.lab.report_text import print_report
+    from cellcascade.lab.report.text import print_report
 
     report = check_run(directory)
     print_report(report)
@@ -67,7 +67,7 @@ def print_overload(directory: Annotated[Path, typer.Argument(help="Output direct
     """Print the goodput, capacity, fairness and recovery time of a run on this machine, as JSON."""
     import msgspec
 
-    from cellcascade.lab.overload import measure_overload
+    from cellcascade.lab.report.overload import measure_overload
 
     typer.echo(msgspec.json.format(msgspec.json.encode(measure_overload(directory))))
 
@@ -82,9 +82,9 @@ def prepare_hosts(
     overrides: OverridesOption = None,
 ) -> None:
     """Write the plan, fleet file, credentials and models of a run on several machines."""
-    from cellcascade.lab.prepare import prepare_run
-    from cellcascade.lab.scenario import load_scenario
-    from cellcascade.lab.topology import reserve_address_block
+    from cellcascade.lab.scenario.file import load_scenario
+    from cellcascade.lab.scenario.prepare import prepare_run
+    from cellcascade.lab.scenario.topology import reserve_address_block
 
     scenario = load_scenario(scenario_path, _list_overrides(overrides, seed))
     with reserve_address_block() as address_block:

@@ -51,10 +51,10 @@ def train_models(
     as_json: JsonOption = False,
 ) -> None:
     """Train and calibrate a first model pair, and evaluate it on held-out rows."""
-    from cellcascade.lab.dataset import load_dataset
-    from cellcascade.model.evaluation import evaluate_pair
-    from cellcascade.model.files import get_output_paths, write_model_pair
-    from cellcascade.model.pair import train_model_pair
+    from cellcascade.admin.training_data.dataset import load_dataset
+    from cellcascade.model.format.files import get_output_paths, write_model_pair
+    from cellcascade.model.training.evaluation import evaluate_pair
+    from cellcascade.model.training.pair import train_model_pair
 
     if [traces is not None, rows is not None, simulated].count(True) != 1:
         raise InputError("give exactly one of --traces, --rows and --simulated")
@@ -106,14 +106,14 @@ def publish_models(
 ) -> None:
     """Publish a tower model and a hub model as a new generation."""
     from cellcascade.config.fleet import load_fleet
-    from cellcascade.model.files import read_model
+    from cellcascade.model.format.files import read_model
+    from cellcascade.model.format.rows_csv import read_rows_csv
     from cellcascade.model.publication import (
         PEAK_BATCH_INTERVAL_MS,
         PEAK_BATCH_ROWS,
         measure_peak_batch_ms,
         prepare_model_pair,
     )
-    from cellcascade.model.rows_csv import read_rows_csv
 
     settings = load_fleet(fleet).learning
     with _create_progress() as progress:
@@ -157,7 +157,7 @@ def export_models(
     as_json: JsonOption = False,
 ) -> None:
     """Write the models of a retained generation to files."""
-    from cellcascade.model.files import get_output_paths, write_model_pair
+    from cellcascade.model.format.files import get_output_paths, write_model_pair
 
     get_output_paths(output_directory, file_format)  # Fails before the download rather than after it.
     with _create_progress() as progress:

@@ -45,7 +45,7 @@ def call_core(
     from cellcascade.admin.core_client import connect_core
     from cellcascade.admin.deployment import CREDENTIALS_DIRECTORY, DEFAULT_OPERATOR_ID
     from cellcascade.config.fleet import load_fleet
-    from cellcascade.link.credentials import load_credentials
+    from cellcascade.link.identity.credentials import load_credentials
 
     fleet = load_fleet(fleet_path)
     default_directory = fleet_path.parent / CREDENTIALS_DIRECTORY / DEFAULT_OPERATOR_ID

@@ -3,9 +3,9 @@
 from cellcascade.client.async_client import AsyncTowerClient
 from cellcascade.client.records import Decision, NotReadyError, OverloadedError, TowerError
 from cellcascade.client.sync_client import TowerClient
-from cellcascade.client_protocol import FallbackReason, Source
 from cellcascade.errors import InputError
 from cellcascade.model.spec import DecisionType
+from cellcascade.protocol.client import FallbackReason, Source
 
 __all__ = [
     "AsyncTowerClient",

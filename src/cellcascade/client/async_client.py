@@ -8,8 +8,8 @@ from typing import Any, Self, TypeVar, cast
 from numpy.typing import ArrayLike
 
 from cellcascade.client.records import Decision, build_error, decode_results, encode_outcomes, encode_requests
-from cellcascade.client_protocol import FrameDecoder, FrameKind
 from cellcascade.errors import InputError
+from cellcascade.protocol.client import FrameDecoder, FrameKind
 
 ResultT = TypeVar("ResultT")
 

@@ -6,7 +6,9 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from cellcascade.client_protocol import (
+from cellcascade.errors import InputError
+from cellcascade.model.spec import Floats
+from cellcascade.protocol.client import (
     ErrorCode,
     FallbackReason,
     Frame,
@@ -17,8 +19,6 @@ from cellcascade.client_protocol import (
     decode_decisions,
     encode_frame,
 )
-from cellcascade.errors import InputError
-from cellcascade.model.spec import Floats
 
 MAX_WIDTH = 0xFFFF
 

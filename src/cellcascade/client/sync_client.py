@@ -9,7 +9,7 @@ from typing import Any, Self
 from numpy.typing import ArrayLike
 
 from cellcascade.client.records import Decision, build_error, decode_results, encode_outcomes, encode_requests
-from cellcascade.client_protocol import Frame, FrameDecoder, FrameKind
+from cellcascade.protocol.client import Frame, FrameDecoder, FrameKind
 
 
 class TowerClient:

@@ -3,19 +3,19 @@
 import contextlib
 from pathlib import Path
 
-from cellcascade.core.dashboard import Dashboard
-from cellcascade.core.etcd.process import CLIENT_SOCKET_NAME, find_etcd, open_socket_directory
-from cellcascade.core.etcd.store import EtcdStore
-from cellcascade.core.etcd.supervisor import EtcdSupervisor
-from cellcascade.core.etcd.tunnel import PeerTunnel
+from cellcascade.core.dashboard.server import Dashboard
 from cellcascade.core.heap_trimmer import HeapTrimmer
 from cellcascade.core.service import CoreService
-from cellcascade.core.sqlite_store import SqliteStore
-from cellcascade.core.store import Store
+from cellcascade.core.store.etcd.process import CLIENT_SOCKET_NAME, find_etcd, open_socket_directory
+from cellcascade.core.store.etcd.store import EtcdStore
+from cellcascade.core.store.etcd.supervisor import EtcdSupervisor
+from cellcascade.core.store.etcd.tunnel import PeerTunnel
+from cellcascade.core.store.interface import Store
+from cellcascade.core.store.sqlite import SqliteStore
 from cellcascade.errors import InputError
-from cellcascade.link.credentials import SIGNING_KEY_FILE, Credentials
-from cellcascade.link.http_server import HttpServer
-from cellcascade.link.http_transport import HttpTransport
+from cellcascade.link.http.server import HttpServer
+from cellcascade.link.http.transport import HttpTransport
+from cellcascade.link.identity.credentials import SIGNING_KEY_FILE, Credentials
 from cellcascade.link.rpc import Router
 from cellcascade.node.context import NodeContext
 from cellcascade.node.process import Component, run_components

@@ -4,17 +4,17 @@ import asyncio
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from cellcascade.core.batch_intake import BatchIntake
-from cellcascade.core.canary import CanaryMonitor
-from cellcascade.core.fleet_status import FleetStatus
-from cellcascade.core.importer import Importer
-from cellcascade.core.leadership import Leadership
-from cellcascade.core.maintenance import Maintenance
-from cellcascade.core.operator_service import OperatorService
-from cellcascade.core.release_server import ReleaseServer
-from cellcascade.core.replica import Replica
-from cellcascade.core.round_committer import RoundCommitter
-from cellcascade.core.store import Store
+from cellcascade.core.dashboard.fleet_status import FleetStatus
+from cellcascade.core.folding.batch_intake import BatchIntake
+from cellcascade.core.folding.round_committer import RoundCommitter
+from cellcascade.core.release.canary import CanaryMonitor
+from cellcascade.core.release.importer import Importer
+from cellcascade.core.release.operator_service import OperatorService
+from cellcascade.core.release.server import ReleaseServer
+from cellcascade.core.store.interface import Store
+from cellcascade.core.store.leadership import Leadership
+from cellcascade.core.store.maintenance import Maintenance
+from cellcascade.core.store.replica import Replica
 from cellcascade.link.rpc import Router, Transport
 from cellcascade.node.context import NodeContext
 

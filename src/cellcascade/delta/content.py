@@ -3,7 +3,7 @@
 from cellcascade.delta.codec import encode_update, parse_update
 from cellcascade.delta.records import DeltaContent
 from cellcascade.errors import InputError
-from cellcascade.model.rows import check_rows, compute_encoded_rows_bytes, decode_rows, encode_rows, select_rows
+from cellcascade.model.format.rows import check_rows, compute_encoded_rows_bytes, decode_rows, encode_rows, select_rows
 from cellcascade.model.spec import Floats, LabelledRows, ModelSpec
 
 MAX_SAMPLE_BYTES = 256 << 10

@@ -1,8 +1,8 @@
 """A patch is an encoded update. It defines a generation's model from its parent's."""
 
 from cellcascade.delta.codec import parse_update
+from cellcascade.model.format.tensors import get_trainable_vector, replace_trainable_vector
 from cellcascade.model.spec import Model
-from cellcascade.model.tensors import get_trainable_vector, replace_trainable_vector
 
 
 def apply_patch(model: Model, patch: bytes | memoryview) -> Model:

@@ -12,8 +12,8 @@ from cellcascade.generation.messages import BlobRequest
 from cellcascade.generation.model_store import list_model_blobs, load_model, load_spec, save_patched_model
 from cellcascade.generation.transfer import BlobUnavailableError, ChunkSource, download_blob
 from cellcascade.generation.waiting import cancel_tasks
+from cellcascade.model.format.tensors import compute_spec_ref, get_trainable_vector, replace_trainable_vector
 from cellcascade.model.spec import Floats, Model
-from cellcascade.model.tensors import compute_spec_ref, get_trainable_vector, replace_trainable_vector
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.blob_ref import BlobRef
 from cellcascade.storage.blob_store import BlobStore, MissingBlobError

@@ -2,9 +2,9 @@
 
 import numpy as np
 
-from cellcascade.model.allocation import allocate_bytes
+from cellcascade.model.format.allocation import allocate_bytes
+from cellcascade.model.format.tensors import assemble_model, collect_blobs, compute_spec_ref, decode_spec
 from cellcascade.model.spec import Model, ModelSpec
-from cellcascade.model.tensors import assemble_model, collect_blobs, compute_spec_ref, decode_spec
 from cellcascade.pacing import iterate_paced
 from cellcascade.storage.blob_ref import BlobRef
 from cellcascade.storage.blob_store import BlobStore, MissingBlobError

@@ -9,12 +9,12 @@ from collections.abc import Iterable
 from cellcascade.config.capacity import CapacitySettings
 from cellcascade.config.fleet import Fleet, Hub, Tower
 from cellcascade.errors import InputError
-from cellcascade.escalation_protocol import REQUEST_HEADER, RESPONSE_HEADER
-from cellcascade.link.budget import BYTES_PER_S_PER_MBPS, TrafficClass
-from cellcascade.link.envelope import ENVELOPE_BYTES, IP_UDP_HEADER_BYTES
-from cellcascade.link.http_budget import compute_chunk_bytes, compute_share_mbps, estimate_wire_bytes
-from cellcascade.link.tower_budget import build_tower_limits, plan_access_link
+from cellcascade.link.budget.buckets import BYTES_PER_S_PER_MBPS, TrafficClass
+from cellcascade.link.budget.http_budget import compute_chunk_bytes, compute_share_mbps, estimate_wire_bytes
+from cellcascade.link.budget.tower_budget import build_tower_limits, plan_access_link
+from cellcascade.link.datagram.envelope import ENVELOPE_BYTES, IP_UDP_HEADER_BYTES
 from cellcascade.model.spec import ModelSpec
+from cellcascade.protocol.escalation import REQUEST_HEADER, RESPONSE_HEADER
 
 MAX_RECOVERY_S = 1800
 CONTROL_BYTES_PER_S = 2500

@@ -2,13 +2,13 @@
 
 from pathlib import Path
 
-from cellcascade.hub.delta_service import DeltaService
-from cellcascade.hub.generation_sync import HubGenerationSync
-from cellcascade.hub.worker_pool import WorkerPool
-from cellcascade.link.credentials import Credentials
-from cellcascade.link.http_server import HttpServer
-from cellcascade.link.http_transport import HttpTransport
-from cellcascade.link.hub_link import HubLink
+from cellcascade.hub.deltas.service import DeltaService
+from cellcascade.hub.escalation.worker_pool import WorkerPool
+from cellcascade.hub.generations.sync import HubGenerationSync
+from cellcascade.link.datagram.hub_link import HubLink
+from cellcascade.link.http.server import HttpServer
+from cellcascade.link.http.transport import HttpTransport
+from cellcascade.link.identity.credentials import Credentials
 from cellcascade.link.rpc import Router
 from cellcascade.node.context import NodeContext
 from cellcascade.node.process import run_components

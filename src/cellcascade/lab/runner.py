@@ -10,15 +10,15 @@ from pathlib import Path
 import msgspec
 
 from cellcascade.errors import InputError, get_first_error
-from cellcascade.lab.agent import Agent
 from cellcascade.lab.checker.host_summary import SUMMARY_NAME, summarize_host
+from cellcascade.lab.cluster.agent import Agent
 from cellcascade.lab.cluster.cleanup import Cleanup
 from cellcascade.lab.cluster.host import open_host
-from cellcascade.lab.models import preseed_blobs
-from cellcascade.lab.plan import HostPaths, Plan, load_plan
-from cellcascade.lab.prepare import clear_output, prepare_run
-from cellcascade.lab.scenario import Scenario
-from cellcascade.lab.topology import reserve_address_block
+from cellcascade.lab.scenario.file import Scenario
+from cellcascade.lab.scenario.plan import HostPaths, Plan, load_plan
+from cellcascade.lab.scenario.prepare import clear_output, prepare_run
+from cellcascade.lab.scenario.topology import reserve_address_block
+from cellcascade.lab.workload.models import preseed_blobs
 
 
 def run_scenario(

@@ -8,13 +8,13 @@ import numpy as np
 
 from cellcascade.config.learning import LearningSettings
 from cellcascade.errors import InputError
-from cellcascade.model.calibration import MIN_CALIBRATION_ROWS, calibrate_gates
-from cellcascade.model.files import LoadedModel
-from cellcascade.model.onnx_training import find_trainable_layers
-from cellcascade.model.pair import check_model_pair
-from cellcascade.model.rows import check_rows
-from cellcascade.model.runtime import load_runtime
+from cellcascade.model.format.files import LoadedModel
+from cellcascade.model.format.rows import check_rows
+from cellcascade.model.onnx.training import find_trainable_layers
+from cellcascade.model.serving.runtime import load_runtime
 from cellcascade.model.spec import DecisionType, Gate, LabelledRows, Model, ModelPair
+from cellcascade.model.training.calibration import MIN_CALIBRATION_ROWS, calibrate_gates
+from cellcascade.model.training.pair import check_model_pair
 
 MAX_TOWER_GRAPH_BYTES = 2 << 20
 """Parsing a graph holds the GIL for about 5 ms per MiB, at every generation. Trees are part of the graph."""

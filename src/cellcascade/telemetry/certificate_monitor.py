@@ -5,7 +5,7 @@ import contextlib
 import re
 from datetime import datetime
 
-from cellcascade.link.credentials import Credentials
+from cellcascade.link.identity.credentials import Credentials
 from cellcascade.node.context import NodeContext
 
 POLL_INTERVAL_S = 60.0

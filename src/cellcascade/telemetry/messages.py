@@ -4,9 +4,9 @@ from typing import Annotated
 
 import msgspec
 
-from cellcascade.client_protocol import FallbackReason
 from cellcascade.config.fleet import Role
 from cellcascade.link.rpc import Empty, Method
+from cellcascade.protocol.client import FallbackReason
 
 LINK_COUNTERS = ("link_bytes_total:up", "link_bytes_total:down")
 FALLBACK_REASONS = tuple(reason.name.lower() for reason in FallbackReason if reason)

@@ -8,10 +8,10 @@ from pathlib import Path
 
 from cellcascade.config.learning import LearningSettings
 from cellcascade.generation.manifest import Manifest
-from cellcascade.link.credentials import Credentials
-from cellcascade.link.tower_link import TowerLink
+from cellcascade.link.datagram.tower_link import TowerLink
+from cellcascade.link.identity.credentials import Credentials
 from cellcascade.model.spec import Model
-from cellcascade.model.training import DEFAULT_ONNX_TRAINER
+from cellcascade.model.training.update import DEFAULT_ONNX_TRAINER
 from cellcascade.node.context import NodeContext
 from cellcascade.node.process import run_components
 from cellcascade.storage.file_disk import FileDisk
@@ -19,11 +19,11 @@ from cellcascade.telemetry.certificate_monitor import CertificateMonitor
 from cellcascade.telemetry.http_listener import HttpListener
 from cellcascade.telemetry.prometheus import create_metrics_handler
 from cellcascade.telemetry.reporting import TowerTelemetry
-from cellcascade.tower.decision_service import DecisionService
-from cellcascade.tower.delta_sender import DeltaSender
-from cellcascade.tower.generation_sync import TowerGenerationSync
-from cellcascade.tower.inference_api import InferenceApi
-from cellcascade.tower.training import TowerTrainer
+from cellcascade.tower.api.inference_api import InferenceApi
+from cellcascade.tower.decisions.service import DecisionService
+from cellcascade.tower.deltas.sender import DeltaSender
+from cellcascade.tower.deltas.training import TowerTrainer
+from cellcascade.tower.generations.sync import TowerGenerationSync
 
 
 def preload_modules(settings: LearningSettings) -> None:

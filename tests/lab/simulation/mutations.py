@@ -1,9 +1,9 @@
 """Each function removes one safety mechanism from the production code."""
 
 from cellcascade.delta.id_set import DeltaIdSet
-from cellcascade.hub.delta_replica import DeltaReplica
-from cellcascade.hub.delta_store import COPY_DIRECTORY, DeltaStore
-from cellcascade.hub.escalation_engine import EscalationEngine
+from cellcascade.hub.deltas.replica import DeltaReplica
+from cellcascade.hub.deltas.store import COPY_DIRECTORY, DeltaStore
+from cellcascade.hub.escalation.engine import EscalationEngine
 
 
 def remove_deduplication(monkeypatch):

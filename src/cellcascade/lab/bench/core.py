@@ -17,21 +17,21 @@ import psutil
 from msgspec.structs import replace
 
 from cellcascade.admin.core_client import CoreClient, connect_core
+from cellcascade.admin.training_data.radio import RadioSimulator
 from cellcascade.config.fleet import CoreNode, Fleet, Hub, HubMachine
 from cellcascade.config.learning import LearningSettings
 from cellcascade.config.release import ReleaseSettings
-from cellcascade.core.etcd.process import find_etcd
+from cellcascade.core.store.etcd.process import find_etcd
 from cellcascade.delta.content import build_delta_content
 from cellcascade.delta.fold import fold_sum
 from cellcascade.delta.merge import BatchBuilder, BatchSum
 from cellcascade.delta.messages import SUBMIT_BATCH, BatchChunk
 from cellcascade.delta.records import Batch, Delta, DeltaId, Receipt
 from cellcascade.lab.bench.core_processes import CoreProcesses
-from cellcascade.lab.radio import RadioSimulator
-from cellcascade.lab.topology import reserve_address_block
-from cellcascade.link.http_transport import OPERATOR_CHUNK_BYTES, HttpTransport
-from cellcascade.model.pair import train_model_pair
+from cellcascade.lab.scenario.topology import reserve_address_block
+from cellcascade.link.http.transport import OPERATOR_CHUNK_BYTES, HttpTransport
 from cellcascade.model.spec import ModelPair, ModelSpec
+from cellcascade.model.training.pair import train_model_pair
 from cellcascade.storage.blob_ref import compute_blob_ref
 from cellcascade.storage.blob_store import BlobStore
 from cellcascade.storage.file_disk import FileDisk

@@ -10,10 +10,10 @@ from typing import Any
 
 import msgspec
 
+from cellcascade.admin.authority import create_authority
 from cellcascade.config.fleet import Fleet, Role
 from cellcascade.errors import InputError
-from cellcascade.link.authority import create_authority
-from cellcascade.link.credentials import Credentials, load_credentials
+from cellcascade.link.identity.credentials import Credentials, load_credentials
 
 OPERATOR_ID = "admin"
 

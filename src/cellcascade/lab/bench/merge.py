@@ -24,9 +24,9 @@ from cellcascade.delta.merge import BatchBuilder, BatchSum
 from cellcascade.delta.records import Batch, Delta, DeltaId
 from cellcascade.errors import InputError
 from cellcascade.lab.bench import flower_merge
-from cellcascade.model.rows import allocate_rows
+from cellcascade.model.format.rows import allocate_rows
+from cellcascade.model.format.tensors import build_model, decode_spec, encode_spec
 from cellcascade.model.spec import DecisionType, Floats, Head, ModelSpec
-from cellcascade.model.tensors import build_model, decode_spec, encode_spec
 
 _SETTINGS = LearningSettings()
 _VERIFIED_BLOCKS = slice(None, None, 61)

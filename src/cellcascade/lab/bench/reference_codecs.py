@@ -8,8 +8,8 @@ from collections.abc import Callable
 import numpy as np
 
 from cellcascade.delta.codec import BLOCK_SIZE, compute_update_bytes
+from cellcascade.model.format.tensors import split_trainable_vector
 from cellcascade.model.spec import Floats, ModelSpec
-from cellcascade.model.tensors import split_trainable_vector
 
 Codec = Callable[[Floats, ModelSpec], tuple[Floats, int]]
 

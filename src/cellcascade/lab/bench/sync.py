@@ -12,6 +12,9 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from cellcascade.admin.training_data.radio import RadioSimulator
+from cellcascade.admin.training_data.traces import TraceWorkload
+from cellcascade.admin.training_data.workload import Workload
 from cellcascade.config.learning import LearningSettings
 from cellcascade.delta.content import build_delta_content
 from cellcascade.delta.fold import fold_sum
@@ -19,17 +22,14 @@ from cellcascade.delta.merge import BatchBuilder, BatchSum
 from cellcascade.delta.patch import apply_patch
 from cellcascade.delta.records import Delta, DeltaId
 from cellcascade.lab.bench.reference_codecs import Codec, compress_low_rank, compress_signs, compress_top_k
-from cellcascade.lab.radio import RadioSimulator
-from cellcascade.lab.traces import TraceWorkload
-from cellcascade.lab.workload import Workload
-from cellcascade.model.heads import HeadSoftmax, compute_row_losses
-from cellcascade.model.mlp import create_mlp, train_mlp
-from cellcascade.model.pair import fit_mlp
-from cellcascade.model.rows import allocate_rows, concatenate_rows, select_rows, split_rows
-from cellcascade.model.runtime import compute_all_logits
+from cellcascade.model.format.rows import allocate_rows, concatenate_rows, select_rows, split_rows
+from cellcascade.model.format.tensors import get_trainable_vector, replace_trainable_vector
+from cellcascade.model.serving.heads import HeadSoftmax, compute_row_losses
+from cellcascade.model.serving.mlp import create_mlp, train_mlp
+from cellcascade.model.serving.runtime import compute_all_logits
 from cellcascade.model.spec import Floats, LabelledRows, Model
-from cellcascade.model.tensors import get_trainable_vector, replace_trainable_vector
-from cellcascade.model.training import compute_update, draw_batches, run_to_completion
+from cellcascade.model.training.pair import fit_mlp
+from cellcascade.model.training.update import compute_update, draw_batches, run_to_completion
 
 REPORTED_GENERATIONS = (1, 4, 12)
 

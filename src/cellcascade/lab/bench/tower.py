@@ -8,11 +8,11 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from cellcascade.client_protocol import ESCALATED_DEADLINE_NS, FallbackReason, Source
 from cellcascade.lab.checker.run import check_run
 from cellcascade.lab.history import DECISION_DTYPE, REQUEST_DTYPE, ResourceSample
 from cellcascade.lab.runner import run_scenario
-from cellcascade.lab.scenario import load_scenario
+from cellcascade.lab.scenario.file import load_scenario
+from cellcascade.protocol.client import ESCALATED_DEADLINE_NS, FallbackReason, Source
 
 SCENARIO_PATH = Path(__file__).with_name("tower.toml")
 FULL_SIZE_OVERRIDES = (

@@ -11,8 +11,8 @@ from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.signing import compute_manifest_hash, decode_signed
 from cellcascade.lab.checker.observer import has_hash
 from cellcascade.lab.checker.violations import Violations
+from cellcascade.model.format.tensors import assemble_model, decode_spec
 from cellcascade.model.spec import Model
-from cellcascade.model.tensors import assemble_model, decode_spec
 from cellcascade.storage.blob_ref import BlobRef
 from cellcascade.storage.file_disk import FileDisk
 

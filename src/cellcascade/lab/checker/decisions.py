@@ -12,7 +12,7 @@ from cellcascade.client import FallbackReason, Source
 from cellcascade.lab.checker.events import DISCONNECTING_FAULTS, PROCESS_FAULTS, EventIndex, read_json_lines
 from cellcascade.lab.checker.violations import Promise, Violations
 from cellcascade.lab.history import DECISION_DTYPE, REQUEST_DTYPE, SOURCE_NOT_READY, HostInfo, SampledDecision
-from cellcascade.lab.report import FaultRow, TowerRow
+from cellcascade.lab.report.fields import FaultRow, TowerRow
 from cellcascade.model.spec import DecisionType
 
 LOCAL_DEADLINE_MS = 20.0

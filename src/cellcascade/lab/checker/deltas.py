@@ -7,7 +7,7 @@ from cellcascade.delta.fold import recompute_tower_patch
 from cellcascade.errors import InputError
 from cellcascade.lab.checker.events import DELAYING_FAULTS, Event
 from cellcascade.lab.checker.history import History, get_clock_tolerance_s
-from cellcascade.model.tensors import decode_spec
+from cellcascade.model.format.tensors import decode_spec
 
 PROMISED_MAX_STALENESS = 3
 PEER_QUERY_S = 1.0

@@ -8,7 +8,7 @@ from typing import TypeVar
 import msgspec
 
 from cellcascade.lab.history import FaultRecord
-from cellcascade.lab.report import FaultRow
+from cellcascade.lab.report.fields import FaultRow
 from cellcascade.model.spec import Gate
 
 RecordT = TypeVar("RecordT")

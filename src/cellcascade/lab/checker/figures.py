@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from cellcascade.client import FallbackReason
 from cellcascade.lab.checker.decisions import LATENCY_EDGES_MS, Counts
 from cellcascade.lab.checker.host_summary import HostSummary
-from cellcascade.lab.report import DriftRecovery, Timeline
+from cellcascade.lab.report.fields import DriftRecovery, Timeline
 
 
 class DecisionFigures:

@@ -9,8 +9,8 @@ from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest
 from cellcascade.lab.checker.events import DELAYING_FAULTS, DISCONNECTING_FAULTS, Event
 from cellcascade.lab.checker.history import History
-from cellcascade.lab.report import GenerationRow
-from cellcascade.model.tensors import compute_spec_ref
+from cellcascade.lab.report.fields import GenerationRow
+from cellcascade.model.format.tensors import compute_spec_ref
 
 
 class GenerationChecker:

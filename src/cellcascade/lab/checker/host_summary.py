@@ -15,7 +15,7 @@ from cellcascade.lab.checker.links import LinkChecker
 from cellcascade.lab.checker.observer import Observation
 from cellcascade.lab.checker.violations import Violations
 from cellcascade.lab.history import TRAFFIC_DTYPE, HostInfo, RunInfo
-from cellcascade.lab.report import FaultRow, TowerRow
+from cellcascade.lab.report.fields import FaultRow, TowerRow
 
 SUMMARY_NAME = "summary.v1.msgpack.zst"
 

@@ -8,10 +8,10 @@ from numpy.typing import NDArray
 from cellcascade.errors import InputError
 from cellcascade.lab.checker.decisions import Sample
 from cellcascade.lab.checker.history import History
-from cellcascade.lab.report import LogLoss, Quality
-from cellcascade.model.gate import ConfidenceGate
-from cellcascade.model.heads import compute_row_losses
-from cellcascade.model.runtime import compute_all_logits
+from cellcascade.lab.report.fields import LogLoss, Quality
+from cellcascade.model.serving.gate import ConfidenceGate
+from cellcascade.model.serving.heads import compute_row_losses
+from cellcascade.model.serving.runtime import compute_all_logits
 from cellcascade.model.spec import DecisionType
 
 PROBABILITY_TOLERANCE = 2e-4

@@ -13,9 +13,9 @@ from cellcascade.lab.checker.history import History
 from cellcascade.lab.checker.links import LinkChecker
 from cellcascade.lab.checker.outputs import compute_log_loss, compute_quality, recompute_decisions
 from cellcascade.lab.history import TRAFFIC_DTYPE
-from cellcascade.lab.report import Report
-from cellcascade.lab.report_html import render_report
-from cellcascade.lab.report_text import format_summary
+from cellcascade.lab.report.fields import Report
+from cellcascade.lab.report.html_page import render_report
+from cellcascade.lab.report.text import format_summary
 
 
 def check_run(output_directory: Path) -> Report:

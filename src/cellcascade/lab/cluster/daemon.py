@@ -23,7 +23,7 @@ from cellcascade.lab.cluster.resources import ResourceMeter, is_process_running,
 from cellcascade.lab.cluster.shard import build_environment
 from cellcascade.lab.file_appender import FileAppender
 from cellcascade.lab.network.control import NetworkControl
-from cellcascade.lab.plan import HostPaths, ProcessPlan
+from cellcascade.lab.scenario.plan import HostPaths, ProcessPlan
 
 DRAIN_TIMEOUT_S = 10.0
 EXIT_POLL_INTERVAL_S = 0.01

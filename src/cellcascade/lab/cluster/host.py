@@ -24,7 +24,7 @@ from cellcascade.lab.file_appender import FileAppender
 from cellcascade.lab.history import FaultRecord
 from cellcascade.lab.network.control import NetworkControl
 from cellcascade.lab.network.kernel import create_kernel_network
-from cellcascade.lab.plan import HostPaths, Plan, ProcessPlan
+from cellcascade.lab.scenario.plan import HostPaths, Plan, ProcessPlan
 from cellcascade.node.process import disable_huge_pages
 
 BACKGROUND_WEIGHT = 0.25

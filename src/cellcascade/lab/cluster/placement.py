@@ -6,7 +6,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from cellcascade.config.fleet import Role
-from cellcascade.lab.plan import Plan
+from cellcascade.lab.scenario.plan import Plan
 
 
 def sort_cpus(cpus: Collection[int], softirqs_path: Path = Path("/proc/softirqs")) -> list[int]:

@@ -4,7 +4,7 @@ import math
 
 from cellcascade.config.fleet import Role
 from cellcascade.lab.load.arrivals import compute_tower_rates
-from cellcascade.lab.plan import Plan
+from cellcascade.lab.scenario.plan import Plan
 
 REQUESTS_PER_LOAD_PROCESS = 7_000
 PACKETS_PER_RELAY = 20_000

@@ -9,9 +9,9 @@ from cellcascade.errors import InputError
 from cellcascade.lab.cluster.host import Host
 from cellcascade.lab.faults.effects import sleep_until
 from cellcascade.lab.faults.specs import Publish, Rollback
-from cellcascade.lab.models import load_pair
-from cellcascade.lab.plan import OPERATOR_ID
-from cellcascade.link.credentials import load_credentials
+from cellcascade.lab.scenario.plan import OPERATOR_ID
+from cellcascade.lab.workload.models import load_pair
+from cellcascade.link.identity.credentials import load_credentials
 from cellcascade.link.rpc import CallError
 
 

@@ -12,7 +12,6 @@ from random import Random
 
 import numpy as np
 
-from cellcascade.client_protocol import FrameKind, build_requests, encode_frame
 from cellcascade.config.fleet import Role
 from cellcascade.lab.cluster.daemon import Daemon, stop_daemons
 from cellcascade.lab.cluster.host import Host
@@ -22,6 +21,7 @@ from cellcascade.lab.faults import specs
 from cellcascade.lab.faults.clock import build_clock_environment, set_clock_offset
 from cellcascade.lab.faults.disk import copy_directory, corrupt_files
 from cellcascade.lab.network.links import Impairment
+from cellcascade.protocol.client import FrameKind, build_requests, encode_frame
 
 DUTY_CYCLE_PERIOD_S = 0.1
 PROBE_INTERVAL_S = 0.02

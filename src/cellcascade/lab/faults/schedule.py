@@ -10,8 +10,8 @@ import msgspec
 from cellcascade.config.fleet import Fleet
 from cellcascade.errors import InputError
 from cellcascade.lab.faults.specs import LEADER, AnyFault, NetworkFault
-from cellcascade.lab.plan import select_nodes
-from cellcascade.lab.scenario import Scenario
+from cellcascade.lab.scenario.file import Scenario
+from cellcascade.lab.scenario.plan import select_nodes
 
 FAULT_KINDS = tuple(fault_type.__struct_config__.tag for fault_type in typing.get_args(AnyFault))
 START_WINDOW = (0.05, 0.75)

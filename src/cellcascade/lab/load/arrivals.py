@@ -5,7 +5,7 @@ from statistics import NormalDist
 import numpy as np
 from numpy.typing import NDArray
 
-from cellcascade.lab.scenario import LoadSettings
+from cellcascade.lab.scenario.file import LoadSettings
 
 BUSIEST_TOWER_SHARE = 0.05
 BURST_TIME_SHARE = 0.1

@@ -8,7 +8,7 @@ from collections import defaultdict
 import numpy as np
 from numpy.typing import NDArray
 
-from cellcascade.client_protocol import FrameDecoder, FrameKind, Records, get_decision_dtype
+from cellcascade.protocol.client import FrameDecoder, FrameKind, Records, get_decision_dtype
 
 RECEIVE_BYTES = 65_536
 MAX_UNSENT_BYTES = 16 << 20

@@ -17,7 +17,7 @@ from cellcascade.lab.load.connection import Connection, Poller
 from cellcascade.lab.load.recorder import LoadProgress, Recorder
 from cellcascade.lab.load.row_pool import RowPool, create_workload
 from cellcascade.lab.load.tower_load import TowerLoad
-from cellcascade.lab.plan import Plan, load_plan
+from cellcascade.lab.scenario.plan import Plan, load_plan
 
 PROGRESS_INTERVAL_NS = 250_000_000
 DRAIN_NS = 750_000_000

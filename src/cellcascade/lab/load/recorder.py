@@ -6,10 +6,10 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from cellcascade.client_protocol import ESCALATED_DEADLINE_NS, ErrorCode, FallbackReason, Records, Source
 from cellcascade.lab.file_appender import FileAppender
 from cellcascade.lab.history import DECISION_DTYPE, REQUEST_DTYPE, SOURCE_ERROR, SOURCE_NOT_READY, SampledDecision
 from cellcascade.lab.load.row_pool import RowPool
+from cellcascade.protocol.client import ESCALATED_DEADLINE_NS, ErrorCode, FallbackReason, Records, Source
 
 
 class LoadProgress(msgspec.Struct):

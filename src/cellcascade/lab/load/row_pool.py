@@ -6,13 +6,13 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from cellcascade.client_protocol import Records, build_outcomes, build_requests
+from cellcascade.admin.training_data.radio import CURRENT_FEATURE_COUNT, RadioSimulator
+from cellcascade.admin.training_data.traces import TraceWorkload
+from cellcascade.admin.training_data.workload import Workload
 from cellcascade.errors import InputError
-from cellcascade.lab.radio import CURRENT_FEATURE_COUNT, RadioSimulator
-from cellcascade.lab.scenario import Scenario
-from cellcascade.lab.traces import TraceWorkload
-from cellcascade.lab.workload import Workload
-from cellcascade.model.rows import concatenate_rows
+from cellcascade.lab.scenario.file import Scenario
+from cellcascade.model.format.rows import concatenate_rows
+from cellcascade.protocol.client import Records, build_outcomes, build_requests
 
 MIN_POOL_ROWS = 256
 MAX_OUTCOME_POOL_ROWS = 16_384

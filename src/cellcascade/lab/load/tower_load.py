@@ -6,12 +6,12 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from cellcascade.client_protocol import ESCALATED_DEADLINE_NS, FrameKind, Records, encode_frame
 from cellcascade.lab.load.arrivals import BURST_INTERVAL_NS, draw_arrivals
 from cellcascade.lab.load.connection import Connection
 from cellcascade.lab.load.recorder import Recorder
 from cellcascade.lab.load.row_pool import RowPool
-from cellcascade.lab.scenario import Scenario
+from cellcascade.lab.scenario.file import Scenario
+from cellcascade.protocol.client import ESCALATED_DEADLINE_NS, FrameKind, Records, encode_frame
 
 REQUESTS_PER_SLICE = 200
 OUTCOMES_PER_FRAME = 64

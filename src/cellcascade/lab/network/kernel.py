@@ -16,7 +16,7 @@ from cellcascade.errors import InputError
 from cellcascade.lab.network.capture import CAPTURE_DEVICE
 from cellcascade.lab.network.links import Impairment, Route, find_route
 from cellcascade.lab.network.namespace import NetworkNamespace
-from cellcascade.lab.plan import Plan
+from cellcascade.lab.scenario.plan import Plan
 
 ROUTER_ADDRESS = "10.0.0.1"
 REFLECTOR_ADDRESS = "10.0.0.2"

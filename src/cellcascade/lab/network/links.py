@@ -9,7 +9,7 @@ import msgspec
 
 from cellcascade.config.fleet import Fleet, Role
 from cellcascade.lab.network.traffic import TrafficMeter
-from cellcascade.lab.scenario import LinkConditions, NetworkSettings, override_section
+from cellcascade.lab.scenario.file import LinkConditions, NetworkSettings, override_section
 
 REORDERING_DELAY_S = 0.010
 TCP_HEADER_BYTES = 52

@@ -17,7 +17,7 @@ from cellcascade.lab.network.tcp_relay import TcpRelay
 from cellcascade.lab.network.timer_wheel import TimerWheel
 from cellcascade.lab.network.traffic import TrafficMeter
 from cellcascade.lab.network.udp_relay import UdpRelay
-from cellcascade.lab.plan import Plan, load_plan
+from cellcascade.lab.scenario.plan import Plan, load_plan
 
 
 async def run_relay(spec: ShardSpec) -> None:

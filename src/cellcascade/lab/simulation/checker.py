@@ -7,7 +7,6 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from cellcascade.client_protocol import ESCALATED_DEADLINE_NS, Records, Source
 from cellcascade.delta.fold import recompute_tower_patch
 from cellcascade.delta.records import Delta, Receipt
 from cellcascade.generation.manifest import Manifest
@@ -16,9 +15,10 @@ from cellcascade.generation.signing import decode_signed
 from cellcascade.lab.checker.deltas import PROMISED_MAX_STALENESS
 from cellcascade.lab.checker.violations import Violations
 from cellcascade.lab.simulation.network import VirtualNode
-from cellcascade.model.gate import ConfidenceGate
-from cellcascade.model.runtime import load_runtime
+from cellcascade.model.serving.gate import ConfidenceGate
+from cellcascade.model.serving.runtime import load_runtime
 from cellcascade.model.spec import LabelledRows, ModelPair
+from cellcascade.protocol.client import ESCALATED_DEADLINE_NS, Records, Source
 from cellcascade.storage.blob_ref import compute_blob_ref
 from cellcascade.storage.blob_store import BlobStore
 

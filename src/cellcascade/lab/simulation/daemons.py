@@ -9,29 +9,29 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from cellcascade.config.fleet import Role
 from cellcascade.core.service import CoreService
-from cellcascade.core.store import Key, Record
+from cellcascade.core.store.interface import Key, Record
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.model_store import load_model
 from cellcascade.generation.waiting import consume_event
-from cellcascade.hub.delta_service import DeltaService
-from cellcascade.hub.escalation_engine import EscalationEngine
-from cellcascade.hub.generation_sync import HubGenerationSync
+from cellcascade.hub.deltas.service import DeltaService
+from cellcascade.hub.escalation.engine import EscalationEngine
+from cellcascade.hub.generations.sync import HubGenerationSync
 from cellcascade.lab.simulation.checker import SimulationChecker
 from cellcascade.lab.simulation.loop import is_caller_alive
 from cellcascade.lab.simulation.network import VirtualNode
 from cellcascade.lab.simulation.store import VirtualStore
 from cellcascade.lab.simulation.workload import draw_rows
 from cellcascade.link.rpc import CallError, Method, Peer
-from cellcascade.model.served_model import ServedModel
+from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import Model
-from cellcascade.model.training import run_to_completion
+from cellcascade.model.training.update import run_to_completion
 from cellcascade.node.process import run_components
 from cellcascade.storage.blob_store import BlobStore
 from cellcascade.telemetry.reporting import HubTelemetry, TowerTelemetry
-from cellcascade.tower.decision_service import DecisionService
-from cellcascade.tower.delta_sender import DeltaSender
-from cellcascade.tower.generation_sync import TowerGenerationSync
-from cellcascade.tower.training import train_delta
+from cellcascade.tower.decisions.service import DecisionService
+from cellcascade.tower.deltas.sender import DeltaSender
+from cellcascade.tower.deltas.training import train_delta
+from cellcascade.tower.generations.sync import TowerGenerationSync
 
 SIGNING_KEY = Ed25519PrivateKey.from_private_bytes(bytes(32))
 ESCALATE = Method("simulation.escalate", bytes, bytes, (Role.TOWER,))

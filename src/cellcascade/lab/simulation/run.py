@@ -8,8 +8,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from cellcascade.admin.core_client import CoreClient
-from cellcascade.client_protocol import Source
-from cellcascade.core.store import Key, Record
+from cellcascade.core.store.interface import Key, Record
 from cellcascade.lab.checker.violations import Violations
 from cellcascade.lab.simulation.checker import SimulationChecker
 from cellcascade.lab.simulation.daemons import SimulatedTower, run_simulated_core, run_simulated_hub
@@ -19,6 +18,7 @@ from cellcascade.lab.simulation.network import MAX_DELAY_S, VirtualNetwork
 from cellcascade.lab.simulation.plan import draw_plan
 from cellcascade.lab.simulation.workload import create_model_pair
 from cellcascade.node.log import LogSink
+from cellcascade.protocol.client import Source
 
 CONVERGENCE_LIMIT_S = 30 * 60
 

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Callable
 from contextvars import Context
 
-from cellcascade.core.store import Key, Record, StoreUnavailableError
+from cellcascade.core.store.interface import Key, Record, StoreUnavailableError
 from cellcascade.lab.simulation.loop import ResultT, is_caller_alive
 from cellcascade.lab.simulation.network import VirtualNode
 

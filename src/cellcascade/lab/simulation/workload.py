@@ -4,8 +4,8 @@ import functools
 
 import numpy as np
 
-from cellcascade.model.pair import train_model_pair
 from cellcascade.model.spec import DecisionType, Head, LabelledRows, ModelPair
+from cellcascade.model.training.pair import train_model_pair
 
 FEATURE_COUNT = 8
 

@@ -10,14 +10,14 @@ from functools import partial
 from pathlib import Path
 
 from cellcascade.config.fleet import Fleet
-from cellcascade.escalation_protocol import FORMAT_VERSION, REQUEST_HEADER, RESPONSE_HEADER
 from cellcascade.lab.bench.hub.http2 import GrpcConnection, MosecConnection
-from cellcascade.link.credentials import load_credentials
-from cellcascade.link.envelope import FIRST_WORKER_CHANNEL, open_responses
+from cellcascade.link.datagram.envelope import FIRST_WORKER_CHANNEL, open_responses
+from cellcascade.link.datagram.tower_link import TowerLink
+from cellcascade.link.identity.credentials import load_credentials
 from cellcascade.link.sockets import MAX_DATAGRAM_BYTES
-from cellcascade.link.tower_link import TowerLink
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import EventLog
+from cellcascade.protocol.escalation import FORMAT_VERSION, REQUEST_HEADER, RESPONSE_HEADER
 from cellcascade.storage.file_disk import FileDisk
 
 REQUEST_LIFETIME_S = 0.06

@@ -29,10 +29,10 @@ from cellcascade.lab.bench.hub.clients import (
 )
 from cellcascade.lab.bench.hub.setup import PEER_PORT, WARMUP_S, LoadStep, StepResult
 from cellcascade.lab.cluster.shard import write_message
-from cellcascade.lab.models import load_pair
-from cellcascade.lab.plan import load_plan
-from cellcascade.model.gate import ConfidenceGate
-from cellcascade.model.mlp import MlpRuntime
+from cellcascade.lab.scenario.plan import load_plan
+from cellcascade.lab.workload.models import load_pair
+from cellcascade.model.serving.gate import ConfidenceGate
+from cellcascade.model.serving.mlp import MlpRuntime
 from cellcascade.model.spec import Floats, ModelPair
 
 DISTINCT_REQUEST_COUNT = 4096

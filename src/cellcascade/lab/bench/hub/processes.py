@@ -15,9 +15,9 @@ from cellcascade.lab.bench.hub.setup import PEER_PORT, System
 from cellcascade.lab.cluster.cleanup import Cleanup
 from cellcascade.lab.cluster.errors import RunError
 from cellcascade.lab.cluster.shard import build_environment
-from cellcascade.lab.models import load_pair
-from cellcascade.lab.plan import OPERATOR_ID, load_plan
-from cellcascade.link.credentials import load_credentials
+from cellcascade.lab.scenario.plan import OPERATOR_ID, load_plan
+from cellcascade.lab.workload.models import load_pair
+from cellcascade.link.identity.credentials import load_credentials
 
 MAX_SERVER_CORES = 4
 MAX_LOAD_CORES = 8

@@ -12,14 +12,14 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from cellcascade.client_protocol import ESCALATED_DEADLINE_NS
 from cellcascade.lab.bench.hub.processes import BenchProcesses
 from cellcascade.lab.bench.hub.setup import WARMUP_S, LoadStep, StepResult, System
 from cellcascade.lab.cluster.errors import RunError
 from cellcascade.lab.cluster.resources import ResourceMeter, sum_cpu_seconds
-from cellcascade.lab.prepare import prepare_run
-from cellcascade.lab.scenario import Phase, Scenario, TopologySettings
-from cellcascade.lab.topology import reserve_address_block
+from cellcascade.lab.scenario.file import Phase, Scenario, TopologySettings
+from cellcascade.lab.scenario.prepare import prepare_run
+from cellcascade.lab.scenario.topology import reserve_address_block
+from cellcascade.protocol.client import ESCALATED_DEADLINE_NS
 
 CONNECTION_COUNT = 150
 P99_LIMIT_MS = 40.0

@@ -6,9 +6,9 @@ from typing import Literal
 import msgspec
 import numpy as np
 
-from cellcascade.lab.models import load_pair
-from cellcascade.lab.plan import load_plan
-from cellcascade.model.runtime import load_runtime
+from cellcascade.lab.scenario.plan import load_plan
+from cellcascade.lab.workload.models import load_pair
+from cellcascade.model.serving.runtime import load_runtime
 
 System = Literal["cellcascade", "mosec", "grpc"]
 

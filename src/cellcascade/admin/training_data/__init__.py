@@ -1,0 +1,1 @@
+"""The rows from which a first model pair is trained."""

@@ -1,0 +1,53 @@
+"""The training and evaluation rows for a first model pair."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+
+from cellcascade.admin.training_data.radio import RadioSimulator
+from cellcascade.admin.training_data.traces import TraceWorkload
+from cellcascade.admin.training_data.workload import Workload
+from cellcascade.errors import InputError
+from cellcascade.model.format.rows import select_rows
+from cellcascade.model.format.rows_csv import read_rows_csv
+from cellcascade.model.spec import DecisionType, Head, LabelledRows
+
+_TRAINING_ROW_COUNT = 200_000
+_EVALUATION_ROW_COUNT = 20_000
+_MIN_CSV_ROWS_PER_TYPE = 100
+
+
+@dataclass(frozen=True)
+class Dataset:
+    heads: tuple[Head, ...]
+    tower_feature_count: int
+    training_rows: LabelledRows
+    evaluation_rows: LabelledRows
+
+
+def load_dataset(traces_directory: Path | None, csv_path: Path | None, seed: int) -> Dataset:
+    """Return the rows of the CSV file, else of the traces, else of the radio simulator."""
+    if csv_path is not None:
+        return _split_csv_rows(read_rows_csv(csv_path))
+    workload: Workload = RadioSimulator() if traces_directory is None else TraceWorkload(traces_directory)
+    return Dataset(
+        workload.heads,
+        workload.tower_feature_count,
+        workload.draw_training_rows(_TRAINING_ROW_COUNT, seed),
+        workload.draw_evaluation_rows(_EVALUATION_ROW_COUNT, seed),
+    )
+
+
+def _split_csv_rows(rows: LabelledRows) -> Dataset:
+    """Hold out the last fifth of each decision type. A random split of correlated rows would overstate quality."""
+    heads, is_held_out = [], np.zeros(len(rows), bool)
+    for decision_type in map(DecisionType, np.unique(rows.decision_types).tolist()):
+        indexes = np.flatnonzero(rows.decision_types == decision_type)
+        if len(indexes) < _MIN_CSV_ROWS_PER_TYPE:
+            raise InputError(f"training needs {_MIN_CSV_ROWS_PER_TYPE} {decision_type.label} rows; got {len(indexes)}")
+        heads.append(Head(decision_type, max(2, int(rows.labels[indexes].max()) + 1)))
+        is_held_out[indexes[len(indexes) * 4 // 5 :]] = True
+    return Dataset(
+        tuple(heads), rows.features.shape[1], select_rows(rows, ~is_held_out), select_rows(rows, is_held_out)
+    )

@@ -1,0 +1,1 @@
+"""The fleet's reports, and the pages that show them."""

@@ -1,0 +1,1 @@
+"""Turns the hubs' batches into learned generations."""

@@ -1,0 +1,194 @@
+"""Receives the hubs' batches, rejects those that overlap, and adds each of the others to the open round's sum."""
+
+import asyncio
+import contextlib
+from collections import OrderedDict
+from collections.abc import AsyncIterator, Sequence
+from dataclasses import dataclass, field
+
+import msgspec
+
+from cellcascade.core.store.leadership import Leadership
+from cellcascade.core.store.replica import Replica
+from cellcascade.delta.merge import BatchSum
+from cellcascade.delta.messages import OFFER_BATCH, SUBMIT_BATCH, BatchChunk, BatchOffer, BatchProgress, Overlap
+from cellcascade.delta.records import Batch, DeltaId, ReceiptEntry
+from cellcascade.errors import InputError
+from cellcascade.generation.operator_messages import DeltaReport
+from cellcascade.link.rpc import Peer, RetryLaterError, Router
+from cellcascade.model.format.tensors import decode_spec
+from cellcascade.model.spec import ModelSpec
+from cellcascade.node.context import NodeContext
+from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
+
+MAX_ROUND_DELTA_COUNT = 200_000
+MAX_REPORTED_DELTA_COUNT = 50_000
+MAX_BATCHES_IN_MEMORY = 6
+MAX_BATCH_OVERHEAD_BYTES = 16 << 20
+"""Allowance for a batch's entries and samples, besides 8 bytes for each parameter."""
+
+
+@dataclass
+class Round:
+    """The batches for one generation. A round exists only in memory: if it is lost, hubs submit its deltas again."""
+
+    batch_sum: BatchSum
+    entries: dict[DeltaId, ReceiptEntry] = field(default_factory=dict)
+
+
+class _MappedBatch(Batch, frozen=True):
+    """Decodes the sum as a view of the spool file. A copy would hold the interpreter lock for tens of milliseconds."""
+
+    total: memoryview  # type: ignore[assignment]
+
+
+@dataclass
+class _Upload:
+    """One machine's current batch. Its chunks are spooled to disk, so that memory does not grow with the hub count."""
+
+    batch: BlobRef | None = None
+    size_bytes: int = 0
+    lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+
+
+class BatchIntake:
+    def __init__(self, context: NodeContext, router: Router, replica: Replica, leadership: Leadership) -> None:
+        self._context = context
+        self._replica = replica
+        self._leadership = leadership
+        self._open_round: Round | None = None
+        self._closed_round: Round | None = None
+        self._round_lock = asyncio.Lock()
+        self._memory_slots = asyncio.Semaphore(MAX_BATCHES_IN_MEMORY)
+        self._uploads: dict[str, _Upload] = {}
+        self._hub_reports: OrderedDict[DeltaId, DeltaReport] = OrderedDict()
+        """What hubs reported about unfolded deltas, for `delta show`. Overflow drops the oldest."""
+        router.add_handler(OFFER_BATCH, self._handle_offer)
+        router.add_handler(SUBMIT_BATCH, self._handle_chunk)
+
+    def count_queued_deltas(self) -> int:
+        return sum(len(round_.entries) for round_ in self._list_rounds())
+
+    def report_unfolded_delta(self, delta_id: DeltaId) -> DeltaReport:
+        for round_ in self._list_rounds():
+            if entry := round_.entries.get(delta_id):
+                return DeltaReport("queued", entry=entry, machine_ids=entry.machine_ids)
+        return self._hub_reports.get(delta_id, DeltaReport("unknown"))
+
+    @contextlib.asynccontextmanager
+    async def close_round(self) -> AsyncIterator[Round | None]:
+        """Start a new round, and yield the previous one. Its deltas count as queued until the block ends."""
+        async with self._round_lock:
+            closed_round = self._closed_round = self._open_round
+            self._open_round = None
+        try:
+            yield closed_round if closed_round and closed_round.entries else None
+        finally:
+            self._closed_round = None
+
+    def _list_rounds(self) -> list[Round]:
+        return [round_ for round_ in (self._open_round, self._closed_round) if round_ is not None]
+
+    def _find_overlap(self, delta_ids: Sequence[DeltaId]) -> Overlap:
+        overlap, ledger, rounds = Overlap(), self._replica.snapshot.ledger, self._list_rounds()
+        for delta_id in delta_ids:
+            if delta_id in ledger:
+                overlap.folded.append(delta_id)
+            elif any(delta_id in round_.entries for round_ in rounds):
+                overlap.queued.append(delta_id)
+        return overlap
+
+    async def _handle_offer(self, peer: Peer, offer: BatchOffer) -> Overlap:
+        self._leadership.check_can_commit()
+        overlap = self._find_overlap(offer.delta_ids)
+        known_ids = {*overlap.folded, *overlap.queued}
+        for delta_id in offer.delta_ids:
+            if delta_id not in known_ids:
+                holder_ids = report.machine_ids if (report := self._hub_reports.get(delta_id)) else ()
+                if peer.node_id not in holder_ids:
+                    holder_ids = tuple(sorted([*holder_ids, peer.node_id]))
+                    self._hub_reports[delta_id] = DeltaReport("saved", machine_ids=holder_ids)
+        for refusal in offer.refusals:
+            self._hub_reports[refusal.id] = DeltaReport("refused", reason=refusal.reason)
+        while len(self._hub_reports) > MAX_REPORTED_DELTA_COUNT:
+            self._hub_reports.popitem(last=False)
+        return msgspec.structs.replace(overlap, head_generation=self._replica.snapshot.state.release.head)
+
+    async def _handle_chunk(self, peer: Peer, chunk: BatchChunk) -> BatchProgress:
+        self._leadership.check_can_commit()
+        disk, name = self._context.disk, f"batches/{peer.node_id}"
+        upload = self._uploads.setdefault(peer.node_id, _Upload())
+        async with upload.lock:
+            if upload.batch != chunk.batch:
+                await self._check_batch_size(chunk.batch.size_bytes)
+                upload.batch, upload.size_bytes = chunk.batch, 0
+            if chunk.offset != upload.size_bytes:
+                return BatchProgress(upload.size_bytes)
+            upload.batch = None  # Any failure from here on restarts the upload.
+            with self._leadership.resign_on_disk_error():
+                if chunk.offset == 0:
+                    await asyncio.to_thread(disk.delete_file, name)
+                await asyncio.to_thread(disk.append_file, name, chunk.data)
+            upload.size_bytes += len(chunk.data)
+            if upload.size_bytes < chunk.batch.size_bytes:
+                upload.batch = chunk.batch
+                return BatchProgress(upload.size_bytes)
+            try:
+                async with self._memory_slots:
+                    loading = asyncio.to_thread(self._load_batch, name, chunk.batch, peer.node_id)
+                    return BatchProgress(chunk.batch.size_bytes, await self._add_batch(await loading))
+            finally:  # The file is unmapped by now, so its pages are freed here and not in the event loop's thread.
+                await asyncio.to_thread(disk.delete_file, name)
+
+    async def _check_batch_size(self, size_bytes: int) -> None:
+        spec, _ = await self._read_head_spec()
+        limit_bytes = 8 * spec.parameter_count + MAX_BATCH_OVERHEAD_BYTES
+        if size_bytes > limit_bytes:
+            raise InputError(f"the batch has {size_bytes} bytes; the limit for the head's tower model is {limit_bytes}")
+
+    async def _read_head_spec(self) -> tuple[ModelSpec, int]:
+        """Return the tower spec and the lineage of the last known head. The commit checks the lineage again."""
+        head = self._replica.snapshot.head
+        if head is None:
+            raise RetryLaterError("the core has no generation yet")
+        return decode_spec(await self._replica.blobs.read_blob(head.tower.spec)), head.lineage
+
+    def _load_batch(self, name: str, ref: BlobRef, machine_id: str) -> Batch:
+        data = self._context.disk.map_file(name)
+        if compute_blob_ref(data) != ref:
+            raise RetryLaterError(f"the {len(data)} bytes received for batch {ref.sha256} have a different hash")
+        try:
+            batch = msgspec.msgpack.decode(data, type=_MappedBatch)
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+            raise InputError(f"invalid batch: {error}") from error
+        if len({entry.id for entry in batch.entries}) != len(batch.entries):
+            raise InputError("the batch lists a delta twice")
+        hub_id = self._context.fleet.get_hub(machine_id).id
+        if any(entry.hub_id != hub_id for entry in batch.entries):
+            raise InputError(f"{machine_id} may submit only the deltas of hub {hub_id}")
+        return batch
+
+    async def _add_batch(self, batch: Batch) -> Overlap:
+        spec, lineage = await self._read_head_spec()
+        async with self._round_lock:
+            if self._open_round is None or self._open_round.batch_sum.lineage != lineage:
+                self._open_round = Round(BatchSum(spec, lineage))
+            round_ = self._open_round
+            overlap = self._find_overlap([entry.id for entry in batch.entries])
+            if overlap.folded or overlap.queued:
+                self._context.metrics["batches_total:overlapping"] += 1
+                return overlap
+            if batch.lineage == lineage and not batch.total and spec.parameter_count:
+                raise RetryLaterError(f"the batch has no sum, but its lineage {lineage} is current")
+            if len(round_.entries) + len(batch.entries) > MAX_ROUND_DELTA_COUNT:
+                raise RetryLaterError(f"the round is full: it holds {len(round_.entries)} deltas")
+            try:
+                await asyncio.to_thread(round_.batch_sum.add_batch, batch)
+            except asyncio.CancelledError:
+                self._open_round = None  # The thread still modifies the sum.
+                raise
+            for entry in batch.entries:
+                round_.entries[entry.id] = entry
+                self._hub_reports.pop(entry.id, None)
+            self._context.metrics["batches_total:accepted"] += 1
+            return overlap

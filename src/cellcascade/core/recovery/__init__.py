@@ -1,0 +1,1 @@
+"""Continues the chain of generations after the core has lost state."""

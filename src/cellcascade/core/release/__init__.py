@@ -1,0 +1,1 @@
+"""Imports, trials, releases and rollbacks."""

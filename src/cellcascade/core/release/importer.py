@@ -1,0 +1,128 @@
+"""Validates and commits the model pairs that operators publish, one at a time."""
+
+import asyncio
+import contextlib
+from dataclasses import dataclass, field
+
+from cellcascade.core.folding.candidate import validate_import
+from cellcascade.core.store.leadership import Leadership
+from cellcascade.core.store.replica import ConflictError, Draft, Replica
+from cellcascade.core.store.state import Snapshot
+from cellcascade.errors import InputError
+from cellcascade.generation.model_store import load_model
+from cellcascade.generation.operator_messages import PUBLISH, PublishProgress, PublishRequest
+from cellcascade.generation.transfer_time import check_model_sizes
+from cellcascade.link.rpc import CallError, Peer, Router
+from cellcascade.model.format.tensors import decode_spec
+from cellcascade.model.spec import ModelPair
+from cellcascade.model.training.pair import check_model_pair
+from cellcascade.node.context import NodeContext
+from cellcascade.storage.blob_ref import BlobRef
+from cellcascade.storage.blob_store import MissingBlobError
+
+LONG_POLL_S = 1.0
+
+
+@dataclass
+class _Job:
+    request: PublishRequest
+    finished: asyncio.Event = field(default_factory=asyncio.Event)
+    error: Exception | None = None
+
+
+class Importer:
+    """An import of gigabytes outlasts any call, so it runs in the background while the operator polls."""
+
+    def __init__(self, context: NodeContext, router: Router, replica: Replica, leadership: Leadership) -> None:
+        self._context = context
+        self._replica = replica
+        self._leadership = leadership
+        self._job: _Job | None = None
+        self._queue: asyncio.Queue[_Job] = asyncio.Queue(1)
+        router.add_handler(PUBLISH, self._handle_publish)
+
+    def is_importing(self) -> bool:
+        return self._job is not None and not self._job.finished.is_set()
+
+    async def run(self) -> None:
+        while True:
+            job = await self._queue.get()
+            try:
+                with self._leadership.resign_on_disk_error():
+                    await self._import_pair(job.request)
+                self._replica.blobs.unpin_import(job.request.request_id)
+            except (CallError, InputError, OSError) as error:
+                job.error = error
+                self._context.log.emit_event("import_failed", "warning", error=str(error))
+            job.finished.set()
+
+    async def _handle_publish(self, peer: Peer, request: PublishRequest) -> PublishProgress:
+        self._leadership.check_can_commit()
+        if generation := (await self._replica.read_snapshot()).state.get_request_result(request.request_id):
+            return PublishProgress(generation)
+        job = self._job
+        if job is None or job.request != request:
+            refs = await asyncio.to_thread(self._list_blobs, request)
+            await self._replica.blobs.pin_import(request.request_id, refs)
+            if missing := await self._replica.blobs.list_missing(refs):
+                return PublishProgress(missing=missing)
+            if self.is_importing():
+                await asyncio.sleep(LONG_POLL_S)
+                return PublishProgress()
+            job = self._job = _Job(request)
+            self._queue.put_nowait(job)
+            self._context.log.emit_event("operator_command", operator=peer.node_id, command="publish")
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(LONG_POLL_S):
+                await job.finished.wait()
+        if job.error is not None:
+            if self._job is job:
+                self._job = None  # A repeated request tries again.
+            raise job.error
+        return PublishProgress(self._replica.snapshot.state.get_request_result(request.request_id))
+
+    def _list_blobs(self, request: PublishRequest) -> list[BlobRef]:
+        """Return the two specs and, once both are uploaded and within the size limits, the blobs that they name."""
+        refs = [request.tower_spec, request.hub_spec]
+        try:
+            tower, hub = (decode_spec(self._replica.blobs.local.read_blob(ref)) for ref in refs)
+        except MissingBlobError:
+            return refs
+        check_model_sizes(self._context.fleet, tower, hub)
+        return refs + tower.list_blobs() + hub.list_blobs()
+
+    async def _import_pair(self, request: PublishRequest) -> None:
+        pair = await asyncio.to_thread(self._load_pair, request)
+        while (base := await self._replica.read_snapshot()).state.get_request_result(request.request_id) is None:
+            self._leadership.check_can_commit()
+            canary = base.state.release.canary
+            if canary is None or request.skip_canary:
+                with contextlib.suppress(ConflictError):
+                    await self._commit_pair(base, pair, request)
+            elif base.state.paused:
+                raise InputError(f"generation {canary} is a paused canary; resume releases or roll it back first")
+            else:
+                await asyncio.sleep(self._context.fleet.release.heartbeat_interval_s)
+
+    def _load_pair(self, request: PublishRequest) -> ModelPair:
+        blobs = self._replica.blobs.local
+        for ref in self._list_blobs(request):
+            if blobs.has_blob(ref) and len(blobs.map_blob(ref)) != ref.size_bytes:
+                raise InputError(f"blob {ref.sha256} does not have the declared size of {ref.size_bytes} bytes")
+        pair = ModelPair(load_model(blobs, request.tower_spec), load_model(blobs, request.hub_spec), request.gates)
+        check_model_pair(pair)
+        return pair
+
+    async def _commit_pair(self, base: Snapshot, pair: ModelPair, request: PublishRequest) -> None:
+        blobs = self._replica.blobs
+        if base.head is not None and base.state.samples is not None and not request.skip_validation:
+            current, samples = await blobs.load_pair(base.head), await blobs.read_blob(base.state.samples)
+            await asyncio.to_thread(validate_import, pair, current, samples, self._context.fleet.learning)
+        draft = Draft(
+            kind="import",
+            pair=pair,
+            samples=await self._replica.read_samples(base),
+            use_canary=not request.skip_canary,
+            request_id=request.request_id,
+        )
+        await self._replica.commit_generation(base, draft)

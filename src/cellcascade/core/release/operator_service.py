@@ -1,0 +1,113 @@
+"""Serves the operator's queries and commands, except PUBLISH."""
+
+import asyncio
+
+import msgspec
+from msgspec.structs import replace
+
+from cellcascade.core.folding.batch_intake import BatchIntake
+from cellcascade.core.store.leadership import Leadership
+from cellcascade.core.store.replica import Replica
+from cellcascade.core.store.state import Snapshot
+from cellcascade.delta.records import DeltaId, Receipt
+from cellcascade.generation import operator_messages as messages
+from cellcascade.generation.manifest import Manifest
+from cellcascade.link.rpc import Empty, Peer, Router
+from cellcascade.node.context import NodeContext
+from cellcascade.storage.blob_store import MissingBlobError
+
+
+class _ReceiptOutline(msgspec.Struct):
+    """A Receipt whose entries are not decoded, which is much faster."""
+
+    entries: list[msgspec.Raw] = []
+    superseded: list[msgspec.Raw] = []
+
+
+class OperatorService:
+    def __init__(
+        self, context: NodeContext, router: Router, replica: Replica, leadership: Leadership, intake: BatchIntake
+    ) -> None:
+        self._context = context
+        self._replica = replica
+        self._leadership = leadership
+        self._intake = intake
+        router.add_handler(messages.GET_STATUS, self._handle_status)
+        router.add_handler(messages.LIST_GENERATIONS, self._list_generations)
+        router.add_handler(messages.ROLL_BACK, self._roll_back)
+        router.add_handler(messages.SET_PAUSED, self._set_paused)
+        router.add_handler(messages.LOOK_UP_DELTA, self._look_up_delta)
+
+    def get_status(self) -> messages.CoreStatus:
+        """Return what this site knows, without confirming it with a quorum."""
+        state = self._replica.snapshot.state
+        release = state.release if state.release.head else None
+        leader_id = self._leadership.get_leader_id()
+        return messages.CoreStatus(
+            leader_id, release, state.paused, self._intake.count_queued_deltas(), self._leadership.suspension
+        )
+
+    async def _read_as_leader(self) -> Snapshot:
+        self._leadership.check_leader()
+        return await self._replica.read_snapshot()
+
+    async def _handle_status(self, peer: Peer, request: Empty) -> messages.CoreStatus:
+        await self._read_as_leader()
+        return self.get_status()
+
+    async def _list_generations(self, peer: Peer, query: messages.GenerationQuery) -> messages.GenerationList:
+        snapshot = await self._read_as_leader()
+        numbers = [number for number in reversed(snapshot.manifests) if query.last is None or number <= query.last]
+        generations = []
+        for number in numbers[: query.count]:
+            manifest, is_retained = snapshot.manifests[number], number in snapshot.state.retained
+            delta_count = await asyncio.to_thread(self._count_deltas, manifest) if is_retained else None
+            generations.append(messages.GenerationInfo(manifest, is_retained, delta_count))
+        return messages.GenerationList(generations)
+
+    def _count_deltas(self, manifest: Manifest) -> int | None:
+        try:
+            data = self._replica.blobs.local.read_blob(manifest.receipt)
+        except MissingBlobError:
+            return None
+        outline = msgspec.msgpack.decode(data, type=_ReceiptOutline)
+        return len(outline.entries) + len(outline.superseded)
+
+    async def _roll_back(self, peer: Peer, request: messages.RollbackRequest) -> messages.RollbackResult:
+        base = await self._read_as_leader()
+        self._leadership.check_can_commit()
+        generation = base.state.get_request_result(request.request_id)
+        if generation is None:
+            target = base.state.select_rollback_target(request.to)
+            self._context.log.emit_event("operator_command", operator=peer.node_id, command="rollback", to=target)
+            with self._leadership.resign_on_disk_error():
+                generation = (await self._replica.commit_rollback(base, target, request.request_id)).number
+        return messages.RollbackResult(generation)
+
+    async def _set_paused(self, peer: Peer, request: messages.PauseRequest) -> Empty:
+        base = await self._read_as_leader()
+        self._leadership.check_can_commit()
+        if base.state.get_request_result(request.request_id) is None:
+            state = replace(base.state, paused=request.paused).add_request(request.request_id)
+            await self._replica.commit_state(base, state)
+            command = "pause" if request.paused else "resume"
+            self._context.log.emit_event("operator_command", operator=peer.node_id, command=command)
+        return Empty()
+
+    async def _look_up_delta(self, peer: Peer, delta_id: DeltaId) -> messages.DeltaReport:
+        snapshot = await self._read_as_leader()
+        if delta_id not in snapshot.ledger:
+            return self._intake.report_unfolded_delta(delta_id)
+        encoded_id = msgspec.msgpack.encode(delta_id)
+        for number in reversed(snapshot.state.retained):
+            data = await self._replica.blobs.read_blob(snapshot.manifests[number].receipt)
+            if encoded_id not in data:
+                continue
+            receipt = await asyncio.to_thread(msgspec.msgpack.Decoder(Receipt).decode, data)
+            for index, entry in enumerate((*receipt.entries, *receipt.superseded)):
+                if entry.id == delta_id:
+                    is_summed = index < len(receipt.entries)
+                    return messages.DeltaReport(
+                        "folded" if is_summed else "superseded", number, entry, entry.machine_ids
+                    )
+        return messages.DeltaReport("folded")

@@ -1,0 +1,1 @@
+"""The committed state, its consensus stores and its blobs."""

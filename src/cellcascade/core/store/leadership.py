@@ -1,0 +1,94 @@
+"""Chooses the site that collects batches and commits.
+
+Leadership only avoids wasted work. Safety comes from the compare-and-swap on the state, so a paused site that still
+believes that it leads can do no harm.
+"""
+
+import asyncio
+import contextlib
+import math
+from collections.abc import Callable, Iterator
+
+import msgspec
+
+from cellcascade.core.polling import repeat_step
+from cellcascade.core.store.interface import Record, Store
+from cellcascade.link.rpc import RetryLaterError
+from cellcascade.node.context import NodeContext
+
+
+class Heartbeat(msgspec.Struct, frozen=True):
+    node_id: str
+    tower_count: int
+    """Towers whose reports reach the leader. A site that keeps hearing from over twice as many takes over."""
+
+
+class Leadership:
+    def __init__(self, context: NodeContext, store: Store, count_towers: Callable[[], int]) -> None:
+        self.suspension: str | None = None
+        """If set, the reason why this site must not commit."""
+        self._context = context
+        self._store = store
+        self._count_towers = count_towers
+        self._record = Record()
+        self._heartbeat: Heartbeat | None = None
+        self._leader_connected_s = asyncio.get_running_loop().time()
+        self._heartbeat_seen_s = -math.inf
+        self._resigned_until_s = -math.inf
+        self._has_written_heartbeat = False
+
+    async def run(self) -> None:
+        await repeat_step(self._context, self._update_heartbeat, "heartbeat_failed")
+
+    def get_leader_id(self) -> str | None:
+        """Return the site whose heartbeat changed within `leader_timeout_s`, by this site's clock."""
+        age_s = asyncio.get_running_loop().time() - self._heartbeat_seen_s
+        is_current = age_s < self._context.fleet.release.leader_timeout_s
+        return self._heartbeat.node_id if is_current and self._heartbeat else None
+
+    def can_commit(self) -> bool:
+        return self.suspension is None and self.get_leader_id() == self._context.node_id
+
+    def check_leader(self) -> None:
+        if (leader_id := self.get_leader_id()) != self._context.node_id:
+            reason = f"the leader is {leader_id}" if leader_id else "it has no quorum"
+            raise RetryLaterError(f"{self._context.node_id} does not lead: {reason}")
+
+    def check_can_commit(self) -> None:
+        self.check_leader()
+        if self.suspension is not None:
+            raise RetryLaterError(f"{self._context.node_id} has suspended commits: {self.suspension}")
+
+    @contextlib.contextmanager
+    def resign_on_disk_error(self) -> Iterator[None]:
+        """Let the other site take over if the block fails because this site's disk is full or broken."""
+        try:
+            yield
+        except OSError as error:
+            fleet = self._context.fleet
+            if len(fleet.cores) > 1 and not isinstance(error, FileNotFoundError | TimeoutError):
+                now_s = asyncio.get_running_loop().time()
+                if now_s >= self._resigned_until_s:
+                    self._resigned_until_s = now_s + 2 * fleet.release.leader_timeout_s
+                    self._context.log.emit_event("leadership_resigned", "warning", error=str(error))
+            raise
+
+    async def _update_heartbeat(self) -> None:
+        self._observe_record(await self._store.read_record("leader"))
+        own = Heartbeat(self._context.node_id, self._count_towers())
+        leader_id, now_s = self.get_leader_id(), asyncio.get_running_loop().time()
+        if self._heartbeat is None or own.tower_count <= 2 * self._heartbeat.tower_count:
+            self._leader_connected_s = now_s
+        is_leader_isolated = now_s - self._leader_connected_s > 2 * self._context.fleet.release.leader_timeout_s
+        if now_s < self._resigned_until_s or not (leader_id in (None, own.node_id) or is_leader_isolated):
+            return
+        if record := await self._store.swap_record("leader", self._record, msgspec.msgpack.encode(own)):
+            self._observe_record(record)
+            if leader_id != own.node_id or not self._has_written_heartbeat:
+                self._context.log.emit_event("leadership_acquired")
+            self._has_written_heartbeat = True
+
+    def _observe_record(self, record: Record) -> None:
+        if record != self._record:
+            self._record, self._heartbeat_seen_s = record, asyncio.get_running_loop().time()
+            self._heartbeat = msgspec.msgpack.decode(record.value, type=Heartbeat) if record.value else None

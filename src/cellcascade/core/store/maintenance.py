@@ -1,0 +1,122 @@
+"""Keeps a core node's disk equal to the committed state: repair, scrubbing, archiving and garbage collection."""
+
+import asyncio
+
+import msgspec
+
+from cellcascade.core.polling import repeat_step
+from cellcascade.core.store.replica import Replica
+from cellcascade.core.store.replicated_blobs import list_generation_blobs
+from cellcascade.core.store.state import Snapshot
+from cellcascade.generation.manifest import Signed
+from cellcascade.generation.signing import compute_manifest_hash
+from cellcascade.link.rpc import CallError, RetryLaterError
+from cellcascade.node.context import NodeContext
+from cellcascade.storage.blob_ref import BlobRef
+from cellcascade.storage.disk import Disk
+
+SCRUB_INTERVAL_S = 6 * 3600
+MAX_CONCURRENT_FETCHES = 6
+
+
+class Maintenance:
+    def __init__(self, context: NodeContext, replica: Replica) -> None:
+        self._context = context
+        self._replica = replica
+        self._blobs = replica.blobs
+        self._completed_inputs: tuple[int, int, int] | None = None
+        """The state version, pin count and lost blob count of the last pass that left nothing missing."""
+        self._archived_numbers: set[int] = set()
+        self._last_fetch_error = ""
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(repeat_step(self._context, self._synchronize_disk, "core_sync_failed"))
+            tasks.create_task(repeat_step(self._context, self._scrub_blobs, "scrub_failed"))
+
+    async def _synchronize_disk(self) -> None:
+        snapshot = await self._replica.read_snapshot()
+        inputs = (snapshot.record.version, self._blobs.pin_count, self._blobs.local.lost_blob_count)
+        if inputs == self._completed_inputs:
+            return
+        if snapshot.head is not None:  # Without a head, the blobs on disk are pre-seeded or await a recovery.
+            await self._collect_garbage(snapshot)
+            await self._repair_blobs(snapshot)
+            await self._collect_garbage(snapshot)
+        if self._completed_inputs is None:
+            self._context.log.emit_event("recovery_finished", generation=snapshot.state.release.head)
+        self._completed_inputs = inputs
+
+    async def _collect_garbage(self, snapshot: Snapshot) -> None:
+        """Do nothing while a spec is missing, because its tensors would look unreferenced."""
+        manifests = [snapshot.manifests[number] for number in snapshot.state.retained]
+        spec_refs = [model.spec for manifest in manifests for model in (manifest.tower, manifest.hub)]
+        lost_blob_count = self._blobs.local.lost_blob_count
+        if await self._blobs.list_missing(spec_refs):
+            return
+        refs = await asyncio.to_thread(
+            lambda: [ref for manifest in manifests for ref in list_generation_blobs(self._blobs.local, manifest)]
+        )
+        if self._blobs.local.lost_blob_count == lost_blob_count:
+            await self._blobs.collect_garbage(snapshot.record.version, [*refs, *_list_state_blobs(snapshot)])
+
+    async def _repair_blobs(self, snapshot: Snapshot) -> None:
+        """Fetch every missing blob, newest generation first, and archive each generation once it is complete."""
+        missing_count = await self._fetch_missing(_list_state_blobs(snapshot))
+        self._archived_numbers &= set(snapshot.state.retained)
+        is_witness = self._context.fleet.cores_by_id[self._context.node_id].witness
+        archive = None if is_witness else self._context.archive
+        for number in reversed(snapshot.state.retained):
+            manifest = snapshot.manifests[number]
+            failure_count = await self._fetch_missing([manifest.tower.spec, manifest.hub.spec])
+            refs = await asyncio.to_thread(list_generation_blobs, self._blobs.local, manifest)
+            failure_count += await self._fetch_missing(refs)
+            missing_count += failure_count
+            if archive is not None and failure_count == 0 and number not in self._archived_numbers:
+                await asyncio.to_thread(self._write_archive, archive, number, snapshot.signed_manifests[number], refs)
+                self._archived_numbers.add(number)
+        self._context.metrics["missing_blobs"] = missing_count
+        if missing_count and self._blobs.has_peers:
+            raise RetryLaterError(
+                f"cannot fetch {missing_count} blobs of retained generations: {self._last_fetch_error}"
+            )
+        if missing_count:  # A single site has no other copy. It continues with the head's models, which hubs hold.
+            self._context.log.emit_event("blobs_lost", "warning", blob_count=missing_count)
+            await self._blobs.fetch_models(snapshot.manifests[snapshot.state.release.head])
+
+    async def _fetch_missing(self, refs: list[BlobRef]) -> int:
+        """Return the number of blobs that could not be fetched. Small blobs go first: hubs are waiting for patches."""
+        missing = sorted(await self._blobs.list_missing(refs), key=lambda ref: -ref.size_bytes)
+        failure_count = 0
+
+        async def fetch_blobs() -> None:
+            nonlocal failure_count
+            while missing:
+                try:
+                    await self._blobs.fetch_blob(missing.pop())
+                except (CallError, OSError) as error:
+                    failure_count += 1
+                    self._last_fetch_error = str(error)
+
+        async with asyncio.TaskGroup() as tasks:
+            for _ in range(min(len(missing), MAX_CONCURRENT_FETCHES)):
+                tasks.create_task(fetch_blobs())
+        return failure_count
+
+    def _write_archive(self, archive: Disk, number: int, signed: Signed, refs: list[BlobRef]) -> None:
+        name = f"manifests/{number}.{compute_manifest_hash(signed)}"
+        if archive.get_size(name) is None:
+            for ref in refs:
+                if archive.get_size(f"blobs/{ref.sha256}") is None:
+                    archive.write_file(f"blobs/{ref.sha256}", self._blobs.local.map_blob(ref))
+            archive.write_file(name, msgspec.msgpack.encode(signed))
+
+    async def _scrub_blobs(self) -> None:
+        await asyncio.sleep(SCRUB_INTERVAL_S)
+        for sha256 in await asyncio.to_thread(self._context.disk.list_files, "blobs"):
+            await asyncio.to_thread(self._blobs.local.verify_blob, sha256)
+
+
+def _list_state_blobs(snapshot: Snapshot) -> list[BlobRef]:
+    ledger = snapshot.head.ledger if snapshot.head else None
+    return [ref for ref in (snapshot.state.manifests, ledger, snapshot.state.samples) if ref is not None]

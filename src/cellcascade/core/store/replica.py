@@ -1,0 +1,247 @@
+"""One core node's view of the committed state, and the only path that changes that state."""
+
+import asyncio
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from typing import Literal
+
+import msgspec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
+
+from cellcascade.core.dashboard.fleet_status import FleetStatus
+from cellcascade.core.store.interface import Record, Store
+from cellcascade.core.store.replicated_blobs import PIN_PROPOSAL, MissingBlobs, Proposal, ReplicatedBlobs
+from cellcascade.core.store.state import CoreState, Snapshot, select_canaries
+from cellcascade.delta.id_set import DeltaIdSet
+from cellcascade.delta.records import MAX_STALENESS, Receipt
+from cellcascade.generation.manifest import Manifest, ModelRef, Signed
+from cellcascade.generation.model_store import save_model
+from cellcascade.generation.signing import compute_manifest_hash, sign_record
+from cellcascade.link.rpc import CallError, Peer, RetryLaterError, Router, Transport
+from cellcascade.model.format.tensors import compute_spec_ref
+from cellcascade.model.spec import Model, ModelPair
+from cellcascade.node.context import NodeContext
+from cellcascade.storage.blob_ref import compute_blob_ref
+from cellcascade.storage.blob_store import MissingBlobError
+
+RECENT_MANIFEST_COUNT = 256
+MIN_READ_INTERVAL_S = 0.1
+"""Bounds the rate of quorum reads, which cost CPU time on all three nodes, for any number of polling hubs."""
+
+
+class ConflictError(RetryLaterError):
+    """Another commit replaced the state on which this one was based."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class Draft:
+    """The content of the next generation."""
+
+    kind: Literal["import", "learned", "rollback"]
+    pair: ModelPair
+    samples: bytes | None
+    use_canary: bool
+    tower_patch: bytes | None = None
+    hub_patch: bytes | None = None
+    receipt: Receipt = field(default_factory=Receipt)
+    restores: int | None = None
+    request_id: str | None = None
+
+
+class Replica:
+    def __init__(
+        self,
+        context: NodeContext,
+        transport: Transport,
+        router: Router,
+        store: Store,
+        signing_key: Ed25519PrivateKey,
+        fleet_status: FleetStatus,
+    ) -> None:
+        self.snapshot = Snapshot(Record(), CoreState(), None, {}, {}, DeltaIdSet())
+        """The newest version that this node has read. It is committed, but may be out of date."""
+        self.blobs = ReplicatedBlobs(context, transport, router)
+        self._context = context
+        self._store = store
+        self._signing_key = signing_key
+        self._fleet_status = fleet_status
+        self._read_lock = asyncio.Lock()
+        self._started_read_count = 0
+        self._next_read_s = 0.0
+        self._finished_read: tuple[int, Exception | None] = (0, None)
+        router.add_handler(PIN_PROPOSAL, self._handle_proposal)
+
+    async def read_snapshot(self) -> Snapshot:
+        """Return a snapshot with every commit that preceded the call. Callers that wait together share one read."""
+        earlier_read_count = self._started_read_count
+        async with self._read_lock:
+            if self._finished_read[0] <= earlier_read_count:
+                loop = asyncio.get_running_loop()
+                await asyncio.sleep(self._next_read_s - loop.time())
+                self._next_read_s = loop.time() + MIN_READ_INTERVAL_S
+                self._started_read_count += 1
+                try:
+                    await self._load_record(await self._store.read_record("state"))
+                except Exception as error:
+                    self._finished_read = (self._started_read_count, error)
+                    raise
+                self._finished_read = (self._started_read_count, None)
+            elif shared_error := self._finished_read[1]:
+                raise RetryLaterError(str(shared_error))
+        return self.snapshot
+
+    async def read_samples(self, base: Snapshot) -> bytes | None:
+        """Return the recent labelled rows, or None if this node lacks them. New deltas replace them."""
+        if base.state.samples is None:
+            return None
+        try:
+            return await asyncio.to_thread(self.blobs.local.read_blob, base.state.samples)
+        except MissingBlobError:
+            return None
+
+    async def commit_state(self, base: Snapshot, state: CoreState) -> None:
+        """Replace `base` with `state`, whose blobs are already replicated, or raise ConflictError."""
+        record = await self._store.swap_record("state", base.record, msgspec.msgpack.encode(state))
+        if record is None:
+            raise ConflictError(f"another commit replaced version {base.record.version} of the core state")
+        await self._load_record(record)
+
+    async def commit_generation(self, base: Snapshot, draft: Draft) -> Manifest:
+        """Make `draft` durable in two locations, then commit and release it as the successor of `base`'s head."""
+        reports = self._fleet_status.get_tower_reports()
+        serving_ids = {tower_id for tower_id, report in reports.items() if report.generation_decisions}
+        manifest, state, contents = await asyncio.to_thread(self._build_successor, base, draft, serving_ids)
+        refs = {*await asyncio.to_thread(lambda: [compute_blob_ref(content) for content in contents])}
+        for model_ref, model in ((manifest.tower, draft.pair.tower), (manifest.hub, draft.pair.hub)):
+            refs |= {model_ref.spec, *model.spec.list_blobs()}
+        proposal = Proposal(base.record.version, frozenset(refs))
+        await self.blobs.pin_proposal(proposal)
+        await asyncio.to_thread(self._write_blobs, draft.pair, contents)
+        await self.blobs.replicate_proposal(proposal)
+        self._log_generation("commit_started", manifest)
+        await self.commit_state(base, state)
+        self._log_generation("generation_committed", manifest)
+        self._context.metrics[f"generations_committed_total:{manifest.kind}"] += 1
+        self._context.metrics["deltas_folded_total"] += len(draft.receipt.entries) + len(draft.receipt.superseded)
+        self._log_release(manifest, "all" if state.release.canary is None else "canary")
+        return manifest
+
+    async def commit_rollback(self, base: Snapshot, target: int, request_id: str | None = None) -> Manifest:
+        """Commit a generation that repeats the content of generation `target`, and release it to all towers."""
+        draft = Draft(
+            kind="rollback",
+            pair=await self.blobs.load_pair(base.manifests[target]),
+            samples=await self.read_samples(base),
+            use_canary=False,
+            restores=target,
+            request_id=request_id,
+        )
+        return await self.commit_generation(base, draft)
+
+    async def release_canary(self, base: Snapshot) -> None:
+        """Release the canary generation of `base` to all towers."""
+        assert base.head is not None and base.state.release.canary == base.head.number
+        await self.commit_state(base, base.state.release_head())
+        self._log_release(base.head, "all")
+
+    async def _handle_proposal(self, peer: Peer, proposal: Proposal) -> MissingBlobs:
+        if proposal.base_version > self.snapshot.record.version:
+            await self.read_snapshot()  # A node that cannot read the state could never collect these blobs.
+        await self.blobs.pin_proposal(proposal)
+        return MissingBlobs(await self.blobs.list_missing(proposal.refs))
+
+    def _build_successor(
+        self, base: Snapshot, draft: Draft, serving_ids: set[str]
+    ) -> tuple[Manifest, CoreState, list[bytes]]:
+        """Return the manifest, the state, and the content of every blob of theirs except the two models'."""
+        fleet, parent, number = self._context.fleet, base.head, base.state.release.head + 1
+        ledger = base.ledger.copy()
+        for entry in (*draft.receipt.entries, *draft.receipt.superseded):
+            assert entry.id not in ledger, f"generation {number} would fold delta {entry.id} a second time"
+            ledger.add_id(entry.id)
+        receipt_data, ledger_data = msgspec.msgpack.encode(draft.receipt), msgspec.msgpack.encode(ledger)
+        manifest = Manifest(
+            number=number,
+            parent_hash=compute_manifest_hash(base.signed_manifests[parent.number]) if parent else None,
+            kind=draft.kind,
+            lineage=_select_lineage(base, draft, number),
+            restores=draft.restores,
+            tower=_build_model_ref(draft.pair.tower, draft.tower_patch, parent.tower if parent else None),
+            hub=_build_model_ref(draft.pair.hub, draft.hub_patch, parent.hub if parent else None),
+            feature_count=draft.pair.hub.spec.feature_count,
+            gates=draft.pair.gates,
+            receipt=compute_blob_ref(receipt_data),
+            ledger=compute_blob_ref(ledger_data),
+        )
+        canaries = select_canaries(fleet.towers_by_id, serving_ids, number, fleet.release) if draft.use_canary else None
+        state = base.state.add_generation(manifest, canaries, fleet.release.retained_generations)
+        if draft.request_id is not None:
+            state = state.add_request(draft.request_id)
+        older_manifests = [
+            signed
+            for old, signed in base.signed_manifests.items()
+            if old > number - RECENT_MANIFEST_COUNT or old in state.retained
+        ]
+        manifests_data = msgspec.msgpack.encode([*older_manifests, sign_record(manifest, self._signing_key)])
+        samples_ref = None if draft.samples is None else compute_blob_ref(draft.samples)
+        state = replace(state, manifests=compute_blob_ref(manifests_data), samples=samples_ref)
+        contents = (manifests_data, receipt_data, ledger_data, draft.tower_patch, draft.hub_patch, draft.samples)
+        return manifest, state, [content for content in contents if content is not None]
+
+    def _write_blobs(self, pair: ModelPair, contents: Sequence[bytes]) -> None:
+        save_model(self.blobs.local, pair.tower)
+        save_model(self.blobs.local, pair.hub)
+        for content in contents:
+            self.blobs.local.write_blob(content)
+
+    async def _load_record(self, record: Record) -> None:
+        if record.version <= self.snapshot.record.version:
+            return
+        state = msgspec.msgpack.decode(record.value, type=CoreState) if record.value else CoreState()
+        try:
+            snapshot = await self._build_snapshot(record, state)
+        except CallError as error:
+            if self.blobs.has_peers:
+                raise
+            # A single site has no other copy, so it recovers from the hubs as if its disk were empty.
+            self._context.log.emit_event("store_corrupt", "error", error=str(error))
+            snapshot = await self._build_snapshot(record, CoreState(paused=state.paused))
+        if record.version > self.snapshot.record.version:
+            self.snapshot = snapshot
+
+    async def _build_snapshot(self, record: Record, state: CoreState) -> Snapshot:
+        manifests, signed_manifests, ledger = {}, {}, DeltaIdSet()
+        if state.manifests is not None:
+            for signed in msgspec.msgpack.decode(await self.blobs.read_blob(state.manifests), type=list[Signed]):
+                manifest = msgspec.msgpack.decode(signed.body, type=Manifest)
+                manifests[manifest.number], signed_manifests[manifest.number] = manifest, signed
+            if ledger_ref := manifests[state.release.head].ledger:
+                ledger = msgspec.msgpack.decode(await self.blobs.read_blob(ledger_ref), type=DeltaIdSet)
+        signed_release = sign_record(state.release, self._signing_key) if manifests else None
+        return Snapshot(record, state, signed_release, manifests, signed_manifests, ledger)
+
+    def _log_generation(self, event: str, manifest: Manifest) -> None:
+        log = self._context.log
+        log.emit_event(event, generation=manifest.number, content_hash=manifest.content_hash, kind=manifest.kind)
+
+    def _log_release(self, manifest: Manifest, stage: str) -> None:
+        self._context.log.emit_event("generation_released", generation=manifest.number, stage=stage, kind=manifest.kind)
+
+
+def _select_lineage(base: Snapshot, draft: Draft, number: int) -> int:
+    """An import starts a lineage, unless it repeats a recent tower model. Pending deltas then apply like stale ones."""
+    if draft.kind != "import":
+        return base.manifests[draft.restores or number - 1].lineage
+    head, tower_spec = base.head, compute_spec_ref(draft.pair.tower.spec)
+    if head is not None and head.feature_count == draft.pair.hub.spec.feature_count:
+        recent = (manifest for manifest in base.manifests.values() if manifest.number >= head.number - MAX_STALENESS)
+        if any(manifest.lineage == head.lineage and manifest.tower.spec == tower_spec for manifest in recent):
+            return head.lineage
+    return number
+
+
+def _build_model_ref(model: Model, patch: bytes | None, parent: ModelRef | None) -> ModelRef:
+    if patch is None or parent is None:
+        return ModelRef(compute_spec_ref(model.spec))
+    return ModelRef(compute_spec_ref(model.spec), compute_blob_ref(patch), parent.spec)

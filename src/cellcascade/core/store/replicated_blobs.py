@@ -1,0 +1,163 @@
+"""The core's blobs: copied to a second node before a commit, fetched on demand, and protected from collection."""
+
+import asyncio
+from collections import deque
+from collections.abc import Iterable, Sequence
+
+import msgspec
+
+from cellcascade.config.fleet import Role
+from cellcascade.core.recovery.hub_source import HubSource
+from cellcascade.generation.manifest import Manifest
+from cellcascade.generation.model_store import list_model_blobs, load_model
+from cellcascade.generation.transfer import PeerSource, add_blob_handler, download_blob
+from cellcascade.generation.upload import (
+    UPLOAD_BLOB,
+    UploadChunk,
+    UploadProgress,
+    compute_disk_timeout_s,
+    store_chunk,
+    upload_chunk,
+)
+from cellcascade.generation.waiting import cancel_tasks
+from cellcascade.link.rpc import CallError, Method, Peer, RetryLaterError, Router, Transport
+from cellcascade.model.spec import ModelPair
+from cellcascade.node.context import NodeContext
+from cellcascade.storage.blob_ref import BlobRef
+from cellcascade.storage.blob_store import BlobStore, MissingBlobError
+
+MAX_PINNED_PROPOSALS = 16
+MAX_PINNED_IMPORTS = 2
+
+
+class Proposal(msgspec.Struct, frozen=True):
+    """The blobs of a state that may replace version `base_version`. They are pinned until a later version exists."""
+
+    base_version: int
+    refs: frozenset[BlobRef]
+
+
+class MissingBlobs(msgspec.Struct, frozen=True):
+    refs: list[BlobRef]
+
+
+PIN_PROPOSAL = Method("core.pin.v1", Proposal, MissingBlobs, (Role.CORE,))
+
+
+def list_peer_ids(context: NodeContext) -> list[str]:
+    return [core.id for core in context.fleet.cores if core.id != context.node_id]
+
+
+def list_generation_blobs(blobs: BlobStore, manifest: Manifest) -> list[BlobRef]:
+    """Return the receipt, the patches, the specs and, if `blobs` holds the specs, the tensors. This blocks."""
+    refs = [manifest.receipt]
+    for model in (manifest.tower, manifest.hub):
+        refs += ([model.patch] if model.patch else []) + list_model_blobs(blobs, model.spec)
+    return refs
+
+
+class ReplicatedBlobs:
+    def __init__(self, context: NodeContext, transport: Transport, router: Router) -> None:
+        self.local = BlobStore(context.disk)
+        self.pin_count = 0
+        """Rises with each pin, which may have displaced an older one."""
+        self._context = context
+        self._transport = transport
+        self._peer_ids = list_peer_ids(context)
+        self.has_peers = bool(self._peer_ids)
+        """Fixed at the start, like the store, even if the fleet file changes."""
+        self._source = PeerSource(transport, self._peer_ids)
+        self._proposals: deque[Proposal] = deque(maxlen=MAX_PINNED_PROPOSALS)
+        self._imports: dict[str, frozenset[BlobRef]] = {}
+        self._collection_lock = asyncio.Lock()
+        add_blob_handler(router, self.local)
+        router.add_handler(UPLOAD_BLOB, self._handle_upload)
+
+    async def fetch_blob(self, ref: BlobRef) -> None:
+        """Download `ref` from the other core nodes, unless this node holds it."""
+        await download_blob(self.local, self._source, ref)
+
+    async def read_blob(self, ref: BlobRef) -> bytes:
+        try:
+            return await asyncio.to_thread(self.local.read_blob, ref)
+        except MissingBlobError:
+            await self.fetch_blob(ref)
+            return await asyncio.to_thread(self.local.read_blob, ref)
+
+    async def fetch_models(self, manifest: Manifest) -> None:
+        """Download the missing blobs of both models. A single site has no peers, so it reads them from the hubs."""
+        fleet, source = self._context.fleet, self._source
+        if fleet.hubs and not self.has_peers:
+            source = HubSource(fleet, self._transport, list(fleet.machines_by_id))
+        for model in (manifest.tower, manifest.hub):
+            await download_blob(self.local, source, model.spec)
+            for ref in await asyncio.to_thread(list_model_blobs, self.local, model.spec):
+                await download_blob(self.local, source, ref)
+
+    async def load_pair(self, manifest: Manifest) -> ModelPair:
+        await self.fetch_models(manifest)
+        tower = await asyncio.to_thread(load_model, self.local, manifest.tower.spec)
+        return ModelPair(tower, await asyncio.to_thread(load_model, self.local, manifest.hub.spec), manifest.gates)
+
+    async def list_missing(self, refs: Iterable[BlobRef]) -> list[BlobRef]:
+        ordered_refs = sorted(set(refs), key=lambda ref: ref.sha256)
+        return await asyncio.to_thread(lambda: [ref for ref in ordered_refs if not self.local.has_blob(ref)])
+
+    async def pin_proposal(self, proposal: Proposal) -> None:
+        async with self._collection_lock:
+            if proposal not in self._proposals:
+                self._proposals.append(proposal)
+                self.pin_count += 1
+
+    async def pin_import(self, request_id: str, refs: Sequence[BlobRef]) -> None:
+        """Protect the blobs that an operator uploads, until `unpin_import` or until newer imports displace them."""
+        async with self._collection_lock:
+            others = [item for item in self._imports.items() if item[0] != request_id]
+            self._imports = dict([*others, (request_id, frozenset(refs))][-MAX_PINNED_IMPORTS:])
+            self.pin_count += 1
+
+    def unpin_import(self, request_id: str) -> None:
+        self._imports.pop(request_id, None)
+
+    async def collect_garbage(self, version: int, referenced: Iterable[BlobRef]) -> None:
+        """Delete every blob that is neither pinned nor `referenced` by version `version` of the state."""
+        async with self._collection_lock:
+            undecided = [proposal for proposal in self._proposals if proposal.base_version >= version]
+            self._proposals = deque(undecided, MAX_PINNED_PROPOSALS)
+            await asyncio.to_thread(self.local.collect_garbage, self._get_pinned_refs().union(referenced))
+
+    async def replicate_proposal(self, proposal: Proposal) -> None:
+        """Return once one other node has pinned and synced the blobs. The slower node fetches them after the commit."""
+        tasks = [asyncio.create_task(self._send_proposal(peer_id, proposal)) for peer_id in self._peer_ids]
+        pending = set(tasks)
+        try:
+            while pending:
+                done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+                if any(task.result() is None for task in done):
+                    return
+        finally:
+            await cancel_tasks(tasks)
+        if tasks:
+            raise RetryLaterError(f"no other core node stored the generation: {[task.result() for task in tasks]}")
+
+    async def _send_proposal(self, peer_id: str, proposal: Proposal) -> str | None:
+        """Return None on success, or a description of the error."""
+        timeout_s = compute_disk_timeout_s(sum(ref.size_bytes for ref in proposal.refs))
+        try:
+            # The last call confirms all blobs at once, because a peer that restarts between uploads loses its pins.
+            while missing := (await self._transport.call_method(peer_id, PIN_PROPOSAL, proposal, timeout_s)).refs:
+                for ref in missing:
+                    data, offset = await asyncio.to_thread(self.local.map_blob, ref), 0
+                    while (offset := await upload_chunk(self._transport, peer_id, ref, data, offset)) < ref.size_bytes:
+                        pass
+        except (CallError, OSError) as error:
+            return f"{peer_id}: {error}"
+        return None
+
+    async def _handle_upload(self, peer: Peer, chunk: UploadChunk) -> UploadProgress:
+        if chunk.blob not in self._get_pinned_refs():
+            raise RetryLaterError(f"no pending commit or import names blob {chunk.blob.sha256}")
+        return await asyncio.to_thread(store_chunk, self.local, chunk)
+
+    def _get_pinned_refs(self) -> frozenset[BlobRef]:
+        return frozenset().union(*self._imports.values(), *(proposal.refs for proposal in self._proposals))

@@ -1,0 +1,1 @@
+"""Admits, replicates and submits the towers' deltas."""

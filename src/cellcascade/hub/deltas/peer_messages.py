@@ -1,0 +1,43 @@
+"""The calls with which the machines of a hub replicate deltas. State travels only in responses."""
+
+from typing import Annotated
+
+import msgspec
+
+from cellcascade.config.fleet import Role
+from cellcascade.delta.records import DeltaId
+from cellcascade.generation.messages import BlobChunk
+from cellcascade.hub.deltas.ledger import DeltaLedger
+from cellcascade.link.rpc import Method, Priority
+from cellcascade.storage.blob_ref import BlobRef
+
+
+class StateRequest(msgspec.Struct, frozen=True):
+    delta_ids: list[DeltaId] | None = None
+    """None requests the state of all deltas."""
+    known_version: str | None = None
+    """If this is the peer's current `version`, the response omits the ledger and the copies."""
+    incarnations: dict[str, int] = {}
+    """From a recovering machine: the incarnation that it knows of each machine, itself included."""
+
+
+class ReplicaState(msgspec.Struct, frozen=True, kw_only=True):
+    incarnation: int
+    """A random number that identifies the machine's process."""
+    version: str
+    is_voting: bool
+    """False if the machine is recovering or could not make `ledger` durable. Only recovery uses such a state."""
+    head_generation: int
+    ledger: DeltaLedger
+    copies: dict[DeltaId, BlobRef]
+
+
+class CopyRequest(msgspec.Struct, frozen=True):
+    delta_id: DeltaId
+    offset: Annotated[int, msgspec.Meta(ge=0, lt=1 << 48)]
+
+
+READ_STATE = Method("delta.read_state.v1", StateRequest, ReplicaState, (Role.HUB,))
+READ_COPY = Method("delta.read_copy.v1", CopyRequest, BlobChunk, (Role.HUB,), Priority.SYNC)
+REPLICATE_DELTA = Method("delta.replicate.v1", StateRequest, ReplicaState, (Role.HUB,))
+"""The peer reads the deltas' state and payloads from the caller, then responds with its own state."""

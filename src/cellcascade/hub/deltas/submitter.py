@@ -1,0 +1,169 @@
+"""Merges saved deltas and submits them to the core until it reports them as folded.
+
+Every machine of a hub does this, because the core rejects duplicates. Staggered delays make duplicates rare.
+"""
+
+import asyncio
+from collections import deque
+
+import msgspec
+
+from cellcascade.delta.merge import BatchBuilder
+from cellcascade.delta.messages import (
+    MAX_BATCH_DELTA_COUNT,
+    MAX_OFFER_COUNT,
+    OFFER_BATCH,
+    SUBMIT_BATCH,
+    BatchChunk,
+    BatchOffer,
+)
+from cellcascade.delta.records import Delta, DeltaId, Refusal
+from cellcascade.generation.view import GenerationView
+from cellcascade.hub.deltas.ledger import DeltaState
+from cellcascade.hub.deltas.replica import DeltaReplica
+from cellcascade.hub.deltas.store import DeltaStore
+from cellcascade.link.rpc import CallError, RetryLaterError, Transport
+from cellcascade.node.context import NodeContext
+from cellcascade.node.log import FailureLog
+from cellcascade.storage.blob_ref import compute_blob_ref
+
+MAX_UNSENT_REFUSAL_COUNT = 4096
+MIN_DEFAULT_TAKEOVER_DELAY_S = 15.0
+SUBMIT_TIMEOUT_S = 30.0
+"""The core answers the last chunk after it has added the batch, which may wait behind the batches of other hubs."""
+
+
+class DeltaSubmitter:
+    def __init__(
+        self,
+        context: NodeContext,
+        transport: Transport,
+        view: GenerationView,
+        store: DeltaStore,
+        replica: DeltaReplica,
+    ) -> None:
+        self.refusals: deque[Refusal] = deque(maxlen=MAX_UNSENT_REFUSAL_COUNT)
+        """Refusals that are not yet forwarded to the core. Overflow drops the oldest."""
+        self._context = context
+        self._transport = transport
+        self._view = view
+        self._store = store
+        self._replica = replica
+        self._unqueued_since_s: dict[DeltaId, float] = {}
+        """For each accepted delta that the core does not have: when this machine first saw that."""
+        self._offered_ids: set[DeltaId] = set()
+        """The deltas for which the core's last answer still counts."""
+        self._answer_source = ("", 0)
+        self._answers_expire_s = 0.0
+
+    async def run(self) -> None:
+        await self._replica.recovered.wait()
+        failures = FailureLog(self._context.log, "batch_submission_failed")
+        site_index = 0
+        while True:
+            fleet, start_s = self._context.fleet, asyncio.get_running_loop().time()
+            await asyncio.sleep(max(fleet.deltas.offer_interval_s, fleet.release.generation_period_s / 100))
+            site_ids = self._context.fleet.site_ids
+            site_id = site_ids[site_index % len(site_ids)]
+            try:
+                await self._offer_deltas(site_id)
+                if self._is_batch_due():
+                    for builder in await self._merge_deltas():
+                        await self._submit_batch(site_id, builder)
+                failures.record_success()
+            except (CallError, OSError) as error:
+                site_index += 1
+                failures.record_failure(error, site=site_id)
+                self._postpone_takeover(start_s)
+
+    def _postpone_takeover(self, failure_start_s: float) -> None:
+        """Exclude a failed attempt from the takeover delay, or all three machines would submit after a core outage."""
+        now_s = asyncio.get_running_loop().time()
+        due_since_s = now_s - self._get_batch_interval_s()
+        for delta_id, since_s in self._unqueued_since_s.items():
+            if since_s < due_since_s:
+                self._unqueued_since_s[delta_id] = min(since_s + now_s - failure_start_s, due_since_s)
+
+    async def _offer_deltas(self, site_id: str) -> None:
+        """Ask the core which accepted deltas it has, and record the answer.
+
+        Most offers name only new deltas. Repeating every ID each time would saturate the core of a large fleet.
+        """
+        ledger, now_s = self._store.ledger, asyncio.get_running_loop().time()
+        source = (site_id, self._view.get_head())
+        if source != self._answer_source or now_s >= self._answers_expire_s or self._is_batch_due():
+            self._offered_ids.clear()
+            self._answer_source, self._answers_expire_s = source, now_s + self._get_batch_interval_s()
+        accepted_ids = [key for key, entry in ledger.open_entries.items() if entry.state is DeltaState.ACCEPTED]
+        new_ids = [key for key in accepted_ids if key not in self._offered_ids]
+        known_ids = self._offered_ids - self._unqueued_since_s.keys()
+        for start in range(0, max(len(new_ids), len(self.refusals)), MAX_OFFER_COUNT):
+            offer = BatchOffer(new_ids[start : start + MAX_OFFER_COUNT], list(self.refusals)[:MAX_OFFER_COUNT])
+            overlap = await self._transport.call_method(site_id, OFFER_BATCH, offer)
+            known_ids.update(overlap.folded, overlap.queued)
+            # A core that loses all its disks recovers only the generations that a hub holds.
+            if overlap.head_generation <= self._view.get_head():
+                for delta_id in overlap.folded:
+                    ledger.mark_folded(delta_id)
+            for _ in offer.refusals:
+                self.refusals.popleft()
+        self._offered_ids = set(accepted_ids)
+        self._unqueued_since_s = {
+            key: self._unqueued_since_s.get(key, now_s) for key in accepted_ids if key not in known_ids
+        }
+
+    def _get_batch_interval_s(self) -> float:
+        return self._context.fleet.release.generation_period_s / self._context.fleet.deltas.batches_per_period
+
+    def _is_batch_due(self) -> bool:
+        fleet, node_id = self._context.fleet, self._context.node_id
+        rank = sum(peer.is_live and peer_id < node_id for peer_id, peer in self._replica.get_peers().items())
+        default_takeover_delay_s = max(MIN_DEFAULT_TAKEOVER_DELAY_S, fleet.release.generation_period_s / 20)
+        delay_s = self._get_batch_interval_s() + rank * (fleet.deltas.takeover_delay_s or default_takeover_delay_s)
+        latest_s = asyncio.get_running_loop().time() - delay_s
+        return any(
+            since_s <= latest_s and len(self._replica.list_holders(delta_id)) >= 2
+            for delta_id, since_s in self._unqueued_since_s.items()
+        )
+
+    async def _merge_deltas(self) -> list[BatchBuilder]:
+        """Merge the saved deltas that the core does not have, one at a time, into one batch per lineage."""
+        fleet = self._context.fleet
+        head = self._view.get_manifest(self._view.get_head())
+        if head is None or not self._view.is_caught_up():
+            raise RetryLaterError("the hub has not learned the head from the core")
+        spec = await self._view.fetch_tower_spec(head.number)
+        hub_id = fleet.get_hub(self._context.node_id).id
+        holders = {delta_id: self._replica.list_holders(delta_id) for delta_id in self._unqueued_since_s}
+        saved_ids = [delta_id for delta_id in holders if len(holders[delta_id]) >= 2]
+        if not await self._store.flush_ledger():
+            raise RetryLaterError("the delta ledger cannot be written")
+        builders: dict[int, BatchBuilder] = {}
+
+        def add_delta(data: bytes, machine_ids: tuple[str, ...]) -> None:
+            content = msgspec.msgpack.decode(data, type=Delta).content
+            if (lineage := content.lineage) not in builders:
+                lineage_spec = spec if lineage == head.lineage else None
+                builders[lineage] = BatchBuilder(lineage_spec, lineage, hub_id, fleet.learning)
+            builders[lineage].add_delta(data, machine_ids, head.number - content.base_generation)
+
+        for delta_id in saved_ids[:MAX_BATCH_DELTA_COUNT]:
+            if data := await self._store.read_copy(delta_id):
+                await asyncio.to_thread(add_delta, data, holders[delta_id])
+        return list(builders.values())
+
+    async def _submit_batch(self, site_id: str, builder: BatchBuilder) -> None:
+        batch = await asyncio.to_thread(builder.build_batch)
+        data = msgspec.msgpack.encode(batch)
+        batch_ref = await asyncio.to_thread(compute_blob_ref, data)
+        offset = 0
+        while offset < len(data):
+            chunk = BatchChunk(batch_ref, offset, data[offset : offset + self._transport.chunk_bytes])
+            progress = await self._transport.call_method(site_id, SUBMIT_BATCH, chunk, SUBMIT_TIMEOUT_S)
+            if progress.next_offset <= offset:
+                raise RetryLaterError(f"{site_id} dropped the partial batch at offset {offset}")
+            offset = progress.next_offset
+        overlap_count = len(progress.overlap.folded) + len(progress.overlap.queued)
+        self._context.log.emit_event(
+            "batch_submitted", delta_count=len(batch.entries), size_bytes=len(data), overlap_count=overlap_count
+        )

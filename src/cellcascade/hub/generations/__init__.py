@@ -1,0 +1,1 @@
+"""Follows the core's releases, and serves them to towers."""

@@ -1,0 +1,124 @@
+"""Fetches each chunk from the core once per hub, over the uplink shares of all its machines."""
+
+import asyncio
+import contextlib
+from dataclasses import dataclass, field
+
+from cellcascade.generation.messages import COPY_CHUNK, RELAY_CHUNK, BlobChunk, BlobRequest
+from cellcascade.generation.transfer import BlobUnavailableError, PeerSource
+from cellcascade.generation.waiting import cancel_tasks
+from cellcascade.hub.generations.state import HubGenerationState
+from cellcascade.hub.topology import check_hub_member
+from cellcascade.link.rpc import CallError, Peer, Router, Transport, UnreachableError
+from cellcascade.node.context import NodeContext
+from cellcascade.storage.blob_store import BlobStore
+
+CACHED_CHUNK_COUNT = 16
+RELAY_TIMEOUT_S = 10.0
+"""Includes the time that the owner waits for uplink budget."""
+
+
+@dataclass
+class _CacheEntry:
+    lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    data: bytes | None = None
+
+
+class ChunkRelay:
+    """A ChunkSource that assigns consecutive chunks to the machines that reach the core, in turn.
+
+    Every machine asks a chunk's owner. The owner looks on all three disks before it asks the core, and its cache
+    covers the time until a requester has written the chunk. Disagreement about the owner only costs a second fetch.
+    """
+
+    pipeline_depth = 9
+
+    def __init__(
+        self, context: NodeContext, transport: Transport, router: Router, blobs: BlobStore, state: HubGenerationState
+    ) -> None:
+        self._context = context
+        self._transport = transport
+        self._blobs = blobs
+        self._state = state
+        self.chunk_bytes = transport.chunk_bytes
+        self._cache: dict[BlobRequest, _CacheEntry] = {}
+        self._unreachable_site_ids: set[str] = set()
+        self.mismatched_sha256: str | None = None
+        """The last blob that failed its hash check. It is not relayed, because a peer's partial file may be corrupt."""
+        router.add_handler(RELAY_CHUNK, self._handle_relay)
+        router.add_handler(COPY_CHUNK, self._handle_copy)
+
+    async def read_chunk(self, request: BlobRequest) -> bytes:
+        if request.sha256 == self.mismatched_sha256:
+            source_ids = [*sorted(self._state.peers), *self._context.fleet.site_ids]
+            return await PeerSource(self._transport, source_ids).read_chunk(request)
+        owner_ids = self._list_owner_ids()
+        owner_id = owner_ids[(int(request.sha256[:8], 16) + request.offset // self.chunk_bytes) % len(owner_ids)]
+        if owner_id == self._context.node_id:
+            return await self._fetch_chunk_once(request)
+        try:
+            chunk = await self._call_owner(owner_id, request)
+        except CallError:
+            return await self._fetch_chunk_once(request)
+        if chunk.data is None or len(chunk.data) != request.length:
+            raise BlobUnavailableError(f"{owner_id} found blob {request.sha256} neither in the hub nor in the core")
+        return chunk.data
+
+    async def _call_owner(self, owner_id: str, request: BlobRequest) -> BlobChunk:
+        """Abandon the call before its long timeout if peer polls show that the owner is down or has lost the core."""
+        call = asyncio.create_task(self._transport.call_method(owner_id, RELAY_CHUNK, request, RELAY_TIMEOUT_S))
+        try:
+            while not call.done():
+                if owner_id not in self._list_owner_ids():
+                    raise UnreachableError(f"{owner_id} no longer relays chunks")
+                await asyncio.wait([call], timeout=self._context.fleet.distribution.poll_interval_s / 4)
+            return call.result()
+        finally:
+            await cancel_tasks([call])
+
+    def _list_owner_ids(self) -> list[str]:
+        owner_ids = [peer_id for peer_id, status in self._state.peers.items() if status.has_core_link]
+        if self._state.has_core_link or not owner_ids:
+            owner_ids.append(self._context.node_id)
+        return sorted(owner_ids)
+
+    async def _fetch_chunk_once(self, request: BlobRequest) -> bytes:
+        entry = self._cache.setdefault(request, _CacheEntry())
+        if len(self._cache) > CACHED_CHUNK_COUNT:
+            del self._cache[next(iter(self._cache))]
+        async with entry.lock:
+            if entry.data is not None:
+                return entry.data
+            if data := await self._find_chunk_in_hub(request):
+                return data
+            site_ids = self._context.fleet.site_ids
+            self._context.random.shuffle(site_ids)
+            entry.data = await PeerSource(self._transport, site_ids, self._unreachable_site_ids).read_chunk(request)
+            return entry.data
+
+    async def _find_chunk_in_hub(self, request: BlobRequest) -> bytes | None:
+        if data := await asyncio.to_thread(self._read_local_chunk, request):
+            return data
+        for peer_id in sorted(self._state.peers):
+            with contextlib.suppress(CallError):
+                timeout_s = self._context.fleet.distribution.poll_timeout_s
+                chunk = await self._transport.call_method(peer_id, COPY_CHUNK, request, timeout_s)
+                if chunk.data is not None and len(chunk.data) == request.length:
+                    return chunk.data
+        return None
+
+    def _read_local_chunk(self, request: BlobRequest) -> bytes | None:
+        # The partial file is read first, because a concurrent commit renames it to the complete one.
+        arguments = (request.sha256, request.offset, request.length)
+        return self._blobs.read_partial_range(*arguments) or self._blobs.read_range(*arguments)
+
+    async def _handle_relay(self, peer: Peer, request: BlobRequest) -> BlobChunk:
+        check_hub_member(self._context, peer)
+        try:
+            return BlobChunk(await self._fetch_chunk_once(request))
+        except BlobUnavailableError:
+            return BlobChunk(None)
+
+    async def _handle_copy(self, peer: Peer, request: BlobRequest) -> BlobChunk:
+        check_hub_member(self._context, peer)
+        return BlobChunk(await asyncio.to_thread(self._read_local_chunk, request))

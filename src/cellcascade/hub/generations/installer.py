@@ -1,0 +1,200 @@
+"""Downloads, loads and evicts the generations of one hub machine."""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable
+
+from cellcascade.generation.manifest import Manifest
+from cellcascade.generation.manifest_store import ManifestStore
+from cellcascade.generation.model_fetch import ModelFetcher, list_download_inputs, list_plans
+from cellcascade.generation.model_store import has_model, list_model_blobs
+from cellcascade.generation.transfer import HashMismatchError, download_blob
+from cellcascade.generation.waiting import SYNC_ERRORS, CancelScope, consume_event
+from cellcascade.hub.generations.chunk_relay import ChunkRelay
+from cellcascade.hub.generations.state import HubGenerationState
+from cellcascade.link.rpc import CallError
+from cellcascade.node.context import NodeContext
+from cellcascade.node.log import FailureLog
+from cellcascade.storage.blob_store import BlobStore
+
+SetGenerations = Callable[[list[Manifest]], Awaitable[None]]
+"""Returns when the workers serve exactly these generations."""
+
+TOWER_EXPIRY_POLL_COUNT = 60
+"""A tower's generations stop counting toward residency after this many poll intervals of silence."""
+
+
+class GenerationInstaller:
+    """Writes `state.available` and `state.loaded`, and calls `on_change` after each change."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        relay: ChunkRelay,
+        blobs: BlobStore,
+        store: ManifestStore,
+        state: HubGenerationState,
+        set_generations: SetGenerations,
+        on_change: Callable[[], None],
+    ) -> None:
+        self._context = context
+        self._relay = relay
+        self._blobs = blobs
+        self._fetcher = ModelFetcher(context, blobs)
+        self._store = store
+        self._state = state
+        self._set_generations = set_generations
+        self._on_change = on_change
+        self._failures = FailureLog(context.log, "generation_sync_failed")
+        self._release_changed = asyncio.Event()
+        self._download_scope = CancelScope()
+        self._download_number = 0
+        self._is_download_urgent = False
+        self._scanned_loss_count: int | None = None
+        self._last_collection: tuple[int, set[int]] | None = None
+
+    def handle_release(self) -> None:
+        """A new release interrupts a background download. Only a rollback interrupts that of a released generation."""
+        if not self._is_download_urgent or self._store.find_newest_rollback() > self._download_number:
+            self._download_scope.cancel_operation()
+        self._release_changed.set()
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._follow_releases())
+            tasks.create_task(self._scrub_models())
+
+    async def _scrub_models(self) -> None:
+        """Workers map their weights, so a file that is overwritten in place would change their answers."""
+        while True:
+            await asyncio.sleep(self._context.fleet.distribution.scrub_interval_s)
+            manifests = [self._store.manifests[number] for number in sorted(self._state.loaded)]
+            with contextlib.suppress(OSError):
+                await asyncio.to_thread(self._verify_models, manifests)
+            if self._has_lost_blobs():
+                self._download_scope.cancel_operation()
+
+    def _has_lost_blobs(self) -> bool:
+        return self._blobs.lost_blob_count != self._scanned_loss_count
+
+    async def _follow_releases(self) -> None:
+        while True:
+            settings = self._context.fleet.distribution
+            now = asyncio.get_running_loop().time()
+            self._state.expire_tower_polls(now - TOWER_EXPIRY_POLL_COUNT * settings.poll_interval_s)
+            try:
+                if self._has_lost_blobs():
+                    await self._load_stored_generations()
+                await self._collect_garbage()
+            except SYNC_ERRORS as error:
+                self._failures.record_failure(error)
+            await self._install_missing_generations()
+            await consume_event(self._release_changed, settings.poll_interval_s)
+
+    async def _load_stored_generations(self) -> None:
+        """Serve the generations that are intact on disk, after a start or after the loss of a blob."""
+        manifests, loss_count = list(self._store.manifests.values()), self._blobs.lost_blob_count
+
+        def find_intact_models() -> tuple[set[int], set[int]]:
+            return (
+                {manifest.number for manifest in manifests if has_model(self._blobs, manifest.tower.spec)},
+                {manifest.number for manifest in manifests if has_model(self._blobs, manifest.hub.spec)},
+            )
+
+        self._state.available, hub_numbers = await asyncio.to_thread(find_intact_models)
+        if loss_count:
+            self._context.log.emit_event("damaged_blobs_deleted", "warning", total_count=loss_count)
+        self._scanned_loss_count = loss_count  # If the load fails, only the resident generations are retried.
+        await self._load_generations(self._state.rank_generations(hub_numbers))
+
+    async def _install_missing_generations(self) -> None:
+        state, loss_count = self._state, self._blobs.lost_blob_count
+        for number in state.select_resident_generations(self._context.fleet.distribution.resident_generation_limit):
+            # Workers must unmap a damaged blob before it is downloaded again.
+            if self._release_changed.is_set() or self._blobs.lost_blob_count != loss_count:
+                return
+            if number in state.loaded & state.available or number not in self._store.manifests:
+                continue
+            try:
+                await self._install_generation(self._store.manifests[number])
+            except SYNC_ERRORS as error:
+                self._failures.record_failure(error, generation=number)
+                state.is_lagging |= isinstance(error, OSError)
+                if isinstance(error, HashMismatchError):
+                    self._relay.mismatched_sha256 = error.sha256
+
+    async def _install_generation(self, manifest: Manifest) -> None:
+        release = self._state.release
+        self._download_number = manifest.number
+        self._is_download_urgent = release is not None and manifest.number >= release.released
+        if await self._download_scope.run_operation(self._download_models(manifest)):
+            others = self._state.rank_generations(self._state.loaded - {manifest.number})
+            await self._load_generations([manifest.number, *others])
+            self._failures.record_success()
+
+    async def _download_models(self, manifest: Manifest) -> None:
+        """Fetch the tower model first, so that towers download it while the larger hub model arrives."""
+        history = list(self._store.manifests.values())
+        tower_history = [entry.tower for entry in history]
+        await self._fetcher.fetch_model(self._relay, manifest.tower.spec, tower_history)
+        if manifest.kind != "rollback":
+            with contextlib.suppress(CallError):  # A tower that cannot get a patch downloads the snapshot.
+                for patch in reversed(list_plans(manifest.tower.spec, tower_history)[-1].patches):
+                    await download_blob(self._blobs, self._relay, patch)
+        self._state.available.add(manifest.number)
+        self._on_change()
+        await self._fetcher.fetch_model(self._relay, manifest.hub.spec, [entry.hub for entry in history])
+
+    async def _load_generations(self, ranked_numbers: list[int]) -> None:
+        numbers = set(ranked_numbers[: self._context.fleet.distribution.resident_generation_limit])
+        state = self._state
+        state.loaded &= numbers
+        manifests = [self._store.manifests[number] for number in sorted(numbers)]
+        try:
+            await self._set_generations(manifests)
+        except SYNC_ERRORS:
+            await asyncio.to_thread(self._verify_models, manifests)
+            raise
+        for number in sorted(numbers - state.loaded):
+            content_hash = self._store.manifests[number].content_hash
+            self._context.log.emit_event("generation_loaded", generation=number, content_hash=content_hash)
+        state.loaded = numbers
+        state.available &= numbers
+        self._context.metrics["generation"] = max(numbers, default=0)
+        self._context.metrics["resident_generations"] = len(numbers)
+        self._on_change()
+
+    def _verify_models(self, manifests: list[Manifest]) -> None:
+        """Delete the blobs that were damaged after their first verification."""
+        specs = [model.spec for manifest in manifests for model in (manifest.tower, manifest.hub)]
+        refs = {ref for spec in specs for ref in list_model_blobs(self._blobs, spec)}
+        for sha256 in sorted(ref.sha256 for ref in refs):
+            self._blobs.verify_blob(sha256)
+
+    async def _collect_garbage(self) -> None:
+        """Keep the loaded models, the inputs of pending downloads, and the recent tower patches and specs."""
+        state, manifests = self._state, self._store.manifests
+        settings = self._context.fleet.distribution
+        numbers = {*state.loaded, *state.select_resident_generations(settings.resident_generation_limit)}
+        if state.release is None or self._last_collection == (state.release.head, numbers):
+            return
+        self._last_collection = (state.release.head, numbers)
+        state.available &= numbers
+        oldest = state.release.head - settings.retained_patch_count
+        await self._store.prune_manifests(lambda number: number > oldest or number in numbers)
+        history = [manifests[number] for number in sorted(manifests)]
+        refs = [ref for entry in history for ref in (entry.tower.spec, entry.tower.patch) if ref]
+        refs += [entry.ledger for entry in history[-2:] if entry.ledger]
+        pending_numbers = numbers - (state.loaded & state.available)
+
+        def delete_blobs() -> None:
+            for models in ([entry.tower for entry in history], [entry.hub for entry in history]):
+                for entry, model in zip(history, models, strict=True):
+                    if entry.number in numbers:
+                        refs.extend(list_model_blobs(self._blobs, model.spec))
+                        refs.extend([model.patch] if model.patch else [])
+                    if entry.number in pending_numbers:
+                        refs.extend(list_download_inputs(self._blobs, model.spec, models))
+            self._blobs.collect_garbage(refs)
+
+        await asyncio.to_thread(delete_blobs)

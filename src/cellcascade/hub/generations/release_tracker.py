@@ -1,0 +1,182 @@
+"""Learns the current release from the core and from the hub's other machines."""
+
+import asyncio
+import contextlib
+from collections import Counter
+from collections.abc import Callable
+
+import msgspec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+
+from cellcascade.delta.records import MAX_STALENESS
+from cellcascade.generation.chain import list_release_generations
+from cellcascade.generation.manifest import Release, Signed
+from cellcascade.generation.manifest_store import ManifestStore
+from cellcascade.generation.messages import POLL_CORE, POLL_MACHINE, CorePoll, MachinePoll, MachineStatus
+from cellcascade.generation.signing import decode_signed, verify_record
+from cellcascade.generation.waiting import SYNC_ERRORS, consume_event
+from cellcascade.hub.generations.state import PEER_COUNT, HubGenerationState
+from cellcascade.hub.topology import check_hub_member, list_peer_ids
+from cellcascade.link.rpc import Peer, RetryLaterError, Router, Transport
+from cellcascade.node.context import NodeContext
+from cellcascade.node.log import FailureLog
+
+RELEASE_FILE = "release"
+MAX_PENDING_POLLS_PER_SITE = 2
+
+
+class ReleaseTracker:
+    """Writes the release and the peers' statuses to `state`, and calls `on_release` after each newer release."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        transport: Transport,
+        router: Router,
+        verify_key: Ed25519PublicKey,
+        store: ManifestStore,
+        state: HubGenerationState,
+        on_release: Callable[[], None],
+    ) -> None:
+        self._context = context
+        self._transport = transport
+        self._verify_key = verify_key
+        self._store = store
+        self._state = state
+        self._on_release = on_release
+        self._change_count = 0
+        self._poll_requests = [asyncio.Event() for _ in range(PEER_COUNT)]
+        self._file_lock = asyncio.Lock()
+        self._preferred_site_id = context.random.choice(context.fleet.site_ids)
+        self._pending_poll_counts: Counter[str] = Counter()
+        self._core_failures = FailureLog(context.log, "core_poll_failed")
+        router.add_handler(POLL_MACHINE, self._handle_machine_poll)
+
+    async def restore_release(self) -> None:
+        """Load the stored release. It may be old, so the machine does not count as caught up."""
+        self._state.start_time = asyncio.get_running_loop().time()
+        await self._store.load_manifests()
+        with contextlib.suppress(*SYNC_ERRORS):
+            signed = decode_signed(await asyncio.to_thread(self._context.disk.read_file, RELEASE_FILE))
+            self._set_release(verify_record(signed, Release, self._verify_key), signed)
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._poll_core())
+            for peer_index in range(PEER_COUNT):
+                tasks.create_task(self._poll_peer(peer_index))
+
+    def notify_peers(self) -> None:
+        """Make the peers read this machine's status now instead of at their next interval."""
+        self._change_count += 1
+        for event in self._poll_requests:
+            event.set()
+
+    async def _handle_machine_poll(self, peer: Peer, poll: MachinePoll) -> MachineStatus:
+        check_hub_member(self._context, peer)
+        if poll.has_changed:
+            self._poll_requests[list_peer_ids(self._context).index(peer.node_id)].set()
+        return self._state.build_status(asyncio.get_running_loop().time())
+
+    async def _poll_core(self) -> None:
+        """A slow poll continues in the background: cancelling it would cost a busy site another TLS handshake."""
+        async with asyncio.TaskGroup() as polls:
+            while True:
+                settings = self._context.fleet.distribution
+                for site_id in sorted(self._context.fleet.site_ids, key=self._preferred_site_id.__ne__):
+                    if self._pending_poll_counts[site_id] >= MAX_PENDING_POLLS_PER_SITE:
+                        continue
+                    poll = polls.create_task(self._poll_site(site_id))
+                    # The site confirms its state with a quorum, which takes a second round trip.
+                    await asyncio.wait([poll], timeout=2 * settings.poll_timeout_s)
+                    if poll.done() and poll.result():
+                        break
+                else:
+                    self._state.has_core_link = False
+                await asyncio.sleep(settings.poll_interval_s * self._context.random.uniform(0.5, 1.0))
+
+    async def _poll_site(self, site_id: str) -> bool:
+        """Return whether `site_id` confirmed the current release."""
+        self._pending_poll_counts[site_id] += 1
+        try:
+            await self._read_site_release(site_id)
+        except SYNC_ERRORS as error:
+            self._core_failures.record_failure(error, site=site_id)
+            if isinstance(error, RetryLaterError):  # It answers, so it will be the first to recover.
+                self._preferred_site_id = site_id
+            return False
+        finally:
+            self._pending_poll_counts[site_id] -= 1
+        self._core_failures.record_success()
+        self._preferred_site_id = site_id
+        return True
+
+    async def _read_site_release(self, site_id: str) -> None:
+        poll_time, known_release = asyncio.get_running_loop().time(), self._state.release
+        poll = CorePoll(self._state.signed_release)
+        timeout_s = 8 * self._context.fleet.distribution.poll_timeout_s
+        response = await self._transport.call_method(site_id, POLL_CORE, poll, timeout_s)
+        self._state.has_core_link = True
+        release = await self._adopt_release(site_id, response.release)
+        if known_release and (release is None or release.sequence < known_release.sequence):
+            raise RetryLaterError(f"{site_id} is behind release {known_release.sequence}, which this machine holds")
+        self._state.handle_core_contact(poll_time)
+
+    async def _poll_peer(self, peer_index: int) -> None:
+        loop = asyncio.get_running_loop()
+        notified_change_count = -1
+        while True:
+            peer_id = list_peer_ids(self._context)[peer_index]
+            settings = self._context.fleet.distribution
+            poll_time = loop.time()
+            self._state.update_lag(poll_time, settings.load_timeout_s)
+            poll = MachinePoll(has_changed=notified_change_count != self._change_count)
+            notified_change_count = self._change_count
+            try:
+                status = await self._transport.call_method(peer_id, POLL_MACHINE, poll, settings.poll_timeout_s)
+                await self._adopt_release(peer_id, status.release)
+                self._state.handle_peer_status(peer_id, status, poll_time)
+            except SYNC_ERRORS:
+                self._state.peers.pop(peer_id, None)
+            await consume_event(self._poll_requests[peer_index], settings.poll_interval_s)
+            if peer_id not in list_peer_ids(self._context):
+                self._state.peers.pop(peer_id, None)
+
+    async def _adopt_release(self, source_id: str, signed: Signed | None) -> Release | None:
+        """Verify and return the release in `signed`. If it is newer, first adopt it together with its manifests."""
+        if signed is None:
+            return None
+        if signed == self._state.signed_release:
+            return self._state.release
+        release = verify_record(signed, Release, self._verify_key)
+        if self._is_newer(release):
+            first = max(1, release.head - self._context.fleet.distribution.retained_patch_count + 1)
+            numbers = [*range(first, release.head + 1), *list_release_generations(release)]
+            await self._store.fetch_manifests(self._transport, source_id, numbers)
+            if self._set_release(release, signed):
+                await self._save_release()
+        return release
+
+    def _is_newer(self, release: Release) -> bool:
+        return self._state.release is None or release.sequence > self._state.release.sequence
+
+    def _set_release(self, release: Release, signed: Signed) -> bool:
+        if not self._is_newer(release):
+            return False
+        # Delta admission must see every rollback that follows an admissible base generation.
+        required = {*range(max(1, release.head - MAX_STALENESS), release.head + 1), release.released, release.canary}
+        if missing := sorted(number for number in required if number and number not in self._store.manifests):
+            raise RetryLaterError(f"release {release.sequence} needs the manifests of generations {missing}")
+        previous = self._state.release
+        self._state.release, self._state.signed_release = release, signed
+        if previous is None or release.head > previous.head:
+            self._context.log.emit_event("head_learned", generation=release.head)
+        self._on_release()
+        self.notify_peers()
+        return True
+
+    async def _save_release(self) -> None:
+        async with self._file_lock:
+            data = msgspec.msgpack.encode(self._state.signed_release)
+            with contextlib.suppress(OSError):
+                await asyncio.to_thread(self._context.disk.write_file, RELEASE_FILE, data)

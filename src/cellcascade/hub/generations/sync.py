@@ -1,0 +1,101 @@
+"""Generation sync of one hub machine: follows the core, and serves towers and LAN peers."""
+
+import asyncio
+import contextlib
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+
+from cellcascade.generation.manifest import Manifest
+from cellcascade.generation.manifest_store import ManifestStore
+from cellcascade.generation.messages import POLL_HUB, HubPoll, HubStatus
+from cellcascade.generation.model_store import load_spec
+from cellcascade.generation.transfer import add_blob_handler, add_manifest_handler, download_blob
+from cellcascade.generation.waiting import SYNC_ERRORS, consume_event
+from cellcascade.hub.generations.chunk_relay import ChunkRelay
+from cellcascade.hub.generations.installer import GenerationInstaller, SetGenerations
+from cellcascade.hub.generations.release_tracker import ReleaseTracker
+from cellcascade.hub.generations.state import HubGenerationState
+from cellcascade.hub.topology import check_hub_member
+from cellcascade.link.rpc import CallError, Peer, RetryLaterError, Router, Transport
+from cellcascade.model.spec import ModelSpec
+from cellcascade.node.context import NodeContext
+from cellcascade.storage.blob_store import BlobStore
+
+
+class HubGenerationSync:
+    """Implements GenerationView."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        transport: Transport,
+        router: Router,
+        verify_key: Ed25519PublicKey,
+        set_generations: SetGenerations,
+    ) -> None:
+        self._context = context
+        self._transport = transport
+        blobs = self._blobs = BlobStore(context.disk)
+        store = self._store = ManifestStore(context.disk, verify_key)
+        state = self._state = HubGenerationState(store)
+        self._relay = ChunkRelay(context, transport, router, blobs, state)
+        self._tracker = ReleaseTracker(context, transport, router, verify_key, store, state, self._handle_release)
+        self._installer = GenerationInstaller(
+            context, self._relay, blobs, store, state, set_generations, self._tracker.notify_peers
+        )
+        self._release_changed = asyncio.Event()
+        add_blob_handler(router, blobs)
+        add_manifest_handler(router, store.signed_manifests.get)
+        router.add_handler(POLL_HUB, self._handle_tower_poll)
+
+    async def run(self) -> None:
+        await self._tracker.restore_release()
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._tracker.run())
+            tasks.create_task(self._installer.run())
+            tasks.create_task(self._fetch_head_blobs())
+
+    def is_caught_up(self) -> bool:
+        return self._state.is_caught_up()
+
+    def get_head(self) -> int:
+        return self._state.release.head if self._state.release else 0
+
+    def get_released(self) -> int:
+        return self._state.release.released if self._state.release else 0
+
+    def get_core_contact_age_s(self) -> float:
+        return asyncio.get_running_loop().time() - self._state.core_contact_time
+
+    def get_manifest(self, number: int) -> Manifest | None:
+        return self._store.manifests.get(number)
+
+    def is_rolled_back(self, number: int) -> bool:
+        return self._store.is_rolled_back(number)
+
+    async def fetch_tower_spec(self, number: int) -> ModelSpec:
+        manifest = self.get_manifest(number)
+        if manifest is None:
+            raise RetryLaterError(f"the manifest of generation {number} is unavailable")
+        try:
+            await download_blob(self._blobs, self._relay, manifest.tower.spec)
+        except CallError as error:
+            raise RetryLaterError(f"the tower spec of generation {number} is unavailable: {error}") from error
+        return await asyncio.to_thread(load_spec, self._blobs, manifest.tower.spec)
+
+    async def _handle_tower_poll(self, peer: Peer, poll: HubPoll) -> HubStatus:
+        check_hub_member(self._context, peer)
+        return self._state.handle_tower_poll(peer.node_id, poll, asyncio.get_running_loop().time())
+
+    def _handle_release(self) -> None:
+        self._installer.handle_release()
+        self._release_changed.set()
+
+    async def _fetch_head_blobs(self) -> None:
+        """Keep the head's tower spec, for delta admission, and its ledger, for a core that has lost all its disks."""
+        while True:
+            await consume_event(self._release_changed, 10 * self._context.fleet.distribution.poll_interval_s)
+            if head := self.get_manifest(self.get_head()):
+                for ref in filter(None, (head.tower.spec, head.ledger)):
+                    with contextlib.suppress(*SYNC_ERRORS):
+                        await download_blob(self._blobs, self._relay, ref)

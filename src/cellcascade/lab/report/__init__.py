@@ -1,0 +1,1 @@
+"""The report of a run, as JSON, HTML and text."""

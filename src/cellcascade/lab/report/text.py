@@ -1,0 +1,57 @@
+"""The terminal summary of a report."""
+
+from cellcascade.lab.report.fields import Report
+
+
+def print_report(report: Report) -> None:
+    for label, text in format_summary(report).items():
+        print(f"{label:<22}{text}")
+    for kind, messages in (report.violation_examples | {"error": report.errors}).items():
+        for message in messages[:4]:
+            print(f"  {kind}: {message}")
+
+
+def format_summary(report: Report) -> dict[str, str]:
+    """Return the main figures as text, by label."""
+    fallbacks = ", ".join(f"{reason} {count:,}" for reason, count in report.fallback_counts.items() if count)
+    lines = {
+        "Cluster": f"{report.tower_count:,} towers, {report.process_count:,} processes, "
+        f"ready in {report.ready_seconds:.1f} s, {len(report.faults)} faults and actions",
+        "CPU": f"towers {report.tower_cpu_cores:.2f} cores, hubs {report.hub_cpu_cores:.2f} cores, "
+        f"quotas: {report.cpu_quotas}",
+        "Decisions": f"{report.decision_count:,}, of which {report.low_confidence_count:,} had low confidence; "
+        f"{report.unavailable_count:,} requests found their tower unavailable",
+        "On-time escalations": f"{_format_figure(report.on_time_escalation_share, '.3%')} "
+        f"(connected towers {_format_figure(report.connected_on_time_escalation_share, '.3%')}, "
+        f"worst second {_format_figure(report.worst_second_on_time_escalation_share, '.2%')}), "
+        f"{_format_figure(report.escalations_per_hub_cpu_second, ',.0f')} per hub CPU-second",
+        "Fallbacks": fallbacks or "none",
+        "Latency p99.9": f"local {_format_figure(report.local_p999_ms, '.1f', ' ms')}, "
+        f"escalated {_format_figure(report.escalated_p999_ms, '.1f', ' ms')} "
+        f"(worst send lag {report.max_send_lag_ms:.1f} ms)",
+        "Link budget use": f"{report.max_link_budget_ratio:.1%} in the fullest 10 s window",
+        "Generations": f"{report.generation_count}, longest rollout "
+        f"{_format_figure(report.max_rollout_seconds, '.1f', ' s')}, "
+        f"longest rollback {_format_figure(report.max_rollback_seconds, '.1f', ' s')}",
+        "Deltas": f"{report.deltas_acknowledged:,} acknowledged, {report.deltas_folded:,} folded, "
+        f"{report.deltas_refused:,} refused",
+        "Log loss": _format_pair(report.log_loss.tower_only, report.log_loss.cascade),
+    }
+    for name, quality in report.quality.items():
+        lines[f"PR-AUC, {name}"] = _format_pair(quality.tower_only_pr_auc, quality.cascade_pr_auc)
+    for drift in report.drift_recovery:
+        lines[f"Drift at {drift.time_s:.0f} s"] = (
+            f"accuracy {_format_figure(drift.accuracy_before)} before, {_format_figure(drift.accuracy_after)} after, "
+            f"{_format_figure(drift.accuracy_recovered)} at the end"
+        )
+    violations = ", ".join(f"{promise} {count:,}" for promise, count in report.violations.items() if count)
+    lines["Violations"] = violations or "0"
+    return lines
+
+
+def _format_pair(tower_only: float | None, cascade: float | None) -> str:
+    return f"tower only {_format_figure(tower_only, '.4f')}, cascade {_format_figure(cascade, '.4f')}"
+
+
+def _format_figure(value: float | None, format_spec: str = ".3f", unit: str = "") -> str:
+    return "n/a" if value is None else format(value, format_spec) + unit

@@ -1,0 +1,1 @@
+"""A scenario file, and the plan of a run that follows from it."""

@@ -1,0 +1,101 @@
+"""Turns a scenario into the plan, fleet file, credentials and models of a run."""
+
+import shutil
+from collections.abc import Sequence
+from itertools import accumulate, pairwise
+from pathlib import Path
+from random import Random
+
+import msgspec
+
+from cellcascade.admin.authority import create_authority
+from cellcascade.config.fleet import Role
+from cellcascade.errors import InputError
+from cellcascade.lab.faults.schedule import resolve_faults
+from cellcascade.lab.faults.specs import Publish
+from cellcascade.lab.history import RunInfo
+from cellcascade.lab.load.row_pool import create_workload
+from cellcascade.lab.scenario.file import Scenario, override_section
+from cellcascade.lab.scenario.plan import OPERATOR_ID, Plan, select_nodes
+from cellcascade.lab.scenario.topology import build_topology
+from cellcascade.lab.workload.models import train_pair
+
+MARKER_NAME = ".cellcascade-lab"
+OUTPUT_NAMES = ("plan", "history", "data", "report.json", "report.html")
+
+
+def clear_output(directory: Path) -> None:
+    """Delete what an earlier run wrote to `directory`. Refuse to delete anything that the lab did not write."""
+    existing = [path for name in OUTPUT_NAMES if (path := directory / name).exists()]
+    if existing and not (directory / MARKER_NAME).exists():
+        raise InputError(f"{existing[0]} exists and is not from a lab run; choose another directory")
+    try:
+        directory.mkdir(parents=True, exist_ok=True)
+        (directory / MARKER_NAME).touch()
+    except OSError as error:
+        raise InputError(f"cannot write to {directory}: {error.strerror}") from error
+    for path in existing:
+        if path.is_dir():
+            shutil.rmtree(path)
+        else:
+            path.unlink()
+
+
+def prepare_run(
+    scenario: Scenario, directory: Path, hosts: Sequence[str], address_block: int, traces_directory: Path | None
+) -> Plan:
+    """Write `directory`/plan, which holds everything that the hosts need."""
+    if hosts and scenario.network.mode == "kernel":
+        raise InputError('network.mode = "kernel" runs on one machine only')
+    fleet, processes, addresses = build_topology(scenario, hosts, address_block)
+    groups = _draw_groups(scenario, list(fleet.towers_by_id))
+    faults = resolve_faults(scenario, fleet, groups, len(hosts) or 1)
+    workload = create_workload(scenario, traces_directory)
+
+    clear_output(directory)
+    plan_directory = directory / "plan"
+    plan_directory.mkdir()
+    plan = Plan(
+        scenario=scenario,
+        fleet=fleet,
+        host_count=len(hosts) or 1,
+        processes=processes,
+        addresses=addresses,
+        groups=groups,
+        faults=faults,
+        first_pair=train_pair(plan_directory, scenario.model, workload, scenario.seed),
+        published_pairs={
+            index: train_pair(plan_directory, override_section(scenario.model, action.model), workload, scenario.seed)
+            for index, action in enumerate(scenario.actions)
+            if isinstance(action, Publish)
+        },
+    )
+    authority = create_authority(plan_directory / "authority")
+    authority.issue_fleet_credentials(fleet, plan_directory / "credentials")
+    authority.issue_credentials(plan_directory / "credentials" / OPERATOR_ID, OPERATOR_ID, Role.OPERATOR)
+    (plan_directory / "fleet.toml").write_bytes(msgspec.toml.encode(fleet))
+    (plan_directory / "run.json").write_bytes(msgspec.json.encode(_describe_run(scenario)))
+    (plan_directory / "plan.json").write_bytes(msgspec.json.encode(plan))
+    return plan
+
+
+def _draw_groups(scenario: Scenario, tower_ids: list[str]) -> dict[str, list[str]]:
+    groups = {}
+    for name, settings in scenario.groups.items():
+        matches = list(select_nodes(settings.towers, tower_ids, {}))
+        if settings.count and settings.count > len(matches):
+            raise InputError(f"groups.{name}.count is {settings.count}, but only {len(matches)} towers match")
+        groups[name] = Random(f"{scenario.seed}:{name}").sample(matches, settings.count) if settings.count else matches
+    return groups
+
+
+def _describe_run(scenario: Scenario) -> RunInfo:
+    end_times_s = accumulate(phase.duration_s for phase in scenario.phases)
+    transitions = zip(end_times_s, pairwise(scenario.phases), strict=False)
+    return RunInfo(
+        scenario_name=scenario.name,
+        seed=scenario.seed,
+        convergence_limit_s=scenario.convergence_limit_s,
+        client_timeout_s=scenario.load.client_timeout_s,
+        drift_times_s=[time_s for time_s, (before, after) in transitions if before.drift != after.drift],
+    )

@@ -1,0 +1,62 @@
+"""Trains the model pairs of a scenario, and stores them in its plan directory."""
+
+import os
+import shutil
+from pathlib import Path
+
+from cellcascade.admin.training_data.workload import Workload
+from cellcascade.config.fleet import Role
+from cellcascade.generation.model_store import list_model_blobs, load_model, save_model
+from cellcascade.lab.scenario.file import ModelSettings
+from cellcascade.lab.scenario.plan import HostPaths, Plan, StoredPair
+from cellcascade.lab.workload.recurrent_model import create_recurrent_model
+from cellcascade.model.spec import ModelPair
+from cellcascade.model.training.pair import train_model_pair
+from cellcascade.storage.blob_store import BlobStore
+from cellcascade.storage.file_disk import FileDisk
+
+
+def train_pair(plan_directory: Path, settings: ModelSettings, workload: Workload, run_seed: int) -> StoredPair:
+    seed = run_seed + settings.seed
+    pair = train_model_pair(
+        workload.draw_training_rows(settings.training_row_count, seed),
+        workload.heads,
+        workload.tower_feature_count,
+        tower_widths=settings.tower_hidden_widths,
+        hub_widths=settings.hub_hidden_widths,
+        tower_table_bytes=int(settings.tower_table_mb * 1e6),
+        hub_table_bytes=int(settings.hub_table_mb * 1e6),
+        escalation_share=settings.low_confidence_share,
+        step_count=settings.training_step_count,
+        seed=seed,
+    )
+    hub = pair.hub
+    if step_count := settings.hub_recurrent_step_count:
+        hub = create_recurrent_model(workload.hub_feature_count, step_count, workload.heads, seed)
+    blobs = _open_blobs(plan_directory)
+    return StoredPair(save_model(blobs, pair.tower), save_model(blobs, hub), pair.gates)
+
+
+def load_pair(plan_directory: Path, stored: StoredPair) -> ModelPair:
+    blobs = _open_blobs(plan_directory)
+    return ModelPair(load_model(blobs, stored.tower), load_model(blobs, stored.hub), stored.gates)
+
+
+def preseed_blobs(plan: Plan, paths: HostPaths) -> None:
+    """Put the first generation's blobs on the disks of the host's nodes, as hard links where possible."""
+    blobs = _open_blobs(paths.plan)
+    tower_refs, hub_refs = (list_model_blobs(blobs, ref) for ref in (plan.first_pair.tower, plan.first_pair.hub))
+    for ref in {*tower_refs, *hub_refs}:
+        source = paths.plan / "models" / "blobs" / ref.sha256
+        roles = tuple(Role) if ref in tower_refs else (Role.HUB, Role.CORE)
+        for node_id in plan.list_nodes(paths.host_index, *roles):
+            target = paths.data / node_id / "blobs" / ref.sha256
+            target.parent.mkdir(parents=True, exist_ok=True)
+            try:
+                os.link(source, target)
+            except OSError:
+                source = shutil.copyfile(source, target)
+
+
+def _open_blobs(plan_directory: Path) -> BlobStore:
+    return BlobStore(FileDisk(plan_directory / "models"))

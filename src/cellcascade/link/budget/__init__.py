@@ -1,0 +1,1 @@
+"""Holds each link's wire bytes within its budget."""

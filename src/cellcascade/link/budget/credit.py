@@ -1,0 +1,112 @@
+"""Max-min fair credit for an oversubscribed access link, granted by one hub machine from its static share."""
+
+import math
+from collections import deque
+from collections.abc import Mapping
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cellcascade.link.budget.tower_budget import CREDIT_LEASE_S, ESCALATION_SHARE, AccessPlan
+from cellcascade.link.datagram.frames import Demand
+
+ESCALATION_HEADROOM = 2.0
+"""A tower reports the escalations that it sent, so one that is limited by its credit doubles it with each report."""
+ALLOCATION_INTERVAL_S = 0.25
+MAX_LEASES_PER_TOWER = 16
+
+Rates = NDArray[np.float64]
+
+
+class Allocation(NamedTuple):
+    total_rates: dict[str, float]
+    escalation_rates: dict[str, float]
+    """The part of `total_rates` that escalations need, for the towers whose guaranteed rate does not cover them."""
+
+
+def allocate_rates(plan: AccessPlan, demands: Mapping[str, Demand]) -> Allocation:
+    """Divide the pool among `demands`: escalations first, then equal sync rates, then the surplus for bursts."""
+    guaranteed = np.array([plan.guaranteed_rates[tower_id] for tower_id in demands])
+    limits = np.array([plan.link_rates[tower_id] for tower_id in demands])
+    mean, peak, is_syncing = np.array(list(demands.values()), dtype=np.float64).T
+    total = guaranteed.sum() + plan.pool_rate
+    escalation_rates = np.clip(peak * ESCALATION_HEADROOM / ESCALATION_SHARE, guaranteed, limits)
+    rates = _equalize_rates(guaranteed, escalation_rates, 0.0, total)
+    escalation_credit = zip(demands, (rates - guaranteed).tolist(), strict=True)
+    rates = _equalize_rates(rates, np.where(is_syncing, limits, rates), np.minimum(mean, rates), total)
+    rates = _equalize_rates(rates, limits, escalation_rates - limits.max(), total)
+    total_rates = dict(zip(demands, (rates - guaranteed).tolist(), strict=True))
+    return Allocation(total_rates, {tower_id: rate for tower_id, rate in escalation_credit if rate})
+
+
+def _equalize_rates(lower: Rates, upper: Rates, offsets: Rates | float, total: float) -> Rates:
+    """Return clip(level + `offsets`, `lower`, `upper`) for the highest level at which the sum is within `total`."""
+    low_level, high_level = 0.0, float((upper - offsets).max())
+    for _ in range(24):
+        level = (low_level + high_level) / 2
+        if np.clip(level + offsets, lower, upper).sum() <= total:
+            low_level = level
+        else:
+            high_level = level
+    return np.clip(low_level + offsets, lower, upper)
+
+
+class CreditLedger:
+    """A tower may hold any unexpired lease, because responses get lost, so its largest one counts against the share."""
+
+    def __init__(self, plan: AccessPlan, machine_count: int, now_s: float) -> None:
+        self.plan = plan
+        self._machine_count = machine_count
+        self._first_grant_s = now_s + CREDIT_LEASE_S  # Leases from before a restart have expired by then.
+        self._demands: dict[str, tuple[float, Demand]] = {}
+        self._leases: dict[str, deque[tuple[float, int]]] = {}
+        self._committed_rates: dict[str, int] = {}
+        self._allocation = Allocation({}, {})
+        self._allocated_s = -math.inf
+
+    def grant_credit(self, tower_id: str, demand: Demand, now_s: float) -> int:
+        """Return the bytes per second that `tower_id` may add to its guaranteed rate for CREDIT_LEASE_S."""
+        if not self.plan.pool_rate or tower_id not in self.plan.link_rates:
+            return 0
+        self._demands[tower_id] = (now_s + CREDIT_LEASE_S, demand)
+        if now_s < self._first_grant_s:
+            return 0
+        if now_s >= self._allocated_s + ALLOCATION_INTERVAL_S:
+            self._update_allocation(now_s)
+        committed_rate = self._committed_rates.get(tower_id, 0)
+        free_rate = self.plan.pool_rate / self._machine_count - sum(self._committed_rates.values())
+        target_rate = self._allocation.total_rates.get(tower_id, 0.0) / self._machine_count
+        escalation_rate = self._allocation.escalation_rates.get(tower_id, 0.0) / self._machine_count
+        available_rate = committed_rate + free_rate
+        # Without this limit, towers that sync once per lease would renew the whole pool and starve escalations.
+        priority_limit = max(escalation_rate, available_rate - self._compute_escalation_deficit(tower_id))
+        rate = max(0, int(min(target_rate, available_rate, priority_limit)))
+        leases = self._leases.setdefault(tower_id, deque())
+        if len(leases) >= MAX_LEASES_PER_TOWER:
+            return 0
+        leases.append((now_s + CREDIT_LEASE_S, rate))
+        self._committed_rates[tower_id] = max(committed_rate, rate)
+        return rate
+
+    def _compute_escalation_deficit(self, excluded_id: str) -> float:
+        """Return the rate that towers other than `excluded_id` need for escalations and do not hold yet."""
+        return sum(
+            max(0.0, rate / self._machine_count - self._committed_rates.get(tower_id, 0))
+            for tower_id, rate in self._allocation.escalation_rates.items()
+            if tower_id != excluded_id
+        )
+
+    def _update_allocation(self, now_s: float) -> None:
+        for leases in self._leases.values():
+            while leases and leases[0][0] <= now_s:
+                leases.popleft()
+        self._leases = {tower_id: leases for tower_id, leases in self._leases.items() if leases}
+        self._committed_rates = {tower_id: max(rate for _, rate in leases) for tower_id, leases in self._leases.items()}
+        self._demands = {
+            tower_id: (expiry_s, demand)
+            for tower_id, (expiry_s, demand) in self._demands.items()
+            if expiry_s > now_s and tower_id in self.plan.link_rates
+        }
+        self._allocation = allocate_rates(self.plan, {tower_id: entry[1] for tower_id, entry in self._demands.items()})
+        self._allocated_s = now_s

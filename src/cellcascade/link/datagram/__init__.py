@@ -1,0 +1,1 @@
+"""The encrypted UDP link between a tower and its hub."""

@@ -1,0 +1,199 @@
+"""A hub machine's end of its tower links: sessions, calls and access-link credit."""
+
+import asyncio
+import contextlib
+import math
+import secrets
+import socket
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from typing import Any
+
+import msgspec
+
+from cellcascade.config.fleet import Role
+from cellcascade.link.budget.credit import CreditLedger
+from cellcascade.link.budget.tower_budget import plan_access_link
+from cellcascade.link.call_status import run_handler
+from cellcascade.link.datagram.call_server import CallServer
+from cellcascade.link.datagram.envelope import (
+    CALL_CHANNEL,
+    ENVELOPE_BYTES,
+    EXCHANGE_ID_BYTES,
+    FORMAT_VERSION,
+    ReplyState,
+    SessionTable,
+    SessionUpdate,
+)
+from cellcascade.link.datagram.frames import HEARTBEAT_REQUEST, HEARTBEAT_RESPONSE, Demand, RequestKind
+from cellcascade.link.datagram.key_exchange import SESSION_LIFETIME_S, KeyGrant, KeyServer
+from cellcascade.link.identity.credentials import Credentials, PeerCertificate
+from cellcascade.link.rpc import RejectedError, Router
+from cellcascade.link.sockets import (
+    MAX_DATAGRAM_BYTES,
+    RECEIVE_BATCH_SIZE,
+    bind_socket,
+    measure_receive_delay_s,
+    wait_until_readable,
+)
+from cellcascade.node.context import NodeContext
+
+SESSIONS_PER_TOWER = 2
+"""A tower's previous session stays valid, so that requests in flight survive a key renewal."""
+SESSION_CHECK_INTERVAL_S = 0.5
+CONTROL_POLL_INTERVAL_S = 0.025
+TRANSFER_POLL_INTERVAL_S = 0.004
+TRANSFER_IDLE_TIMEOUT_S = 0.05
+
+
+@dataclass(frozen=True, slots=True)
+class _Session:
+    update: SessionUpdate
+    certificate: PeerCertificate
+    calls: CallServer
+
+
+class HubLink:
+    def __init__(self, context: NodeContext, credentials: Credentials, router: Router) -> None:
+        self._context = context
+        self._router = router
+        self._key_server = KeyServer(context, credentials, self._create_session)
+        self._table = SessionTable(CALL_CHANNEL)
+        self._sessions: dict[int, _Session] = {}
+        self._subscribers: list[Callable[[SessionUpdate], None]] = []
+        self._tasks = asyncio.TaskGroup()
+        self._transfer_seen_s = -math.inf
+        self._planned_fleet = context.fleet
+        hub = context.fleet.get_hub(context.node_id)
+        self._hub_id = hub.id
+        self._ledger = CreditLedger(plan_access_link(context.fleet, hub), len(hub.machines), time.monotonic())
+
+    def subscribe_sessions(self, callback: Callable[[SessionUpdate], None]) -> None:
+        """Call `callback` for each session that is created or removed from now on."""
+        self._subscribers.append(callback)
+
+    def list_sessions(self) -> list[SessionUpdate]:
+        return [session.update for session in self._sessions.values()]
+
+    async def run(self) -> None:
+        machine = self._context.fleet.machines_by_id[self._context.node_id]
+        with (
+            bind_socket(socket.SOCK_DGRAM, machine.host, machine.port) as self._socket,
+            bind_socket(socket.SOCK_STREAM, machine.host, machine.port + 1) as listener,
+        ):
+            async with self._tasks:
+                self._tasks.create_task(self._key_server.run(listener))
+                self._tasks.create_task(self._check_sessions())
+                await self._serve_socket()
+
+    def _create_session(self, certificate: PeerCertificate) -> KeyGrant:
+        self._check_tower(certificate)
+        tower_id = certificate.peer.node_id
+        existing = [update for update in self.list_sessions() if update.tower_id == tower_id]
+        if len(existing) >= SESSIONS_PER_TOWER:
+            self._remove_session(existing[0])
+        while (session_id := FORMAT_VERSION << 24 | secrets.randbits(24)) in self._sessions:
+            pass
+        grant = KeyGrant(session_id, secrets.token_bytes(32))
+        update = SessionUpdate(session_id, tower_id, grant.secret, time.monotonic())
+        calls = CallServer(self._tasks, partial(run_handler, self._router, self._context.log, certificate.peer))
+        self._sessions[session_id] = _Session(update, certificate, calls)
+        self._publish_update(update)
+        return grant
+
+    def _remove_session(self, update: SessionUpdate) -> None:
+        del self._sessions[update.session_id]
+        self._publish_update(msgspec.structs.replace(update, secret=None))
+
+    def _publish_update(self, update: SessionUpdate) -> None:
+        self._table.apply_update(update)
+        for callback in self._subscribers:
+            callback(update)
+
+    def _check_tower(self, certificate: PeerCertificate) -> None:
+        fleet, peer = self._context.fleet, certificate.peer
+        certificate.check_membership(fleet)
+        if peer.role is not Role.TOWER or fleet.towers_by_id[peer.node_id].hub != self._hub_id:
+            raise RejectedError(f"{peer.node_id} is not a tower of {self._hub_id}")
+
+    async def _check_sessions(self) -> None:
+        """Apply fleet file changes to live sessions, and discard old sessions and calls."""
+        while True:
+            await asyncio.sleep(SESSION_CHECK_INTERVAL_S)
+            fleet, now_s = self._context.fleet, time.monotonic()
+            if fleet is not self._planned_fleet and self._hub_id in fleet.hubs_by_id:
+                self._ledger.plan = plan_access_link(fleet, fleet.hubs_by_id[self._hub_id])
+                self._planned_fleet = fleet
+            for session in list(self._sessions.values()):
+                session.calls.discard_idle_calls(now_s)
+                try:
+                    self._check_tower(session.certificate)
+                except RejectedError as error:
+                    self._context.log.emit_event("session_closed", tower=session.update.tower_id, reason=str(error))
+                    self._remove_session(session.update)
+                    continue
+                if now_s > session.update.created_s + SESSION_LIFETIME_S:
+                    self._remove_session(session.update)
+
+    async def _serve_socket(self) -> None:
+        """Read in batches while traffic flows, because one wake-up costs as much as ten or more datagrams."""
+        while True:
+            datagram_count = self._serve_datagrams()
+            if datagram_count == RECEIVE_BATCH_SIZE:
+                await asyncio.sleep(0)
+            elif time.monotonic() < self._transfer_seen_s + TRANSFER_IDLE_TIMEOUT_S:
+                await asyncio.sleep(TRANSFER_POLL_INTERVAL_S)
+            elif datagram_count:
+                await asyncio.sleep(CONTROL_POLL_INTERVAL_S)
+            else:
+                await wait_until_readable(self._socket)
+
+    def _serve_datagrams(self) -> int:
+        """Return the number of datagrams that were read."""
+        received: list[tuple[bytes, Any]] = []
+        receive_delays_s = []
+        with contextlib.suppress(OSError):
+            while len(received) < RECEIVE_BATCH_SIZE:
+                received.append(self._socket.recvfrom(MAX_DATAGRAM_BYTES))
+                receive_delays_s.append(measure_receive_delay_s(self._socket))
+        now_s = time.monotonic()
+        frames, states = self._table.open_requests([datagram for datagram, _ in received], now_s)
+        for frame, state in zip(frames, states, strict=True):
+            _, _, index = state
+            datagram, address = received[index]
+            session = self._sessions[int.from_bytes(datagram[:4])]
+            if len(frame) == HEARTBEAT_REQUEST.size and frame[0] == RequestKind.HEARTBEAT:
+                self._send_response(
+                    state, address, self._answer_heartbeat(session.update, frame, receive_delays_s[index], now_s)
+                )
+            else:
+                send_response = partial(self._send_response, state, address)
+                session.calls.handle_frame(frame, send_response, receive_delays_s[index], now_s)
+                if frame and frame[0] in (RequestKind.PUSH, RequestKind.PULL):
+                    self._transfer_seen_s = now_s
+        if len(states) < len(received):
+            self._context.metrics["datagrams_dropped_total"] += len(received) - len(states)
+            for datagram, address in received:
+                self._reset_unknown_session(datagram, address)
+        return len(received)
+
+    def _answer_heartbeat(self, update: SessionUpdate, frame: bytes, receive_delay_s: float, now_s: float) -> bytes:
+        credit = self._ledger.grant_credit(update.tower_id, Demand(*HEARTBEAT_REQUEST.unpack(frame)[1:]), now_s)
+        return HEARTBEAT_RESPONSE.pack(int((now_s - update.created_s) * 1000), credit, int(receive_delay_s * 1000))
+
+    def _reset_unknown_session(self, datagram: bytes, address: Any) -> None:
+        """Echo the exchange ID, which tells a tower that this machine restarted and that it needs a new key."""
+        is_well_formed = len(datagram) > ENVELOPE_BYTES and datagram[0] == FORMAT_VERSION
+        if is_well_formed and int.from_bytes(datagram[:4]) not in self._sessions:
+            self._send_datagram(datagram[:EXCHANGE_ID_BYTES], address)
+
+    def _send_response(self, state: ReplyState, address: Any, frame: bytes) -> None:
+        self._send_datagram(self._table.seal_response(state, frame), address)
+
+    def _send_datagram(self, datagram: bytes, address: Any) -> None:
+        try:
+            self._socket.sendto(datagram, address)
+        except OSError:
+            self._context.metrics["datagrams_dropped_total"] += 1

@@ -1,0 +1,120 @@
+"""Session keys over mutual TLS: the hub writes one message to the authenticated tower and closes the connection."""
+
+import asyncio
+import contextlib
+import socket
+from collections.abc import Callable
+from typing import Annotated
+
+import msgspec
+
+from cellcascade.link.datagram.envelope import FORMAT_VERSION
+from cellcascade.link.identity.credentials import Credentials, PeerCertificate, format_server_name
+from cellcascade.link.rpc import RejectedError, UnreachableError
+from cellcascade.link.sockets import wait_until_readable
+from cellcascade.node.context import NodeContext
+
+FIRST_BYTE_TIMEOUT_S = 2.0
+HANDSHAKE_TIMEOUT_S = 5.0
+SESSION_LIFETIME_S = 6 * 3600.0
+"""The hub discards a session at this age. The tower replaces it earlier."""
+
+
+class KeyGrant(msgspec.Struct, frozen=True, array_like=True, tag=f"grant.v{FORMAT_VERSION}"):
+    session_id: Annotated[int, msgspec.Meta(ge=0, lt=1 << 32)]
+    secret: Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
+
+
+class KeyRefusal(msgspec.Struct, frozen=True, array_like=True, tag="refusal"):
+    reason: str
+
+
+async def request_key(
+    credentials: Credentials, machine_id: str, host: str, port: int
+) -> tuple[KeyGrant, PeerCertificate, str]:
+    """Return the grant, the machine's certificate and the IP address that `host` resolved to, or raise CallError."""
+    try:
+        async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
+            reader, writer = await asyncio.open_connection(
+                host,
+                port,
+                family=socket.AF_INET,
+                ssl=credentials.get_client_context(),
+                server_hostname=format_server_name(machine_id),
+            )
+            try:
+                fields, address = writer.get_extra_info("peercert"), writer.get_extra_info("peername")
+                message = await reader.readexactly((await reader.readexactly(1))[0])
+            finally:
+                writer.transport.abort()
+    except (OSError, asyncio.IncompleteReadError) as error:
+        raise UnreachableError(f"key exchange with {machine_id} at {host}:{port} failed: {error!r}") from error
+    if not fields or not address:
+        raise UnreachableError(f"{machine_id} closed the connection during the key exchange")
+    try:
+        response: KeyGrant | KeyRefusal = msgspec.msgpack.decode(message, type=KeyGrant | KeyRefusal)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise RejectedError(f"{machine_id} sent a malformed key grant: {error}") from error
+    if isinstance(response, KeyRefusal):
+        raise RejectedError(f"{machine_id} refused the key exchange: {response.reason}")
+    return response, PeerCertificate.parse_fields(fields), address[0]
+
+
+class KeyServer:
+    """Accepts connections no faster than the admission limits allow. The others wait in the kernel's listen queue."""
+
+    def __init__(
+        self, context: NodeContext, credentials: Credentials, create_session: Callable[[PeerCertificate], KeyGrant]
+    ) -> None:
+        self._context = context
+        self._credentials = credentials
+        self._create_session = create_session
+        self._slots = asyncio.Semaphore(context.fleet.links.max_concurrent_handshakes)
+
+    async def run(self, listener: socket.socket) -> None:
+        loop = asyncio.get_running_loop()
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                with contextlib.suppress(OSError):
+                    connection, _ = await loop.sock_accept(listener)
+                    tasks.create_task(self._admit_connection(connection))
+                await asyncio.sleep(1 / self._context.fleet.links.max_handshakes_per_s)
+                async with self._slots:
+                    pass  # Stop accepting while every slot is in use.
+
+    async def _admit_connection(self, connection: socket.socket) -> None:
+        """A connection takes a slot only once it has sent data, so idle connections cannot lock towers out."""
+        with contextlib.ExitStack() as ownership:
+            ownership.enter_context(connection)
+            try:
+                async with asyncio.timeout(FIRST_BYTE_TIMEOUT_S):
+                    await wait_until_readable(connection)
+                async with asyncio.timeout(HANDSHAKE_TIMEOUT_S), self._slots:
+                    ownership.pop_all()  # The TLS transport closes the socket from here on.
+                    await self._serve_connection(connection)
+            except OSError:
+                self._context.metrics["handshakes_total:failed"] += 1
+
+    async def _serve_connection(self, connection: socket.socket) -> None:
+        reader = asyncio.StreamReader()
+        transport, _ = await asyncio.get_running_loop().connect_accepted_socket(
+            lambda: asyncio.StreamReaderProtocol(reader), connection, ssl=self._credentials.get_server_context()
+        )
+        try:
+            if not transport.is_closing():
+                transport.write(self._encode_response(transport))
+            with contextlib.suppress(OSError):
+                await reader.read(1)  # The tower closes the connection once it has the response.
+        finally:
+            transport.abort()
+
+    def _encode_response(self, transport: asyncio.BaseTransport) -> bytes:
+        response: KeyGrant | KeyRefusal
+        try:
+            response = self._create_session(PeerCertificate.parse_fields(transport.get_extra_info("peercert")))
+            self._context.metrics["handshakes_total:granted"] += 1
+        except RejectedError as error:
+            response = KeyRefusal(str(error).encode("ascii", "replace")[:200].decode())
+            self._context.metrics["handshakes_total:refused"] += 1
+        message = msgspec.msgpack.encode(response)
+        return bytes([len(message)]) + message

@@ -1,0 +1,68 @@
+"""What a tower knows about one hub machine: session keys, the machine's clock, liveness and credit."""
+
+from dataclasses import dataclass
+
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
+from cellcascade.link.datagram.envelope import HEADER, derive_ciphers
+from cellcascade.link.datagram.key_exchange import KeyGrant
+from cellcascade.link.identity.credentials import PeerCertificate
+
+REKEY_MISSED_HEARTBEATS = 30
+"""A restarted machine asks for a new key. Silence means an outage, or that the clock estimate is wrong."""
+MAX_CLOCK_DRIFT = 0.0005
+
+
+class TowerSession:
+    def __init__(
+        self, grant: KeyGrant, certificate: PeerCertificate, address: tuple[str, int], now_s: float, renewal_s: float
+    ) -> None:
+        self.certificate = certificate
+        self.host, self.port = address
+        self.created_s = now_s
+        self.renewal_s = renewal_s
+        self.call_count = 0
+        self.session_id = grant.session_id
+        self._secret = grant.secret
+        self._ciphers: dict[int, tuple[AESGCM, AESGCM]] = {}
+        self._counter = 0
+        self._epoch_s = now_s
+        """When the hub created the session, on the tower's clock. Never too early, so requests never expire late."""
+        self.synchronized_s = now_s
+
+    def seal_request(self, channel: int, payload: bytes, expiry_s: float) -> tuple[bytes, AESGCM]:
+        """Return the datagram and the cipher of its response. The hub drops the request after `expiry_s`."""
+        if channel not in self._ciphers:
+            self._ciphers[channel] = derive_ciphers(self._secret, channel)
+        request_cipher, response_cipher = self._ciphers[channel]
+        self._counter += 1
+        header = HEADER.pack(self.session_id, self._counter, int((expiry_s - self._epoch_s) * 1000))
+        return header + request_cipher.encrypt(header, payload, None), response_cipher
+
+    def synchronize_clock(self, hub_elapsed_s: float, sent_s: float, now_s: float) -> None:
+        """The hub read `hub_elapsed_s` between `sent_s` and `now_s`. Keep the tightest bound, allowing for drift."""
+        drifted_epoch_s = self._epoch_s + MAX_CLOCK_DRIFT * (now_s - self.synchronized_s)
+        self._epoch_s = min(max(drifted_epoch_s, sent_s - hub_elapsed_s), now_s - hub_elapsed_s)
+        self.synchronized_s = now_s
+
+
+@dataclass(eq=False, slots=True)
+class MachineState:
+    machine_id: str
+    address: tuple[str, int]
+    """The host and first port from the fleet file."""
+    session: TowerSession | None = None
+    is_reset: bool = False
+    """The machine reported that it does not know the session. The report is unauthenticated, so the key is kept."""
+    missed_heartbeat_count: int = 0
+    outstanding_control_bytes: int = 0
+    credit_bytes_per_s: int = 0
+    credit_expiry_s: float = 0.0
+
+    def is_live(self) -> bool:
+        return self.session is not None and not self.is_reset
+
+    def needs_key(self, now_s: float) -> bool:
+        if self.session is None or self.is_reset:
+            return True
+        return now_s > self.session.renewal_s or self.missed_heartbeat_count > REKEY_MISSED_HEARTBEATS

@@ -1,0 +1,1 @@
+"""Calls between hubs, cores and operators over mutual TLS."""

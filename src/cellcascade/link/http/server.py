@@ -1,0 +1,98 @@
+"""Serves a Router over HTTP with mutual TLS, on hubs and cores."""
+
+import asyncio
+import socket
+
+from aiohttp import web
+
+from cellcascade.config.fleet import Role
+from cellcascade.link.call_status import CallStatus, encode_error, run_handler
+from cellcascade.link.http.protocol import (
+    CALL_PATH_PREFIX,
+    HTTP_STATUSES,
+    MAX_BODY_BYTES,
+    RESPONSE_LIMIT_HEADER,
+    RESPONSE_SIZE_HEADER,
+    RESPONSE_TOO_LARGE_STATUS,
+)
+from cellcascade.link.identity.credentials import Credentials, PeerCertificate
+from cellcascade.link.rpc import CallError, Peer, RejectedError, RetryLaterError, Router
+from cellcascade.link.sockets import LISTEN_BACKLOG, bind_socket
+from cellcascade.node.context import NodeContext
+
+IDLE_CONNECTION_TIMEOUT_S = 120.0
+SHUTDOWN_TIMEOUT_S = 0.1
+
+
+class HttpServer:
+    def __init__(self, context: NodeContext, credentials: Credentials, router: Router) -> None:
+        self._context = context
+        self._credentials = credentials
+        self._router = router
+        self._violated_invariants = asyncio.Queue[AssertionError]()
+
+    async def run(self) -> None:
+        application = web.Application(client_max_size=MAX_BODY_BYTES + 1)
+        application.router.add_post(CALL_PATH_PREFIX + "{name}", self._handle_call)
+        runner = web.AppRunner(
+            application,
+            access_log=None,
+            auto_decompress=False,
+            keepalive_timeout=IDLE_CONNECTION_TIMEOUT_S,
+            shutdown_timeout=SHUTDOWN_TIMEOUT_S,
+        )
+        listener = bind_socket(socket.SOCK_STREAM, *self._context.fleet.get_address(None, self._context.node_id))
+        with listener:
+            await runner.setup()
+            try:
+                tls_context = self._credentials.get_server_context()
+                await web.SockSite(runner, listener, ssl_context=tls_context, backlog=LISTEN_BACKLOG).start()
+                raise await self._violated_invariants.get()
+            finally:
+                await runner.cleanup()
+
+    async def _handle_call(self, request: web.Request) -> web.Response:
+        try:
+            peer = self._authenticate_peer(request)
+            limit_bytes, body = await self._read_request(request)
+            status, response = await run_handler(
+                self._router, self._context.log, peer, request.match_info["name"], body
+            )
+        except CallError as error:
+            status, response = encode_error(error)
+        except AssertionError as error:
+            self._violated_invariants.put_nowait(error)
+            status, response = encode_error(RetryLaterError(f"{self._context.node_id} is stopping"))
+        if status is CallStatus.OK and len(response) > limit_bytes:
+            return web.Response(status=RESPONSE_TOO_LARGE_STATUS, headers={RESPONSE_SIZE_HEADER: str(len(response))})
+        return web.Response(status=HTTP_STATUSES[status], body=response)
+
+    def _authenticate_peer(self, request: web.Request) -> Peer:
+        """Check the certificate on each request, so that a revocation also applies to open connections."""
+        fields = request.get_extra_info("peercert")
+        if not fields:
+            raise RetryLaterError("the connection is closed")
+        certificate = PeerCertificate.parse_fields(fields)
+        try:
+            certificate.check_membership(self._context.fleet)
+        except RejectedError as error:
+            if certificate.peer.role is Role.OPERATOR:
+                raise
+            # A node's request is valid and must not be discarded: it succeeds after a renewal or a fleet file reload.
+            raise RetryLaterError(str(error)) from error
+        if certificate.peer.role is Role.TOWER:
+            raise RejectedError(f"{certificate.peer.node_id} has role tower, which may call only over its tower link")
+        return certificate.peer
+
+    @staticmethod
+    async def _read_request(request: web.Request) -> tuple[int, bytes]:
+        try:
+            limit_bytes = int(request.headers.get(RESPONSE_LIMIT_HEADER, ""))
+            async with asyncio.timeout(IDLE_CONNECTION_TIMEOUT_S):
+                return limit_bytes, await request.read()
+        except ValueError as error:
+            raise RejectedError(f"header {RESPONSE_LIMIT_HEADER} must be an integer") from error
+        except web.HTTPRequestEntityTooLarge as error:
+            raise RejectedError(f"the request exceeds {MAX_BODY_BYTES} bytes") from error
+        except (OSError, web.RequestPayloadError) as error:
+            raise RetryLaterError("the request is incomplete") from error

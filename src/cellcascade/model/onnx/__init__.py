@@ -1,0 +1,1 @@
+"""Imports, runs and exports ONNX graphs."""

@@ -1,0 +1,87 @@
+"""Operations on ONNX graphs.
+
+A stored graph has the input FEATURES_NAME and the output LOGITS_NAME, and refers to its model's tensors by name.
+"""
+
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any
+
+import onnx
+from numpy.typing import NDArray
+from onnx import helper, numpy_helper
+
+from cellcascade.model.format.tensors import TENSOR_DTYPES
+from cellcascade.model.spec import Model
+
+FEATURES_NAME = "cellcascade/features"
+LOGITS_NAME = "cellcascade/logits"
+
+_MAX_EMBEDDED_INTEGER_COUNT = 1024
+
+
+def parse_graph(model: Model) -> onnx.ModelProto:
+    assert model.graph is not None
+    return onnx.load_model_from_string(model.graph)
+
+
+def describe_matrix(name: str, column_count: int | None) -> onnx.ValueInfoProto:
+    """Return the declaration of a float32 input or output with one row per request."""
+    return helper.make_tensor_value_info(name, onnx.TensorProto.FLOAT, ["rows", column_count])
+
+
+def make_constant(name: str, array: NDArray[Any]) -> onnx.NodeProto:
+    return helper.make_node("Constant", [], [name], value=numpy_helper.from_array(array))
+
+
+def extract_tensors(graph: onnx.GraphProto) -> dict[str, NDArray[Any]]:
+    """Remove all initializers from `graph` and return the weights. Scalars and shapes become Constant nodes."""
+    tensors, constants = {}, []
+    for initializer in graph.initializer:
+        array = numpy_helper.to_array(initializer)
+        is_weight = array.ndim > 0 and array.size > (0 if array.dtype.kind == "f" else _MAX_EMBEDDED_INTEGER_COUNT)
+        if is_weight and array.dtype.name in TENSOR_DTYPES:
+            tensors[initializer.name] = array
+        else:
+            constants.append(make_constant(initializer.name, array))
+    initializer_names = {initializer.name for initializer in graph.initializer}
+    inputs = [value for value in graph.input if value.name not in initializer_names]
+    graph.CopyFrom(helper.make_graph([*constants, *graph.node], graph.name, inputs, graph.output))
+    return tensors
+
+
+def rename_values(graph: onnx.GraphProto, rename: Callable[[str], str]) -> None:
+    """Apply `rename` to every value of `graph` and its subgraphs. Node names, which are optional, are removed."""
+    for value in (*graph.input, *graph.output, *graph.value_info, *graph.initializer):
+        value.name = rename(value.name)
+    for node in graph.node:
+        node.ClearField("name")
+        node.input[:] = [name and rename(name) for name in node.input]
+        node.output[:] = [name and rename(name) for name in node.output]
+        for attribute in node.attribute:
+            rename_values(attribute.g, rename)
+
+
+def select_outputs(graph: onnx.GraphProto, outputs: Iterable[onnx.ValueInfoProto]) -> set[str]:
+    """Replace the outputs of `graph`, remove what they do not need, and return the names that they need."""
+    graph.ClearField("output")
+    graph.ClearField("value_info")
+    graph.output.extend(outputs)
+    input_names = {value.name for value in graph.input}
+    needed_names = {value.name for value in graph.output}
+    for index in reversed(range(len(graph.node))):
+        if any(name and name in needed_names and name not in input_names for name in graph.node[index].output):
+            needed_names.update(_iterate_input_names(graph.node[index]))
+        else:
+            del graph.node[index]
+    for index in reversed(range(len(graph.initializer))):
+        if graph.initializer[index].name not in needed_names:
+            del graph.initializer[index]
+    return needed_names
+
+
+def _iterate_input_names(node: onnx.NodeProto) -> Iterator[str]:
+    """The subgraphs of If, Loop and Scan may read any name of the enclosing graph."""
+    yield from node.input
+    for attribute in node.attribute:
+        for inner_node in attribute.g.node:
+            yield from _iterate_input_names(inner_node)

@@ -1,0 +1,1 @@
+"""Runtimes and the confidence gate."""

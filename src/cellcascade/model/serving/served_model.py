@@ -1,0 +1,31 @@
+"""A model that is loaded to answer requests."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from cellcascade.model.format.rows import MAX_FEATURE_MAGNITUDE, has_bounded_norm
+from cellcascade.model.serving.gate import ConfidenceGate
+from cellcascade.model.serving.runtime import load_runtime
+from cellcascade.model.spec import Floats, Gate, Model
+
+
+class ServedModel:
+    """The tower or hub model of one generation, with its gates. The constructor blocks."""
+
+    def __init__(self, generation: int, feature_count: int, gates: Sequence[Gate], model: Model, for_hub: bool) -> None:
+        self.generation = generation
+        self.feature_count = feature_count
+        self.heads = model.spec.heads
+        self.class_counts = {int(head.decision_type): head.class_count for head in self.heads}
+        self.gate = ConfidenceGate(self.heads, gates)
+        self._logit_count = model.spec.logit_count
+        self._runtime = load_runtime(model, for_hub)
+        self._runtime.compute_logits(np.zeros((8, feature_count), np.float32))  # The first call is slow.
+
+    def compute_logits(self, features: Floats) -> Floats:
+        """Return the logits of untrusted rows. An invalid row gets NaN logits and does not affect the others."""
+        if has_bounded_norm(features):
+            return self._runtime.compute_logits(features)
+        is_valid = (np.abs(features) <= MAX_FEATURE_MAGNITUDE).all(axis=1, keepdims=True)
+        return np.where(is_valid, self._runtime.compute_logits(np.where(is_valid, features, 0)), np.nan)

@@ -1,0 +1,116 @@
+"""Trains a first model pair, and checks that a pair can be served."""
+
+from collections.abc import Callable, Iterator, Sequence
+
+import numpy as np
+
+from cellcascade.errors import InputError
+from cellcascade.model.format.rows import check_rows, select_rows
+from cellcascade.model.format.tensors import get_trainable_vector, replace_trainable_vector, split_trainable_vector
+from cellcascade.model.serving.mlp import create_mlp, train_mlp
+from cellcascade.model.serving.runtime import load_runtime
+from cellcascade.model.spec import Head, LabelledRows, Model, ModelPair
+from cellcascade.model.training.calibration import calibrate_gates
+from cellcascade.model.training.update import draw_batches
+
+HUB_WEIGHT_DECAY = 1e-3
+"""Without it, the hub model overfits and loses to the tower model (journal/hub-model-training.md)."""
+
+_BATCH_ROWS = 64
+_LEARNING_RATES = (0.1, 0.1, 0.05, 0.01)
+_MAX_CALIBRATION_ROWS = 16384
+_DECAY_INTERVAL_STEPS = 25
+
+
+def train_model_pair(
+    rows: LabelledRows,
+    heads: Sequence[Head],
+    tower_feature_count: int,
+    *,
+    tower_widths: Sequence[int] = (32,),
+    hub_widths: Sequence[int] = (256, 256),
+    tower_table_bytes: int = 0,
+    hub_table_bytes: int = 0,
+    escalation_share: float = 0.05,
+    step_count: int = 2000,
+    seed: int = 0,
+    on_step: Callable[[], None] = lambda: None,
+) -> ModelPair:
+    """Train two MLPs with the given hidden widths, and calibrate them on rows that are held out of the training."""
+    if len(rows) < 2:
+        raise InputError(f"training needs at least 2 rows; got {len(rows)}")
+    tower = create_mlp((tower_feature_count, *tower_widths), heads, seed, tower_table_bytes)
+    hub = create_mlp((rows.features.shape[1], *hub_widths), heads, seed + 1, hub_table_bytes, is_table_trainable=False)
+    check_rows(rows, tower.spec)
+    order = np.random.default_rng(seed).permutation(len(rows))
+    calibration_count = min(len(rows) // 5 + 1, _MAX_CALIBRATION_ROWS)
+    training_rows = select_rows(rows, order[calibration_count:])
+    tower = fit_mlp(tower, training_rows, step_count, seed, on_step=on_step)
+    hub = fit_mlp(hub, training_rows, step_count, seed, HUB_WEIGHT_DECAY, on_step)
+    gates = calibrate_gates(tower, hub, select_rows(rows, order[:calibration_count]), escalation_share)
+    return ModelPair(tower, hub, gates)
+
+
+def fit_mlp(
+    model: Model,
+    rows: LabelledRows,
+    step_count: int,
+    seed: int,
+    weight_decay: float = 0.0,
+    on_step: Callable[[], None] = lambda: None,
+) -> Model:
+    """Return `model` after `step_count` gradient steps with a decreasing learning rate."""
+    vector = get_trainable_vector(model)
+
+    def iterate_batches(stage: int) -> Iterator[LabelledRows]:
+        batches = draw_batches(rows, _BATCH_ROWS, step_count // len(_LEARNING_RATES), seed + stage)
+        for index, batch in enumerate(batches):
+            if index % _DECAY_INTERVAL_STEPS == 0:
+                vector[:] *= 1 - _DECAY_INTERVAL_STEPS * _LEARNING_RATES[stage] * weight_decay
+            yield batch
+            on_step()
+
+    for stage, learning_rate in enumerate(_LEARNING_RATES):
+        for _ in train_mlp(model, split_trainable_vector(model.spec, vector), iterate_batches(stage), learning_rate):
+            pass
+    return replace_trainable_vector(model, vector)
+
+
+def check_model_pair(pair: ModelPair) -> None:
+    """Raise InputError unless both models run and agree with each other and with the gates."""
+    tower, hub = pair.tower.spec, pair.hub.spec
+    if tower.heads != hub.heads:
+        raise InputError(
+            f"the tower model has outputs {_format_heads(tower.heads)}, but the hub model {_format_heads(hub.heads)}"
+        )
+    if tower.feature_count > hub.feature_count:
+        raise InputError(
+            f"the tower model reads {tower.feature_count} features, more than the hub model's {hub.feature_count}"
+        )
+    if [gate.decision_type for gate in pair.gates] != [head.decision_type for head in tower.heads]:
+        raise InputError(f"expected one gate for each of the outputs {_format_heads(tower.heads)}")
+    for gate in pair.gates:
+        temperatures = (gate.tower_temperature, gate.hub_temperature)
+        if not (gate.threshold >= 0 and all(1e-3 <= temperature <= 1e3 for temperature in temperatures)):
+            raise InputError(f"{gate} needs a threshold of at least 0 and temperatures from 0.001 to 1000")
+    _check_output(pair.tower, for_hub=False)
+    _check_output(pair.hub, for_hub=True)
+
+
+def _check_output(model: Model, for_hub: bool) -> None:
+    role = "hub" if for_hub else "tower"
+    rows = np.random.default_rng(0).standard_normal((3, model.spec.feature_count), np.float32)
+    try:
+        logits = load_runtime(model, for_hub).compute_logits(rows)
+    except Exception as error:  # The errors of ONNX Runtime have no narrower common base.
+        raise InputError(f"the {role} model does not run: {error}") from error
+    expected_shape = (len(rows), model.spec.logit_count)
+    if logits.shape != expected_shape or logits.dtype != np.float32:
+        raise InputError(f"the {role} model returns {logits.dtype} {logits.shape}; expected float32 {expected_shape}")
+    trainable = (model.tensors[tensor.name] for tensor in model.spec.tensors if tensor.trainable)
+    if not all(np.isfinite(array).all() for array in (logits, *trainable)):
+        raise InputError(f"the {role} model has NaN or infinite weights or outputs")
+
+
+def _format_heads(heads: Sequence[Head]) -> str:
+    return ", ".join(f"{head.decision_type.label} ({head.class_count} classes)" for head in heads)

@@ -1,0 +1,1 @@
+"""The messages that cross a role's boundary."""

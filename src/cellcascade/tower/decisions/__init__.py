@@ -1,0 +1,1 @@
+"""Local inference and the gate."""

@@ -1,0 +1,1 @@
+"""Trains on outcomes, and delivers the resulting deltas."""

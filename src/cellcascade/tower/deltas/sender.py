@@ -1,0 +1,104 @@
+"""Uploads the deltas in a tower's outbox until each has a final verdict."""
+
+import asyncio
+from collections.abc import Callable
+
+from cellcascade.delta.records import DeltaContent
+from cellcascade.delta.upload import UPLOAD_DELTA, UploadChunk, UploadStatus
+from cellcascade.link.rpc import CallError, RetryLaterError, Transport, UnreachableError
+from cellcascade.node.context import NodeContext
+from cellcascade.node.log import FailureLog
+from cellcascade.tower.deltas.outbox import Outbox, OutboxEntry
+
+DOWNLOAD_POLL_INTERVAL_S = 0.25
+PEER_CALLS_PER_CHUNK = 4
+"""A hub machine may wait for this many consecutive calls to its peers before it answers a chunk."""
+
+
+class DeltaSender:
+    def __init__(self, context: NodeContext, transport: Transport, is_downloading: Callable[[], bool]) -> None:
+        self._context = context
+        self._is_downloading = is_downloading
+        self._transport = transport
+        self._outbox = Outbox(context)
+        self._delta_sealed = asyncio.Event()
+        self._machine_index = context.random.getrandbits(16)
+        self._failure_count = 0
+
+    async def seal_delta(self, content: DeltaContent) -> None:
+        """Queue `content` durably for upload. Raise OSError if the disk is full."""
+        await self._outbox.seal_delta(content)
+        self._delta_sealed.set()
+
+    async def run(self) -> None:
+        failures = FailureLog(self._context.log, "delta_upload_failed")
+        is_loaded = False
+        while True:
+            try:
+                if not is_loaded:
+                    await self._outbox.load_entries()
+                    is_loaded = True
+                while not self._outbox.entries:
+                    self._delta_sealed.clear()
+                    await self._delta_sealed.wait()
+                await self._send_next_delta()
+                self._failure_count = 0
+                failures.record_success()
+            except (CallError, OSError) as error:
+                failures.record_failure(error)
+                await self._back_off()
+
+    async def _back_off(self) -> None:
+        settings = self._context.fleet.deltas
+        delay_s = min(settings.max_retry_delay_s, settings.min_retry_delay_s * 2 ** min(self._failure_count, 32))
+        self._machine_index += 1
+        self._failure_count += 1
+        await asyncio.sleep(delay_s * self._context.random.uniform(0.25, 1))
+
+    async def _send_next_delta(self) -> None:
+        hub = self._context.fleet.get_hub(self._context.node_id)
+        # After every machine has failed on one delta, try the next, so that an undecided delta blocks no other.
+        entry = self._outbox.entries[self._failure_count // len(hub.machines) % len(self._outbox.entries)]
+        if entry.hub_id != hub.id:
+            await self._outbox.remove_entry(entry, "discarded", reason="rehomed")
+            return
+        machine_id = hub.machines[self._machine_index % len(hub.machines)].id
+        bytes_sent_before = entry.payload_bytes_sent
+        try:
+            await self._upload_delta(machine_id, entry)
+        except UnreachableError:
+            if entry.payload_bytes_sent == bytes_sent_before:
+                raise
+            await self._upload_delta(machine_id, entry)  # Only this machine can resume the partial upload.
+
+    async def _upload_delta(self, machine_id: str, entry: OutboxEntry) -> None:
+        status = await self._send_chunk(machine_id, UploadChunk(entry.header))
+        if status.next_offset is not None:
+            payload = await self._outbox.read_payload(entry)
+            if payload is None:
+                await self._outbox.remove_entry(entry, "discarded", reason="unreadable")
+                return
+            self._context.log.emit_event("transfer_started", size_bytes=len(payload))
+            while (offset := status.next_offset) is not None:
+                if offset:
+                    await self._yield_to_download()
+                data = payload[offset : offset + self._transport.chunk_bytes]
+                entry.payload_bytes_sent += len(data)
+                status = await self._send_chunk(machine_id, UploadChunk(entry.header, offset, data))
+                if status.next_offset is not None and status.next_offset <= offset:
+                    raise RetryLaterError(f"{machine_id} dropped the partial upload of {entry.header.id}")
+        if status.refusal_reason is None:
+            await self._outbox.remove_entry(entry, "acknowledged")
+        else:
+            await self._outbox.remove_entry(entry, "refused", reason=status.refusal_reason.value)
+
+    async def _yield_to_download(self) -> None:
+        """Leave the link to a generation's download, but send often enough that the hub keeps the partial upload."""
+        loop = asyncio.get_running_loop()
+        resume_s = loop.time() + self._context.fleet.deltas.upload_idle_timeout_s / 3
+        while self._is_downloading() and loop.time() < resume_s:
+            await asyncio.sleep(DOWNLOAD_POLL_INTERVAL_S)
+
+    async def _send_chunk(self, machine_id: str, chunk: UploadChunk) -> UploadStatus:
+        timeout_s = PEER_CALLS_PER_CHUNK * self._context.fleet.deltas.peer_timeout_s
+        return await self._transport.call_method(machine_id, UPLOAD_DELTA, chunk, timeout_s)

@@ -1,0 +1,1 @@
+"""Sends low-confidence rows to the hub."""

@@ -1,0 +1,1 @@
+"""Downloads and activates a tower's generations."""

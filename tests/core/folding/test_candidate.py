@@ -1,0 +1,94 @@
+import dataclasses
+
+import pytest
+
+from cellcascade.config.learning import LearningSettings
+from cellcascade.core.folding.candidate import build_candidate, validate_import
+from cellcascade.delta.content import build_delta_content
+from cellcascade.delta.fold import recompute_tower_patch
+from cellcascade.delta.merge import BatchBuilder, BatchSum
+from cellcascade.delta.patch import apply_patch
+from cellcascade.delta.records import Delta
+from cellcascade.errors import InputError
+from cellcascade.model.format.files import read_model, write_model_pair
+from cellcascade.model.format.rows import allocate_rows, decode_rows, encode_rows
+from cellcascade.model.format.tensors import get_trainable_vector
+from cellcascade.model.training.calibration import calibrate_gates
+from cellcascade.model.training.evaluation import evaluate_pair
+from cellcascade.model.training.pair import train_model_pair
+from cellcascade.model.training.update import run_to_completion
+from cellcascade.tower.deltas.training import train_delta
+from tests.model.synthetic import HEADS, draw_rows, encode_delta, get_trained_pair
+
+SETTINGS = LearningSettings(sample_rows=200, recent_sample_rows=3000)
+
+
+def sum_contents(pair, contents, settings=SETTINGS):
+    builder, batch_sum = BatchBuilder(pair.tower.spec, 1, "hub-1", settings), BatchSum(pair.tower.spec, 1)
+    for sequence, content in enumerate(contents):
+        builder.add_delta(encode_delta(content, sequence), ("a", "b"), staleness=0)
+    batch_sum.add_batch(builder.build_batch())
+    return batch_sum
+
+
+def train_contents(pair, generation):
+    tower_rows = (draw_rows(1000, seed=100 * generation + index, drift=1) for index in range(4))
+    return [run_to_completion(train_delta(pair.tower, generation, 1, rows, SETTINGS, seed=0)) for rows in tower_rows]
+
+
+def test_both_models_recover_from_drift_through_reproducible_patches():
+    pair, state, test_rows = get_trained_pair(), None, draw_rows(5000, seed=1, drift=1)
+    before = evaluate_pair(pair, test_rows)
+    for generation in range(1, 7):
+        contents = train_contents(pair, generation)
+        candidate = build_candidate(pair, sum_contents(pair, contents), state, SETTINGS, seed=generation)
+        deltas = [Delta(entry.id, contents[entry.id.sequence]) for entry in candidate.receipt.entries]
+        assert recompute_tower_patch(pair.tower.spec, candidate.receipt, deltas) == candidate.tower_patch
+        assert apply_patch(pair.tower, candidate.tower_patch).spec == candidate.pair.tower.spec != pair.tower.spec
+        assert apply_patch(pair.hub, candidate.hub_patch).spec == candidate.pair.hub.spec != pair.hub.spec
+        pair, state = candidate.pair, candidate.state
+    after = evaluate_pair(pair, test_rows)
+    assert after.tower_log_loss < 0.8 * before.tower_log_loss
+    assert after.hub_log_loss < 0.5 * before.hub_log_loss
+    assert after.escalation_share == pytest.approx(SETTINGS.escalation_share, abs=0.015)
+    assert len(decode_rows(state)) == SETTINGS.recent_sample_rows
+
+
+def test_harmful_delta_is_folded_with_a_smaller_step():
+    pair, settings = get_trained_pair(), LearningSettings(clip_norm=100)
+    content = build_delta_content(1, 1, -get_trainable_vector(pair.tower), 1000, draw_rows(500, seed=1))
+    candidate = build_candidate(pair, sum_contents(pair, [content], settings), None, settings, seed=0)
+    assert 0 < candidate.receipt.step < 0.25
+    assert len(candidate.receipt.entries) == 1
+
+
+@pytest.mark.parametrize("state", [None, b"corrupt", encode_rows(allocate_rows(500, 9))], ids=["none", "bad", "wide"])
+def test_round_without_usable_samples_keeps_the_hub_model_and_the_gates(state):
+    pair = get_trained_pair()
+    content = build_delta_content(1, 1, get_trainable_vector(pair.tower) / 100, 1000, allocate_rows(50, 7))
+    candidate = build_candidate(pair, sum_contents(pair, [content]), state, SETTINGS, seed=0)
+    assert (candidate.hub_patch, candidate.hub_error, candidate.pair.gates) == (None, None, pair.gates)
+    assert candidate.pair.tower.spec != pair.tower.spec
+
+
+@pytest.mark.parametrize("hub_trainer", [None, "missing_module:train"])
+def test_imported_pair_learns_and_a_broken_hub_trainer_does_not_stop_the_fold(tmp_path, hub_trainer):
+    tower, hub = (read_model([str(path)]).model for path in write_model_pair(get_trained_pair(), tmp_path, "onnx"))
+    pair = dataclasses.replace(get_trained_pair(), tower=tower, hub=hub)
+    batch_sum = sum_contents(pair, train_contents(pair, 1))
+    candidate = build_candidate(pair, batch_sum, None, LearningSettings(hub_trainer=hub_trainer), seed=0)
+    before, after = (evaluate_pair(version, draw_rows(3000, drift=1)) for version in (pair, candidate.pair))
+    assert after.tower_log_loss < before.tower_log_loss
+    assert (candidate.hub_patch is None) == ("missing_module" in str(candidate.hub_error)) == (hub_trainer is not None)
+
+
+def test_import_validation_rejects_weak_pairs():
+    pair, rows = get_trained_pair(), draw_rows(2000, seed=1)
+    state = encode_rows(rows)
+    validate_import(pair, pair, state, SETTINGS)
+    uncertain = dataclasses.replace(pair, gates=calibrate_gates(pair.tower, pair.hub, rows, 0.4))
+    with pytest.raises(InputError, match=r"escalates 40\.\d% of 2000 recent rows"):
+        validate_import(uncertain, pair, state, SETTINGS)
+    with pytest.raises(InputError, match="log loss"):
+        validate_import(train_model_pair(rows, HEADS, 6, step_count=0), pair, state, SETTINGS)
+    validate_import(uncertain, None, None, SETTINGS)

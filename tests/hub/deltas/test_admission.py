@@ -1,0 +1,143 @@
+import asyncio
+
+import msgspec
+import pytest
+
+from cellcascade.delta.records import Refusal, RefusalReason
+from cellcascade.delta.upload import UploadChunk, UploadStatus
+from cellcascade.link.rpc import RejectedError, RetryLaterError
+from cellcascade.storage.blob_ref import compute_blob_ref
+from tests.hub.deltas.delta_cluster import MACHINE_IDS, PERIOD_S, build_chunk, run_on_cluster
+
+ACKNOWLEDGED = UploadStatus()
+ADMITTED = UploadStatus(next_offset=0)
+
+
+@run_on_cluster
+async def test_staleness_3_is_admitted_and_4_is_refused_before_the_payload(cluster):
+    assert await cluster.send_header("a", build_chunk(7)) == ADMITTED
+    stale = build_chunk(6, sequence=1)
+    assert await cluster.send_header("a", stale) == UploadStatus(refusal_reason=RefusalReason.STALE)
+    await asyncio.sleep(PERIOD_S)
+    assert cluster.refusals == [Refusal(stale.header.id, RefusalReason.STALE)]
+
+
+@run_on_cluster
+async def test_staleness_is_judged_once_at_admission(cluster):
+    chunk = build_chunk(7)
+    await cluster.send_header("a", chunk)
+    cluster.set_head(20)
+    assert await cluster.send_chunk("a", chunk) == ACKNOWLEDGED
+    for machine_id in MACHINE_IDS:
+        assert await cluster.send_header(machine_id, chunk) == ACKNOWLEDGED
+
+
+@run_on_cluster
+async def test_staleness_uses_the_newest_head_that_any_machine_knows(cluster):
+    cluster.views["c"].head = 11
+    assert (await cluster.send_header("a", build_chunk(7))).refusal_reason is RefusalReason.STALE
+
+
+@run_on_cluster
+async def test_hub_without_core_contact_counts_each_period_as_a_generation(cluster):
+    cluster.views["a"].core_contact_age_s = 2.5 * PERIOD_S
+    assert await cluster.send_header("a", build_chunk(9)) == ADMITTED
+    with pytest.raises(RetryLaterError, match="may be stale"):
+        await cluster.send_header("a", build_chunk(8, sequence=1))
+    assert (await cluster.send_header("a", build_chunk(6, sequence=2))).refusal_reason is RefusalReason.STALE
+
+
+@run_on_cluster
+async def test_machine_that_has_not_learned_the_head_admits_nothing(cluster):
+    cluster.set_head(0)
+    with pytest.raises(RetryLaterError, match="has not learned"):
+        await cluster.send_header("a", build_chunk(1))
+
+
+@run_on_cluster
+async def test_rolled_back_and_replaced_bases_are_refused(cluster):
+    cluster.views["a"].rolled_back = {9}
+    cluster.views["a"].imports = [1, 8]
+    assert (await cluster.send_header("a", build_chunk(9))).refusal_reason is RefusalReason.ROLLED_BACK
+    assert (await cluster.send_header("a", build_chunk(7, sequence=1))).refusal_reason is RefusalReason.REPLACED
+
+
+@run_on_cluster
+async def test_delta_survives_an_import_that_fails_its_canary_trial(cluster):
+    view, chunk = cluster.views["a"], build_chunk(9)
+    view.imports, view.is_head_canary = [1, 10], True
+    with pytest.raises(RetryLaterError, match="import 10 is a canary"):
+        await cluster.send_header("a", chunk)
+    view.head, view.imports, view.is_head_canary, view.rolled_back = 11, [1], False, {10}
+    assert await cluster.send_chunk("a", chunk) == ACKNOWLEDGED
+
+
+@pytest.mark.parametrize("changes", [{"update": b"junk"}, {"sample": b"junk"}, {"lineage": 2}, {"row_count": -1}])
+@run_on_cluster
+async def test_invalid_payload_is_refused_permanently(cluster, changes):
+    chunk = build_chunk(10, **changes)
+    assert (await cluster.send_chunk("a", chunk)).refusal_reason is RefusalReason.INVALID
+    assert (await cluster.send_header("b", chunk)).refusal_reason is RefusalReason.INVALID
+    assert cluster.list_holders(chunk) == []
+
+
+@run_on_cluster
+async def test_mutated_payloads_are_refused_or_folded(cluster):
+    cluster.set_settings(max_unfolded_per_tower=1000)
+    random, acknowledged_ids = cluster.network.loop.random, []
+    for sequence in range(300):
+        chunk = build_chunk(10, sequence)
+        data = bytearray(chunk.data)
+        data[random.randrange(200)] = random.randrange(256)
+        header = msgspec.structs.replace(chunk.header, payload=compute_blob_ref(data))
+        if await cluster.send_chunk("a", UploadChunk(header, 0, bytes(data))) == ACKNOWLEDGED:
+            acknowledged_ids.append(header.id)
+    await asyncio.sleep(PERIOD_S)
+    assert 0 < len(acknowledged_ids) < 150
+    assert sorted(cluster.list_folded_ids()) == acknowledged_ids
+
+
+@run_on_cluster
+async def test_oversized_delta_is_refused_before_the_payload(cluster):
+    cluster.set_settings(max_delta_bytes=100)
+    assert (await cluster.send_header("a", build_chunk(10))).refusal_reason is RefusalReason.INVALID
+
+
+@run_on_cluster
+async def test_damaged_upload_gets_no_verdict(cluster):
+    chunk = build_chunk(10)
+    with pytest.raises(RejectedError, match="does not have SHA-256"):
+        await cluster.send_chunk("a", UploadChunk(chunk.header, 0, chunk.data + b"x"))
+    assert await cluster.send_chunk("a", chunk) == ACKNOWLEDGED
+
+
+@run_on_cluster
+async def test_tower_cannot_use_another_towers_id_or_reuse_its_own(cluster):
+    with pytest.raises(RejectedError, match="t1 may not upload"):
+        await cluster.send_chunk("a", build_chunk(1), tower_id="t1")
+    assert await cluster.send_chunk("a", build_chunk(10)) == ACKNOWLEDGED
+    with pytest.raises(RejectedError, match="another payload"):
+        await cluster.send_chunk("b", build_chunk(9))
+
+
+@run_on_cluster
+async def test_concurrent_uploads_are_limited_and_idle_ones_expire(cluster):
+    cluster.set_settings(max_concurrent_uploads=2, upload_idle_timeout_s=5)
+    chunks = [build_chunk(10, tower_id=f"t{index}") for index in range(3)]
+    for chunk in chunks[:2] * 2:
+        assert await cluster.send_header("a", chunk) == ADMITTED
+    with pytest.raises(RetryLaterError, match="serving 2 uploads"):
+        await cluster.send_header("a", chunks[2])
+    stale = build_chunk(1, sequence=1, tower_id="t2")
+    assert (await cluster.send_header("a", stale)).refusal_reason is RefusalReason.STALE
+    await asyncio.sleep(5)
+    assert await cluster.send_header("a", chunks[2]) == ADMITTED
+
+
+@run_on_cluster
+async def test_unfolded_deltas_are_limited_per_tower(cluster):
+    cluster.set_settings(max_unfolded_per_tower=1)
+    await cluster.send_chunk("a", build_chunk(10))
+    with pytest.raises(RetryLaterError, match="1 unfolded deltas of t0"):
+        await cluster.send_header("a", build_chunk(10, sequence=1))
+    assert await cluster.send_header("a", build_chunk(10, tower_id="t1")) == ADMITTED

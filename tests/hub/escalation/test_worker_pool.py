@@ -1,0 +1,101 @@
+"""Real worker processes, reached over encrypted UDP."""
+
+import asyncio
+import contextlib
+import os
+import signal
+import socket
+import time
+
+import numpy as np
+import psutil
+import pytest
+
+from cellcascade.generation.model_store import save_model
+from cellcascade.hub.escalation.worker_pool import WorkerPool
+from cellcascade.link.datagram.envelope import FIRST_WORKER_CHANNEL, HEADER, SessionUpdate, derive_ciphers
+from cellcascade.protocol.client import FallbackReason
+from cellcascade.storage.blob_store import BlobStore
+from cellcascade.storage.file_disk import FileDisk
+from tests.cascade import (
+    compute_expected,
+    create_context,
+    create_manifest,
+    create_pair,
+    decode_response,
+    draw_features,
+    encode_request,
+)
+
+FEATURES = draw_features(3)
+PORT = 17400
+
+
+class HubUnderTest:
+    def __init__(self, data_directory, udp_socket):
+        self.events = []
+        self._host = socket.inet_ntoa((127 << 24 | 1 << 23 | os.getpid()).to_bytes(4))
+        self._socket = udp_socket
+        self._blobs = BlobStore(FileDisk(data_directory))
+        self._session = SessionUpdate(1 << 24, "tower", b"s" * 32, time.monotonic())
+        self._counter = 0
+        self.pool = WorkerPool(create_context("a", PORT, 2, self._host, self.events), self, data_directory)
+
+    def subscribe_sessions(self, callback):
+        pass
+
+    def list_sessions(self):
+        return [self._session]
+
+    def save_generation(self, generation):
+        save_model(self._blobs, create_pair(generation).hub)
+        return create_manifest(generation, create_pair(generation))
+
+    def list_worker_pids(self):
+        return [event["pid"] for event in self.events if event["event"] == "worker_started"]
+
+    async def is_serving(self, worker_index, generation):
+        request_cipher, response_cipher = derive_ciphers(self._session.secret, FIRST_WORKER_CHANNEL + worker_index)
+        self._counter += 1
+        header = HEADER.pack(self._session.session_id, self._counter, 2**31)
+        request = header + request_cipher.encrypt(header, encode_request(generation, FEATURES), None)
+        for datagram in (b"", request[:-1], bytes(9000), request):
+            self._socket.sendto(datagram, (self._host, PORT + 1 + worker_index))
+        response = await asyncio.wait_for(asyncio.get_running_loop().sock_recv(self._socket, 2048), 60)
+        reason, probabilities = decode_response(response_cipher.decrypt(response[:12], response[12:], None))
+        if reason == FallbackReason.GENERATION_UNAVAILABLE:
+            return False
+        np.testing.assert_allclose(probabilities, compute_expected(create_pair(generation).hub, FEATURES), atol=1e-4)
+        return True
+
+
+@pytest.fixture
+async def hub(tmp_path):
+    with socket.socket(type=socket.SOCK_DGRAM) as udp_socket:
+        udp_socket.setblocking(False)
+        hub = HubUnderTest(tmp_path, udp_socket)
+        task = asyncio.create_task(hub.pool.run())
+        yield hub
+        task.cancel()
+        with contextlib.suppress(asyncio.CancelledError):
+            await task
+    assert not any(map(psutil.pid_exists, hub.list_worker_pids()))
+
+
+async def test_workers_serve_exactly_the_generations_that_they_could_load(hub):
+    first, second = hub.save_generation(1), hub.save_generation(2)
+    await hub.pool.set_generations([first, second])
+    assert all([await hub.is_serving(index, generation) for index in (0, 1) for generation in (1, 2)])
+    with pytest.raises(OSError, match="generation 3"):
+        await hub.pool.set_generations([second, create_manifest(3, create_pair(3))])
+    assert [await hub.is_serving(1, generation) for generation in (1, 2, 3)] == [False, True, False]
+
+
+async def test_killed_worker_is_restarted_with_its_sessions_and_generations(hub):
+    await hub.pool.set_generations([hub.save_generation(1)])
+    for pid in hub.list_worker_pids():
+        os.kill(pid, signal.SIGKILL)
+    async with asyncio.timeout(60):
+        while len(hub.list_worker_pids()) < 4 or not await hub.is_serving(0, 1):
+            await asyncio.sleep(0.05)
+    assert [event["exit_code"] for event in hub.events if event["event"] == "worker_exited"] == [-9, -9]

@@ -1,0 +1,85 @@
+import hashlib
+import json
+import shutil
+
+import numpy as np
+import pytest
+from sklearn.metrics import average_precision_score
+
+from cellcascade.client import FallbackReason, Source
+from cellcascade.errors import InputError
+from cellcascade.lab.checker.events import read_json_lines
+from cellcascade.lab.checker.observer import Observation, Observer
+from cellcascade.lab.checker.outputs import compute_pr_auc
+from cellcascade.lab.checker.run import check_run
+from tests.lab.checker.synthetic_history import SyntheticHistory
+
+
+def test_fallback_counts_as_a_miss(tmp_path):
+    history = SyntheticHistory()
+    low_confidence_count = int((history.decisions["source"] == Source.ESCALATED).sum())
+    history.edit_row(Source.ESCALATED, source=Source.LOCAL_FALLBACK, reason=FallbackReason.LINK_BUDGET)
+    assert history.check(tmp_path).has_passed
+    report = json.loads((tmp_path / "report.json").read_text())
+    expected = {
+        "decision_count": 1200,
+        "low_confidence_count": low_confidence_count,
+        "on_time_escalation_share": 1 - 1 / low_confidence_count,
+        "escalations_per_hub_cpu_second": (low_confidence_count - 1) / 2,
+        "local_p999_ms": 2,
+        "escalated_p999_ms": 25,
+        "max_link_budget_ratio": 0.8,
+        "generation_count": 6,
+        "recomputed_generation_count": 5,
+        "max_rollout_seconds": 0.5,
+        "deltas_acknowledged": 5,
+        "deltas_folded": 5,
+    }
+    assert {name: report[name] for name in expected} == pytest.approx(expected)
+    assert report["fallback_counts"]["link_budget"] == 1
+
+
+def test_local_latency_includes_deadline_fallbacks(tmp_path):
+    history = SyntheticHistory()
+    for _ in range(2):
+        history.edit_row(
+            Source.LOCAL, latency_ms=40, source=Source.LOCAL_FALLBACK, reason=FallbackReason.LOCAL_DEADLINE
+        )
+    assert history.check(tmp_path).local_p999_ms == 40
+
+
+def test_summary_gives_the_same_report_as_the_raw_history(tmp_path):
+    history = SyntheticHistory()
+    history.edit_row(Source.LOCAL, latency_ms=30)
+    expected = history.check(tmp_path)
+    for name in ("logs", "requests", "decisions", "samples", "links"):
+        shutil.rmtree(tmp_path / "history/hosts/0" / name)
+    assert expected.violations["deadline"] == 1
+    assert check_run(tmp_path) == expected
+
+
+def test_history_without_the_log_of_a_node_is_refused(tmp_path):
+    history = SyntheticHistory()
+    history.events = [event for event in history.events if event["node"] != "m2"]
+    with pytest.raises(InputError, match="no host has the log of m2"):
+        history.check(tmp_path)
+
+
+def test_pr_auc_equals_scikit_learn_with_ties():
+    generator = np.random.default_rng(0)
+    scores = generator.random(500).round(1)
+    is_positive = generator.random(500) < scores
+    assert compute_pr_auc(scores, is_positive) == pytest.approx(average_precision_score(is_positive, scores))
+
+
+def test_observer_hashes_stored_deltas(tmp_path):
+    (tmp_path / "m0/deltas").mkdir(parents=True)
+    (tmp_path / "m0/deltas/intact").write_bytes(b"delta")
+    (tmp_path / "m0/deltas/different").write_bytes(b"other")
+    event = {"event": "delta_stored", "node": "m0", "sha256": hashlib.sha256(b"delta").hexdigest(), "monotonic_ns": 0}
+    expected = ["intact", "different", "missing"]
+    observer = Observer(tmp_path, tmp_path)
+    for delta_id in expected:
+        observer.handle_event({**event, "delta_id": delta_id})
+    observer.close()
+    assert [item.state for item in read_json_lines(tmp_path / "observations.jsonl", Observation)] == expected

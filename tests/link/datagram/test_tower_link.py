@@ -1,0 +1,198 @@
+import asyncio
+import socket
+import time
+from random import Random
+
+import pytest
+
+from cellcascade.config.fleet import Hub, HubMachine
+from cellcascade.config.links import LinkSettings
+from cellcascade.link.budget.tower_budget import compute_handshake_bytes
+from cellcascade.link.datagram.envelope import FIRST_WORKER_CHANNEL, SessionTable
+from cellcascade.link.datagram.frames import CHUNK_BYTES
+from cellcascade.link.rpc import RejectedError, RetryLaterError, UnreachableError
+from cellcascade.link.sockets import bind_socket
+from tests.link.network import BULK_ECHO, ECHO, EchoRequest, EchoResponse, allocate_host
+from tests.waiting import wait_until
+
+
+async def test_messages_of_every_size_around_the_fragment_limits_arrive_intact(network):
+    await network.start_hub_machine()
+    tower = await network.start_tower()
+    for size in [0, *range(485, 500), *range(1370, 1390), 4 * CHUNK_BYTES]:
+        data = Random(size).randbytes(size)
+        assert await tower.call_method("a0", BULK_ECHO, EchoRequest(data), 20) == EchoResponse("t0", data)
+
+
+async def test_concurrent_calls_run_once_despite_loss_duplication_and_reordering(network):
+    relay = await network.start_relay(loss=0.05, duplication=0.2, jitter_s=0.004)
+    await network.start_hub_machine()
+    tower = await network.start_tower()
+    payloads = [Random(index).randbytes(index * 300) for index in range(30)]
+    calls = [
+        tower.call_method("a0", (ECHO, BULK_ECHO)[index % 2], EchoRequest(data), 20)
+        for index, data in enumerate(payloads)
+    ]
+    assert [response.data for response in await asyncio.gather(*calls)] == payloads
+    assert len(network.handled_requests) == len(payloads)
+    assert max(map(len, relay.requests + relay.responses)) == 1500 - 28
+
+
+@pytest.mark.parametrize(
+    ("raised", "expected"),
+    [("RejectedError", RejectedError), ("RetryLaterError", RetryLaterError), ("KeyError", RetryLaterError)],
+)
+async def test_handler_error_fails_only_its_call(network, raised, expected):
+    await network.start_hub_machine()
+    tower = await network.start_tower()
+    with pytest.raises(expected):
+        await tower.call_method("a0", ECHO, EchoRequest(error=raised), 20)
+    assert (await tower.call_method("a0", ECHO, EchoRequest(b"next"), 20)).data == b"next"
+
+
+async def test_oversized_request_and_response_are_rejected(network):
+    await network.start_hub_machine()
+    tower = await network.start_tower()
+    with pytest.raises(RejectedError, match="the limit is"):
+        await tower.call_method("a0", ECHO, EchoRequest(bytes(5 * CHUNK_BYTES)))
+    with pytest.raises(RejectedError, match="exceeds"):
+        await tower.call_method("a0", ECHO, EchoRequest(b"x", 5 * CHUNK_BYTES), 20)
+
+
+async def test_slow_handler_is_polled_until_the_timeout(network):
+    await network.start_hub_machine()
+    tower = await network.start_tower()
+    assert (await tower.call_method("a0", ECHO, EchoRequest(b"slow", delay_s=0.8), 20)).data == b"slow"
+    with pytest.raises(UnreachableError):
+        await tower.call_method("a0", ECHO, EchoRequest(delay_s=60), 0.3)
+
+
+async def test_call_without_a_session_times_out(network):
+    tower = await network.start_tower()
+    with pytest.raises(UnreachableError, match="no session"):
+        await tower.call_method("a0", ECHO, EchoRequest(), 0.1)
+    with pytest.raises(UnreachableError, match="not a machine of this tower's hub"):
+        await tower.call_method("b0", ECHO, EchoRequest())
+
+
+async def test_call_in_progress_survives_a_hub_restart(network):
+    await network.start_hub_machine()
+    tower = await network.start_tower()
+    call = asyncio.create_task(tower.call_method("a0", ECHO, EchoRequest(b"again", delay_s=0.5), 20))
+    await wait_until(lambda: network.handled_requests)
+    await network.stop_node("a0")
+    hub = await network.start_hub_machine()
+    assert (await call).data == b"again"
+    await wait_until(hub.list_sessions)
+
+
+async def test_call_in_progress_follows_a_machine_to_its_new_address(network):
+    await network.start_hub_machine()
+    tower = await network.start_tower()
+    await wait_until(tower.list_live_machines)
+    await network.stop_node("a0")
+    call = asyncio.create_task(tower.call_method("a0", ECHO, EchoRequest(b"moved"), 20))
+    await asyncio.sleep(0)
+    machines = (HubMachine(id="a0", host=allocate_host(), port=7310), *network.fleet.hubs[0].machines[1:])
+    network.update_fleet(hubs=(Hub("a", machines),))
+    await network.start_hub_machine()
+    assert (await call).data == b"moved"
+
+
+async def test_two_silent_machines_do_not_block_calls_to_the_third(network):
+    for machine_id in ("a0", "a1", "a2"):
+        await network.start_hub_machine(machine_id)
+    tower = await network.start_tower()
+    await wait_until(lambda: len(tower.list_live_machines()) == 3)
+    blocked = []
+    for machine_id in ("a1", "a2"):
+        await network.stop_node(machine_id)
+        for method in (ECHO, ECHO, BULK_ECHO):
+            blocked.append(asyncio.create_task(tower.call_method(machine_id, method, EchoRequest(bytes(50_000)), 60)))
+    async with asyncio.timeout(15):
+        for method in (ECHO, BULK_ECHO):
+            assert len((await tower.call_method("a0", method, EchoRequest(b"x", 100_000), 20)).data) == 100_000
+    assert all(task.cancel() for task in blocked)
+
+
+async def test_bulk_transfer_and_escalations_stay_within_the_budget_from_the_start(network):
+    network.update_fleet(links=LinkSettings(tower_budget_mbps=2.0, tunnel_overhead_bytes=40))
+    relay = await network.start_relay()
+    await network.start_hub_machine()
+    started_s = time.monotonic()
+    tower = await network.start_tower()
+    download = asyncio.gather(*(tower.call_method("a0", BULK_ECHO, EchoRequest(b"x", 20_000), 20) for _ in range(3)))
+    escalation_bytes = 0
+    while not download.done():
+        while tower.send_escalation("a0", 0, bytes(600), 200, 0.05):
+            escalation_bytes += 800 + tower.exchange_overhead_bytes
+        await asyncio.sleep(0.005)
+    assert [len(response.data) for response in download.result()] == [20_000] * 3
+    allowed_bytes = 250_000 * (time.monotonic() - started_s)
+    call_bytes = sum(len(datagram) + 28 + 40 for datagram in relay.requests + relay.responses)
+    assert max(map(len, relay.responses)) + 28 + 40 == 1500
+    assert 0 < escalation_bytes <= 0.8 * allowed_bytes
+    assert escalation_bytes + call_bytes + sum(relay.stream_bytes.values()) <= allowed_bytes
+
+
+async def test_key_exchange_is_smaller_than_the_bytes_paid_for_it(network):
+    relay = await network.start_relay()
+    await network.start_hub_machine()
+    tower = await network.start_tower()
+    await wait_until(tower.list_live_machines)
+    longest_id_extra_bytes, header_bytes = 2 * 40, 8 * 52
+    for stream_bytes in relay.stream_bytes.values():
+        assert stream_bytes + longest_id_extra_bytes + header_bytes <= compute_handshake_bytes(network.fleet.links)
+
+
+async def test_worker_answers_an_escalation_with_a_published_session(network):
+    hub = await network.start_hub_machine()
+    table = SessionTable(FIRST_WORKER_CHANNEL)
+    hub.subscribe_sessions(table.apply_update)
+    tower = await network.start_tower()
+    responses = []
+    tower.on_escalation_response = responses.append
+    await tower.call_method("a0", ECHO, EchoRequest(), 20)
+    machine = network.fleet.machines_by_id["a0"]
+    with bind_socket(socket.SOCK_DGRAM, machine.host, machine.port + 1) as worker:
+        assert not tower.send_escalation("a1", 0, b"no session", 10, 10.0)
+        assert tower.send_escalation("a0", 0, b"features", 10, 10.0)
+        datagram, address = await asyncio.get_running_loop().sock_recvfrom(worker, 2000)
+        payloads, states = table.open_requests([datagram], time.monotonic())
+        assert (payloads, states[0][0].tower_id) == ([b"features"], "t0")
+        assert b"features" not in datagram
+        for response in [table.seal_response(states[0], b"logits")] * 2:
+            worker.sendto(response, address)
+    await tower.call_method("a0", ECHO, EchoRequest(), 20)
+    assert responses == [b"logits"]
+
+
+async def test_download_survives_a_key_renewal(network):
+    network.update_fleet(links=LinkSettings(tower_budget_mbps=1.0))
+    await network.start_hub_machine()
+    tower = await network.start_tower()
+    await wait_until(tower.list_live_machines)
+    first_session = tower.get_session("a0")
+    first_session.renewal_s = 0.0
+    while tower.get_session("a0") is first_session:
+        assert (await tower.call_method("a0", BULK_ECHO, EchoRequest(b"abc", 10_000), 20)).data == b"abc" * 10_000
+
+
+async def test_tower_on_an_oversubscribed_link_gains_credit_and_loses_it_with_the_hub_machine(network):
+    network.update_fleet(links=LinkSettings(tower_budget_mbps=2.0, hub_access_budget_mbps=2.0))
+    await network.start_hub_machine()
+    tower = await network.start_tower()
+    guaranteed_burst_bytes = 0.25 * 0.4 * 125_000 + 2 * 1500
+    await wait_until(lambda: tower.get_escalation_credit_bytes() > 1.5 * guaranteed_burst_bytes)
+    await network.stop_node("a0")
+    await wait_until(lambda: tower.get_escalation_credit_bytes() <= guaranteed_burst_bytes)
+
+
+async def test_link_is_unresponsive_only_while_no_machine_answers(network):
+    await network.start_hub_machine("a0")
+    tower = await network.start_tower()
+    await wait_until(lambda: tower.list_live_machines() and not tower.is_unresponsive())
+    await network.stop_node("a0")
+    await wait_until(tower.is_unresponsive)
+    await network.start_hub_machine("a0")
+    await wait_until(lambda: tower.list_live_machines() and not tower.is_unresponsive())

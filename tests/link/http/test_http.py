@@ -1,0 +1,117 @@
+import asyncio
+import time
+from random import Random
+
+import pytest
+
+from cellcascade.admin.authority import create_authority
+from cellcascade.config.fleet import CoreNode, Role
+from cellcascade.config.links import LinkSettings
+from cellcascade.link.http.server import HttpServer
+from cellcascade.link.http.transport import HttpTransport
+from cellcascade.link.identity.credentials import CA_CERTIFICATE_FILE, load_credentials
+from cellcascade.link.rpc import RejectedError, RetryLaterError, UnreachableError
+from tests.link.network import BULK_ECHO, ECHO, OPERATOR_ECHO, EchoRequest, EchoResponse
+
+
+async def start_server(network, node_id="core"):
+    await network.start_component(node_id, HttpServer(*network.create_node(node_id), network.router))
+
+
+async def create_transport(network, node_id="a0"):
+    return await network.exit_stack.enter_async_context(HttpTransport(*network.create_node(node_id)))
+
+
+async def call_as_operator(network, credentials_name):
+    async with HttpTransport.for_operator(
+        network.fleet, load_credentials(network.directory / credentials_name)
+    ) as client:
+        return await client.call_method("core", OPERATOR_ECHO, EchoRequest(), 20)
+
+
+@pytest.mark.parametrize("peer_id", ["core", "a1"])
+@pytest.mark.parametrize("method", [ECHO, BULK_ECHO])
+async def test_messages_up_to_four_chunks_arrive_intact(network, peer_id, method):
+    await start_server(network, peer_id)
+    transport = await create_transport(network)
+    data = Random(0).randbytes(4 * transport.chunk_bytes)
+    assert await transport.call_method(peer_id, method, EchoRequest(data, 0), 20) == EchoResponse("a0", b"")
+    assert network.handled_requests[0].data == data
+    response = await transport.call_method(peer_id, method, EchoRequest(b"abcd", transport.chunk_bytes), 20)
+    assert response.data == b"abcd" * transport.chunk_bytes
+
+
+async def test_errors_keep_their_type(network):
+    transport = await create_transport(network)
+    with pytest.raises(UnreachableError):
+        await transport.call_method("core", ECHO, EchoRequest())
+    await start_server(network)
+    for error in (RejectedError, RetryLaterError):
+        with pytest.raises(error, match="requested error"):
+            await transport.call_method("core", ECHO, EchoRequest(error=error.__name__), 20)
+    with pytest.raises(UnreachableError, match="did not respond"):
+        await transport.call_method("core", ECHO, EchoRequest(delay_s=60), 0.1)
+    with pytest.raises(RejectedError, match="link budget"):
+        await transport.call_method("core", ECHO, EchoRequest(b"x", 8 * transport.chunk_bytes), 20)
+
+
+async def test_violated_invariant_ends_the_server(network):
+    await start_server(network)
+    transport = await create_transport(network)
+    with pytest.raises((RetryLaterError, UnreachableError)):
+        await transport.call_method("core", ECHO, EchoRequest(error="AssertionError"), 20)
+    with pytest.raises(AssertionError, match="requested error"):
+        await network.tasks.pop("core")
+
+
+async def test_hub_machine_stays_within_a_third_of_the_core_budget_and_control_goes_first(network):
+    network.update_fleet(links=LinkSettings(hub_core_budget_mbps=24.0))
+    await start_server(network)
+    transport = await create_transport(network)
+    started_s = time.monotonic()
+    request = EchoRequest(b"x", transport.chunk_bytes)
+    download = asyncio.gather(*(transport.call_method("core", BULK_ECHO, request, 20) for _ in range(16)))
+    await asyncio.sleep(0)
+    await transport.call_method("core", ECHO, EchoRequest(b"control"), 20)
+    await download
+    assert 16 * transport.chunk_bytes <= 1_000_000 * (time.monotonic() - started_s)
+    assert network.handled_requests[-1] == request
+
+
+async def test_only_an_operator_certificate_of_this_fleet_may_call_an_operator_method(network):
+    await start_server(network)
+    network.authority.issue_credentials(network.directory / "admin", "admin", Role.OPERATOR)
+    assert (await call_as_operator(network, "admin")).caller_id == "admin"
+    for node_id in ("t0", "a0"):
+        with pytest.raises(RejectedError, match="has role"):
+            await call_as_operator(network, node_id)
+    foreign = network.directory / "foreign"
+    create_authority(network.directory / "foreign-authority").issue_credentials(foreign, "admin", Role.OPERATOR)
+    (foreign / CA_CERTIFICATE_FILE).write_bytes((network.directory / "admin" / CA_CERTIFICATE_FILE).read_bytes())
+    with pytest.raises(UnreachableError):
+        await call_as_operator(network, "foreign")
+    assert len(network.handled_requests) == 1
+
+
+async def test_server_with_the_certificate_of_another_node_gets_no_request(network):
+    await start_server(network, "a1")
+    impostor = network.fleet.machines_by_id["a1"]
+    network.update_fleet(cores=(CoreNode(id="core", host=impostor.host, port=impostor.port),))
+    transport = await create_transport(network)
+    await transport.call_method("a1", ECHO, EchoRequest(), 20)
+    with pytest.raises(UnreachableError, match="certificate"):
+        await transport.call_method("core", ECHO, EchoRequest(), 20)
+    assert len(network.handled_requests) == 1
+
+
+@pytest.mark.parametrize(("node_id", "error"), [("a0", RetryLaterError), ("core", UnreachableError)])
+async def test_revocation_applies_to_open_connections_and_renewal_needs_no_restart(network, node_id, error):
+    await start_server(network)
+    transport = await create_transport(network)
+    await transport.call_method("core", ECHO, EchoRequest(), 20)
+    network.update_fleet(revoked_certificates=frozenset([network.serials[node_id]]))
+    with pytest.raises(error, match="revoked"):
+        await transport.call_method("core", ECHO, EchoRequest(), 20)
+    assert len(network.handled_requests) == 1
+    network.authority.issue_node_credentials(network.fleet, node_id, network.directory)
+    assert (await transport.call_method("core", ECHO, EchoRequest(), 20)).caller_id == "a0"

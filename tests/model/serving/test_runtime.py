@@ -1,0 +1,67 @@
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+from cellcascade.model.serving.mlp import MlpRuntime, create_mlp
+from cellcascade.model.serving.runtime import load_runtime
+from tests.model.synthetic import HEADS, draw_rows, get_trained_pair
+
+
+def test_onnx_runtime_agrees_with_numpy():
+    model, features = get_trained_pair().tower, draw_rows(300).features
+    expected = load_runtime(model).compute_logits(features)
+    np.testing.assert_allclose(load_runtime(model, for_hub=True).compute_logits(features), expected, atol=1e-5)
+
+
+@pytest.mark.parametrize("widths", [(16,), (32, 256, 256), (48, 16, 80), (30, 100)])
+@pytest.mark.parametrize("table_bytes", [0, 100_000])
+def test_hub_runtime_agrees_with_numpy_at_each_batch_size(widths, table_bytes):
+    model, generator = create_mlp(widths, HEADS, seed=0, table_bytes=table_bytes), np.random.default_rng(0)
+    for tensor in model.tensors.values():
+        tensor += 0.05 * generator.standard_normal(tensor.shape, np.float32)
+    features = generator.standard_normal((300, widths[0]), np.float32)
+    expected, runtime = MlpRuntime(model).compute_logits(features), load_runtime(model, for_hub=True)
+    for row_count in (0, 1, 2, 7, 256, 300):
+        np.testing.assert_allclose(runtime.compute_logits(features[:row_count]), expected[:row_count], atol=1e-4)
+
+
+def test_linear_model_computes_the_affine_function_of_its_leading_columns():
+    model, features = create_mlp((3,), HEADS, seed=0), draw_rows(5).features
+    expected = features[:, :3] @ model.tensors["layer0.weight"]
+    np.testing.assert_allclose(load_runtime(model).compute_logits(features), expected, atol=1e-6)
+
+
+@pytest.mark.parametrize("for_hub", [False, True])
+def test_runtime_reads_lookup_tables_in_place(for_hub):
+    model, features = create_mlp((8, 16), HEADS, seed=0, table_bytes=100_000), draw_rows(5).features
+    runtime = load_runtime(model, for_hub)
+    before = runtime.compute_logits(features)
+    model.tensors["table0"] += 1
+    np.testing.assert_allclose(runtime.compute_logits(features), before + 1, atol=1e-5)
+
+
+def test_quantized_model_is_close_to_float32_and_independent_of_the_batch():
+    model, features = create_mlp((8, 768, 768, 768), HEADS, seed=0), draw_rows(300).features
+    features[0] *= 1000
+    features[1] = 0
+    runtime = load_runtime(model)
+    logits = runtime.compute_logits(features)
+    expected = MlpRuntime(model).compute_logits(features)
+    assert 0.001 < np.linalg.norm((logits - expected)[1:]) / np.linalg.norm(expected[1:]) < 0.05
+    single_row_logits = np.concatenate([runtime.compute_logits(row[None]) for row in features])
+    np.testing.assert_allclose(single_row_logits, logits, rtol=1e-4, atol=1e-5)
+
+
+def test_small_tower_model_does_not_import_onnx():
+    program = """
+import sys
+import cellcascade.tower.deltas.training, cellcascade.delta.patch
+from cellcascade.model.serving.mlp import create_mlp
+from cellcascade.model.serving.runtime import load_runtime
+from cellcascade.model.spec import DecisionType, Head
+load_runtime(create_mlp((32, 256, 256), [Head(DecisionType.HANDOFF, 8)], seed=0))
+print([name for name in sys.modules if name.startswith("onnx")])
+"""
+    assert subprocess.check_output([sys.executable, "-c", program], text=True).strip() == "[]"

@@ -1,0 +1,48 @@
+import dataclasses
+
+import numpy as np
+import pytest
+
+from cellcascade.model.format.tensors import get_trainable_vector, replace_trainable_vector
+from cellcascade.model.serving.heads import HeadSoftmax, compute_row_losses
+from cellcascade.model.serving.mlp import create_mlp, train_mlp
+from cellcascade.model.serving.runtime import compute_all_logits
+from cellcascade.model.training.update import compute_update, draw_batches, run_to_completion
+from tests.model.synthetic import HEADS, draw_rows
+
+
+def compute_loss(model, rows, update=0):
+    logits = compute_all_logits(replace_trainable_vector(model, get_trainable_vector(model) + update), rows.features)
+    probabilities = HeadSoftmax(model.spec.heads).compute_probabilities(logits, rows.decision_types)
+    return compute_row_losses(probabilities, rows.labels).mean(dtype=np.float64)
+
+
+def assert_step_follows_gradient(model, trainer, rows):
+    learning_rate = 0.01
+    without_step, with_step = (
+        run_to_completion(compute_update(model, trainer, batches, learning_rate)) for batches in ([], [rows])
+    )
+    gradient = (without_step - with_step) / learning_rate
+    assert np.linalg.norm(gradient) > 0.01
+    for direction in np.random.default_rng(0).standard_normal((5, len(gradient)), np.float32):
+        slope = (compute_loss(model, rows, 1e-3 * direction) - compute_loss(model, rows, -1e-3 * direction)) / 2e-3
+        assert gradient @ direction == pytest.approx(slope, abs=0.03 * float(np.linalg.norm(gradient)))
+
+
+def test_mlp_step_follows_the_numerical_gradient():
+    assert_step_follows_gradient(create_mlp((6, 16, 16), HEADS, seed=0, table_bytes=400), train_mlp, draw_rows(64))
+
+
+def test_training_is_stable_on_features_that_are_not_normalized():
+    model, rows = create_mlp((8,), HEADS, seed=0), draw_rows(2000)
+    model = replace_trainable_vector(model, get_trainable_vector(model) * 0)
+    rows = dataclasses.replace(rows, features=rows.features * 30 - 100)
+    update = run_to_completion(compute_update(model, train_mlp, draw_batches(rows, 64, 200, seed=0), 0.05))
+    assert compute_loss(model, rows, update) < 0.7 * compute_loss(model, rows)
+
+
+def test_each_epoch_visits_every_row_once():
+    rows = draw_rows(130)
+    batches = list(draw_batches(rows, batch_rows=64, step_count=3, seed=0))
+    assert [len(batch) for batch in batches] == [44, 43, 43]
+    assert sorted(np.concatenate([batch.features[:, 0] for batch in batches])) == sorted(rows.features[:, 0])

@@ -1,0 +1,298 @@
+"""The clients against a decision service on a real socket. The service's clock is frozen unless a test moves it."""
+
+import asyncio
+import contextlib
+import struct
+import tempfile
+import time
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from cellcascade.client import (
+    AsyncTowerClient,
+    DecisionType,
+    FallbackReason,
+    InputError,
+    NotReadyError,
+    Source,
+    TowerClient,
+)
+from cellcascade.model.format.rows import check_rows
+from cellcascade.protocol.client import (
+    ErrorCode,
+    FrameDecoder,
+    FrameKind,
+    build_requests,
+    decode_decisions,
+    encode_frame,
+)
+from cellcascade.tower.api import client_listener
+from cellcascade.tower.decisions.service import MAX_QUEUED_ROWS, DecisionService
+from tests.cascade import (
+    FEATURE_COUNT,
+    MemoryLink,
+    compute_expected,
+    create_context,
+    create_engine,
+    create_manifest,
+    create_pair,
+    draw_features,
+)
+
+FEATURES = draw_features(200)
+
+
+class TowerUnderTest:
+    def __init__(self, socket_path):
+        self.socket_path = socket_path
+        self.now_ns = time.monotonic_ns()
+        self.context = create_context(batch_window_ms=0)
+        self.link = MemoryLink(self._transmit)
+        self.service = DecisionService(self.context, self.link, socket_path, self._add_outcomes, lambda: self.now_ns)
+        self.outcomes = []
+        self.held_responses = None
+        self._engine = create_engine(1, 2)
+
+    async def start_service(self):
+        self._task = asyncio.create_task(self.service.run())
+        await asyncio.sleep(0)
+
+    async def stop_service(self):
+        self._task.cancel()
+        with contextlib.suppress(asyncio.CancelledError):
+            await self._task
+
+    async def activate_generation(self, generation, threshold=0.2):
+        pair = create_pair(generation, threshold)
+        (await self.service.prepare_generation(create_manifest(generation, pair), pair.tower))()
+
+    def _add_outcomes(self, rows):
+        check_rows(rows, create_pair(1).tower.spec)
+        self.outcomes.append(rows)
+
+    def _transmit(self, machine_id, payload, response_bytes):
+        (response,) = self._engine.answer_requests([payload], str)
+        if self.held_responses is None:
+            asyncio.get_running_loop().call_soon(self.link.on_escalation_response, response)
+        else:
+            self.held_responses.put_nowait(response)
+
+
+@pytest.fixture
+async def tower():
+    callback_errors = []
+    asyncio.get_running_loop().set_exception_handler(lambda _, details: callback_errors.append(details))
+    with tempfile.TemporaryDirectory() as directory:  # The path of tmp_path can exceed the limit of a Unix socket.
+        tower = TowerUnderTest(Path(directory, "tower.sock"))
+        await tower.start_service()
+        await tower.activate_generation(1)
+        yield tower
+        await tower.stop_service()
+    assert not callback_errors
+
+
+@pytest.fixture
+async def client(tower):
+    async with AsyncTowerClient(tower.socket_path, timeout_s=30) as client:
+        yield client
+
+
+def encode_requests(features):
+    records = build_requests(np.arange(len(features)), 0, 0, features)
+    return encode_frame(FrameKind.REQUESTS, features.shape[1], records.tobytes())
+
+
+@pytest.mark.parametrize("decision_type", DecisionType)
+async def test_confident_rows_are_local_and_the_others_get_the_hub_answer(tower, client, decision_type):
+    decisions = await asyncio.gather(*(client.request_decision(decision_type, row) for row in FEATURES))
+    tower_answers = compute_expected(create_pair(1).tower, FEATURES, decision_type)
+    hub_answers = compute_expected(create_pair(1).hub, FEATURES, decision_type)
+    for decision, tower_answer, hub_answer in zip(decisions, tower_answers, hub_answers, strict=True):
+        margin = np.diff(np.sort(tower_answer))[-1]
+        source, expected = (Source.ESCALATED, hub_answer) if margin < 0.2 else (Source.LOCAL, tower_answer)
+        assert (decision.source, decision.generation, decision.action) == (source, 1, expected.argmax())
+        assert decision.probabilities == pytest.approx(expected, abs=1e-4)
+        assert decision.tower_confidence == pytest.approx(margin, abs=1e-4)
+    escalated_count = sum(decision.source == Source.ESCALATED for decision in decisions)
+    assert 0 < escalated_count < len(FEATURES) == tower.context.metrics["decisions_total"]
+    assert tower.context.metrics["low_confidence_total"] == tower.context.metrics["escalated_total"] == escalated_count
+
+
+async def test_request_keeps_its_generation_across_an_activation(tower, client):
+    await tower.activate_generation(1, threshold=2)
+    tower.held_responses = asyncio.Queue()
+    request = asyncio.create_task(client.request_decision(0, FEATURES[0]))
+    response = await tower.held_responses.get()
+    await tower.activate_generation(2, threshold=0)
+    assert (await client.request_decision(0, FEATURES[0])).generation == 2
+    tower.link.on_escalation_response(response)
+    decision = await request
+    assert (decision.source, decision.generation) == (Source.ESCALATED, 1)
+    assert decision.probabilities == pytest.approx(compute_expected(create_pair(1).hub, FEATURES[:1])[0], abs=1e-4)
+
+
+@pytest.mark.parametrize(("threshold", "age_ms"), [(0, 19), (2, 55)])
+async def test_late_answer_is_marked_as_a_fallback(tower, client, threshold, age_ms):
+    await tower.activate_generation(1, threshold)
+    decision = await client.request_decision(0, FEATURES[0], issued_ns=tower.now_ns - age_ms * 10**6)
+    assert (decision.source, decision.reason) == (Source.LOCAL_FALLBACK, FallbackReason.LOCAL_DEADLINE)
+
+
+async def test_drain_answers_accepted_requests_and_refuses_new_ones(tower, client):
+    await tower.activate_generation(1, threshold=2)
+    tower.held_responses = asyncio.Queue()
+    request = asyncio.create_task(client.request_decision(0, FEATURES[0]))
+    await tower.held_responses.get()
+    drain = asyncio.create_task(tower.service.drain())
+    with pytest.raises(NotReadyError):
+        await client.request_decision(0, FEATURES[0])
+    with pytest.raises(NotReadyError):
+        await client.report_outcomes(0, FEATURES[:1], 0)
+    assert not drain.done()
+    tower.now_ns += 55 * 10**6
+    await drain
+    assert (await request).reason == FallbackReason.TIMEOUT
+
+
+@pytest.mark.parametrize(
+    ("decision_type", "features", "message"),
+    [
+        (0, [np.nan] * FEATURE_COUNT, "NaN"),
+        (0, [0] * (FEATURE_COUNT - 1) + [1e300], "magnitude"),
+        (0, [0] * 3, f"{FEATURE_COUNT} features"),
+        (0, [], f"{FEATURE_COUNT} features"),
+        (0, ["text"], "numbers"),
+        (7, [0] * FEATURE_COUNT, "decision_type"),
+        (256, [0] * FEATURE_COUNT, "decision_types"),
+    ],
+)
+async def test_invalid_row_is_refused_without_affecting_its_batch(client, decision_type, features, message):
+    error, decision = await asyncio.gather(
+        client.request_decision(decision_type, features),
+        client.request_decision(0, FEATURES[0]),
+        return_exceptions=True,
+    )
+    assert isinstance(error, InputError) and message in str(error)
+    assert sum(decision.probabilities) == pytest.approx(1)
+
+
+async def test_outcomes_reach_training_and_invalid_ones_are_reported(tower, client):
+    await client.report_outcomes([0, 1], FEATURES[:2], [2, 1])
+    with pytest.raises(InputError, match="label 2"):
+        await client.report_outcomes(1, FEATURES[:1], 2)
+    with pytest.raises(InputError, match=f"{FEATURE_COUNT} features"):
+        await client.report_outcomes(0, FEATURES[:1, :5], 0)
+    (rows,) = tower.outcomes
+    assert rows.labels.tolist() == [2, 1] and np.array_equal(rows.features, FEATURES[:2])
+
+
+async def test_clients_reconnect_after_a_restart(tower, client):
+    with TowerClient(tower.socket_path, timeout_s=30) as blocking_client:
+        actions = [decision.action for decision in await client.request_decisions(0, FEATURES)]
+        await asyncio.to_thread(blocking_client.report_outcomes, 0, FEATURES, 0)
+        await tower.stop_service()
+        with pytest.raises(ConnectionError):
+            await asyncio.to_thread(blocking_client.request_decision, 0, FEATURES[0])
+        with pytest.raises(ConnectionError):
+            await client.request_decision(0, FEATURES[0])
+        await tower.start_service()
+        decisions = await asyncio.to_thread(blocking_client.request_decisions, 0, FEATURES)
+        assert [decision.action for decision in decisions] == actions
+        assert (await client.request_decision(0, FEATURES[0])).action == actions[0]
+
+
+@pytest.mark.parametrize(
+    ("frame", "message"),
+    [
+        (b"GET / HTTP/1.1\r\n", "version"),
+        (struct.pack("<BBHI", 1, 1, 8, 2**31), "limit"),
+        (encode_frame(FrameKind.REQUESTS, FEATURE_COUNT, b"123"), "multiple"),
+        (2 * encode_frame(FrameKind.REQUESTS, FEATURE_COUNT, bytes(10 + 2 * FEATURE_COUNT)), "multiple"),
+        (encode_frame(FrameKind.DECISIONS, 0, b""), "kind"),
+    ],
+)
+async def test_protocol_error_closes_only_its_connection(tower, client, frame, message):
+    reader, writer = await asyncio.open_unix_connection(tower.socket_path)
+    writer.write(frame)
+    (reply,) = FrameDecoder().decode_frames(await reader.read())
+    writer.close()
+    assert reply.kind == FrameKind.PROTOCOL_ERROR and message in reply.payload.decode()
+    assert (await client.request_decision(0, FEATURES[0])).generation == 1
+
+
+async def test_stall_during_the_gate_marks_the_answer_as_a_fallback(tower, client, monkeypatch):
+    await tower.activate_generation(1, threshold=0)
+    gate = tower.service.active.gate
+    evaluate_row = gate.evaluate_tower_row
+
+    def evaluate_row_after_stall(logits, decision_type):
+        tower.now_ns += 15 * 10**6
+        return evaluate_row(logits, decision_type)
+
+    monkeypatch.setattr(gate, "evaluate_tower_row", evaluate_row_after_stall)
+    decision = await client.request_decision(0, FEATURES[0])
+    assert (decision.source, decision.reason) == (Source.LOCAL_FALLBACK, FallbackReason.LOCAL_DEADLINE)
+
+
+async def test_escalations_expire_after_the_polling_of_their_connection_stops(tower):
+    await tower.activate_generation(1, threshold=2)
+    tower.held_responses = asyncio.Queue()
+    reader, writer = await asyncio.open_unix_connection(tower.socket_path)
+    writer.write(2 * encode_requests(FEATURES[:1]))
+    await tower.held_responses.get()
+    poll_timer = tower.service._listener.poll_timer
+    assert poll_timer.interval_ns == tower.context.fleet.cascade.client_poll_ms * 10**6
+    writer.write(encode_requests(FEATURES[:1]))
+    async with asyncio.timeout(30):
+        while poll_timer.interval_ns < np.inf:
+            await asyncio.sleep(0.01)
+        tower.now_ns += 55 * 10**6
+        frames = FrameDecoder().decode_frames(await reader.read(1 << 16))
+    writer.close()
+    reasons = np.concatenate([decode_decisions(frame)["reason"] for frame in frames])
+    assert reasons.tolist() == [FallbackReason.TIMEOUT] * 3
+
+
+async def test_response_in_the_socket_is_read_before_its_hedge_timer(tower, client):
+    await tower.activate_generation(1, threshold=2)
+    tower.held_responses = asyncio.Queue()
+    request = asyncio.create_task(client.request_decision(0, FEATURES[0]))
+    response = await tower.held_responses.get()
+    tower.link.receive_datagrams = lambda: tower.link.on_escalation_response(response)
+    tower.now_ns += 30 * 10**6
+    assert (await request).source == Source.ESCALATED
+    assert tower.context.metrics["hedges_total"] == 0
+
+
+async def test_half_closed_client_gets_its_decisions(tower):
+    reader, writer = await asyncio.open_unix_connection(tower.socket_path)
+    writer.write(encode_requests(FEATURES[:20]))
+    writer.write_eof()
+    frames = FrameDecoder().decode_frames(await reader.read())
+    writer.close()
+    assert sorted(np.concatenate([decode_decisions(frame)["request_id"] for frame in frames])) == list(range(20))
+
+
+async def test_client_that_does_not_read_is_disconnected(tower, client, monkeypatch):
+    monkeypatch.setattr(client_listener, "MAX_UNSENT_BYTES", 1 << 16)
+    _, writer = await asyncio.open_unix_connection(tower.socket_path)
+    with pytest.raises(ConnectionError):
+        for _ in range(1000):
+            writer.write(encode_requests(np.zeros((1000, 1), np.float32)))
+            await writer.drain()
+    writer.close()
+    assert (await client.request_decision(0, FEATURES[0])).generation == 1
+
+
+async def test_in_process_requests_keep_row_order_and_are_bounded(tower):
+    features = FEATURES.copy()
+    features[5, 0] = np.nan
+    records = await tower.service.request_decisions(0, features)
+    assert records["request_id"].tolist() == list(range(len(features)))
+    assert np.flatnonzero(records["error"]).tolist() == [5]
+    await tower.activate_generation(1, threshold=0)
+    many_rows = draw_features(MAX_QUEUED_ROWS)
+    first, _, last = await asyncio.gather(*(tower.service.request_decisions(0, many_rows) for _ in range(3)))
+    assert not first["error"].any() and (last["error"] == ErrorCode.OVERLOADED).all()

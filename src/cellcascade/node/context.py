@@ -22,3 +22,8 @@ class NodeContext:
     """Audit archive. If set, a tower copies each sealed delta there, and a core each committed generation."""
     metrics: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))
     """Counters (names end in `_total`) and gauges. A label value follows a colon: `fallbacks_total:timeout`."""
+    conditions: dict[str, str] = field(default_factory=dict)
+    """The node's current problems for `status`: a fixed name such as `awaiting_peers`, and a one-line explanation.
+
+    The component that sets an entry removes it when the problem ends.
+    """

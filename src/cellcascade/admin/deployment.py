@@ -24,6 +24,7 @@ from cellcascade.admin.monitoring import render_prometheus_files
 from cellcascade.admin.systemd import render_units
 from cellcascade.admin.validation import check_fleet
 from cellcascade.config.fleet import Fleet, Role, check_node_id, load_fleet
+from cellcascade.config.migration import migrate_settings
 from cellcascade.errors import InputError
 from cellcascade.storage.file_disk import FileDisk
 
@@ -59,6 +60,17 @@ def create_deployment(directory: Path, fleet: Fleet) -> None:
         deployment.renew_credentials([*fleet.cores_by_id, *fleet.machines_by_id, *fleet.towers_by_id])
         deployment.add_operator(DEFAULT_OPERATOR_ID)
         deployment.split_fleet()
+
+
+def migrate_fleet_file(path: Path) -> list[str]:
+    """Convert the settings of earlier releases, keeping the comments. Return a description of each change."""
+    try:
+        document = tomlkit.parse(path.read_text(encoding="utf-8-sig"))
+    except (tomlkit.exceptions.TOMLKitError, UnicodeDecodeError) as error:
+        raise InputError(f"{path}: {error}") from error
+    if changes := migrate_settings(document):
+        FileDisk(path.parent).write_file(path.name, tomlkit.dumps(document).encode())
+    return changes
 
 
 def _convert_to_tables(fleet: Fleet) -> Any:

@@ -77,7 +77,8 @@ def _create_parser(role: Role, description: str) -> argparse.ArgumentParser:
     parser.add_argument(
         "--watermark-directory",
         type=Path,
-        help="where a tower records its activations, outside its data disk (default: the run directory)",
+        help="a directory that outlives reboots and is never restored from a backup or snapshot. The node records its "
+        "progress in WATERMARK_DIRECTORY/ID (default: the run directory, which a reboot clears)",
     )
     return parser
 
@@ -92,6 +93,8 @@ def _create_node(
     disk = open_data_directory(options.data / node_id)
     context = NodeContext(node_id, fleet_file.fleet, disk, EventLog(node_id))
     context.archive = FileDisk(options.archive) if options.archive else None
+    context.watermark = FileDisk((options.watermark_directory or options.run_directory) / node_id)
+    context.has_persistent_watermark = options.watermark_directory is not None
     return context, credentials
 
 

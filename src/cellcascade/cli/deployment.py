@@ -11,10 +11,18 @@ import typer
 from rich.console import Console
 
 from cellcascade.admin.authority import DEFAULT_VALIDITY_DAYS
-from cellcascade.admin.deployment import FLEET_FILE, Deployment, create_deployment, open_deployment
+from cellcascade.admin.deployment import (
+    AUTHORITY_DIRECTORY,
+    FLEET_FILE,
+    Deployment,
+    create_deployment,
+    migrate_fleet_file,
+    open_deployment,
+)
 from cellcascade.admin.inventory import EXAMPLE_INVENTORY_PATH, read_inventory
 from cellcascade.admin.validation import check_fleet
 from cellcascade.cli.options import DEFAULT_FLEET_PATH, FleetOption, JsonOption, print_result
+from cellcascade.config.fleet import load_fleet
 
 LOCAL_INSTRUCTIONS = """\
 Start the fleet on this machine, and publish a first model pair:
@@ -158,6 +166,17 @@ def split_fleet(fleet: FleetOption = DEFAULT_FLEET_PATH, as_json: JsonOption = F
     with _change_deployment(fleet, as_json) as deployment:
         check_fleet(deployment.fleet, deployment.fleet.cores_by_id)
         deployment.split_fleet()
+
+
+@fleet_app.command("migrate")
+def migrate_fleet(fleet: FleetOption = DEFAULT_FLEET_PATH, as_json: JsonOption = False) -> None:
+    """Remove or rename the settings that this release no longer has."""
+    changes = migrate_fleet_file(fleet)
+    load_fleet(fleet)
+    if (fleet.parent / AUTHORITY_DIRECTORY).is_dir():
+        with open_deployment(fleet) as deployment:
+            deployment.split_fleet()
+    print_result(as_json, {"changes": changes}, "\n".join(changes) or f"{fleet} has no obsolete setting.")
 
 
 @contextlib.contextmanager

@@ -15,6 +15,7 @@ from cellcascade.config.deltas import DeltaSettings
 from cellcascade.config.distribution import DistributionSettings
 from cellcascade.config.learning import LearningSettings
 from cellcascade.config.links import LinkSettings
+from cellcascade.config.migration import Table, find_obsolete_settings
 from cellcascade.config.release import ReleaseSettings
 from cellcascade.config.section import NonNegative, Positive, Section, load_toml
 from cellcascade.config.telemetry import TelemetrySettings
@@ -225,4 +226,9 @@ def check_node_id(value: str, name: str = "ID") -> None:
 
 
 def load_fleet(path: Path) -> Fleet:
-    return load_toml(path, Fleet)
+    return load_toml(path, Fleet, _reject_obsolete_settings)
+
+
+def _reject_obsolete_settings(document: Table) -> None:
+    if names := find_obsolete_settings(document):
+        raise InputError(f"this release no longer has {', '.join(names)}; run `cellcascade fleet migrate`")

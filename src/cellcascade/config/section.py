@@ -1,7 +1,9 @@
 """The base class and the value constraints of TOML tables."""
 
+import tomllib
+from collections.abc import Callable
 from pathlib import Path
-from typing import Annotated, TypeVar
+from typing import Annotated, Any, TypeVar
 
 import msgspec
 
@@ -20,11 +22,15 @@ class Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
 SectionT = TypeVar("SectionT", bound=Section)
 
 
-def load_toml(path: Path, section_type: type[SectionT]) -> SectionT:
+def load_toml(
+    path: Path, section_type: type[SectionT], check_document: Callable[[dict[str, Any]], None] = lambda _: None
+) -> SectionT:
     """Read and validate the file at `path`; raise InputError that names the file and the key."""
     try:
-        return msgspec.toml.decode(path.read_text(encoding="utf-8-sig"), type=section_type)
+        document = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+        check_document(document)
+        return msgspec.convert(document, section_type, str_keys=True)
     except OSError as error:
         raise InputError(f"cannot read {path}: {error.strerror}") from error
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+    except (tomllib.TOMLDecodeError, msgspec.ValidationError, UnicodeDecodeError, InputError) as error:
         raise InputError(f"{path}: {error}") from error

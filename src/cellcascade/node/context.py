@@ -20,6 +20,12 @@ class NodeContext:
     """For jitter and identifiers, never for keys. The simulator seeds it."""
     archive: Disk | None = None
     """Audit archive. If set, a tower copies each sealed delta there, and a core each committed generation."""
+    watermark: Disk = field(init=False, repr=False)
+    """A few small files that a restore of `disk` does not rewind. They may be lost, but are never old."""
+    has_persistent_watermark: bool = False
+    """Whether `watermark` outlives a reboot. If not, it outlives only a restart of the process."""
+    settings_version: int = 0
+    """The version of the signed settings in `fleet`; 0 while the node runs its own fleet file."""
     metrics: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))
     """Counters (names end in `_total`) and gauges. A label value follows a colon: `fallbacks_total:timeout`."""
     conditions: dict[str, str] = field(default_factory=dict)

@@ -1,0 +1,36 @@
+"""The fleet file settings that earlier releases had, and their conversion by `cellcascade fleet migrate`."""
+
+from collections.abc import MutableMapping
+from typing import Any
+
+Table = MutableMapping[str, Any]
+
+REMOVED_SETTINGS: dict[str, str] = {}
+"""`table.key`, and what the software does instead."""
+
+RENAMED_SETTINGS: dict[str, str] = {}
+"""The old `table.key`, and the new one. The value keeps its meaning and unit."""
+
+
+def find_obsolete_settings(document: Table) -> list[str]:
+    paths = (name.split(".") for name in REMOVED_SETTINGS | RENAMED_SETTINGS)
+    return [
+        f"{table}.{key}"
+        for table, key in paths
+        if isinstance(document.get(table), MutableMapping) and key in document[table]
+    ]
+
+
+def migrate_settings(document: Table) -> list[str]:
+    """Convert `document` in place, and return a description of each change."""
+    changes = []
+    for name in find_obsolete_settings(document):
+        table, key = name.split(".")
+        value = document[table].pop(key)
+        if new_name := RENAMED_SETTINGS.get(name):
+            new_table, new_key = new_name.split(".")
+            document.setdefault(new_table, {}).setdefault(new_key, value)
+            changes.append(f"Renamed {name} to {new_name}.")
+        else:
+            changes.append(f"Removed {name}: {REMOVED_SETTINGS[name]}.")
+    return changes

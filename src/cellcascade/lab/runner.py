@@ -14,6 +14,7 @@ from cellcascade.lab.checker.host_summary import SUMMARY_NAME, summarize_host
 from cellcascade.lab.cluster.agent import Agent
 from cellcascade.lab.cluster.cleanup import Cleanup
 from cellcascade.lab.cluster.host import open_host
+from cellcascade.lab.scenario.expectation import EXPECTATIONS_NAME
 from cellcascade.lab.scenario.file import Scenario
 from cellcascade.lab.scenario.plan import HostPaths, Plan, load_plan
 from cellcascade.lab.scenario.prepare import clear_output, prepare_run
@@ -96,5 +97,5 @@ async def _run_stages(plan: Plan, paths: HostPaths, cleanup: Cleanup, start_unix
 
 def _copy_run_description(plan_directory: Path, history_directory: Path) -> None:
     history_directory.mkdir()
-    for name in ("run.json", "fleet.toml"):
+    for name in ("run.json", "fleet.toml", EXPECTATIONS_NAME):
         shutil.copy(plan_directory / name, history_directory)

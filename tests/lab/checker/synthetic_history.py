@@ -27,6 +27,7 @@ from cellcascade.lab.history import (
     RunInfo,
     SampledDecision,
 )
+from cellcascade.lab.scenario.expectation import EXPECTATIONS_NAME, ResolvedExpectation
 from cellcascade.model.format.tensors import collect_blobs, compute_spec_ref
 from cellcascade.model.serving.gate import ConfidenceGate
 from cellcascade.model.serving.runtime import compute_all_logits
@@ -54,6 +55,7 @@ class SyntheticHistory:
         )
         self.files, self.events, self.faults, self.models, self.manifests = {}, [], [], {}, {}
         self.traffic = {"tower.tower": [(second, 100_000, 100_000) for second in range(LOAD_S)]}
+        self.expectations = []
         workload = RadioSimulator()
         self.rows = workload.draw_training_rows(LOAD_S * ROWS_PER_S, 0)
         self.pair = train_model_pair(
@@ -133,6 +135,7 @@ class SyntheticHistory:
             host_files[f"links/{link_name}.0.bin"] = np.array(timed, TRAFFIC_DTYPE).tobytes()
         files = {
             **{f"hosts/0/{name}": data for name, data in host_files.items()},
+            EXPECTATIONS_NAME: encode_lines(ResolvedExpectation(item, {"tower"}) for item in self.expectations),
             "fleet.toml": msgspec.toml.encode(self.fleet),
             "run.json": msgspec.json.encode(RunInfo(scenario_name="synthetic", seed=0, convergence_limit_s=10)),
         }

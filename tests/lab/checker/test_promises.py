@@ -231,6 +231,22 @@ def load_last_generation_soon_after_link_recovery(history):
 
 
 @expect_violations("convergence")
+def load_last_generation_late_on_degraded_link(history):
+    load_last_generation_late(history)
+    history.add_fault("degrade", "m0", 9, 21)
+
+
+@expect_violations("convergence")
+def load_last_generation_late_without_witness(history):
+    cores = CoreNode(id="b", host="localhost", port=6510), CoreNode(id="w", host="localhost", port=6520, witness=True)
+    history.fleet = msgspec.structs.replace(history.fleet, cores=history.fleet.cores + cores)
+    for core in cores:
+        history.add_event(-5, core.id, "node_started")
+    load_last_generation_late(history)
+    history.add_fault("kill", "w", 9, 21)
+
+
+@expect_violations("convergence")
 def load_last_generation_long_after_link_recovery(history):
     load_last_generation_late(history)
     history.add_fault("partition", "m0", 9, 19)

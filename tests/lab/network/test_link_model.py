@@ -2,6 +2,7 @@ from contextlib import ExitStack, closing
 from itertools import count, pairwise
 from random import Random
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -26,7 +27,7 @@ def create_table(create_scenario, tmp_path, meters):
     def create(*overrides):
         scenario = create_scenario(*overrides)
         meter = meters.enter_context(closing(TrafficMeter(tmp_path, next(shard_indexes))))
-        return LinkTable(build_topology(scenario, [], 16).fleet, scenario.network, meter, Random(1), access_state)
+        return LinkTable(build_topology(scenario, [], 16).fleet, scenario.network, {}, meter, Random(1), access_state)
 
     return create
 
@@ -91,3 +92,21 @@ def test_partition_blocks_its_direction_until_it_heals(create_table, direction, 
     assert [bool(channel.send_packet(0.0, 100)) for channel in channels] == [*expected, True, True]
     table.set_impairments([])
     assert all(channel.send_packet(0.0, 100) for channel in channels)
+
+
+def test_loss_bursts_have_their_share_and_length_on_the_paths_to_all_machines(create_table):
+    table = create_table("network.tower={loss=0.05, loss_burst_ms=5}")
+    channels = [table.get_channel("tower-0-0", f"hub-0-{letter}") for letter in "abc"]
+    is_lost = np.array([not channels[index % 3].send_packet(index / 4000, 100) for index in range(200_000)])
+    burst_count = (is_lost[1:] & ~is_lost[:-1]).sum()
+    assert is_lost.mean() == pytest.approx(0.05, rel=0.15)
+    assert is_lost.sum() / 4 / burst_count == pytest.approx(5, rel=0.15)
+
+
+def test_fade_sets_the_rate_and_the_queue(create_table, create_scenario):
+    scenario = create_scenario('faults=[{kind="degrade", targets=["x"], link={rate_mbps=0.8, queue_bytes=1500}}]')
+    impairment = Impairment(frozenset({"tower-0-0"}), frozenset(), "both", scenario.faults[0].link)
+    table = create_table()
+    table.set_impairments([msgspec.json.decode(msgspec.json.encode(impairment), type=Impairment)])
+    arrivals = [table.get_channel("tower-0-0", "hub-0-a").send_packet(0.0, 1000) for _ in range(3)]
+    assert arrivals == [(0.01,), (0.02,), ()]

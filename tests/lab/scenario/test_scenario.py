@@ -6,6 +6,7 @@ import pytest
 from cellcascade.config.fleet import Role, load_fleet
 from cellcascade.errors import InputError
 from cellcascade.lab.faults.schedule import FAULT_KINDS, resolve_faults
+from cellcascade.lab.network.links import find_route
 from cellcascade.lab.scenario.file import load_scenario
 from cellcascade.lab.scenario.plan import load_plan
 from cellcascade.lab.scenario.prepare import prepare_run
@@ -91,7 +92,7 @@ def test_hosts_share_the_towers_evenly_and_separate_the_replicas(create_scenario
 
 def test_random_faults_follow_the_seed_and_cover_each_kind_on_each_role(create_scenario):
     def draw_faults(seed):
-        return resolve_faults(create_scenario("random_faults.count=30", f"seed={seed}"), fleet, {}, 1)
+        return resolve_faults(create_scenario("random_faults.count=33", f"seed={seed}"), fleet, {}, 1)
 
     fleet = build_topology(create_scenario(), [], 16).fleet
     assert draw_faults(1) == draw_faults(1) != draw_faults(2)
@@ -103,3 +104,33 @@ def test_fault_that_needs_the_logs_of_another_host_is_rejected(create_scenario):
     scenario = create_scenario('faults=[{kind="partition", targets=["leader"]}]')
     with pytest.raises(InputError, match="several hosts"):
         resolve_faults(scenario, build_topology(scenario, ["a", "b"], 16).fleet, {}, 2)
+
+
+def test_groups_divide_the_towers_and_give_each_its_link(create_scenario, tmp_path):
+    scenario = create_scenario(
+        "topology.towers_per_hub=[20]",
+        "network.tower={rate_mbps=2, round_trip_ms=6}",
+        "groups.microwave={share=0.4, link={round_trip_ms=[15, 30], queue_bytes=9000}}",
+        'groups.distant={share=0.1, exclude=["microwave"], link={round_trip_ms=38}}',
+        'groups.fading={towers=["microwave"], count=3}',
+    )
+    plan = prepare_run(scenario, tmp_path / "output", [], 16, None)
+    assert load_plan(tmp_path / "output" / "plan") == plan
+    assert set(plan.groups["fading"]) < set(plan.groups["microwave"])
+    links = [
+        find_route(plan.fleet, "hub-0-a", tower.id).get_base_conditions(scenario.network, plan.tower_links)
+        for tower in plan.fleet.towers
+    ]
+    round_trips_ms = sorted(link.round_trip_ms for link in links)
+    assert round_trips_ms[:10] + round_trips_ms[18:] == [6] * 10 + [38] * 2
+    assert len({value for value in round_trips_ms if 15 <= value <= 30}) == 8
+    assert {link.rate_mbps for link in links} == {2}
+
+
+def test_cores_and_hubs_get_their_own_hosts(create_scenario):
+    scenario = create_scenario("topology.core_host_count=1", "topology.hub_host_count=3")
+    processes = build_topology(scenario, list("abcdef"), 16).processes
+    hosts = {role: {process.host_index for process in processes if process.role is role} for role in Role}
+    assert (hosts[Role.CORE], hosts[Role.HUB], hosts[Role.TOWER]) == ({0}, {1, 2, 3}, {4, 5})
+    with pytest.raises(InputError, match="none for the towers"):
+        build_topology(scenario, list("abcd"), 16)

@@ -14,9 +14,9 @@ from cellcascade.model.spec import Gate
 RecordT = TypeVar("RecordT")
 
 DISK_FAULTS = frozenset({"wipe", "restore", "corrupt"})
-PROCESS_FAULTS = DISK_FAULTS | {"kill", "pause", "throttle"}
+PROCESS_FAULTS = DISK_FAULTS | {"kill", "reboot", "pause", "throttle"}
 DISCONNECTING_FAULTS = PROCESS_FAULTS | {"partition"}
-DELAYING_FAULTS = DISCONNECTING_FAULTS | {"fill_disk", "degrade"}
+DELAYING_FAULTS = DISCONNECTING_FAULTS | {"fill_disk"}
 
 CHECKED_EVENTS = frozenset(
     {

@@ -9,14 +9,16 @@ from cellcascade.client import FallbackReason
 from cellcascade.lab.checker.decisions import LATENCY_EDGES_MS, Counts
 from cellcascade.lab.checker.host_summary import HostSummary
 from cellcascade.lab.report.fields import DriftRecovery, Timeline
+from cellcascade.lab.scenario.expectation import ALL_TOWERS
 
 
 class DecisionFigures:
-    def __init__(self, summaries: Sequence[HostSummary]) -> None:
+    def __init__(self, summaries: Sequence[HostSummary], selection: str = ALL_TOWERS) -> None:
         self._counts: Counts = {}
         self._generations: dict[int, set[int]] = {}
         for summary in summaries:
-            for name, counts in summary.counts.items():
+            selected = summary.counts if selection == ALL_TOWERS else summary.selection_counts.get(selection, {})
+            for name, counts in selected.items():
                 self._counts[name] = np.array(counts, np.int64) + self._counts.get(name, 0)
             for second, generation in summary.generation_seconds:
                 self._generations.setdefault(second, set()).add(generation)
@@ -28,11 +30,14 @@ class DecisionFigures:
     def compute_share(self, part: str, whole: str, seconds: slice = slice(None)) -> float | None:
         return compute_ratio(self.get_total(part, seconds), self.get_total(whole, seconds))
 
+    def compute_rate(self, name: str, seconds: slice) -> float:
+        return float(self._counts[name][seconds].mean())
+
     def compute_series(self, part: str, whole: str) -> list[float | None]:
         return [self.compute_share(part, whole, slice(second, second + 1)) for second in self._seconds]
 
-    def compute_p999_ms(self, name: str) -> float | None:
-        return _compute_p999_ms(self._get_histograms(name).sum(axis=0))
+    def compute_p999_ms(self, name: str, seconds: slice = slice(None)) -> float | None:
+        return _compute_p999_ms(self._get_histograms(name)[seconds].sum(axis=0))
 
     def count_fallbacks(self) -> dict[str, int]:
         return {reason.name.lower(): int(self._counts["fallbacks"][reason]) for reason in FallbackReason if reason}

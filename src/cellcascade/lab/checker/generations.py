@@ -2,6 +2,7 @@
 
 import math
 from bisect import bisect_left
+from collections.abc import Collection
 from itertools import accumulate, pairwise
 
 from cellcascade.delta.patch import apply_patch
@@ -64,7 +65,10 @@ class GenerationChecker:
                     self._add_violation("convergence", f"{message} and reached {node_id} at {arrival_s:.1f} s")
                     break
 
-    def list_generations(self) -> list[GenerationRow]:
+    def list_generations(self, tower_ids: Collection[str]) -> list[GenerationRow]:
+        """Describe the rollout of each generation to `tower_ids`."""
+        commits = reversed(self._history.index.get_events("generation_committed"))
+        commit_times_s = {event.generation: event.time_s for event in commits}
         pairs = {(event.generation, event.node) for event in self._history.index.get_events("generation_activated")}
         return [
             GenerationRow(
@@ -72,8 +76,9 @@ class GenerationChecker:
                 manifest.kind,
                 len(self._history.archive.list_folded(number)),
                 self._release_times_s.get(number),
-                self._measure_rollout_s(number),
-                sum((number, tower_id) in pairs for tower_id in self._activations) / len(self._activations),
+                self._measure_rollout_s(number, tower_ids),
+                sum((number, tower_id) in pairs for tower_id in tower_ids) / len(tower_ids),
+                commit_times_s.get(number),
             )
             for number, manifest in self._history.archive.manifests.items()
         ]
@@ -116,21 +121,27 @@ class GenerationChecker:
         if end_s - start_s <= self._history.run.convergence_limit_s:
             return end_s - start_s
         fleet = self._history.fleet
-        path_ids = {node_id, *fleet.cores_by_id, *(machine.id for machine in fleet.get_hub(node_id).machines)}
+        site_ids = (core.id for core in fleet.cores if not core.witness)
+        path_ids = {node_id, *site_ids, *(machine.id for machine in fleet.get_hub(node_id).machines)}
         longest_s = 0.0
         for fault in self._history.index.faults:
             if fault.kind in DELAYING_FAULTS and fault.start_s < end_s and not path_ids.isdisjoint(fault.node_ids):
                 longest_s, start_s = max(longest_s, fault.start_s - start_s), max(start_s, fault.end_s)
         return max(longest_s, end_s - start_s)
 
-    def _measure_rollout_s(self, number: int) -> float | None:
+    def _measure_rollout_s(self, number: int, tower_ids: Collection[str]) -> float | None:
         """Return None for a generation that was released before the load, or never."""
         if (released_s := self._release_times_s.get(number, -1.0)) < 0:
             return None
         durations_s = [
             max(arrival_s - released_s, 0)
-            for tower_id in self._activations
+            for tower_id in tower_ids
             if (arrival_s := self._find_arrival_s(tower_id, number)) < math.inf
             and not self._history.index.has_fault(tower_id, DISCONNECTING_FAULTS, released_s, arrival_s)
         ]
         return max(durations_s, default=None)
+
+
+def find_longest_rollout_s(rows: list[GenerationRow], is_rollback: bool) -> float | None:
+    durations_s = (row.rollout_seconds for row in rows if (row.kind == "rollback") == is_rollback)
+    return max((seconds for seconds in durations_s if seconds is not None), default=None)

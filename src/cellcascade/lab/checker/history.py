@@ -8,7 +8,7 @@ from cellcascade.config.fleet import load_fleet
 from cellcascade.errors import InputError
 from cellcascade.lab.checker.archive import Archive
 from cellcascade.lab.checker.events import DISK_FAULTS, Event, EventIndex
-from cellcascade.lab.checker.host_summary import load_run_info, load_summary
+from cellcascade.lab.checker.host_summary import load_expectations, load_run_info, load_summary
 from cellcascade.lab.checker.violations import Violations
 
 HOST_CLOCK_TOLERANCE_S = 0.1
@@ -23,6 +23,7 @@ class History:
         except (FileNotFoundError, msgspec.DecodeError) as error:
             raise InputError(f"{directory} is not a complete history: {error}") from error
         self.fleet = load_fleet(directory / "fleet.toml")
+        self.expectations = load_expectations(directory)
         self.violations = Violations()
         for summary in self.summaries:
             self.violations.merge_violations(summary.violations)

@@ -16,6 +16,7 @@ from cellcascade.lab.checker.observer import Observation
 from cellcascade.lab.checker.violations import Violations
 from cellcascade.lab.history import TRAFFIC_DTYPE, HostInfo, RunInfo
 from cellcascade.lab.report.fields import FaultRow, TowerRow
+from cellcascade.lab.scenario.expectation import ALL_TOWERS, EXPECTATIONS_NAME, ResolvedExpectation
 
 SUMMARY_NAME = "summary.v1.msgpack.zst"
 
@@ -28,6 +29,8 @@ class HostSummary(msgspec.Struct):
     violations: Violations = msgspec.field(default_factory=Violations)
     towers: list[TowerRow] = []
     counts: dict[str, list[int]] = {}
+    selection_counts: dict[str, dict[str, list[int]]] = {}
+    """The same for each part of the fleet that an expectation selects, by `Expectation.selection`."""
     generation_seconds: set[tuple[int, int]] = set()
     samples: list[Sample] = []
     max_send_lag_ms: float = 0.0
@@ -46,7 +49,7 @@ def summarize_host(history_directory: Path, host_index: int) -> HostSummary:
         read_faults(directory, host.start_ns),
         read_json_lines(directory / "observations.jsonl", Observation),
     )
-    _add_decisions(summary, directory, load_run_info(history_directory))
+    _add_decisions(summary, directory, load_run_info(history_directory), load_expectations(history_directory))
     _add_traffic(summary, directory, load_fleet(history_directory / "fleet.toml"))
     (directory / SUMMARY_NAME).write_bytes(zstandard.compress(msgspec.msgpack.encode(summary)))
     return summary
@@ -64,10 +67,17 @@ def load_run_info(history_directory: Path) -> RunInfo:
     return msgspec.json.decode((history_directory / "run.json").read_bytes(), type=RunInfo)
 
 
-def _add_decisions(summary: HostSummary, directory: Path, run: RunInfo) -> None:
+def load_expectations(history_directory: Path) -> list[ResolvedExpectation]:
+    return read_json_lines(history_directory / EXPECTATIONS_NAME, ResolvedExpectation)
+
+
+def _add_decisions(
+    summary: HostSummary, directory: Path, run: RunInfo, expectations: list[ResolvedExpectation]
+) -> None:
     index = EventIndex(summary.events, summary.faults)
     second_count = math.ceil(round((summary.host.load_end_ns - summary.host.start_ns) / 1e9, 3))
-    totals: Counts = {}
+    selections = {item.expectation.selection: item.tower_ids for item in expectations}
+    totals: defaultdict[str, Counts] = defaultdict(dict)
     for path in sorted((directory / "requests").glob("*.bin")):
         tower = TowerHistory(directory, path.stem, summary.host, index)
         tower.check_deadlines()
@@ -78,9 +88,12 @@ def _add_decisions(summary: HostSummary, directory: Path, run: RunInfo) -> None:
         summary.generation_seconds |= tower.list_generation_seconds()
         summary.samples += tower.read_samples()
         summary.max_send_lag_ms = max(summary.max_send_lag_ms, tower.get_max_send_lag_ms())
+        keys = {ALL_TOWERS, *(key for key, tower_ids in selections.items() if path.stem in tower_ids)}
         for name, counts in tower.count_decisions(second_count).items():
-            totals[name] = counts + totals.get(name, 0)
-    summary.counts = {name: counts.tolist() for name, counts in totals.items()}
+            for key in keys:
+                totals[key][name] = counts + totals[key].get(name, 0)
+    lists = {key: {name: counts.tolist() for name, counts in total.items()} for key, total in totals.items()}
+    summary.counts, summary.selection_counts = lists.pop(ALL_TOWERS, {}), lists
 
 
 def _add_traffic(summary: HostSummary, directory: Path, fleet: Fleet) -> None:

@@ -7,8 +7,9 @@ import numpy as np
 
 from cellcascade.lab.checker.deltas import DeltaChecker
 from cellcascade.lab.checker.events import DISCONNECTING_FAULTS
+from cellcascade.lab.checker.expectations import check_expectations
 from cellcascade.lab.checker.figures import DecisionFigures, compute_ratio
-from cellcascade.lab.checker.generations import GenerationChecker
+from cellcascade.lab.checker.generations import GenerationChecker, find_longest_rollout_s
 from cellcascade.lab.checker.history import History
 from cellcascade.lab.checker.links import LinkChecker
 from cellcascade.lab.checker.outputs import compute_log_loss, compute_quality, recompute_decisions
@@ -42,8 +43,7 @@ def build_report(history: History) -> Report:
     hosts = [summary.host for summary in history.summaries]
     towers = [tower for summary in history.summaries for tower in summary.towers]
     unaffected = [tower for tower in towers if not history.index.get_faults(tower.tower_id, DISCONNECTING_FAULTS)]
-    rows = generations.list_generations()
-    rollouts = [(row.kind, row.rollout_seconds) for row in rows if row.rollout_seconds is not None]
+    rows = generations.list_generations(history.fleet.towers_by_id)
     shares = figures.compute_series("on_time", "low_confidence")
     load_seconds = (hosts[0].load_end_ns - hosts[0].start_ns) / 1e9
     hub_cpu_seconds = sum(host.hub_cpu_seconds for host in hosts)
@@ -52,6 +52,7 @@ def build_report(history: History) -> Report:
         seed=history.run.seed,
         violations=history.violations.counts,
         violation_examples=history.violations.examples,
+        expectations=check_expectations(history, generations, deltas.folds),
         errors=[error for host in hosts for error in host.errors],
         tower_count=len(history.fleet.towers),
         process_count=sum(host.process_count for host in hosts),
@@ -77,8 +78,8 @@ def build_report(history: History) -> Report:
         tower_cpu_cores=sum(host.tower_cpu_seconds for host in hosts) / load_seconds,
         max_link_budget_ratio=max(map(max, link_ratios.values()), default=0.0),
         generation_count=len(rows),
-        max_rollout_seconds=max((seconds for kind, seconds in rollouts if kind != "rollback"), default=None),
-        max_rollback_seconds=max((seconds for kind, seconds in rollouts if kind == "rollback"), default=None),
+        max_rollout_seconds=find_longest_rollout_s(rows, is_rollback=False),
+        max_rollback_seconds=find_longest_rollout_s(rows, is_rollback=True),
         deltas_acknowledged=len(deltas.acknowledgements),
         deltas_folded=len(deltas.folds),
         deltas_refused=len(deltas.refusals),

@@ -30,7 +30,7 @@ EXIT_POLL_INTERVAL_S = 0.01
 LOG_READ_BYTES = 65_536
 LOG_TAIL_LINES = 25
 DEFECT_PATTERN = re.compile(
-    rb'File "\S*/cellcascade/\w+/\w+\.py"|(?<="event":")(worker_exited|handler_failed|training_failed)'
+    rb'File "\S*/cellcascade/(?:\w+/)+\w+\.py"|(?<="event":")(worker_exited|handler_failed|training_failed)'
 )
 """Log lines of an unhandled exception in this package that the daemon survived. No fault should cause one."""
 NICENESS_INCREMENT = 10

@@ -62,11 +62,13 @@ class FaultEffects:
                 await self._host.network.add_impairment(impairment)
                 await sleep_until(end_s)
                 await self._host.network.remove_impairment(impairment)
-            case specs.Kill() | specs.Wipe() | specs.Restore() | specs.Corrupt():
+            case specs.Kill() | specs.Reboot() | specs.DiskLoss():
                 await stop_daemons(daemons, graceful=isinstance(fault, specs.Kill) and fault.graceful)
                 for node_id in (node_id for daemon in daemons for node_id in daemon.plan.node_ids):
                     is_disk_lost = isinstance(fault, specs.DiskLoss) and node_id in fault.targets
                     self._host.tracker.handle_stop(node_id, is_disk_lost)
+                    if isinstance(fault, specs.Reboot) or (isinstance(fault, specs.DiskLoss) and fault.reboot):
+                        shutil.rmtree(self._host.paths.watermarks / node_id, ignore_errors=True)
                     if is_disk_lost:
                         details += await asyncio.to_thread(self._damage_disk, fault_index, fault, node_id)
                 await sleep_until(end_s)

@@ -61,6 +61,8 @@ def _draw_faults(scenario: Scenario, fleet: Fleet) -> list[AnyFault]:
             **_draw_target(random, fleet, role, is_triggered=random.random() < settings.event_share),
             **_draw_parameters(random, kind),
         }
+        if kind in ("wipe", "restore", "corrupt"):
+            fields["reboot"] = random.random() < 0.5
         if "on_event" in fields:
             fields["event_timeout_s"] = settings.max_duration_s
         if kind == "partition" and role != "tower":

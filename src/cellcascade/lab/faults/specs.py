@@ -42,6 +42,10 @@ class Kill(Fault, frozen=True, kw_only=True, tag="kill"):
     """Send SIGTERM instead of SIGKILL."""
 
 
+class Reboot(Fault, frozen=True, kw_only=True, tag="reboot"):
+    """Kill the process, and start it with an empty watermark directory, as a reboot leaves tmpfs."""
+
+
 class Pause(Fault, frozen=True, kw_only=True, tag="pause"):
     """Stop the process with SIGSTOP."""
 
@@ -52,18 +56,23 @@ class Throttle(Fault, frozen=True, kw_only=True, tag="throttle"):
     cores: Positive = 0.05
 
 
-class Wipe(Fault, frozen=True, kw_only=True, tag="wipe"):
+class DiskLoss(Fault, frozen=True, kw_only=True):
+    reboot: bool = False
+    """Also clear the watermark directory."""
+
+
+class Wipe(DiskLoss, frozen=True, kw_only=True, tag="wipe"):
     """Kill the process, and start it with an empty data directory."""
 
 
-class Restore(Fault, frozen=True, kw_only=True, tag="restore"):
+class Restore(DiskLoss, frozen=True, kw_only=True, tag="restore"):
     """Kill the process, and start it with an earlier copy of its data directory."""
 
     age_s: Positive = 10.0
     """The copy is taken this long before `at_s`."""
 
 
-class Corrupt(Fault, frozen=True, kw_only=True, tag="corrupt"):
+class Corrupt(DiskLoss, frozen=True, kw_only=True, tag="corrupt"):
     """Kill the process, damage files in its data directory, and start it again."""
 
     file_pattern: str = "**/*"
@@ -92,14 +101,13 @@ class Partition(NetworkFault, frozen=True, kw_only=True, tag="partition"):
 
 
 class Degrade(NetworkFault, frozen=True, kw_only=True, tag="degrade"):
-    """Change the links between the targets and the peers."""
+    """Change the links between the targets and the peers. A lower `rate_mbps` is a fade."""
 
-    link: dict[str, float]
+    link: dict[str, int | float]
     """Keys of a [network.*] table, with their values during the fault."""
 
 
-DiskLoss = Wipe | Restore | Corrupt
-AnyFault = Kill | Pause | Throttle | Wipe | Restore | Corrupt | FillDisk | StepClock | Partition | Degrade
+AnyFault = Kill | Reboot | Pause | Throttle | Wipe | Restore | Corrupt | FillDisk | StepClock | Partition | Degrade
 
 
 class RandomFaults(Section, frozen=True):
@@ -120,8 +128,8 @@ class Publish(Section, frozen=True, tag_field="kind", tag="publish"):
     at_s: NonNegative
     model: dict[str, Any] = {}
     """Keys of the [model] table that differ. Another `seed` gives new weights in every tensor."""
-    skip_validation: bool = True
-    skip_canary: bool = True
+    skip_validation: bool = False
+    skip_canary: bool = False
 
 
 class Rollback(Section, frozen=True, tag_field="kind", tag="rollback"):

@@ -16,6 +16,7 @@ from cellcascade.errors import InputError
 from cellcascade.lab.network.capture import CAPTURE_DEVICE
 from cellcascade.lab.network.links import Impairment, Route, find_route
 from cellcascade.lab.network.namespace import NetworkNamespace
+from cellcascade.lab.scenario.file import AccessConditions, LinkConditions
 from cellcascade.lab.scenario.plan import Plan
 
 ROUTER_ADDRESS = "10.0.0.1"
@@ -50,8 +51,10 @@ class KernelNetwork:
         settings = self._plan.scenario.network
         limits: dict[_QueueKey, tuple[float, int]] = {}
         for route in self._routes:
-            conditions = route.get_conditions(settings, impairments) or getattr(settings, route.link_class)
-            for key, source in zip(_list_queues(route), (conditions, settings.access), strict=False):
+            base_conditions = route.get_base_conditions(settings, self._plan.tower_links)
+            conditions = route.apply_impairments(base_conditions, impairments) or base_conditions
+            sources: tuple[LinkConditions | AccessConditions, ...] = conditions, settings.access
+            for key, source in zip(_list_queues(route), sources, strict=False):
                 limits.setdefault(key, (UNLIMITED_RATE_MBPS, UNLIMITED_QUEUE_BYTES))
                 if source.rate_mbps:
                     limits[key] = min(limits[key], (source.rate_mbps, source.queue_bytes))

@@ -1,7 +1,9 @@
 """The model of the links: which links a packet crosses, and whether and when it arrives. Time is an argument."""
 
+import math
 import struct
-from collections.abc import Sequence
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
 from random import Random
 from typing import NamedTuple
 
@@ -27,7 +29,7 @@ class Impairment(msgspec.Struct, frozen=True):
     peers: frozenset[str]
     """Empty for every node that is not a target."""
     direction: str
-    changes: dict[str, float] | None
+    changes: dict[str, int | float] | None
     """The link conditions that are replaced, or None for a partition."""
 
     def affects_direction(self, sender_id: str, receiver_id: str) -> bool:
@@ -50,9 +52,14 @@ class Route(NamedTuple):
     is_upward: bool
     access_hub_id: str | None
 
-    def get_conditions(self, settings: NetworkSettings, impairments: Sequence[Impairment]) -> LinkConditions | None:
-        """Return the conditions under `impairments`, or None during a partition."""
-        conditions: LinkConditions = getattr(settings, self.link_class)
+    def get_base_conditions(
+        self, settings: NetworkSettings, tower_links: Mapping[str, LinkConditions]
+    ) -> LinkConditions:
+        default: LinkConditions = getattr(settings, self.link_class)
+        return tower_links.get(self.sender_id if self.is_upward else self.receiver_id, default)
+
+    def apply_impairments(self, conditions: LinkConditions, impairments: Sequence[Impairment]) -> LinkConditions | None:
+        """Return `conditions` under `impairments`, or None during a partition."""
         for impairment in impairments:
             if impairment.affects_direction(self.sender_id, self.receiver_id):
                 if impairment.changes is None:
@@ -100,18 +107,37 @@ class TransmitQueue:
         return end_s
 
 
+class LossBursts:
+    """A Gilbert model in continuous time: lossless and lossy intervals alternate, with exponential lengths."""
+
+    def __init__(self, random: Random) -> None:
+        self._random = random
+        self._is_lossy = False
+        self._time_s = -math.inf
+
+    def draw_loss(self, time_s: float, conditions: LinkConditions) -> bool:
+        """Return whether the packet that is transmitted at `time_s` is lost."""
+        loss = conditions.loss
+        if correlation_time_s := conditions.loss_burst_ms / 1000 * (1 - loss):
+            loss += (self._is_lossy - loss) * math.exp(-abs(time_s - self._time_s) / correlation_time_s)
+        self._time_s, self._is_lossy = time_s, self._random.random() < loss
+        return self._is_lossy
+
+
 class Channel:
     """The state of one Route. Sizes include IP headers; the tunnel overhead is added here."""
 
     def __init__(self, route: Route, table: "LinkTable") -> None:
         self.route = route
-        self.conditions = route.get_conditions(table.settings, table.impairments)
+        self.base_conditions = route.get_base_conditions(table.settings, table.tower_links)
+        self.conditions = route.apply_impairments(self.base_conditions, table.impairments)
         budgeted_links: tuple[str, ...] = () if route.link_class == "lan" else (route.link_name,)
         if route.access_hub_id:
             budgeted_links += (f"access.{route.access_hub_id}",)
         self._table = table
         self._counter = table.meter.create_counter(budgeted_links, route.is_upward)
         self._queue, self._access_queue = table.get_queues(route)
+        self._bursts = table.bursts[route.link_name, route.is_upward]
         self._overhead_bytes = 0 if route.link_class == "lan" else table.fleet.links.tunnel_overhead_bytes
         self._last_arrival_s = 0.0
 
@@ -127,9 +153,10 @@ class Channel:
         conditions, draw_uniform = self.conditions, self._table.random.random
         if conditions is None:
             return ()
-        arrival_s = self._compute_arrival(now_s, wire_bytes, conditions, is_droppable=True)
-        if arrival_s is None or draw_uniform() < conditions.loss:
+        sent_s = self._transmit_bytes(now_s, wire_bytes, conditions, is_droppable=True)
+        if sent_s is None or self._bursts.draw_loss(sent_s, conditions):
             return ()
+        arrival_s = self._compute_arrival(sent_s, conditions)
         if conditions.reordering and draw_uniform() < conditions.reordering:
             arrival_s += REORDERING_DELAY_S
         if conditions.duplication and draw_uniform() < conditions.duplication:
@@ -150,14 +177,15 @@ class Channel:
         wire_bytes = self.count_packets(now_s, size_bytes, sent_count)
         acknowledgement_count = (sent_count + 1) // 2
         reverse.count_packets(now_s, acknowledgement_count * TCP_HEADER_BYTES, acknowledgement_count)
-        arrival_s = self._compute_arrival(now_s, wire_bytes, conditions, is_droppable=False)
-        assert arrival_s is not None
+        sent_s = self._transmit_bytes(now_s, wire_bytes, conditions, is_droppable=False)
+        assert sent_s is not None
+        arrival_s = self._compute_arrival(sent_s, conditions)
         if lost_count:
             is_fast = segment_count >= FAST_RETRANSMIT_SEGMENTS
             arrival_s += conditions.round_trip_ms / 1000 if is_fast else TCP_RETRANSMISSION_TIMEOUT_S
         return arrival_s
 
-    def _compute_arrival(
+    def _transmit_bytes(
         self, now_s: float, wire_bytes: int, conditions: LinkConditions, is_droppable: bool
     ) -> float | None:
         # The shared queue comes first in both directions, because it must see its packets in time order.
@@ -167,8 +195,11 @@ class Channel:
                 if (sent_s := queue.enqueue_bytes(now_s, wire_bytes, limits.rate_mbps, capacity_bytes)) is None:
                     return None
                 now_s = sent_s
+        return now_s
+
+    def _compute_arrival(self, sent_s: float, conditions: LinkConditions) -> float:
         delay_ms = conditions.round_trip_ms / 2 + conditions.jitter_ms * self._table.random.random()
-        self._last_arrival_s = max(self._last_arrival_s, now_s + delay_ms / 1000)
+        self._last_arrival_s = max(self._last_arrival_s, sent_s + delay_ms / 1000)
         return self._last_arrival_s
 
 
@@ -176,11 +207,20 @@ class LinkTable:
     """The channels of one relay process."""
 
     def __init__(
-        self, fleet: Fleet, settings: NetworkSettings, meter: TrafficMeter, random: Random, access_state: memoryview
+        self,
+        fleet: Fleet,
+        settings: NetworkSettings,
+        tower_links: Mapping[str, LinkConditions],
+        meter: TrafficMeter,
+        random: Random,
+        access_state: memoryview,
     ) -> None:
         """`access_state` is `get_access_state_bytes(fleet)` of memory that all relays of the host share."""
         self.fleet = fleet
         self.settings = settings
+        self.tower_links = tower_links
+        self.bursts: defaultdict[tuple[str, bool], LossBursts] = defaultdict(lambda: LossBursts(random))
+        """By link name and direction, so that a burst affects a tower's traffic with all machines of its hub."""
         self.meter = meter
         self.random = random
         self.impairments: Sequence[Impairment] = ()
@@ -207,7 +247,7 @@ class LinkTable:
     def set_impairments(self, impairments: Sequence[Impairment]) -> None:
         self.impairments = impairments
         for channel in self._channels.values():
-            channel.conditions = channel.route.get_conditions(self.settings, impairments)
+            channel.conditions = channel.route.apply_impairments(channel.base_conditions, impairments)
 
 
 def get_access_state_bytes(fleet: Fleet) -> int:

@@ -29,7 +29,7 @@ async def run_relay(spec: ShardSpec) -> None:
     with ExitStack() as stack:
         meter = stack.enter_context(closing(TrafficMeter(Path(spec.host_history_directory) / "links", spec.index)))
         random = Random(f"{plan.scenario.seed}:{spec.node_ids[0]}")
-        table = LinkTable(plan.fleet, plan.scenario.network, meter, random, access_state)
+        table = LinkTable(plan.fleet, plan.scenario.network, plan.tower_links, meter, random, access_state)
         wheel = TimerWheel()
         if plan.scenario.network.mode == "kernel":
             stack.enter_context(closing(PacketCapture(plan.addresses, table, wheel)))

@@ -40,6 +40,14 @@ class GenerationRow(msgspec.Struct):
     """From that release until the last connected tower ran it or a later generation."""
     tower_share: float
     """The share of towers that ever ran it."""
+    committed_s: float | None = None
+    """Towers may start their download from this time, during the generation's trial."""
+
+
+class ExpectationRow(msgspec.Struct):
+    description: str
+    value: float | None
+    is_met: bool
 
 
 class FaultRow(msgspec.Struct):
@@ -78,6 +86,7 @@ class Report(msgspec.Struct, kw_only=True):
     seed: int
     violations: dict[str, int]
     violation_examples: dict[str, list[str]]
+    expectations: list[ExpectationRow] = []
     errors: list[str]
     """What invalidates the run, such as a daemon that exited by itself."""
     tower_count: int
@@ -128,4 +137,4 @@ class Report(msgspec.Struct, kw_only=True):
 
     @property
     def has_passed(self) -> bool:
-        return not self.violation_count and not self.errors
+        return not self.violation_count and not self.errors and all(row.is_met for row in self.expectations)

@@ -31,6 +31,7 @@ def render_report(report: Report, summary: Mapping[str, str]) -> str:
     sections = {
         "Summary": _render_table((), [("Run", f"seed {report.seed}, {report.link_mode} links"), *summary.items()]),
         "Errors": _render_table((), [(error,) for error in report.errors]),
+        "Expectations": _render_records(report.expectations),
         "Timeline": "\n".join(_render_charts(report)),
         "Promises": _render_table(("promise", "violations", "examples"), promises),
         "Generations": _render_records(report.generations),

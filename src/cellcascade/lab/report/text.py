@@ -6,6 +6,8 @@ from cellcascade.lab.report.fields import Report
 def print_report(report: Report) -> None:
     for label, text in format_summary(report).items():
         print(f"{label:<22}{text}")
+    for row in report.expectations:
+        print(f"  {'met' if row.is_met else 'MISSED'}: {row.description}; got {_format_figure(row.value, '.6g')}")
     for kind, messages in (report.violation_examples | {"error": report.errors}).items():
         for message in messages[:4]:
             print(f"  {kind}: {message}")
@@ -46,6 +48,8 @@ def format_summary(report: Report) -> dict[str, str]:
         )
     violations = ", ".join(f"{promise} {count:,}" for promise, count in report.violations.items() if count)
     lines["Violations"] = violations or "0"
+    if report.expectations:
+        lines["Expectations"] = f"{sum(row.is_met for row in report.expectations)} of {len(report.expectations)} met"
     return lines
 
 

@@ -1,7 +1,7 @@
 """The scenario file: the fleet, network, load and faults of a lab run."""
 
 import tomllib
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Annotated, Any, Literal
 
@@ -10,6 +10,7 @@ import msgspec
 from cellcascade.config.section import Count, NonNegative, Positive, Section, SectionT, Share
 from cellcascade.errors import InputError
 from cellcascade.lab.faults.specs import AnyFault, Degrade, Publish, RandomFaults, Rollback
+from cellcascade.lab.scenario.expectation import Expectation
 
 MAX_EXTENDS_DEPTH = 8
 
@@ -27,6 +28,12 @@ class TopologySettings(Section, frozen=True):
     """Two sites and a witness on etcd, instead of one site on SQLite."""
     tower_http: bool = False
     """Start the HTTP listener of each tower."""
+    core_host_count: Annotated[int, msgspec.Meta(ge=0, le=3)] = 0
+    hub_host_count: Annotated[int, msgspec.Meta(ge=0)] = 0
+    """On several machines, the first ones run only core nodes and the next ones only hub machines.
+
+    With 0, that role shares the towers' machines.
+    """
 
 
 class QuotaSettings(Section, frozen=True):
@@ -90,9 +97,24 @@ class LoadSettings(Section, frozen=True):
 
 class GroupSettings(Section, frozen=True):
     towers: tuple[str, ...] = ("tower-*",)
-    """Glob patterns of tower IDs."""
+    """Glob patterns of tower IDs, or names of earlier groups."""
+    exclude: tuple[str, ...] = ()
+    """Selectors of towers that are left out."""
     count: Count | None = None
     """Draw this many of the matching towers from the seed. The default is all."""
+    share: Share | None = None
+    """Instead of `count`: this share of the fleet's towers."""
+    link: dict[str, int | float | tuple[float, float]] = {}
+    """Keys of [network.tower] that differ for these towers. Each tower draws its own value from a `[low, high]`."""
+
+    def __post_init__(self) -> None:
+        if self.count and self.share is not None:
+            raise InputError("a group has either `count` or `share`, not both")
+        for choose_value in (min, max):
+            override_section(LinkConditions(), self.resolve_link(choose_value))
+
+    def resolve_link(self, choose_value: Callable[[float, float], float]) -> dict[str, float]:
+        return {key: choose_value(*value) if isinstance(value, tuple) else value for key, value in self.link.items()}
 
 
 class GroupLoad(Section, frozen=True, kw_only=True):
@@ -118,6 +140,8 @@ class LinkConditions(Section, frozen=True):
     jitter_ms: NonNegative = 0.0
     """A packet is delayed by up to this much more, without reordering."""
     loss: Share = 0.0
+    loss_burst_ms: NonNegative = 0.0
+    """Above 0, the link drops every packet for the share `loss` of the time, in bursts of this mean length."""
     duplication: Share = 0.0
     reordering: Share = 0.0
 
@@ -165,6 +189,7 @@ class Scenario(Section, frozen=True, kw_only=True):
     faults: tuple[AnyFault, ...] = ()
     random_faults: RandomFaults = RandomFaults()
     actions: tuple[Publish | Rollback, ...] = ()
+    expectations: tuple[Expectation, ...] = ()
 
     def __post_init__(self) -> None:
         for table, entries in (("faults", self.faults), ("actions", self.actions)):
@@ -175,6 +200,9 @@ class Scenario(Section, frozen=True, kw_only=True):
                     override_section(LinkConditions(), entry.link)
                 elif isinstance(entry, Publish):
                     override_section(self.model, entry.model)
+        for index, expectation in enumerate(self.expectations):
+            if expectation.start_s >= min(self.duration_s, expectation.end_s or self.duration_s):
+                raise InputError(f"expectations.{index}.start_s must precede its end_s and the end of the load")
         for name in {name for phase in self.phases for name in phase.groups} - self.groups.keys():
             raise InputError(f"a phase names group {name!r}, which is not in [groups]")
         if self.network.mode == "kernel" and self.topology.towers_per_process > 1:

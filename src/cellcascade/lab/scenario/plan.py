@@ -11,7 +11,7 @@ import msgspec
 from cellcascade.config.fleet import Fleet, Role
 from cellcascade.errors import InputError
 from cellcascade.lab.faults.specs import LEADER, AnyFault
-from cellcascade.lab.scenario.file import Scenario
+from cellcascade.lab.scenario.file import LinkConditions, Scenario
 from cellcascade.model.spec import Gate
 from cellcascade.storage.blob_ref import BlobRef
 
@@ -45,6 +45,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     addresses: dict[str, str]
     """The IP address of each node: that of its relay, or of its network namespace."""
     groups: dict[str, list[str]]
+    tower_links: dict[str, LinkConditions] = {}
+    """The towers whose links differ from [network.tower]."""
     faults: list[AnyFault]
     """The listed and the drawn faults. Their selectors are node IDs or `leader`."""
     first_pair: StoredPair
@@ -69,6 +71,10 @@ class HostPaths:
     sockets: Path
     traces: Path | None
     host_index: int
+
+    @property
+    def watermarks(self) -> Path:
+        return self.data / "watermarks"
 
     @property
     def host_history(self) -> Path:

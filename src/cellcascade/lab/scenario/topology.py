@@ -11,7 +11,7 @@ import msgspec
 
 from cellcascade.config.fleet import FLEET_FORMAT_VERSION, Fleet, Role
 from cellcascade.errors import InputError
-from cellcascade.lab.scenario.file import Scenario
+from cellcascade.lab.scenario.file import Scenario, TopologySettings
 from cellcascade.lab.scenario.plan import ProcessPlan
 
 ADDRESS_BLOCKS = range(16, 255)
@@ -52,7 +52,7 @@ def build_topology(scenario: Scenario, hosts: Sequence[str], address_block: int)
     core_ids = ["core-a", "core-b", "witness"] if settings.replicated_core else ["core-a"]
     machine_ids = [[f"hub-{hub}-{letter}" for letter in "abc"] for hub in range(len(settings.towers_per_hub))]
     tower_ids = [[f"tower-{hub}-{n}" for n in range(count)] for hub, count in enumerate(settings.towers_per_hub)]
-    processes = _assign_processes(core_ids, machine_ids, tower_ids, settings.towers_per_process, len(hosts) or 1)
+    processes = _assign_processes(core_ids, machine_ids, tower_ids, settings, len(hosts) or 1)
     host_indexes = {node_id: process.host_index for process in processes for node_id in process.node_ids}
     if len(host_indexes) > MAX_NODE_COUNT:
         raise InputError(f"the topology has {len(host_indexes)} nodes; the limit is {MAX_NODE_COUNT}")
@@ -95,15 +95,27 @@ def build_topology(scenario: Scenario, hosts: Sequence[str], address_block: int)
 
 
 def _assign_processes(
-    core_ids: list[str], machine_ids: list[list[str]], tower_ids: list[list[str]], group_size: int, host_count: int
+    core_ids: list[str],
+    machine_ids: list[list[str]],
+    tower_ids: list[list[str]],
+    settings: TopologySettings,
+    host_count: int,
 ) -> list[ProcessPlan]:
-    """Give each host an equal, contiguous share of the towers. Hub machines and cores rotate over the hosts."""
-    servers = [(Role.CORE, node_id) for node_id in core_ids]
-    servers += [(Role.HUB, node_id) for node_id in itertools.chain(*machine_ids)]
-    processes = [ProcessPlan(role, (node_id,), index % host_count) for index, (role, node_id) in enumerate(servers)]
+    """Give each tower host an equal, contiguous share of the towers. Hub machines and cores rotate over their hosts."""
+    first_hub_host = settings.core_host_count if host_count > 1 else 0
+    first_tower_host = first_hub_host + settings.hub_host_count if host_count > 1 else 0
+    if not (tower_hosts := range(first_tower_host, host_count)):
+        raise InputError(
+            f"topology.core_host_count and hub_host_count reserve {first_tower_host} of the {host_count} machines, "
+            "which leaves none for the towers"
+        )
+    core_hosts = itertools.cycle(range(first_hub_host) or tower_hosts)
+    hub_hosts = itertools.cycle(range(first_hub_host, first_tower_host) or tower_hosts[::-1])
+    processes = [ProcessPlan(Role.CORE, (node_id,), next(core_hosts)) for node_id in core_ids]
+    processes += [ProcessPlan(Role.HUB, (node_id,), next(hub_hosts)) for node_id in itertools.chain(*machine_ids)]
     towers = tuple(itertools.chain(*tower_ids))
-    for host_index in range(host_count):
-        share = towers[len(towers) * host_index // host_count : len(towers) * (host_index + 1) // host_count]
-        for start in range(0, len(share), group_size):
-            processes.append(ProcessPlan(Role.TOWER, share[start : start + group_size], host_index))
+    for index, host_index in enumerate(tower_hosts):
+        share = towers[len(towers) * index // len(tower_hosts) : len(towers) * (index + 1) // len(tower_hosts)]
+        for start in range(0, len(share), settings.towers_per_process):
+            processes.append(ProcessPlan(Role.TOWER, share[start : start + settings.towers_per_process], host_index))
     return processes

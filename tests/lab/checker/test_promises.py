@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 
 from cellcascade.client import FallbackReason, Source
+from cellcascade.config.fleet import CoreNode
 from cellcascade.generation.manifest import Signed
 from cellcascade.lab.history import SOURCE_ERROR, SOURCE_NOT_READY
 from tests.lab.checker.synthetic_history import SyntheticHistory, convert_to_ns

@@ -1,13 +1,16 @@
+from functools import partial
+
 import msgspec
 import pytest
 
+from cellcascade import __version__
 from cellcascade.config.fleet import Role
 from cellcascade.config.links import LinkSettings
 from cellcascade.config.telemetry import TelemetrySettings
 from cellcascade.core.dashboard.fleet_status import FleetStatus
 from cellcascade.link.rpc import Peer, RejectedError, Router
 from cellcascade.telemetry.messages import COUNTER_NAMES, REPORT_HUB, REPORT_TOWER, HubReport
-from cellcascade.telemetry.reporting import HubTelemetry, TowerTelemetry
+from cellcascade.telemetry.reporting import CoreTelemetry, HubTelemetry, TowerTelemetry
 from tests.telemetry.support import (
     DirectTransport,
     build_fleet,
@@ -113,3 +116,23 @@ async def test_nodes_cannot_report_for_another_hub():
     transport = DirectTransport(Peer("tower-1-0", Role.TOWER), routers)
     with pytest.raises(RejectedError, match="not a tower of hub hub-0"):
         await transport.call_method("hub-0-a", REPORT_TOWER, build_report(1, {}))
+
+
+async def test_reports_of_core_nodes_carry_versions_and_bounded_conditions():
+    fleet = build_fleet(telemetry=TelemetrySettings(report_interval_s=0.02))
+    site, witness = CoreSite(fleet), create_context(fleet, "witness")
+    witness.settings_version = 7
+    witness.conditions.update({f"problem_{index}": "x" * 5000 for index in range(20)})
+    reporters = [
+        CoreTelemetry(
+            context,
+            DirectTransport(Peer(context.node_id, Role.CORE), {"core-a": site.router}),
+            partial(site.status.store_core_report, context.node_id),
+        )
+        for context in (site.context, witness)
+    ]
+    async with run_components(*reporters):
+        await wait_until(lambda: site.status.create_summarizer().states.keys() == {"core-a", "witness"})
+        report = site.status.create_summarizer().states["witness"].report
+        assert (report.software_version, report.settings_version) == (__version__, 7)
+        assert report.conditions == {f"problem_{index}": "x" * 300 for index in range(8)}

@@ -1,6 +1,7 @@
 """The protocol components of one core node, on any store and transport."""
 
 import asyncio
+from functools import partial
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
@@ -17,6 +18,7 @@ from cellcascade.core.store.maintenance import Maintenance
 from cellcascade.core.store.replica import Replica
 from cellcascade.link.rpc import Router, Transport
 from cellcascade.node.context import NodeContext
+from cellcascade.telemetry.reporting import CoreTelemetry
 
 
 class CoreService:
@@ -27,7 +29,8 @@ class CoreService:
         site_router = Router() if is_witness else router  # A witness only stores data, and serves no other call.
         self.fleet_status = FleetStatus(context, site_router)
         self.replica = replica = Replica(context, transport, router, store, signing_key, self.fleet_status)
-        self._runners = [Maintenance(context, replica).run]
+        telemetry = CoreTelemetry(context, transport, partial(self.fleet_status.store_core_report, context.node_id))
+        self._runners = [Maintenance(context, replica).run, telemetry.run]
         leadership = Leadership(context, store, self.fleet_status.count_connected_towers)
         intake = BatchIntake(context, site_router, replica, leadership)
         importer = Importer(context, site_router, replica, leadership)

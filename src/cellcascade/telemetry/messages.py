@@ -6,10 +6,11 @@ import msgspec
 
 from cellcascade.config.fleet import Role
 from cellcascade.link.rpc import Empty, Method
-from cellcascade.protocol.client import FallbackReason
+from cellcascade.protocol.client import ErrorCode, FallbackReason
 
 LINK_COUNTERS = ("link_bytes_total:up", "link_bytes_total:down")
 FALLBACK_REASONS = tuple(reason.name.lower() for reason in FallbackReason if reason)
+CLIENT_ERRORS = tuple(code.name.lower() for code in ErrorCode if code)
 COUNTER_NAMES = (
     *LINK_COUNTERS,
     "decisions_total",
@@ -17,14 +18,21 @@ COUNTER_NAMES = (
     "escalated_total",
     "training_failures_total",
     *(f"fallbacks_total:{reason}" for reason in FALLBACK_REASONS),
+    *(f"client_errors_total:{code}" for code in CLIENT_ERRORS),
 )
-"""Keys of `NodeContext.metrics`, in wire order. Only append: nodes of different releases share the common prefix."""
+"""Keys of `NodeContext.metrics`, in wire order. A change other than an append needs new method versions."""
+
+MAX_CONDITION_COUNT = 8
+MAX_NAME_LENGTH = 48
+MAX_EXPLANATION_LENGTH = 300
 
 Unsigned = Annotated[int, msgspec.Meta(ge=0, le=2**53)]
+Name = Annotated[str, msgspec.Meta(max_length=MAX_NAME_LENGTH)]
+Explanation = Annotated[str, msgspec.Meta(max_length=MAX_EXPLANATION_LENGTH)]
 
 
 class NodeReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """The state of a tower or a hub machine. A value that the role does not have is 0."""
+    """The state of a node. A value that the role does not have is 0."""
 
     boot_id: Unsigned
     uptime_ms: Unsigned
@@ -37,6 +45,12 @@ class NodeReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     transfer_received_bytes: Unsigned = 0
     outbox_deltas: Unsigned = 0
     certificate_expiry_timestamp_seconds: Unsigned = 0
+    drained_generation: Unsigned = 0
+    """Every delta that the hub machine received while its head was below this generation is folded or refused."""
+    software_version: Name = ""
+    settings_version: Unsigned = 0
+    has_persistent_watermark: bool = False
+    conditions: Annotated[dict[Name, Explanation], msgspec.Meta(max_length=MAX_CONDITION_COUNT)] = {}
 
     def compute_increments(self, earlier: "NodeReport") -> list[int]:
         """Return the growth of each of COUNTER_NAMES since `earlier`, a report of the same boot."""
@@ -45,8 +59,8 @@ class NodeReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return increments + [0] * (len(COUNTER_NAMES) - len(increments))
 
 
-GAUGE_NAMES = NodeReport.__struct_fields__[3:]
-"""The fields after `counters` are named after their keys in `NodeContext.metrics`."""
+GAUGE_NAMES = NodeReport.__struct_fields__[3 : NodeReport.__struct_fields__.index("software_version")]
+"""These fields are named after their keys in `NodeContext.metrics`."""
 
 
 class HubReport(msgspec.Struct, frozen=True, array_like=True):
@@ -55,5 +69,6 @@ class HubReport(msgspec.Struct, frozen=True, array_like=True):
     """By tower ID. The core ignores the IDs that are not towers of the sender's hub."""
 
 
-REPORT_TOWER = Method("telemetry.tower.v1", NodeReport, Empty, (Role.TOWER,))
-REPORT_HUB = Method("telemetry.hub.v1", HubReport, Empty, (Role.HUB,))
+REPORT_TOWER = Method("telemetry.tower.v2", NodeReport, Empty, (Role.TOWER,))
+REPORT_HUB = Method("telemetry.hub.v2", HubReport, Empty, (Role.HUB,))
+REPORT_CORE = Method("telemetry.core.v1", NodeReport, Empty, (Role.CORE,))

@@ -1,12 +1,27 @@
-"""Sends reports from towers to hubs and from hubs to the core sites, as control calls inside the link budgets."""
+"""Sends reports from towers to hubs, and from hubs and core nodes to the core sites, inside the link budgets."""
 
 import asyncio
+import contextlib
+import itertools
 from collections.abc import Awaitable, Callable
 from functools import partial
+from typing import Any
 
+from cellcascade import __version__
 from cellcascade.link.rpc import CallError, Empty, Peer, RejectedError, RetryLaterError, Router, Transport
 from cellcascade.node.context import NodeContext
-from cellcascade.telemetry.messages import COUNTER_NAMES, GAUGE_NAMES, REPORT_HUB, REPORT_TOWER, HubReport, NodeReport
+from cellcascade.telemetry.messages import (
+    COUNTER_NAMES,
+    GAUGE_NAMES,
+    MAX_CONDITION_COUNT,
+    MAX_EXPLANATION_LENGTH,
+    MAX_NAME_LENGTH,
+    REPORT_CORE,
+    REPORT_HUB,
+    REPORT_TOWER,
+    HubReport,
+    NodeReport,
+)
 
 TOWER_REPORT_TIMEOUT_S = 1.0
 """Short enough that a tower passes two dead machines before the core counts it as disconnected."""
@@ -68,13 +83,50 @@ class HubTelemetry:
             self._unreachable_site_ids.add(site_id)
 
 
+class CoreTelemetry:
+    """Reports a core node to both sites. A site passes its own report to `store_own_report`."""
+
+    def __init__(
+        self, context: NodeContext, transport: Transport, store_own_report: Callable[[NodeReport], None]
+    ) -> None:
+        self._context = context
+        self._transport = transport
+        self._store_own_report = store_own_report
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            for site_id in self._context.fleet.site_ids:
+                tasks.create_task(_send_reports(self._context, partial(self._send_report, site_id)))
+
+    async def _send_report(self, site_id: str, report: NodeReport) -> None:
+        if site_id == self._context.node_id:
+            self._store_own_report(report)
+            return
+        with contextlib.suppress(CallError):
+            await self._transport.call_method(site_id, REPORT_CORE, report)
+
+
 async def _send_reports(context: NodeContext, send_report: Callable[[NodeReport], Awaitable[None]]) -> None:
     """Call `send_report` periodically. A random phase spreads the reports of nodes that start together."""
     loop = asyncio.get_running_loop()
     boot_id, start_s = context.random.getrandbits(32), loop.time()
     await asyncio.sleep(context.random.random() * context.fleet.telemetry.report_interval_s)
     while True:
-        counters = tuple(int(context.metrics.get(name, 0)) for name in COUNTER_NAMES)
-        gauges = (int(context.metrics.get(name, 0)) for name in GAUGE_NAMES)
-        await send_report(NodeReport(boot_id, int((loop.time() - start_s) * 1000), counters, *gauges))
+        await send_report(_build_report(context, boot_id, int((loop.time() - start_s) * 1000)))
         await asyncio.sleep(context.fleet.telemetry.report_interval_s)
+
+
+def _build_report(context: NodeContext, boot_id: int, uptime_ms: int) -> NodeReport:
+    counters = tuple(int(context.metrics.get(name, 0)) for name in COUNTER_NAMES)
+    gauges: dict[str, Any] = {name: int(context.metrics.get(name, 0)) for name in GAUGE_NAMES}
+    conditions = itertools.islice(context.conditions.items(), MAX_CONDITION_COUNT)
+    return NodeReport(
+        boot_id,
+        uptime_ms,
+        counters,
+        **gauges,
+        software_version=__version__,
+        settings_version=context.settings_version,
+        has_persistent_watermark=context.has_persistent_watermark,
+        conditions={name[:MAX_NAME_LENGTH]: text[:MAX_EXPLANATION_LENGTH] for name, text in conditions},
+    )

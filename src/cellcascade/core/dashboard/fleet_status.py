@@ -1,4 +1,4 @@
-"""A core site's in-memory record of the newest report of every tower and hub machine."""
+"""A core site's in-memory record of the newest report of every node."""
 
 import asyncio
 from collections import OrderedDict
@@ -7,7 +7,7 @@ import msgspec
 
 from cellcascade.link.rpc import Empty, Peer, Router
 from cellcascade.node.context import NodeContext
-from cellcascade.telemetry.messages import COUNTER_NAMES, REPORT_HUB, HubReport, NodeReport
+from cellcascade.telemetry.messages import COUNTER_NAMES, REPORT_CORE, REPORT_HUB, HubReport, NodeReport
 from cellcascade.telemetry.summary import (
     GET_FLEET_SUMMARY,
     LIST_TOWERS,
@@ -40,9 +40,11 @@ class FleetStatus:
         self._connected_towers: OrderedDict[str, _NodeReports] = OrderedDict()
         """Ordered by `received_s`, so that expiry visits no connected node."""
         self._connected_machines: OrderedDict[str, _NodeReports] = OrderedDict()
+        """Hub machines and core nodes."""
         self._fleet = context.fleet
         self._totals_by_hub_id: dict[str, dict[str, int]] = {}
         router.add_handler(REPORT_HUB, self._handle_report)
+        router.add_handler(REPORT_CORE, self._handle_core_report)
         router.add_handler(GET_FLEET_SUMMARY, self._handle_summary_request)
         router.add_handler(LIST_TOWERS, self._handle_tower_query)
 
@@ -68,6 +70,13 @@ class FleetStatus:
         connected = {**self._connected_towers, **self._connected_machines}
         states = {node_id: NodeState(reports.newest, reports.previous) for node_id, reports in connected.items()}
         return FleetSummarizer(self._context.fleet, states)
+
+    def store_core_report(self, node_id: str, report: NodeReport) -> None:
+        self._store_report(self._connected_machines, node_id, report, asyncio.get_running_loop().time())
+
+    async def _handle_core_report(self, peer: Peer, report: NodeReport) -> Empty:
+        self.store_core_report(peer.node_id, report)
+        return Empty()
 
     async def _handle_report(self, peer: Peer, report: HubReport) -> Empty:
         fleet, now_s = self._context.fleet, asyncio.get_running_loop().time()

@@ -9,13 +9,16 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from cellcascade.model.schema import COLUMNS_PER_VALUE, MAX_VALUE_COUNT, Schema, create_implicit_schema
+from cellcascade.model.schema import MAX_CLASS_COUNT as MAX_CLASS_COUNT
 from cellcascade.storage.blob_ref import BlobRef
 
 Floats = NDArray[np.float32]
+Precision = Literal["float32", "int8", "float16"]
+Device = Literal["cpu", "gpu"]
 
-MAX_FEATURE_COUNT = 256
-"""An escalated row must fit in one datagram."""
-MAX_CLASS_COUNT = 255
+MAX_FEATURE_COUNT = MAX_VALUE_COUNT * max(COLUMNS_PER_VALUE.values())
+"""The most float32 columns that a row can have."""
 
 
 class DecisionType(IntEnum):
@@ -51,13 +54,18 @@ class ModelSpec(msgspec.Struct, frozen=True, kw_only=True):
     The trainable tensors are float32. Concatenated in order, they form the vector that deltas and patches update.
     """
 
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 2
     kind: Literal["mlp", "onnx"]
     feature_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_FEATURE_COUNT)]
     """The model reads this many leading columns of a row. Rows are as wide as the hub model's `feature_count`."""
     heads: Annotated[tuple[Head, ...], msgspec.Meta(min_length=1)]
     tensors: tuple[TensorSpec, ...]
     graph: BlobRef | None = None
+    schema: BlobRef | None = None
+    """Version 1 lacks this field and the following ones."""
+    precision: Precision = "float32"
+    """The arithmetic in which the model is served. Its tensors are stored and trained unchanged."""
+    device: Device = "cpu"
 
     @property
     def logit_count(self) -> int:
@@ -69,7 +77,7 @@ class ModelSpec(msgspec.Struct, frozen=True, kw_only=True):
         return sum(math.prod(tensor.shape) for tensor in self.tensors if tensor.trainable)
 
     def list_blobs(self) -> list[BlobRef]:
-        return [tensor.blob for tensor in self.tensors] + ([self.graph] if self.graph else [])
+        return [tensor.blob for tensor in self.tensors] + [ref for ref in (self.graph, self.schema) if ref]
 
 
 @dataclass(frozen=True)
@@ -79,6 +87,13 @@ class Model:
     spec: ModelSpec
     tensors: dict[str, NDArray[Any]]
     graph: bytes | None = None
+    schema: Schema | None = None
+    """The declared schema, which is the same in both models of a pair."""
+
+    def resolve_schema(self, row_feature_count: int) -> Schema:
+        """Return the declared schema, or else the implicit one of rows with `row_feature_count` columns."""
+        class_counts = {head.decision_type.label: head.class_count for head in self.spec.heads}
+        return self.schema or create_implicit_schema(row_feature_count, class_counts)
 
 
 class Gate(msgspec.Struct, frozen=True, array_like=True):
@@ -95,6 +110,10 @@ class ModelPair:
     tower: Model
     hub: Model
     gates: tuple[Gate, ...]
+
+    @property
+    def schema(self) -> Schema:
+        return self.hub.resolve_schema(self.hub.spec.feature_count)
 
 
 @dataclass(frozen=True)

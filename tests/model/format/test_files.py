@@ -92,7 +92,7 @@ def test_pytorch_model_keeps_its_outputs_and_learns(tmp_path, patterns, plugin_n
     [
         ("(float[N,3] x) => (float[N,3] scores) { scores = Relu(x) }", r"outputs are \['scores'\]"),
         ("(float[1,3] x) => (float[1,3] handoff) { handoff = Relu(x) }", r"input 'x' has shape \[1, 3\]"),
-        ("(float[N,999] x) => (float[N,999] handoff) { handoff = Relu(x) }", "1 to 256 features"),
+        ("(float[N,9999] x) => (float[N,9999] handoff) { handoff = Relu(x) }", "1 to 3072 features"),
         ("(int64[N,3] x) => (float[N,3] handoff) { handoff = Cast<to=1>(x) }", "input 'x' has type INT64"),
         ("(float[N,3] x, float[N,3] y) => (float[N,3] handoff) { handoff = Add(x, y) }", r"\['x', 'y'\]"),
         ("(float[N,1] x) => (float[N,1] handoff) { handoff = Relu(x) }", r"output 'handoff' has shape \[16, 1\]"),

@@ -10,10 +10,11 @@ import safetensors
 import safetensors.numpy
 
 from cellcascade.errors import InputError
-from cellcascade.model.format.tensors import build_model
+from cellcascade.model.format.tensors import attach_schema, build_model
 from cellcascade.model.onnx.exporter import write_onnx_file
 from cellcascade.model.onnx.file import read_onnx_file
 from cellcascade.model.onnx.importer import import_onnx_model
+from cellcascade.model.schema import Schema
 from cellcascade.model.spec import DecisionType, Gate, Model, ModelPair, ModelSpec
 
 _METADATA_KEY = "cellcascade"
@@ -25,6 +26,7 @@ class _Metadata(msgspec.Struct, frozen=True):
 
     spec: ModelSpec
     gates: tuple[Gate, ...]
+    schema: Schema | None = None
 
 
 @dataclass(frozen=True)
@@ -73,7 +75,8 @@ def write_model_pair(pair: ModelPair, directory: Path, file_format: str) -> list
     try:
         directory.mkdir(parents=True, exist_ok=True)
         for path, model in models.items():
-            write_file(model, path, {_METADATA_KEY: msgspec.json.encode(_Metadata(model.spec, pair.gates)).decode()})
+            metadata = _Metadata(model.spec, pair.gates, model.schema)
+            write_file(model, path, {_METADATA_KEY: msgspec.json.encode(metadata).decode()})
     except (OSError, safetensors.SafetensorError) as error:
         raise InputError(f"cannot write to {directory}: {error}") from error
     return list(models)
@@ -111,6 +114,6 @@ def _read_safetensors_file(path: Path) -> LoadedModel:
         raise InputError(f"cannot read {path}: {error}") from error
     trainable_names = {tensor.name for tensor in spec.tensors if tensor.trainable}
     model = build_model(spec.kind, spec.feature_count, spec.heads, arrays, trainable_names, graph)
-    if model.spec != spec:
+    if (model.spec.tensors, model.spec.graph) != (spec.tensors, spec.graph):
         raise InputError(f"{path} is corrupt: its tensors do not match the hashes in its metadata")
-    return LoadedModel(model, str(path), metadata.gates)
+    return LoadedModel(attach_schema(model, metadata.schema) if metadata.schema else model, str(path), metadata.gates)

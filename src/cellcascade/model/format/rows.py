@@ -8,14 +8,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cellcascade.errors import InputError
+from cellcascade.model.schema import MAX_FEATURE_MAGNITUDE as MAX_FEATURE_MAGNITUDE
+from cellcascade.model.schema import Schema
 from cellcascade.model.spec import Floats, LabelledRows, ModelSpec
 
-MAX_FEATURE_MAGNITUDE = 1e9
-"""Larger features could overflow float32 inside a model."""
-
 _MAX_SQUARED_NORM = MAX_FEATURE_MAGNITUDE**2
-_FORMAT_VERSION = 1
+_FORMAT_VERSION = 2
 _HEADER = struct.Struct("<HHI")  # Format version, feature count, row count.
+_TRAILER = struct.Struct("<Q")  # Schema identity. Version 1 lacks it, and its rows have an implicit schema.
 
 
 def select_rows(rows: LabelledRows, index: slice | NDArray[Any]) -> LabelledRows:
@@ -65,25 +65,33 @@ def check_rows(rows: LabelledRows, spec: ModelSpec) -> None:
 
 
 def compute_encoded_rows_bytes(row_count: int, feature_count: int) -> int:
-    return _HEADER.size + row_count * (4 * feature_count + 2)
+    return _HEADER.size + row_count * (4 * feature_count + 2) + _TRAILER.size
 
 
-def encode_rows(rows: LabelledRows) -> bytes:
+def encode_rows(rows: LabelledRows, schema: Schema | None = None) -> bytes:
     header = _HEADER.pack(_FORMAT_VERSION, rows.features.shape[1], len(rows))
     columns = (rows.features.astype("<f4"), rows.decision_types.astype(np.uint8), rows.labels.astype(np.uint8))
-    return header + b"".join(column.tobytes() for column in columns)
+    return header + b"".join(column.tobytes() for column in columns) + _TRAILER.pack(schema.identity if schema else 0)
 
 
-def decode_rows(data: bytes) -> LabelledRows:
-    """Return read-only views of `data`."""
+def decode_rows(data: bytes, schema: Schema | None = None) -> LabelledRows:
+    """Return read-only views of `data`. If `schema` is given, raise InputError for rows of another schema."""
     if len(data) < _HEADER.size:
         raise InputError(f"encoded rows have {len(data)} bytes; the header alone has {_HEADER.size}")
     version, feature_count, row_count = _HEADER.unpack_from(data)
-    if version != _FORMAT_VERSION:
+    if version == 1:
+        data += _TRAILER.pack(0)
+    elif version != _FORMAT_VERSION:
         raise InputError(f"encoded rows have format version {version}; expected {_FORMAT_VERSION}")
     expected_bytes = compute_encoded_rows_bytes(row_count, feature_count)
     if len(data) != expected_bytes:
         raise InputError(f"encoded rows have {len(data)} bytes; expected {expected_bytes}")
+    (identity,) = _TRAILER.unpack_from(data, -_TRAILER.size)
+    if schema is not None and not (
+        feature_count == schema.column_count and (identity == schema.identity if identity else schema.is_implicit)
+    ):
+        raise InputError(f"encoded rows have schema {identity:016x}; expected {schema.identity:016x}")
     features = np.frombuffer(data, np.float32, row_count * feature_count, _HEADER.size)
-    decision_types, labels = np.frombuffer(data, np.uint8, offset=_HEADER.size + features.nbytes).reshape(2, row_count)
+    offset = _HEADER.size + features.nbytes
+    decision_types, labels = np.frombuffer(data, np.uint8, 2 * row_count, offset).reshape(2, row_count)
     return LabelledRows(decision_types, features.reshape(row_count, feature_count), labels)

@@ -1,5 +1,6 @@
 """Conversions between a model, its blobs and its trainable vector."""
 
+import dataclasses
 import math
 import mmap
 from collections.abc import Collection, Iterator, Mapping, Sequence
@@ -11,6 +12,7 @@ from numpy.typing import NDArray
 
 from cellcascade.errors import InputError
 from cellcascade.model.format.allocation import allocate_bytes
+from cellcascade.model.schema import Schema, decode_schema, encode_schema
 from cellcascade.model.spec import Floats, Head, Model, ModelSpec, TensorSpec
 from cellcascade.pacing import iterate_paced
 from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
@@ -40,8 +42,21 @@ def build_model(
     return Model(decode_spec(encode_spec(spec)), tensors, graph)  # Decoding validates the spec.
 
 
+def replace_spec(model: Model, **changes: Any) -> Model:
+    """Return `model` with `changes` to the fields of its spec, in the current format version."""
+    return dataclasses.replace(model, spec=msgspec.structs.replace(model.spec, format_version=2, **changes))
+
+
+def attach_schema(model: Model, schema: Schema) -> Model:
+    schema = decode_schema(encode_schema(schema))  # Decoding validates the schema and normalizes its numbers.
+    return dataclasses.replace(replace_spec(model, schema=compute_blob_ref(encode_schema(schema))), schema=schema)
+
+
 def encode_spec(spec: ModelSpec) -> bytes:
-    return msgspec.msgpack.encode(spec)
+    fields = msgspec.structs.asdict(spec)
+    if spec.format_version == 1:  # Signed manifests hold the hashes of these specs.
+        del fields["schema"], fields["precision"], fields["device"]
+    return msgspec.msgpack.encode(fields)
 
 
 def decode_spec(data: bytes | memoryview) -> ModelSpec:
@@ -71,7 +86,8 @@ def assemble_model(spec: ModelSpec, blobs: Mapping[BlobRef, bytes | memoryview |
     tensors = {
         tensor.name: np.frombuffer(blobs[tensor.blob], tensor.dtype).reshape(tensor.shape) for tensor in spec.tensors
     }
-    return Model(spec, tensors, None if spec.graph is None else bytes(blobs[spec.graph]))
+    graph = None if spec.graph is None else bytes(blobs[spec.graph])
+    return Model(spec, tensors, graph, None if spec.schema is None else decode_schema(bytes(blobs[spec.schema])))
 
 
 def collect_blobs(model: Model) -> dict[BlobRef, memoryview]:
@@ -79,6 +95,8 @@ def collect_blobs(model: Model) -> dict[BlobRef, memoryview]:
     blobs = {tensor.blob: _view_bytes(model.tensors[tensor.name]) for tensor in model.spec.tensors}
     if model.spec.graph is not None and model.graph is not None:
         blobs[model.spec.graph] = memoryview(model.graph)
+    if model.spec.schema is not None and model.schema is not None:
+        blobs[model.spec.schema] = memoryview(encode_schema(model.schema))
     blobs[compute_spec_ref(model.spec)] = memoryview(encode_spec(model.spec))
     return blobs
 
@@ -118,7 +136,8 @@ def replace_trainable_vector(model: Model, vector: Floats) -> Model:
         _describe_tensor(tensor.name, views[tensor.name], trainable=True) if tensor.trainable else tensor
         for tensor in model.spec.tensors
     )
-    return Model(msgspec.structs.replace(model.spec, tensors=tensors), model.tensors | views, model.graph)
+    spec = msgspec.structs.replace(model.spec, tensors=tensors)
+    return dataclasses.replace(model, spec=spec, tensors=model.tensors | views)
 
 
 def _describe_tensor(name: str, array: NDArray[Any], trainable: bool) -> TensorSpec:

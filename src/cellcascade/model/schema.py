@@ -1,0 +1,164 @@
+"""The named inputs and classes of a generation, and their layout in a float32 row.
+
+A row holds the values of all inputs, in order and flattened in C order. A float32 value is one column. An integer is
+split into 24-bit limbs, least significant first, because float32 represents those exactly.
+"""
+
+import hashlib
+import itertools
+import math
+from collections.abc import Mapping, Sequence
+from functools import cached_property
+from typing import Annotated, Literal
+
+import msgspec
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from cellcascade.errors import InputError
+
+MAX_VALUE_COUNT = 1024
+MAX_CLASS_COUNT = 255
+MAX_FEATURE_MAGNITUDE = 1e9
+"""Larger features could overflow float32 inside a model."""
+IMPLICIT_INPUT_NAME = "features"
+LIMB_BITS = 24
+COLUMNS_PER_VALUE = {"float32": 1, "int32": 2, "int64": 3}
+
+InputType = Literal["float32", "int32", "int64"]
+Name = Annotated[str, msgspec.Meta(min_length=1, max_length=128)]
+
+
+class InputSpec(msgspec.Struct, frozen=True, omit_defaults=True):
+    name: Name
+    dtype: InputType
+    shape: tuple[Annotated[int, msgspec.Meta(ge=1)], ...]
+    """Without the row axis; () is one value per row."""
+    defaults: tuple[int | float, ...] = ()
+    """The defaults of the last len(defaults) values. A request must supply the other values."""
+    value_names: tuple[Name, ...] = ()
+    """Empty, or one name for each value."""
+
+    def __post_init__(self) -> None:
+        if len(self.defaults) > self.value_count or len(self.value_names) not in (0, self.value_count):
+            raise InputError(
+                f"input {self.name!r} has {self.value_count} values, "
+                f"but {len(self.defaults)} defaults and {len(self.value_names)} value names"
+            )
+        _check_unique(f"the value names of input {self.name!r}", self.value_names)
+        if self.defaults and not (np.abs(self.pack_values([self.defaults])) <= MAX_FEATURE_MAGNITUDE).all():
+            raise InputError(f"a default of input {self.name!r} is NaN or exceeds {MAX_FEATURE_MAGNITUDE:g}")
+
+    @property
+    def value_count(self) -> int:
+        return math.prod(self.shape)
+
+    @property
+    def column_count(self) -> int:
+        return self.value_count * COLUMNS_PER_VALUE[self.dtype]
+
+    def pack_values(self, values: ArrayLike) -> NDArray[np.float32]:
+        """Return the columns of `values`, whose first axis is the row. They may be the input's leading values only."""
+        array = np.asarray(values)
+        array = array.reshape(len(array), math.prod(array.shape[1:]))
+        if self.dtype == "float32":
+            with np.errstate(over="ignore"):
+                return array.astype(np.float32, copy=False)
+        if array.dtype.kind not in "iub" or (array.astype(self.dtype) != array).any():
+            raise InputError(f"input {self.name!r} needs integers that fit {self.dtype}; got {array.dtype} values")
+        limb_count = COLUMNS_PER_VALUE[self.dtype]
+        limbs = array.astype(np.int64)[:, :, np.newaxis] >> (LIMB_BITS * np.arange(limb_count))
+        limbs[:, :, :-1] &= (1 << LIMB_BITS) - 1
+        return limbs.astype(np.float32).reshape(len(array), array.shape[1] * limb_count)
+
+
+class OutputSpec(msgspec.Struct, frozen=True, omit_defaults=True):
+    name: Name
+    """The label of a decision type."""
+    class_names: Annotated[tuple[Name, ...], msgspec.Meta(min_length=2, max_length=MAX_CLASS_COUNT)]
+    action_costs: tuple[tuple[float, ...], ...] | None = None
+    """`action_costs[label][action]` is the cost of choosing `action` when `label` is the outcome."""
+
+    def __post_init__(self) -> None:
+        _check_unique(f"the class names of {self.name}", self.class_names)
+        class_count = len(self.class_names)
+        if self.action_costs is not None and (
+            [len(costs) for costs in self.action_costs] != [class_count] * class_count
+            or not (np.abs(self.action_costs) <= MAX_FEATURE_MAGNITUDE).all()
+        ):
+            raise InputError(f"the action costs of {self.name} must be {class_count} rows of {class_count} numbers")
+
+
+class Schema(msgspec.Struct, frozen=True, dict=True):
+    """Stored as a blob that both models of a generation name, so a site downloads it once."""
+
+    inputs: Annotated[tuple[InputSpec, ...], msgspec.Meta(min_length=1)]
+    outputs: tuple[OutputSpec, ...]
+    format_version: Literal[1] = 1
+
+    def __post_init__(self) -> None:
+        _check_unique("the input names", [item.name for item in self.inputs])
+        if (value_count := sum(item.value_count for item in self.inputs)) > MAX_VALUE_COUNT:
+            raise InputError(f"the inputs have {value_count:,} values per row; the limit is {MAX_VALUE_COUNT:,}")
+
+    @cached_property
+    def identity(self) -> int:
+        """A 64-bit hash of what a labelled row means. Defaults and action costs do not affect it."""
+        inputs = [(item.name, item.dtype, item.shape, item.value_names) for item in self.inputs]
+        outputs = [(item.name, item.class_names) for item in self.outputs]
+        return int.from_bytes(hashlib.sha256(msgspec.msgpack.encode((inputs, outputs))).digest()[:8])
+
+    @cached_property
+    def is_implicit(self) -> bool:
+        """Whether the schema names neither inputs nor classes."""
+        class_counts = {output.name: len(output.class_names) for output in self.outputs}
+        return self.identity == create_implicit_schema(self.inputs[0].value_count, class_counts).identity
+
+    @cached_property
+    def column_count(self) -> int:
+        return sum(item.column_count for item in self.inputs)
+
+    @cached_property
+    def column_slices(self) -> dict[str, slice]:
+        stops = itertools.accumulate(item.column_count for item in self.inputs)
+        return {item.name: slice(stop - item.column_count, stop) for item, stop in zip(self.inputs, stops, strict=True)}
+
+    @cached_property
+    def is_integer_column(self) -> NDArray[np.bool_]:
+        return np.concatenate([np.full(item.column_count, item.dtype != "float32") for item in self.inputs])
+
+    @cached_property
+    def default_row(self) -> NDArray[np.float32]:
+        """The default of each column, or NaN where a request must supply the value."""
+        row = np.full(self.column_count, np.nan, np.float32)
+        for item in self.inputs:
+            if item.defaults:
+                columns = item.pack_values([item.defaults])[0]
+                row[self.column_slices[item.name]][-len(columns) :] = columns
+        row.flags.writeable = False
+        return row
+
+    def get_output(self, name: str) -> OutputSpec:
+        return next(output for output in self.outputs if output.name == name)
+
+
+def create_implicit_schema(feature_count: int, class_counts: Mapping[str, int]) -> Schema:
+    """Return the schema of a generation that declares none: one float32 input, and classes named by their indices."""
+    outputs = tuple(OutputSpec(name, tuple(map(str, range(count)))) for name, count in class_counts.items())
+    return Schema((InputSpec(IMPLICIT_INPUT_NAME, "float32", (feature_count,)),), outputs)
+
+
+def encode_schema(schema: Schema) -> bytes:
+    return msgspec.msgpack.encode(schema)
+
+
+def decode_schema(data: bytes) -> Schema:
+    try:
+        return msgspec.msgpack.decode(data, type=Schema)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise InputError(f"invalid schema: {error}") from error
+
+
+def _check_unique(description: str, names: Sequence[str]) -> None:
+    if len(set(names)) != len(names):
+        raise InputError(f"{description} repeat {max(names, key=names.count)!r}")

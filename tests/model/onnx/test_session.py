@@ -1,6 +1,4 @@
 import os
-import subprocess
-import sys
 
 import numpy as np
 import psutil
@@ -8,9 +6,8 @@ import pytest
 from onnx import helper
 
 from cellcascade.model.format.tensors import TENSOR_DTYPES
-from cellcascade.model.onnx import c_api as onnx_c_api
-from cellcascade.model.onnx.c_api import OnnxRuntimeError
-from cellcascade.model.onnx.session import OnnxSession
+from cellcascade.model.onnx import session as onnx_session
+from cellcascade.model.onnx.session import OnnxRuntimeError, OnnxSession
 
 
 def create_session(constant, operator="Concat"):
@@ -51,18 +48,13 @@ def test_sessions_and_outputs_are_released():
 
 
 def test_tower_creates_a_session_at_a_lower_priority_than_its_caller(monkeypatch):
-    create_native_session, nice_values = onnx_c_api._create_session_from_array, [os.nice(0)]
+    create_native_session, nice_values = onnx_session._create_session, [os.nice(0)]
 
     def record_nice_value(*arguments):
         nice_values.append(os.nice(0))
         return create_native_session(*arguments)
 
-    monkeypatch.setattr(onnx_c_api, "_create_session_from_array", record_nice_value)
-    monkeypatch.setattr(onnx_c_api, "is_pacing_enabled", lambda: True)
+    monkeypatch.setattr(onnx_session, "_create_session", record_nice_value)
+    monkeypatch.setattr(onnx_session, "is_pacing_enabled", lambda: True)
     create_session(np.ones((2, 2), np.float32))
     assert nice_values == [os.nice(0), min(os.nice(0) + 10, 19)]
-
-
-def test_serving_and_training_do_not_import_the_module_that_holds_the_gil():
-    code = "import sys, cellcascade.model.onnx.training; assert 'onnxruntime' not in sys.modules"
-    subprocess.run([sys.executable, "-c", code], check=True)

@@ -54,14 +54,6 @@ def test_quantized_model_is_close_to_float32_and_independent_of_the_batch():
     np.testing.assert_allclose(single_row_logits, logits, rtol=1e-4, atol=1e-5)
 
 
-def test_small_tower_model_does_not_import_onnx():
-    program = """
-import sys
-import cellcascade.tower.deltas.training, cellcascade.delta.patch
-from cellcascade.model.serving.mlp import create_mlp
-from cellcascade.model.serving.runtime import load_runtime
-from cellcascade.model.spec import DecisionType, Head
-load_runtime(create_mlp((32, 256, 256), [Head(DecisionType.HANDOFF, 8)], seed=0))
-print([name for name in sys.modules if name.startswith("onnx")])
-"""
-    assert subprocess.check_output([sys.executable, "-c", program], text=True).strip() == "[]"
+def test_tower_imports_onnx_runtime_before_it_serves_because_the_import_holds_the_gil():
+    program = "import sys, cellcascade.tower.daemon; assert 'onnxruntime' in sys.modules"
+    subprocess.run([sys.executable, "-c", program], check=True)

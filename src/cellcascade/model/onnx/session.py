@@ -1,82 +1,110 @@
 """Runs a graph whose weights are stored apart from it in ONNX Runtime."""
 
-from collections.abc import Callable, Mapping
+import os
+from collections.abc import Mapping
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
+
+os.environ.setdefault("ORT_DISABLE_TELEMETRY", "1")  # ONNX Runtime reads it at import.
 
 import numpy as np
 import onnx
+import onnxruntime
 from numpy.typing import NDArray
 from onnx import helper, numpy_helper
 
-from cellcascade.model.onnx.c_api import NativeSession, OnnxRuntimeError
 from cellcascade.model.onnx.graph import FEATURES_NAME
 from cellcascade.model.spec import Floats, ModelSpec
+from cellcascade.pacing import is_pacing_enabled
 
 _MAX_INLINE_BYTES = 4096
-_MAX_COPIED_BYTES = 64 << 20
-_BUFFER_ROWS = 256
+_MAX_CALL_ROWS = 240
+"""The activations of more rows no longer fit the CPU cache. The matrix kernels take 12 rows at a time."""
+_LOADER_NICE_INCREMENT = 10
+_FATAL_LOG_SEVERITY = 4  # Errors are raised too, and stderr holds only JSON lines.
 
 
-class OnnxSession(NativeSession):
-    """A session of a graph and its tensors.
+class OnnxRuntimeError(RuntimeError):
+    """ONNX Runtime rejected a graph or an input. Its own exceptions have no common base class."""
 
-    ONNX Runtime copies and repacks constants, which makes small batches several times faster. The smallest tensors,
-    up to _MAX_COPIED_BYTES in total, are therefore constants. The others, and lookup tables, are inputs, which it
-    reads in place, so processes and generations share their memory maps.
+
+class OnnxSession:
+    """A session of a graph and its tensors on the CPU. Several threads may use it at once.
+
+    ONNX Runtime copies and repacks constants, which makes small batches several times faster. Embedding tables gain
+    nothing from that, so they are inputs, which it reads in place.
     """
 
-    def __init__(self, graph: onnx.ModelProto, tensors: Mapping[str, NDArray[Any]]) -> None:
+    def __init__(self, graph: onnx.ModelProto, tensors: Mapping[str, NDArray[Any]], thread_count: int = 1) -> None:
         """Take ownership of `graph`."""
-        shared_tensors = {}
+        self._tables = {}
         constants = {}  # Passed beside the graph, because serializing them would hold the GIL.
         table_names = {node.input[0] for node in graph.graph.node if node.op_type == "Gather"}
-        total_bytes = 0
-        for name, array in sorted(tensors.items(), key=lambda item: item[1].nbytes):
-            total_bytes += array.nbytes
+        for name, array in tensors.items():
             data_type = helper.np_dtype_to_tensor_dtype(array.dtype)
             if array.nbytes <= _MAX_INLINE_BYTES:
                 graph.graph.initializer.append(numpy_helper.from_array(array, name))
-            elif total_bytes <= _MAX_COPIED_BYTES and name not in table_names:
+            elif name in table_names:
+                graph.graph.input.append(helper.make_tensor_value_info(name, data_type, array.shape))
+                self._tables[name] = array
+            else:
                 placeholder = graph.graph.initializer.add(
                     name=name, data_type=data_type, dims=array.shape, data_location=onnx.TensorProto.EXTERNAL
                 )
                 placeholder.external_data.add(key="location", value="constants")
-                constants[name] = array
-            else:
-                graph.graph.input.append(helper.make_tensor_value_info(name, data_type, array.shape))
-                shared_tensors[name] = array
-        output_names = [output.name for output in graph.graph.output]
-        super().__init__(graph.SerializeToString(), constants, shared_tensors, output_names)
+                constants[name] = onnxruntime.OrtValue.ortvalue_from_numpy(np.ascontiguousarray(array))
+        options = onnxruntime.SessionOptions()
+        options.intra_op_num_threads = thread_count
+        options.log_severity_level = _FATAL_LOG_SEVERITY
+        options.enable_mem_pattern = False  # It would cache one allocation plan for each batch size.
+        options.add_session_config_entry("session.intra_op.allow_spinning", "0")
+        options.add_external_initializers(list(constants), list(constants.values()))
+        self._output_names = [output.name for output in graph.graph.output]
+        if is_pacing_enabled():  # Repacking the weights is one long call, so a tower makes it at a lower priority.
+            with ThreadPoolExecutor(1, initializer=os.nice, initargs=(_LOADER_NICE_INCREMENT,)) as executor:
+                self._session = executor.submit(_create_session, graph, options).result()
+        else:
+            self._session = _create_session(graph, options)
+
+    def compute_outputs(self, inputs: dict[str, NDArray[Any]]) -> list[NDArray[Any]]:
+        try:
+            outputs: list[NDArray[Any]] = self._session.run(self._output_names, inputs | self._tables)
+        except Exception as error:
+            raise OnnxRuntimeError(str(error)) from error
+        return outputs
+
+
+def _create_session(graph: onnx.ModelProto, options: Any) -> Any:
+    try:
+        return onnxruntime.InferenceSession(
+            graph.SerializeToString(), options, ["CPUExecutionProvider"], enable_fallback=False
+        )
+    except Exception as error:
+        raise OnnxRuntimeError(str(error)) from error
 
 
 class OnnxRuntime:
-    """The Runtime of a stored graph. It reuses its buffers, so only one thread may use it at a time."""
+    """The Runtime of a stored graph on the CPU."""
 
-    def __init__(self, spec: ModelSpec, graph: onnx.ModelProto, tensors: Mapping[str, NDArray[Any]]) -> None:
-        self._session = OnnxSession(graph, tensors)
+    def __init__(
+        self, spec: ModelSpec, graph: onnx.ModelProto, tensors: Mapping[str, NDArray[Any]], thread_count: int = 1
+    ) -> None:
+        self._session = OnnxSession(graph, tensors, thread_count)
         self._feature_count = spec.feature_count
-        self._features = np.empty((_BUFFER_ROWS, spec.feature_count), np.float32)
-        self._logits = np.empty((_BUFFER_ROWS, spec.logit_count), np.float32)
-        self._bindings_by_row_count: dict[int, tuple[Floats, Floats, Callable[[], None]]] = {}
+        self._logit_count = spec.logit_count
 
     def compute_logits(self, rows: Floats) -> Floats:
-        if (row_count := len(rows)) > _BUFFER_ROWS:
-            return self._compute_halves(rows)
-        features, logits, run_session = self._bindings_by_row_count.get(row_count) or self._bind_rows(row_count)
-        features[...] = rows[:, : self._feature_count]
+        if len(rows) > _MAX_CALL_ROWS:
+            return self._compute_slices(rows, _MAX_CALL_ROWS)
+        shape = (len(rows), self._logit_count)
         try:
-            run_session()
+            (logits,) = self._session.compute_outputs({FEATURES_NAME: rows[:, : self._feature_count]})
+            if logits.shape == shape:
+                return logits
         except OnnxRuntimeError:  # An operator rejected a value, such as an index. Only such rows fail.
-            if row_count > 1:
-                return self._compute_halves(rows)
-            logits.fill(np.nan)
-        return logits.copy()
+            pass
+        return self._compute_slices(rows, (len(rows) + 1) // 2) if len(rows) > 1 else np.full(shape, np.nan, np.float32)
 
-    def _compute_halves(self, rows: Floats) -> Floats:
-        return np.concatenate([self.compute_logits(half) for half in np.array_split(rows, 2)])
-
-    def _bind_rows(self, row_count: int) -> tuple[Floats, Floats, Callable[[], None]]:
-        features, logits = self._features[:row_count], self._logits[:row_count]
-        binding = features, logits, self._session.bind_buffers({FEATURES_NAME: features}, [logits])
-        self._bindings_by_row_count[row_count] = binding
-        return binding
+    def _compute_slices(self, rows: Floats, slice_rows: int) -> Floats:
+        starts = range(0, len(rows), slice_rows)
+        return np.concatenate([self.compute_logits(rows[start : start + slice_rows]) for start in starts])

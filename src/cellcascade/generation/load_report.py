@@ -1,0 +1,12 @@
+"""What a hub machine's workers found when they loaded a generation."""
+
+import msgspec
+
+
+class LoadReport(msgspec.Struct, frozen=True, array_like=True):
+    error: str | None = None
+    """Why the machine does not serve the generation."""
+    min_latency_ms: float = 0.0
+    """The measured duration of a model call with one row."""
+    rows_per_s: float = 0.0
+    """The measured rate of the model on all workers of the machine, in calls that meet the escalation deadline."""

@@ -1,0 +1,58 @@
+"""The measured duration of a model call, as a function of its row count."""
+
+import time
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+
+from cellcascade.model.spec import Floats
+
+HUB_CALL_S = 0.018
+"""The longest call of a busy hub worker. A row waits for the call in progress and then for its own, and about 36 of
+its 60 ms remain for both after a round trip of 10 ms."""
+
+_MAX_MEASURED_ROWS = 768
+_TIMED_CALL_COUNT = 3
+_MIN_ROW_S = 1e-8
+
+
+class ModelCost(NamedTuple):
+    fixed_s: float
+    """The part of a call that does not depend on its row count, mostly reading the weights."""
+    row_s: float
+
+    def predict_duration_s(self, row_count: int) -> float:
+        return self.fixed_s + self.row_s * row_count
+
+    def count_rows(self, duration_s: float) -> int:
+        """Return how many rows one call computes within `duration_s`."""
+        return max(int((duration_s - self.fixed_s) / self.row_s), 0)
+
+    def compute_hub_rows_per_s(self) -> float:
+        """Return the model's rate in calls that meet the escalation deadline, or 0 if one row takes too long."""
+        return self.count_rows(HUB_CALL_S) / HUB_CALL_S
+
+
+def measure_cost(
+    compute_logits: Callable[[Floats], Floats], feature_count: int, get_time_s: Callable[[], float] = time.thread_time
+) -> ModelCost:
+    """Fit a line through the durations of one row and of a large call.
+
+    The default clock excludes the time of other processes. A GPU or a thread pool needs `time.perf_counter`.
+    """
+    rows = np.random.default_rng(0).random((_MAX_MEASURED_ROWS, feature_count), np.float32)  # Valid as indices too.
+
+    def time_call(row_count: int) -> float:
+        durations_s = []
+        for _ in range(_TIMED_CALL_COUNT):  # The first call of each size allocates memory.
+            start_s = get_time_s()
+            compute_logits(rows[:row_count])
+            durations_s.append(get_time_s() - start_s)
+        return min(durations_s)
+
+    single_s, row_count = time_call(1), 12
+    while (batch_s := time_call(row_count)) < single_s + HUB_CALL_S / 4 and row_count < _MAX_MEASURED_ROWS:
+        row_count *= 4
+    row_s = max((batch_s - single_s) / (row_count - 1), _MIN_ROW_S)
+    return ModelCost(max(single_s - row_s, 0), row_s)

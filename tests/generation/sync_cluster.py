@@ -220,7 +220,7 @@ class SyncCluster:
             return switch_generation
 
         transport = RateLimitedTransport(node, TOWER_BYTES_PER_S, self.downloaded_bytes)
-        node.sync = TowerGenerationSync(node.context, transport, VERIFY_KEY, node.watermark, prepare_generation)
+        node.sync = TowerGenerationSync(node.context, transport, VERIFY_KEY, prepare_generation)
         await node.sync.run()
 
     def _check_event(self, event):

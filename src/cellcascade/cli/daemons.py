@@ -105,8 +105,7 @@ def _import_runner(role: Role, fleet: Fleet, options: argparse.Namespace) -> Nod
 
         preload_modules(fleet.learning)
         enable_pacing(len(options.id))
-        watermarks = options.watermark_directory or options.run_directory
-        return lambda context, credentials: run_tower(context, credentials, options.run_directory, watermarks)
+        return lambda context, credentials: run_tower(context, credentials, options.run_directory)
     if role == Role.HUB:
         from cellcascade.hub.daemon import run_hub
 

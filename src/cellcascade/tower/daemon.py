@@ -14,7 +14,6 @@ from cellcascade.model.spec import Model
 from cellcascade.model.training.update import DEFAULT_ONNX_TRAINER
 from cellcascade.node.context import NodeContext
 from cellcascade.node.process import run_components
-from cellcascade.storage.file_disk import FileDisk
 from cellcascade.telemetry.certificate_monitor import CertificateMonitor
 from cellcascade.telemetry.http_listener import HttpListener
 from cellcascade.telemetry.prometheus import create_metrics_handler
@@ -35,9 +34,7 @@ def preload_modules(settings: LearningSettings) -> None:
             pkgutil.resolve_name(settings.tower_trainer)
 
 
-async def run_tower(
-    context: NodeContext, credentials: Credentials, run_directory: Path, watermark_directory: Path
-) -> None:
+async def run_tower(context: NodeContext, credentials: Credentials, run_directory: Path) -> None:
     """Run until cancelled, then answer the requests in progress before the link closes."""
     link = TowerLink(context, credentials)
     sender = DeltaSender(context, link, lambda: sync.is_downloading())
@@ -53,8 +50,7 @@ async def run_tower(
 
         return switch_generation
 
-    watermark = FileDisk(watermark_directory / context.node_id)
-    sync = TowerGenerationSync(context, link, credentials.verify_key, watermark, prepare_generation)
+    sync = TowerGenerationSync(context, link, credentials.verify_key, prepare_generation)
     components = asyncio.create_task(
         run_components(
             context,

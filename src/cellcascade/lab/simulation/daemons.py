@@ -81,9 +81,7 @@ class SimulatedTower:
         self._checker = checker
         self._training_end_s = training_end_s
         self._loop = loop = node.network.loop
-        self._sync = TowerGenerationSync(
-            node.context, node, SIGNING_KEY.public_key(), node.watermark, self._prepare_generation
-        )
+        self._sync = TowerGenerationSync(node.context, node, SIGNING_KEY.public_key(), self._prepare_generation)
         self._sender = DeltaSender(node.context, node, self._sync.is_downloading)
         self._service = DecisionService(
             node.context, VirtualEscalationLink(node), Path(), lambda rows: None, lambda: int(loop.time() * 1e9)

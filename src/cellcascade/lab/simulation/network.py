@@ -110,6 +110,7 @@ class VirtualNode(Transport):
         node_id, loop = self.identity.node_id, self.network.loop
         log, random = EventLog(node_id, self._emit_event), Random(loop.random.getrandbits(64))
         self.context = NodeContext(node_id, self.network.fleet, self.disk, log, random, self.archive)
+        self.context.watermark = self.watermark
         self.router = Router()
         self.process = loop.create_process()
         self.process.spawn_task(self._run_daemon(self))

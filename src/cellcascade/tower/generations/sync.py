@@ -22,7 +22,6 @@ from cellcascade.model.spec import Model
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import FailureLog
 from cellcascade.storage.blob_store import BlobStore, MissingBlobError
-from cellcascade.storage.disk import Disk
 from cellcascade.tower.generations.state import TowerGenerationState
 
 PrepareGeneration = Callable[[Manifest, Model], Awaitable[Callable[[], None]]]
@@ -39,13 +38,11 @@ class TowerGenerationSync:
         context: NodeContext,
         transport: Transport,
         verify_key: Ed25519PublicKey,
-        watermark: Disk,
         prepare_generation: PrepareGeneration,
     ) -> None:
         self._context = context
         self._transport = transport
         self._verify_key = verify_key
-        self._watermark = watermark
         self._prepare_generation = prepare_generation
         self._blobs = BlobStore(context.disk)
         self._fetcher = ModelFetcher(context, self._blobs)
@@ -69,7 +66,7 @@ class TowerGenerationSync:
 
     async def _read_watermark(self) -> int | None:
         try:
-            data = await asyncio.to_thread(self._watermark.read_file, WATERMARK_FILE)
+            data = await asyncio.to_thread(self._context.watermark.read_file, WATERMARK_FILE)
             number = self._store.add_manifest(decode_signed(data)).number
         except SYNC_ERRORS as error:
             self._context.log.emit_event("watermark_unavailable", error=str(error))
@@ -177,7 +174,7 @@ class TowerGenerationSync:
             raise InputError(f"cannot load the tower model of generation {number}: {error}") from error
         if not is_restart:
             data = msgspec.msgpack.encode(self._store.signed_manifests[number])
-            await asyncio.to_thread(self._watermark.write_file, WATERMARK_FILE, data)
+            await asyncio.to_thread(self._context.watermark.write_file, WATERMARK_FILE, data)
         self._state.handle_activation(number)
         self._context.log.emit_event(
             "generation_activated",

@@ -98,7 +98,16 @@ class BenchProcesses:
 
     def _start_daemon(self, role: str, node_id: str, cores: Sequence[int]) -> subprocess.Popen[bytes]:
         plan = self._plan_directory
-        paths = ("--fleet", plan / "fleet.toml", "--credentials", plan / "credentials", "--data", plan.parent / "data")
+        paths = (
+            "--fleet",
+            plan / "fleet.toml",
+            "--credentials",
+            plan / "credentials",
+            "--data",
+            plan.parent / "data",
+            "--run-directory",
+            plan.parent / "run",
+        )
         return self._start_module("cellcascade", (role, "--id", node_id, *paths), cores)
 
     def _start_module(

@@ -1,8 +1,25 @@
 """The command tree."""
 
+from typing import Annotated
+
 import typer
 
+from cellcascade import __version__
 from cellcascade.cli import bench, bench_core, bench_learning, deployment, lab, models, plan, releases, simulate, status
+
+
+def _print_version(is_requested: bool) -> None:
+    if is_requested:
+        print(f"cellcascade {__version__}")
+        raise typer.Exit
+
+
+def _declare_options(
+    version: Annotated[
+        bool, typer.Option("--version", callback=_print_version, is_eager=True, help="Print the version and exit.")
+    ] = False,
+) -> None:
+    pass
 
 
 def create_app(daemon_help: dict[str, str]) -> typer.Typer:
@@ -12,6 +29,7 @@ def create_app(daemon_help: dict[str, str]) -> typer.Typer:
         add_completion=False,
         pretty_exceptions_enable=False,
     )
+    app.callback()(_declare_options)
     for name, text in daemon_help.items():
         # Listed for the help page only: `main` dispatches these commands before Typer is imported.
         app.add_typer(typer.Typer(), name=name, help=text, rich_help_panel="Daemons")

@@ -8,16 +8,21 @@ from typing import Any, Generic, TypeVar
 
 import msgspec
 
+from cellcascade import __version__
 from cellcascade.config.fleet import Role
 from cellcascade.errors import InputError
 
 RequestT = TypeVar("RequestT")
 ResponseT = TypeVar("ResponseT")
 
+MAX_LONG_POLL_S = 1.1
+
 
 class Priority(Enum):
     CONTROL = "control"
     """Small messages that use the link's control reserve."""
+    LONG_POLL = "long_poll"
+    """Like CONTROL, but the handler waits for news. On a tower link, it responds within MAX_LONG_POLL_S."""
     SYNC = "sync"
     """Bulk data that uses the budget that control messages and escalations leave."""
 
@@ -75,7 +80,14 @@ class Transport(ABC):
     ) -> ResponseT:
         """Call `method` on `peer_id`; raise UnreachableError after `timeout_s` without progress."""
         body = msgspec.msgpack.encode(request)
-        response = await self.send_request(peer_id, method.name, body, method.priority, timeout_s)
+        try:
+            response = await self.send_request(peer_id, method.name, body, method.priority, timeout_s)
+        except RejectedError as error:
+            if str(error).startswith("unknown method"):  # How version 0.1 reports a version mismatch.
+                raise RetryLaterError(
+                    f"version mismatch: {peer_id} is older than {__version__}, and has no method {method.name!r}"
+                ) from error
+            raise
         try:
             return msgspec.msgpack.decode(response, type=method.response_type)
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
@@ -97,7 +109,8 @@ class Router:
     async def dispatch_request(self, peer: Peer, name: str, body: bytes) -> bytes:
         """Return the encoded response, or raise RejectedError or RetryLaterError."""
         if name not in self._routes:
-            raise RejectedError(f"unknown method {name[:64]!r}")
+            # The request may be valid, and succeed after an upgrade, so the caller must not discard it.
+            raise RetryLaterError(f"version mismatch: the peer runs {__version__}, which has no method {name[:64]!r}")
         method, handler = self._routes[name]
         if peer.role not in method.caller_roles:
             raise RejectedError(f"{peer.node_id} has role {peer.role}, which may not call {name}")

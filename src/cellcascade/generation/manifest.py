@@ -40,7 +40,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     @property
     def content_hash(self) -> str:
         """Covers everything that determines a decision: both models and the gates."""
-        return hashlib.sha256(msgspec.msgpack.encode((self.tower.spec, self.hub.spec, self.gates))).hexdigest()
+        gates = [gate.list_hashed_fields() for gate in self.gates]
+        return hashlib.sha256(msgspec.msgpack.encode((self.tower.spec, self.hub.spec, gates))).hexdigest()
 
 
 class Release(msgspec.Struct, frozen=True, kw_only=True, array_like=True):

@@ -96,6 +96,13 @@ class Model:
         return self.schema or create_implicit_schema(row_feature_count, class_counts)
 
 
+class RowEncoding(msgspec.Struct, frozen=True, array_like=True):
+    """The fixed-point grid of each column, on which towers may send escalated rows."""
+
+    bit_count: Annotated[int, msgspec.Meta(ge=2, le=16)]
+    grids: bytes
+
+
 class Gate(msgspec.Struct, frozen=True, array_like=True):
     """A row escalates if the margin between its two highest calibrated tower probabilities is below `threshold`."""
 
@@ -103,6 +110,14 @@ class Gate(msgspec.Struct, frozen=True, array_like=True):
     threshold: float
     tower_temperature: float
     hub_temperature: float
+    row_encoding: RowEncoding | None = None
+
+    def list_hashed_fields(self) -> list[Any]:
+        """Return the fields without trailing defaults, so that a new field changes no existing content hash."""
+        values, fields = list(msgspec.structs.astuple(self)), msgspec.structs.fields(self)
+        while values[-1] == fields[len(values) - 1].default:
+            values.pop()
+        return values
 
 
 @dataclass(frozen=True)

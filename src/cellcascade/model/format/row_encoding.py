@@ -1,0 +1,188 @@
+"""Encodes the rows of an escalation request, exactly or on a generation's fixed-point grids.
+
+    exact body:    0 u8         | rows of (decision_type u8, features f32[])
+    compact body:  row_count u8 | rows of (decision_type u8, signed codes, packed) | escaped values f32[]
+
+A value outside its column's grid has the lowest code, and follows as float32. Floats are little-endian, and codes
+start with their highest bit.
+"""
+
+from collections.abc import Sequence
+from itertools import compress
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cellcascade.errors import InputError
+from cellcascade.model.spec import Floats, Gate, RowEncoding
+
+MAX_BODY_ROWS = 255
+BODY_HEADER_BYTES = 1
+
+_GRID_DTYPE = np.dtype([("exponent", "i1"), ("center", "<i2")])
+"""Code k stands for (center + k) * 2 ** (exponent / _EXPONENTS_PER_OCTAVE)."""
+_EXPONENTS_PER_OCTAVE = 4
+_MAX_CENTER = np.iinfo(np.int16).max
+_RANGE_QUANTILES = (0.001, 0.999)
+_EXACT_HEADER = b"\0"
+
+
+class RowCodec:
+    """The codec of one generation."""
+
+    def __init__(self, gates: Sequence[Gate], feature_count: int) -> None:
+        encodings = {gate.decision_type: gate.row_encoding for gate in gates if gate.row_encoding}
+        self.has_compact_encoding = bool(encodings)
+        self.bit_count = max((encoding.bit_count for encoding in encodings.values()), default=8)
+        self.exact_row_bytes = 1 + 4 * feature_count
+        self.compact_row_bytes = 1 + -(-self.bit_count * feature_count // 8)
+        """Each escaped value adds 4 bytes."""
+        self._feature_count = feature_count
+        self._escape_code = -(1 << self.bit_count - 1)
+        self._code_limit = np.array(-self._escape_code, np.float32)
+        self._steps = np.full((max(encodings, default=0) + 2, feature_count), np.nan, np.float32)
+        """Indexed by decision type. NaN escapes every value; the last row is for all higher types."""
+        self._centers = np.zeros_like(self._steps)
+        for decision_type, encoding in encodings.items():
+            if len(encoding.grids) != feature_count * _GRID_DTYPE.itemsize:
+                raise InputError(f"the row encoding of {decision_type.label} does not have {feature_count} columns")
+            grids = np.frombuffer(encoding.grids, _GRID_DTYPE)
+            self._steps[decision_type] = _compute_steps(grids["exponent"])
+            self._centers[decision_type] = grids["center"]
+
+    def encode_exact_rows(self, decision_types: NDArray[np.uint8], features: Floats) -> list[bytes]:
+        return _split_table(decision_types, np.ascontiguousarray(features).view(np.uint8))
+
+    def encode_compact_rows(self, decision_types: NDArray[np.uint8], features: Floats) -> list[bytes]:
+        """The length of each result is what the row adds to a body."""
+        codes = self._compute_codes(decision_types, features)
+        is_on_grid = np.abs(codes) < self._code_limit
+        if b"\0" not in is_on_grid.tobytes():
+            return _split_table(decision_types, self._pack_codes(codes))
+        indices = (~is_on_grid).ravel().nonzero()[0]
+        codes.put(indices, self._escape_code)
+        rows, values = _split_table(decision_types, self._pack_codes(codes)), features.take(indices)
+        for index, value in zip(indices.tolist(), values.view("V4").tolist(), strict=True):
+            rows[index // self._feature_count] += value
+        return rows
+
+    def join_rows(self, rows: Sequence[bytes], is_compact: bool) -> bytes:
+        """Return the body for at most MAX_BODY_ROWS encoded `rows`, which are all compact or all exact."""
+        if not is_compact:
+            return _EXACT_HEADER + b"".join(rows)
+        size = self.compact_row_bytes
+        return b"".join([bytes((len(rows),)), *[row[:size] for row in rows], *[row[size:] for row in rows]])
+
+    def decode_bodies(self, bodies: Sequence[bytes]) -> tuple[list[int], NDArray[np.uint8], Floats]:
+        """Return the row count of each body, and the decision types and features of all rows, in order.
+
+        A body of the wrong size has no rows. Escaped values that a body does not supply are NaN.
+        """
+        is_compact = [body >= b"\1" for body in bodies]
+        if not any(is_compact):
+            return self._decode_exact_bodies(bodies)
+        if all(is_compact):
+            return self._decode_compact_bodies(bodies)
+        body_mask = np.array(is_compact)
+        compact = self._decode_compact_bodies(list(compress(bodies, is_compact)))
+        exact = self._decode_exact_bodies(list(compress(bodies, (~body_mask).tolist())))
+        row_counts = _interleave_arrays(body_mask, np.array(compact[0]), np.array(exact[0]))
+        row_mask = body_mask.repeat(row_counts)
+        decision_types = _interleave_arrays(row_mask, compact[1], exact[1])
+        return row_counts.tolist(), decision_types, _interleave_arrays(row_mask, compact[2], exact[2])
+
+    def round_features(self, decision_types: NDArray[np.uint8], features: Floats) -> Floats:
+        """Return what a hub decodes from the compact rows of `features`, bit for bit."""
+        codes = self._compute_codes(decision_types, features)
+        return np.where(np.abs(codes) < self._code_limit, self._compute_values(decision_types, codes), features)
+
+    def _compute_codes(self, decision_types: NDArray[np.uint8], features: Floats) -> Floats:
+        codes: Floats = self._steps.take(decision_types, 0, mode="clip")
+        np.rint(np.divide(features, codes, codes), codes)
+        codes -= self._centers.take(decision_types, 0, mode="clip")
+        return codes
+
+    def _compute_values(self, decision_types: NDArray[np.uint8], codes: NDArray[Any]) -> Floats:
+        values: Floats = self._centers.take(decision_types, 0, mode="clip")
+        values += codes
+        values *= self._steps.take(decision_types, 0, mode="clip")
+        return values
+
+    def _decode_exact_bodies(self, bodies: Sequence[bytes]) -> tuple[list[int], NDArray[np.uint8], Floats]:
+        size = self.exact_row_bytes
+        row_counts = [len(body) // size if len(body) % size == BODY_HEADER_BYTES else 0 for body in bodies]
+        table = np.frombuffer(b"".join([body[1:] for body in compress(bodies, row_counts)]), np.uint8).reshape(-1, size)
+        return row_counts, table[:, 0], table[:, 1:].copy().view(np.float32)
+
+    def _decode_compact_bodies(self, bodies: Sequence[bytes]) -> tuple[list[int], NDArray[np.uint8], Floats]:
+        size = self.compact_row_bytes
+        row_counts, tables, tails = [], [], []
+        for body in bodies:
+            stop = BODY_HEADER_BYTES + body[0] * size
+            if len(body) < stop or (len(body) - stop) % 4:
+                body = _EXACT_HEADER
+            row_counts.append(body[0])
+            tables.append(body[1:stop])
+            tails.append(body[stop:])
+        table = np.frombuffer(b"".join(tables), np.uint8).reshape(-1, size)
+        codes = self._unpack_codes(table[:, 1:])
+        features = self._compute_values(table[:, 0], codes)
+        indices = (codes == self._escape_code).ravel().nonzero()[0]
+        if len(indices):
+            body_indices = np.arange(len(bodies)).repeat(row_counts).take(indices // self._feature_count)
+            tail_sizes = (4 * np.bincount(body_indices, minlength=len(bodies))).tolist()
+            if tail_sizes != list(map(len, tails)):  # Four 0xFF bytes are a NaN.
+                pairs = zip(tails, tail_sizes, strict=True)
+                tails = [tail if len(tail) == tail_size else b"\xff" * tail_size for tail, tail_size in pairs]
+            features.put(indices, np.frombuffer(b"".join(tails), np.float32))
+        return row_counts, table[:, 0], features
+
+    def _pack_codes(self, codes: Floats) -> NDArray[np.uint8]:
+        if self.bit_count == 8:
+            return codes.astype(np.int8).view(np.uint8)
+        bits = np.unpackbits(codes.astype(">i2").view(np.uint8)).reshape(-1, 16)[:, -self.bit_count :]
+        return np.packbits(bits.reshape(len(codes), self._feature_count * self.bit_count), axis=1)
+
+    def _unpack_codes(self, packed: NDArray[np.uint8]) -> NDArray[Any]:
+        if self.bit_count == 8:
+            return packed.view(np.int8)
+        # Each code lies within the 32-bit word that starts at its first byte.
+        padded = np.zeros((len(packed) + 1, packed.shape[1] + 3), np.uint8)
+        padded[:-1, :-3] = packed
+        words: NDArray[np.int32] = np.ndarray(packed.shape, ">i4", padded, strides=(padded.shape[1], 1))
+        bit_offsets = np.arange(self._feature_count, dtype=np.int32) * self.bit_count
+        codes: NDArray[np.int32] = words.take(bit_offsets >> 3, axis=1) << (bit_offsets & 7) >> (32 - self.bit_count)
+        return codes.astype(np.int16)
+
+
+def fit_row_encoding(features: Floats, bit_count: int) -> RowEncoding:
+    """Return grids that span nearly all of `features`, which are finite. A column of integers is never rounded."""
+    low, high = np.quantile(features.astype(np.float64), _RANGE_QUANTILES, axis=0)
+    code_count = (1 << bit_count) - 2
+    is_integer = (features == np.rint(features)).all(axis=0)
+    middles = np.where(is_integer & (high - low > code_count), np.median(features, axis=0), (low + high) / 2)
+    steps = np.maximum((high - low) / code_count, np.abs(middles) / _MAX_CENTER)
+    octaves = np.log2(np.maximum(steps, 2.0**-31))
+    octaves = np.where(is_integer, np.minimum(np.ceil(octaves), 0), octaves)
+    exponents = np.ceil(octaves * _EXPONENTS_PER_OCTAVE).clip(max=np.iinfo(np.int8).max)
+    grids = np.empty(features.shape[1], _GRID_DTYPE)
+    grids["exponent"] = exponents
+    grids["center"] = np.rint(middles / _compute_steps(exponents)).clip(-_MAX_CENTER, _MAX_CENTER)
+    return RowEncoding(bit_count, grids.tobytes())
+
+
+def _compute_steps(exponents: NDArray[Any]) -> Floats:
+    return np.asarray(2 ** (exponents / _EXPONENTS_PER_OCTAVE), np.float32)
+
+
+def _split_table(decision_types: NDArray[np.uint8], columns: NDArray[np.uint8]) -> list[bytes]:
+    table = np.concatenate((decision_types[:, np.newaxis], columns), 1)
+    rows: list[bytes] = table.ravel().view((np.void, table.shape[1])).tolist()
+    return rows
+
+
+def _interleave_arrays(mask: NDArray[np.bool_], selected: NDArray[Any], others: NDArray[Any]) -> NDArray[Any]:
+    result = np.empty((len(mask), *selected.shape[1:]), selected.dtype)
+    result[mask], result[~mask] = selected, others
+    return result

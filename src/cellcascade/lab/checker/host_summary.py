@@ -11,11 +11,12 @@ import zstandard
 from cellcascade.config.fleet import Fleet, load_fleet
 from cellcascade.lab.checker.decisions import Counts, Sample, TowerHistory, read_records
 from cellcascade.lab.checker.events import Event, EventIndex, read_events, read_faults, read_json_lines
+from cellcascade.lab.checker.host_usage import measure_host_usage
 from cellcascade.lab.checker.links import LinkChecker
 from cellcascade.lab.checker.observer import Observation
 from cellcascade.lab.checker.violations import Violations
 from cellcascade.lab.history import TRAFFIC_DTYPE, HostInfo, RunInfo
-from cellcascade.lab.report.fields import FaultRow, TowerRow
+from cellcascade.lab.report.fields import FaultRow, HostRow, HostUsage, TowerRow
 from cellcascade.lab.scenario.expectation import ALL_TOWERS, EXPECTATIONS_NAME, ResolvedExpectation
 
 SUMMARY_NAME = "summary.v1.msgpack.zst"
@@ -37,6 +38,15 @@ class HostSummary(msgspec.Struct):
     link_ratios: dict[str, list[float]] = {}
     shared_traffic: dict[str, bytes] = {}
     """TRAFFIC_DTYPE records, timed from the start of the load, of the links that other hosts may also use."""
+    usage: HostUsage | None = None
+
+    def build_row(self) -> HostRow:
+        low_confidence_count, on_time_count = (
+            sum(self.counts.get(name, [])) for name in ("connected_low_confidence", "connected_on_time")
+        )
+        return HostRow(
+            len(self.towers), low_confidence_count, on_time_count, self.violations.counts["deadline"], self.usage
+        )
 
 
 def summarize_host(history_directory: Path, host_index: int) -> HostSummary:
@@ -48,6 +58,7 @@ def summarize_host(history_directory: Path, host_index: int) -> HostSummary:
         [event for event in read_events(directory, host.start_ns) if event.monotonic_ns <= host.end_ns],
         read_faults(directory, host.start_ns),
         read_json_lines(directory / "observations.jsonl", Observation),
+        usage=measure_host_usage(directory, host),
     )
     _add_decisions(summary, directory, load_run_info(history_directory), load_expectations(history_directory))
     _add_traffic(summary, directory, load_fleet(history_directory / "fleet.toml"))

@@ -91,6 +91,7 @@ def build_report(history: History) -> Report:
         generations=rows,
         faults=history.index.faults,
         towers=towers,
+        hosts=[summary.build_row() for summary in history.summaries],
         timeline=figures.build_timeline(link_ratios),
     )
 

@@ -15,6 +15,7 @@ from cellcascade.lab.cluster.placement import set_idle_priority
 from cellcascade.lab.cluster.progress import ProgressDisplay
 from cellcascade.lab.cluster.resources import ResourceMeter, sample_resources, sum_cpu_seconds
 from cellcascade.lab.cluster.shard import Shard
+from cellcascade.lab.cluster.steal_time import record_steal_time
 from cellcascade.lab.faults.actions import perform_actions, publish_first_generation
 from cellcascade.lab.faults.effects import sleep_until
 from cellcascade.lab.faults.injector import FaultInjector
@@ -100,6 +101,8 @@ class Agent:
                 shard.send_message(start_ns)
                 tasks.create_task(self._read_load_progress(shard))
             tasks.create_task(self._injector.inject_faults(start_s))
+            directory, cpus = self._host.paths.host_history, self._host.cpus
+            tasks.create_task(record_steal_time(directory, cpus, start_s, self._scenario.duration_s))
             if self._is_operator:
                 tasks.create_task(perform_actions(self._host, start_s))
             return await asyncio.gather(self._measure_cpu(Role.HUB, start_s), self._measure_cpu(Role.TOWER, start_s))

@@ -128,7 +128,7 @@ class Daemon:
         options = {"fleet": paths.history / "fleet.toml", "data": paths.data, "credentials": paths.plan / "credentials"}
         if self.plan.role is not Role.HUB:
             options["archive"] = paths.host_history / "archive"
-        options |= {"run-directory": paths.sockets, "watermark-directory": paths.data / "watermarks"}
+        options |= {"run-directory": paths.sockets, "watermark-directory": paths.watermarks}
         command = [sys.executable, "-m", "cellcascade", self.plan.role.value]
         for name, value in [*options.items(), *(("id", node_id) for node_id in self.plan.node_ids)]:
             command += [f"--{name}", str(value)]

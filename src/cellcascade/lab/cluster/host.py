@@ -35,6 +35,7 @@ HUB_WEIGHT = 2
 @dataclass(frozen=True)
 class Host(HostServices):
     plan: Plan
+    cpus: set[int]
     relays: list[Shard]
     load_shards: list[Shard]
     tracker: EventTracker
@@ -61,7 +62,8 @@ async def open_host(plan: Plan, paths: HostPaths, cleanup: Cleanup) -> AsyncIter
 
     async with AsyncExitStack() as stack:
         cpus = os.sched_getaffinity(0)
-        stack.enter_context(poll_idle_cpus(cpus if plan.scenario.quotas.poll_idle_cpus else (), cleanup))
+        if plan.scenario.quotas.poll_idle_cpus and (tower_ids or machine_ids):
+            stack.enter_context(poll_idle_cpus(cpus, cleanup))
         reserved_cpus = assign_reserved_cpus(plan, paths.host_index, sort_cpus(cpus))
         stack.enter_context(restrict_affinity(cpus.difference(*reserved_cpus.values())))
         appender = stack.enter_context(closing(FileAppender()))
@@ -101,6 +103,7 @@ async def open_host(plan: Plan, paths: HostPaths, cleanup: Cleanup) -> AsyncIter
             reserved_cpus=reserved_cpus,
             errors=[],
             plan=plan,
+            cpus=cpus,
             relays=relays,
             load_shards=load_shards,
             tracker=tracker,

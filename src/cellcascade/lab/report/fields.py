@@ -65,12 +65,33 @@ class TowerRow(msgspec.Struct):
     on_time_count: int
 
 
+class HostUsage(msgspec.Struct):
+    cpu_count: int
+    peak_busy_share: float
+    """The highest CPU use of the daemons, relays and load processes, as a share of `cpu_count`."""
+    steal_share: float
+    stalls: list[tuple[float, float]]
+    """The end of each of the worst 250 ms intervals, and the milliseconds that the hypervisor took from one CPU."""
+
+
+class HostRow(msgspec.Struct):
+    """One machine of the run. The decision counts leave out stopped and partitioned towers."""
+
+    tower_count: int
+    low_confidence_count: int
+    on_time_count: int
+    deadline_violation_count: int
+    usage: HostUsage | None
+
+
 class Timeline(msgspec.Struct):
     """One value per second of load."""
 
     decision_count: list[int]
     low_confidence_count: list[int]
     on_time_count: list[int]
+    fallback_count: list[int]
+    unavailable_count: list[int]
     accuracy: list[float | None]
     local_p999_ms: list[float | None]
     escalated_p999_ms: list[float | None]
@@ -129,6 +150,7 @@ class Report(msgspec.Struct, kw_only=True):
     generations: list[GenerationRow]
     faults: list[FaultRow]
     towers: list[TowerRow]
+    hosts: list[HostRow]
     timeline: Timeline
 
     @property

@@ -5,8 +5,8 @@ from html import escape
 
 import msgspec
 
-from cellcascade.lab.report.fields import Report, TowerRow
-from cellcascade.lab.report.svg_chart import Series, render_chart
+from cellcascade.lab.report.fields import FaultRow, Report, TowerRow
+from cellcascade.lab.report.svg_chart import Series, render_chart, render_fault_chart
 
 LISTED_TOWER_COUNT = 10
 LISTED_ITEM_COUNT = 4
@@ -15,9 +15,12 @@ STYLE = """
 body { max-width: 1000px; margin: 24px auto; padding: 0 16px; color: #18212e; font: 14px/1.4 system-ui, sans-serif; }
 table { width: 100%; border-collapse: collapse; font-variant-numeric: tabular-nums; }
 th, td { padding: 3px 14px 3px 0; border-bottom: 1px solid #dce1e8; text-align: left; vertical-align: top; }
-td:first-child { white-space: nowrap; }
-td:nth-child(2) { min-width: 7em; }
-td:last-child { overflow-wrap: anywhere; }
+td:last-child { min-width: 4em; overflow-wrap: break-word; }
+section { overflow-x: auto; }
+figure { margin: 0 0 14px; }
+figcaption span { margin-left: 10px; white-space: nowrap; }
+figure > svg { width: calc(100% - 94px); margin-left: 74px; font-size: 12px; }
+svg { overflow: visible; }
 .passed { color: #1c7c70; }
 .failed { color: #d63a3a; }
 """
@@ -37,12 +40,14 @@ def render_report(report: Report, summary: Mapping[str, str]) -> str:
         "Generations": _render_records(report.generations),
         "Faults and operator actions": _render_records(report.faults),
         "Towers with the lowest on-time share": _render_records(worst_towers),
+        "Machines, with their connected towers": _render_hosts(report),
     }
     name = escape(report.scenario_name)
     return (
         f'<!doctype html>\n<html lang="en">\n<meta charset="utf-8">\n<title>{name}: {verdict}</title>\n'
+        '<meta name="viewport" content="width=device-width, initial-scale=1">\n'
         f'<style>{STYLE}</style>\n<h1>{name}: <span class="{verdict}">{verdict}</span></h1>\n'
-    ) + "".join(f"<h2>{title}</h2>\n{content}\n" for title, content in sections.items() if content)
+    ) + "".join(f"<h2>{title}</h2>\n<section>{content}</section>\n" for title, content in sections.items() if content)
 
 
 def _render_charts(report: Report) -> list[str]:
@@ -50,19 +55,42 @@ def _render_charts(report: Report) -> list[str]:
     counts = zip(timeline.on_time_count, timeline.low_confidence_count, strict=True)
     on_time_percent = _convert_to_percent([on_time / total if total else None for on_time, total in counts])
     budget_percent = {name: _convert_to_percent(ratios) for name, ratios in timeline.link_budget_ratio.items()}
-    charts: list[tuple[str, Mapping[str, Series], Sequence[float]]] = [
-        ("On-time escalations, %", {"all towers": on_time_percent}, (99.0, 100)),
-        ("Latency p99.9, ms", {"local": timeline.local_p999_ms, "escalated": timeline.escalated_p999_ms}, (0, 20, 60)),
-        ("Budget use of the fullest link over 10 s, %", budget_percent, (0, 100)),
-        ("Generation in use", {"newest": timeline.max_generation, "oldest": timeline.min_generation}, ()),
-        (
-            "Decisions per second",
-            {"all": timeline.decision_count, "low confidence": timeline.low_confidence_count},
-            (0,),
-        ),
-        ("Accuracy, %", {"cascade": _convert_to_percent(timeline.accuracy)}, ()),
+    latencies_ms = {"local": timeline.local_p999_ms, "escalated": timeline.escalated_p999_ms}
+    misses = {"fallbacks": timeline.fallback_count, "unanswered": timeline.unavailable_count}
+    decisions = {"all": timeline.decision_count, "low confidence": timeline.low_confidence_count}
+    charts: list[tuple[str, Mapping[str, Series], Mapping[float, str]]] = [
+        ("On-time escalations, %", {"all towers": on_time_percent}, {99.0: "", 100: ""}),
+        ("Requests per second without a normal answer", misses, {0: ""}),
+        ("Latency p99.9, ms", latencies_ms, {0: "", 20: "local deadline", 60: "escalated deadline"}),
+        ("Budget use of the fullest link over 10 s, %", budget_percent, {0: "", 100: "budget"}),
+        ("Generation in use", {"newest": timeline.max_generation, "oldest": timeline.min_generation}, {}),
+        ("Decisions per second", decisions, {0: ""}),
+        ("Accuracy, %", {"cascade": _convert_to_percent(timeline.accuracy)}, {}),
     ]
-    return [render_chart(title, series, report.faults, limits) for title, series, limits in charts]
+    faults = report.faults + [FaultRow("drift", [], item.time_s, item.time_s, "") for item in report.drift_recovery]
+    events = [fault for fault in faults if fault.kind in ("drift", "publish", "rollback")]
+    figures = [render_chart(title, series, limits, events) for title, series, limits in charts]
+    if faults:
+        figures.insert(1, render_fault_chart("Faults and events", faults, len(timeline.decision_count)))
+    return figures
+
+
+def _render_hosts(report: Report) -> str:
+    columns = ("host", "towers", "on time, %", "deadline violations", "peak CPU, %", "steal time, %", "stalls")
+    rows = [
+        (
+            index,
+            host.tower_count,
+            100 * host.on_time_count / host.low_confidence_count if host.low_confidence_count else None,
+            host.deadline_violation_count,
+            round(100 * usage.peak_busy_share),
+            100 * usage.steal_share,
+            [f"{stall_ms:g} ms at {time_s:.1f} s" for time_s, stall_ms in usage.stalls],
+        )
+        for index, host in enumerate(report.hosts)
+        if (usage := host.usage)
+    ]
+    return _render_table(columns, rows)
 
 
 def _convert_to_percent(shares: Series) -> Series:
@@ -88,6 +116,8 @@ def _format_value(value: object) -> str:
     if isinstance(value, list):
         omitted_count = len(value) - LISTED_ITEM_COUNT
         return "; ".join(value[:LISTED_ITEM_COUNT]) + (f" and {omitted_count:,} more" if omitted_count > 0 else "")
+    if isinstance(value, bool):
+        return "yes" if value else "no"
     if isinstance(value, int | float):
-        return f"{round(value, 3):,}"
+        return f"{round(value, 5 if abs(value) < 1 else 3):,}"
     return "-" if value is None else str(value)

@@ -39,6 +39,12 @@ def format_summary(report: Report) -> dict[str, str]:
         f"{report.deltas_refused:,} refused",
         "Log loss": _format_pair(report.log_loss.tower_only, report.log_loss.cascade),
     }
+    if usages := [host.usage for host in report.hosts if host.usage]:
+        lines["Busiest machine"] = (
+            f"{max(usage.peak_busy_share for usage in usages):.0%} of its CPUs at peak; "
+            f"steal time up to {max(usage.steal_share for usage in usages):.2%}, "
+            f"longest stall {max((stall_ms for usage in usages for _, stall_ms in usage.stalls), default=0):g} ms"
+        )
     for name, quality in report.quality.items():
         lines[f"PR-AUC, {name}"] = _format_pair(quality.tower_only_pr_auc, quality.cascade_pr_auc)
     for drift in report.drift_recovery:

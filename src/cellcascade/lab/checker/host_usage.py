@@ -1,0 +1,36 @@
+"""How busy a host was, and how much CPU time its hypervisor took."""
+
+from collections import defaultdict
+from pathlib import Path
+
+import numpy as np
+
+from cellcascade.lab.checker.events import read_json_lines
+from cellcascade.lab.cluster.steal_time import STEAL_TIME_NAME, StealSample
+from cellcascade.lab.history import HostInfo, ResourceSample
+from cellcascade.lab.report.fields import HostUsage
+
+MIN_STALL_MS = 20
+"""One tick of steal time can be the sum of many short delays. Two in one sample are at least 10 ms in 250."""
+MAX_LISTED_STALLS = 50
+
+
+def measure_host_usage(directory: Path, host: HostInfo) -> HostUsage | None:
+    """Return None for a history without steal time samples."""
+    if not (steal_samples := read_json_lines(directory / STEAL_TIME_NAME, StealSample)):
+        return None
+    cpu_seconds_by_process = defaultdict(list)
+    for sample in read_json_lines(directory / "resources.jsonl", ResourceSample):
+        cpu_seconds_by_process[sample.process].append((sample.time_ns, sample.cpu_seconds))
+    times_ns = np.arange(host.start_ns, host.load_end_ns + 1, 10**9)
+    cpu_seconds = np.zeros(len(times_ns))
+    for points in map(np.array, cpu_seconds_by_process.values()):
+        cpu_seconds += np.interp(times_ns, points[:, 0], points[:, 1])
+    cpu_count = steal_samples[0].cpu_count
+    stalls = sorted((item for item in steal_samples if item.max_ms >= MIN_STALL_MS), key=lambda item: -item.max_ms)
+    return HostUsage(
+        cpu_count=cpu_count,
+        peak_busy_share=float(np.diff(cpu_seconds).max(initial=0)) / cpu_count,
+        steal_share=sum(item.mean_ms for item in steal_samples) / 1000 / steal_samples[-1].time_s,
+        stalls=sorted((item.time_s, item.max_ms) for item in stalls[:MAX_LISTED_STALLS]),
+    )

@@ -1,6 +1,7 @@
 """The `lab` and `demo` commands."""
 
 import os
+import shutil
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -39,7 +40,7 @@ def run_lab(
     overrides: OverridesOption = None,
     keep_data: Annotated[bool, typer.Option("--keep-data", help="Keep the nodes' disks in OUTPUT/data.")] = False,
 ) -> None:
-    """Run a scenario on this machine and check it. Exits with 1 on any violation."""
+    """Run a scenario on this machine and check it. Exits with 1 on a violation or a missed target."""
     from cellcascade.lab.runner import run_scenario
     from cellcascade.lab.scenario.file import load_scenario
 
@@ -51,7 +52,7 @@ def run_lab(
 
 @lab_app.command("check")
 def check_history(directory: Annotated[Path, typer.Argument(help="Output directory of a run.")]) -> None:
-    """Check a run's history and write report.json and report.html. Exits with 1 on any violation."""
+    """Check a run again, and write its reports. Exits with 1 on a violation or a missed target."""
     from cellcascade.lab.checker.run import check_run
     from cellcascade.lab.report.text import print_report
 
@@ -115,7 +116,11 @@ def run_host(
 def run_demo(output_directory: OutputOption = Path("demo-output")) -> None:
     """Run a small fleet on this machine: decisions, drift, learning, and a check of every promise."""
     is_small_machine = len(os.sched_getaffinity(0)) < DEMO_FULL_SIZE_CORES
-    run_lab(DEMO_SCENARIO, output_directory, overrides=SMALL_DEMO_OVERRIDES if is_small_machine else [])
+    overrides = list(SMALL_DEMO_OVERRIDES) if is_small_machine else []
+    if not shutil.which("etcd"):
+        typer.echo("etcd is not on PATH, so the demo uses one core site with the embedded store.", err=True)
+        overrides.append("topology.replicated_core=false")
+    run_lab(DEMO_SCENARIO, output_directory, overrides=overrides)
 
 
 def _list_overrides(overrides: list[str] | None, seed: int | None) -> list[str]:

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import msgspec
 
+from cellcascade.config.fleet import Role
 from cellcascade.errors import InputError, get_first_error
 from cellcascade.lab.checker.host_summary import SUMMARY_NAME, summarize_host
 from cellcascade.lab.cluster.agent import Agent
@@ -66,6 +67,8 @@ def _run_host(
     traces_directory: Path | None,
     keep_data: bool,
 ) -> None:
+    if plan.scenario.topology.replicated_core and plan.list_nodes(host_index, Role.CORE) and not shutil.which("etcd"):
+        raise InputError("topology.replicated_core needs etcd on PATH; install it, or set that key to false")
     with closing(Cleanup()) as cleanup:
         # The path of a Unix socket has at most 107 bytes, which the output directory may exceed.
         socket_directory = Path(tempfile.mkdtemp(prefix="cellcascade-"))

@@ -44,6 +44,7 @@ def _compute_figures(
         "release_count": len(released) - rollback_count,
         "rollback_count": rollback_count,
         "rollout_seconds": find_longest_rollout_s(released, is_rollback=False),
+        "delivery_seconds": max(filter(None, (row.delivery_seconds for row in released)), default=None),
         "rollback_seconds": find_longest_rollout_s(released, is_rollback=True),
         "rejected_tower_share": max((row.tower_share for row in committed if row.released_s is None), default=0),
         "deltas_folded": sum(delta_id.partition(".")[0] in item.tower_ids for delta_id in folded_ids),

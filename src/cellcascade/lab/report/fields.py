@@ -43,6 +43,13 @@ class GenerationRow(msgspec.Struct):
     committed_s: float | None = None
     """Towers may start their download from this time, during the generation's trial."""
 
+    @property
+    def delivery_seconds(self) -> float | None:
+        """From the commit until the last connected tower ran it, which includes the trial."""
+        if self.committed_s is None or self.released_s is None or self.rollout_seconds is None:
+            return None
+        return self.released_s + self.rollout_seconds - self.committed_s
+
 
 class ExpectationRow(msgspec.Struct):
     description: str

@@ -21,6 +21,7 @@ Figure = Literal[
     "release_count",
     "rollback_count",
     "rollout_seconds",
+    "delivery_seconds",
     "rollback_seconds",
     "rejected_tower_share",
     "deltas_folded",

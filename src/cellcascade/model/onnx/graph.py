@@ -6,6 +6,7 @@ A stored graph has the input FEATURES_NAME and the output LOGITS_NAME, and refer
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
+import numpy as np
 import onnx
 from numpy.typing import NDArray
 from onnx import helper, numpy_helper
@@ -17,6 +18,40 @@ FEATURES_NAME = "cellcascade/features"
 LOGITS_NAME = "cellcascade/logits"
 
 _MAX_EMBEDDED_INTEGER_COUNT = 1024
+
+
+class NodeList(list[onnx.NodeProto]):
+    """Nodes under construction. The names of their outputs start with `scope`."""
+
+    def __init__(self, scope: str, opset_version: int) -> None:
+        self._scope = scope
+        self._opset_version = opset_version
+
+    def add_node(self, operator: str, *inputs: str | NDArray[Any], **attributes: Any) -> str:
+        """Add a node whose `inputs` are names or small constants, and return the name of its output."""
+        names = [
+            value if isinstance(value, str) else self.add_node("Constant", value=numpy_helper.from_array(value))
+            for value in inputs
+        ]
+        self.append(helper.make_node(operator, names, [output := f"{self._scope}/{len(self)}"], **attributes))
+        return output
+
+    def add_column_slice(self, name: str, start: int, stop: int) -> str:
+        return self.add_node("Slice", name, np.array([start]), np.array([stop]), np.array([1]))
+
+    def add_row_maximum(self, name: str) -> str:
+        if self._opset_version < 18:
+            return self.add_node("ReduceMax", name, axes=[-1])
+        return self.add_node("ReduceMax", name, np.array([-1]))
+
+
+def get_opset_version(proto: onnx.ModelProto) -> int:
+    """Return the version of the standard operator set, or 0 if `proto` does not import it."""
+    return max((int(opset.version) for opset in proto.opset_import if opset.domain in ("", "ai.onnx")), default=0)
+
+
+def get_attributes(node: onnx.NodeProto) -> dict[str, Any]:
+    return {attribute.name: helper.get_attribute_value(attribute) for attribute in node.attribute}
 
 
 def parse_graph(model: Model) -> onnx.ModelProto:

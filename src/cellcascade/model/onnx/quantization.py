@@ -1,0 +1,101 @@
+"""Rewrites the large matrix products of a graph to 8-bit integer arithmetic.
+
+Each weight column and each activation row has its own scale, so a row's result does not depend on its batch. A site
+quantizes when it loads a model; the stored weights stay float32 and keep learning.
+"""
+
+import copy
+import functools
+from collections.abc import Mapping
+from typing import Any
+
+import numpy as np
+import onnx
+from numpy.typing import NDArray
+from onnx import TensorProto, helper
+
+from cellcascade.model.onnx.graph import NodeList, get_attributes, get_opset_version, select_outputs
+from cellcascade.model.onnx.session import OnnxSession
+from cellcascade.model.spec import Floats
+from cellcascade.pacing import iterate_paced
+
+_MIN_WEIGHT_COUNT = 1 << 16
+_SLICE_WEIGHT_COUNT = 1 << 17
+_NON_NEGATIVE_OPERATORS = ("Relu", "Sigmoid", "Softplus")
+_MIN_MAGNITUDE = np.array(1e-20, np.float32)
+_ZERO_POINT = np.array(128, np.uint8)
+
+
+def find_quantizable_layers(graph: onnx.GraphProto, tensors: Mapping[str, NDArray[Any]]) -> dict[int, str]:
+    """Return the node index and the weight name of each layer that `quantize_graph` rewrites.
+
+    First layers stay float32, because one scale does not suit features in different units.
+    """
+    layers, hidden_names = {}, set[str]()
+    for index, node in enumerate(graph.node):
+        is_product = node.op_type in ("Gemm", "MatMul")
+        weight = tensors.get(node.input[1]) if is_product and node.input[0] in hidden_names else None
+        if weight is not None and weight.ndim == 2 and weight.dtype == np.float32 and weight.size >= _MIN_WEIGHT_COUNT:
+            attributes = get_attributes(node)
+            if (attributes.get("alpha", 1), attributes.get("beta", 1), attributes.get("transA", 0)) == (1, 1, 0):
+                layers[index] = node.input[1]
+        if is_product or node.op_type in ("Conv", "LSTM", "GRU", "RNN") or not hidden_names.isdisjoint(node.input):
+            hidden_names.update(node.output)
+    return layers
+
+
+def quantize_graph(
+    graph: onnx.ModelProto, tensors: Mapping[str, NDArray[Any]]
+) -> tuple[onnx.ModelProto, dict[str, NDArray[Any]]]:
+    """Rewrite `graph` in place, and return it with the tensors that it then refers to."""
+    layers = find_quantizable_layers(graph.graph, tensors)
+    non_negative_names = {node.output[0] for node in graph.graph.node if node.op_type in _NON_NEGATIVE_OPERATORS}
+    nodes, new_tensors = NodeList("cellcascade/int8", get_opset_version(graph)), dict(tensors)
+    for index, node in enumerate(graph.graph.node):
+        if index not in layers:
+            nodes.append(node)
+            continue
+        weight_name = f"cellcascade/int8/weight{index}"
+        weight, column_scales = _quantize_weight(tensors[layers[index]], bool(get_attributes(node).get("transB")))
+        new_tensors[weight_name], new_tensors[f"{weight_name}.scales"] = weight, column_scales
+        is_signed = node.input[0] not in non_negative_names
+        magnitudes = nodes.add_node("Abs", node.input[0]) if is_signed else node.input[0]
+        maxima = nodes.add_node("Add", nodes.add_row_maximum(magnitudes), _MIN_MAGNITUDE)
+        row_scales = nodes.add_node("Div", maxima, np.array(127 if is_signed else 255, np.float32))
+        zero_point = _ZERO_POINT if is_signed else np.zeros((), np.uint8)
+        scaled = nodes.add_node("Div", node.input[0], row_scales)
+        codes = nodes.add_node("QuantizeLinear", scaled, np.ones((), np.float32), zero_point)
+        weight_zero_point = _ZERO_POINT if weight.dtype == np.uint8 else np.zeros((), np.int8)
+        product = nodes.add_node("MatMulInteger", codes, weight_name, zero_point, weight_zero_point)
+        product = nodes.add_node("Mul", nodes.add_node("Cast", product, to=TensorProto.FLOAT), row_scales)
+        product = nodes.add_node("Mul", product, f"{weight_name}.scales")
+        for bias_name in filter(None, node.input[2:]):
+            nodes.add_node("Add", product, bias_name)
+        nodes[-1].output[0] = node.output[0]
+    graph.graph.CopyFrom(
+        helper.make_graph(nodes, graph.graph.name, graph.graph.input, graph.graph.output, graph.graph.initializer)
+    )
+    needed_names = select_outputs(graph.graph, copy.deepcopy(list(graph.graph.output)))
+    return graph, {name: array for name, array in new_tensors.items() if name in needed_names}
+
+
+def _quantize_weight(weight: Floats, is_transposed: bool) -> tuple[NDArray[Any], Floats]:
+    """Return the codes, as inputs by outputs, and the scale of each output."""
+    columns = weight if is_transposed else weight.T
+    codes, scales = np.empty(columns.shape[::-1], np.int8), np.empty(len(columns), np.float32)
+    slice_size = max(1, _SLICE_WEIGHT_COUNT // len(codes))
+    for start in iterate_paced(range(0, len(columns), slice_size)):
+        part = slice(start, start + slice_size)
+        scales[part] = np.abs(columns[part]).max(axis=1, initial=float(_MIN_MAGNITUDE)) / 127
+        codes[:, part] = np.rint(columns[part] / scales[part, np.newaxis]).astype(np.int8).T
+    return (codes.view(np.uint8) ^ _ZERO_POINT if _has_saturating_kernel() else codes), scales
+
+
+@functools.cache
+def _has_saturating_kernel() -> bool:
+    """On x86-64 without VNNI, products with int8 weights saturate. Those with uint8 weights are slower but exact."""
+    graph = onnx.parser.parse_model(
+        '<ir_version: 8, opset_import: ["": 13]> test (uint8[2, 64] x) => (int32[2, 16] y) {y = MatMulInteger(x, w)}'
+    )
+    session = OnnxSession(graph, {"w": np.full((64, 16), 127, np.int8)})
+    return bool((session.compute_outputs({"x": np.full((2, 64), 255, np.uint8)})[0] != 64 * 127 * 255).any())

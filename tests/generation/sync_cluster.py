@@ -12,7 +12,7 @@ from cellcascade.delta.codec import encode_update
 from cellcascade.delta.patch import apply_patch
 from cellcascade.generation.chain import ManifestChain
 from cellcascade.generation.manifest import Manifest, ModelRef, Release
-from cellcascade.generation.messages import POLL_CORE, READ_BLOB, CoreRelease
+from cellcascade.generation.messages import CORE_WATCH_S, POLL_CORE, READ_BLOB, WATCH_CORE, CoreRelease
 from cellcascade.generation.model_store import load_model, save_model
 from cellcascade.generation.signing import compute_manifest_hash, sign_record
 from cellcascade.generation.transfer import add_blob_handler, add_manifest_handler
@@ -24,6 +24,7 @@ from cellcascade.link.rpc import Transport
 from cellcascade.model.format.tensors import compute_spec_ref
 from cellcascade.model.serving.mlp import create_mlp
 from cellcascade.model.spec import DecisionType, Gate, Head
+from cellcascade.node.notifier import Notifier
 from cellcascade.storage.blob_ref import compute_blob_ref
 from cellcascade.storage.blob_store import BlobStore
 from cellcascade.tower.generations.sync import TowerGenerationSync
@@ -41,23 +42,30 @@ UPLINK_SHARE_BYTES_PER_S = 4000
 
 class ScriptedCore:
     def __init__(self):
+        self.model_bytes = MODEL_BYTES
         self.disk = VirtualDisk()
         self.blobs = BlobStore(self.disk)
         self.chain = ManifestChain(VERIFY_KEY)
         self.release = Release(sequence=0, head=0, released=0)
         self.signed_release = None
+        self.release_changed = Notifier()
 
     async def run(self, node):
         async def handle_poll(peer, poll):
             return CoreRelease(self.signed_release)
 
+        async def handle_watch(peer, sequence):
+            await self.release_changed.wait_until(lambda: self.release.sequence > sequence, CORE_WATCH_S)
+            return self.release.sequence
+
+        node.router.add_handler(WATCH_CORE, handle_watch)
         node.router.add_handler(POLL_CORE, handle_poll)
         add_blob_handler(node.router, self.blobs)
         add_manifest_handler(node.router, self.chain.signed_manifests.get)
 
     def publish_import(self, canary_rank_limit=0):
         number = self.release.head + 1
-        models = [create_mlp((4, 4), HEADS, 2 * number + index, MODEL_BYTES) for index in range(2)]
+        models = [create_mlp((4, 4), HEADS, 2 * number + index, self.model_bytes) for index in range(2)]
         return self._commit("import", [ModelRef(save_model(self.blobs, model)) for model in models], canary_rank_limit)
 
     def publish_learned(self, canary_rank_limit=0):
@@ -85,6 +93,7 @@ class ScriptedCore:
             rollback_target=None if self.chain.is_rolled_back(previous.released) else previous.released or None,
         )
         self.signed_release = sign_record(self.release, SIGNING_KEY)
+        self.release_changed.notify_waiters()
 
     def _commit(self, kind, refs, canary_rank_limit, restores=None):
         number = self.release.head + 1
@@ -114,7 +123,7 @@ class RateLimitedTransport(Transport):
         self._node = node
         self._bytes_per_s = bytes_per_s
         self._downloaded_bytes = downloaded_bytes
-        self._lock = asyncio.Lock()
+        self._lock = node.link_lock = asyncio.Lock()
 
     async def send_request(self, peer_id, name, body, priority, timeout_s):
         response = await self._node.send_request(peer_id, name, body, priority, timeout_s)
@@ -156,6 +165,12 @@ class SyncCluster:
         for node_id in node_ids:
             for peer_id in peer_ids:
                 self.network.blocked_pairs.update([(node_id, peer_id), (peer_id, node_id)])
+
+    def update_towers(self, node_ids, towers):
+        for node_id in node_ids:
+            self.network.fleet = self.nodes[node_id].context.fleet = msgspec.structs.replace(
+                self.network.fleet, towers=towers
+            )
 
     def heal_partitions(self):
         self.network.blocked_pairs.clear()

@@ -121,7 +121,9 @@ class Deployment:
 
     def rehome_tower(self, tower_id: str, hub_id: str) -> None:
         with self._edit_fleet() as document:
-            document["towers"][self._get_tower_index(tower_id)]["hub"] = hub_id
+            entry = document["towers"][self._get_tower_index(tower_id)]
+            if entry["hub"] != hub_id:
+                entry.update(hub=hub_id, rehome_count=entry.get("rehome_count", 0) + 1)
 
     def replace_machine(self, machine_id: str, host: str) -> None:
         """The new machine keeps the ID. Revoking the old certificates keeps the two from both voting under it."""

@@ -60,6 +60,8 @@ class Tower(Node, frozen=True, kw_only=True):
     """Expected round trip to the hub, for capacity planning."""
     peak_decisions_per_s: Positive = 2000.0
     """Expected request rate in the busy hour, for capacity planning."""
+    rehome_count: Annotated[int, msgspec.Meta(ge=0)] = 0
+    """How often the tower has changed its hub. `fleet rehome-tower` increments it."""
 
 
 class HubMachine(Node, frozen=True, kw_only=True):

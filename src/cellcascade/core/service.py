@@ -12,6 +12,7 @@ from cellcascade.core.release.canary import CanaryMonitor
 from cellcascade.core.release.importer import Importer
 from cellcascade.core.release.operator_service import OperatorService
 from cellcascade.core.release.server import ReleaseServer
+from cellcascade.core.release.watch import add_watch_handler
 from cellcascade.core.store.interface import Store
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.maintenance import Maintenance
@@ -35,6 +36,7 @@ class CoreService:
         intake = BatchIntake(context, site_router, replica, leadership)
         importer = Importer(context, site_router, replica, leadership)
         self.get_status = OperatorService(context, site_router, replica, leadership, intake).get_status
+        add_watch_handler(site_router, replica)
         if not is_witness:
             self._runners += [
                 leadership.run,

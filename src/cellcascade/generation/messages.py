@@ -1,5 +1,7 @@
 """The calls that move generations down the tree. Cores serve them to hubs, and hubs to towers and LAN peers."""
 
+import dataclasses
+from enum import IntEnum
 from typing import Annotated
 
 import msgspec
@@ -8,6 +10,10 @@ from cellcascade.config.fleet import Role
 from cellcascade.generation.manifest import Signed
 from cellcascade.link.rpc import Method, Priority
 from cellcascade.storage.blob_ref import Sha256
+
+ACTIVATION_QUORUM = 2
+"""The number of hub machines that store a tower's next generation before the tower activates it."""
+CORE_WATCH_S = 30.0
 
 
 class CorePoll(msgspec.Struct, frozen=True):
@@ -20,11 +26,31 @@ class CoreRelease(msgspec.Struct, frozen=True):
     """None before the first generation. A site that cannot confirm its state with a quorum raises RetryLaterError."""
 
 
+class Activation(msgspec.Struct, frozen=True, array_like=True):
+    generation: int
+    rehome_count: int
+
+
+class ActivationRecord(msgspec.Struct, frozen=True, array_like=True):
+    generation: int
+    rehome_count: int
+    """A record from before the tower's last move does not cover what the tower activated at another hub."""
+    is_current: bool
+    """Whether the machine cannot have forgotten a higher generation that it acknowledged."""
+
+
 class HubPoll(msgspec.Struct, frozen=True, array_like=True):
     release_sequence: int | None
     """The newest release that the tower holds."""
     generations: Annotated[tuple[int, ...], msgspec.Meta(max_length=2)]
     """The generations that the tower runs and downloads. The hub keeps them resident if it has slots."""
+    active: int = 0
+    """The generation that the tower runs, or 0."""
+    awaited_available: int = 0
+    awaited_ready: int = 0
+    rehome_count: int = 0
+    hold_ms: Annotated[int, msgspec.Meta(ge=0, le=1000)] = 0
+    """How long the machine waits for a newer release, or for an awaited generation to become available or ready."""
 
 
 class HubStatus(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
@@ -32,12 +58,14 @@ class HubStatus(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     """None unless it is newer than the tower's."""
     core_contact_age_s: float
     """This long ago, or more recently, the core had no newer release than the machine has now."""
-    is_confirmed: bool
-    """Whether that contact followed the machine's start, so that the machine cannot have forgotten a release."""
     available: tuple[int, ...]
     """The generations whose tower model the hub can serve."""
     ready: tuple[int, ...]
     """The generations that the hub's live machines have loaded."""
+    activation: ActivationRecord | None = None
+    """Only for a tower that runs no generation yet."""
+    settings_version: int = 0
+    """The version of the signed settings that the machine offers."""
 
 
 class MachinePoll(msgspec.Struct, frozen=True):
@@ -65,10 +93,19 @@ class ManifestList(msgspec.Struct, frozen=True):
     """The requested manifests that the peer holds, in ascending order."""
 
 
-class BlobRequest(msgspec.Struct, frozen=True, array_like=True):
+class BlobPart(IntEnum):
+    DATA = 0
+    VERIFIED_DATA = 1
+    """Like DATA, but never from another node's unfinished download."""
+    CHECKSUMS = 2
+    """The little-endian CRC-32 of each block of the blob."""
+
+
+class BlobRequest(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     sha256: Sha256
     offset: Annotated[int, msgspec.Meta(ge=0)]
     length: Annotated[int, msgspec.Meta(ge=1, le=16 << 20)]
+    part: BlobPart = BlobPart.DATA
 
 
 class BlobChunk(msgspec.Struct, frozen=True, array_like=True):
@@ -77,7 +114,14 @@ class BlobChunk(msgspec.Struct, frozen=True, array_like=True):
 
 
 POLL_CORE = Method("core.poll.v1", CorePoll, CoreRelease, (Role.HUB,))
-POLL_HUB = Method("hub.poll.v1", HubPoll, HubStatus, (Role.TOWER,))
+WATCH_CORE = Method("core.watch.v1", int, int, (Role.HUB,))
+"""Returns the site's release sequence once it exceeds the request's, or after CORE_WATCH_S. It is only a hint."""
+POLL_HUB = Method("hub.poll.v2", HubPoll, HubStatus, (Role.TOWER,))
+WATCH_HUB = dataclasses.replace(POLL_HUB, priority=Priority.CONTROL)
+"""POLL_HUB with a `hold_ms`."""
+RECORD_ACTIVATION = Method("activation.record.v1", Activation, list[str], (Role.TOWER,))
+"""Returns the IDs of the machines that have stored the activation durably."""
+FORWARD_ACTIVATIONS = Method("activation.forward.v1", list[tuple[str, Activation]], bool, (Role.HUB,))
 POLL_MACHINE = Method("machine.poll.v1", MachinePoll, MachineStatus, (Role.HUB,))
 READ_MANIFESTS = Method("manifest.read.v1", ManifestRequest, ManifestList, tuple(Role))
 READ_BLOB = Method("blob.read.v1", BlobRequest, BlobChunk, tuple(Role), Priority.SYNC)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
@@ -73,6 +74,7 @@ class ModelFetcher:
         plans = list_plans(spec_ref, history)
         await download_blob(self._blobs, source, spec_ref)
         plan, missing_bytes = await asyncio.to_thread(_select_cheapest_plan, self._blobs, plans)
+        await asyncio.to_thread(_check_free_space, self._blobs, plan, spec_ref)
         if missing_bytes:
             self._context.log.emit_event("transfer_started", size_bytes=missing_bytes, patch_count=len(plan.patches))
         self._reset_progress(missing_bytes)
@@ -129,6 +131,14 @@ def _select_cheapest_plan(blobs: BlobStore, plans: list[DownloadPlan]) -> tuple[
             refs = {*load_spec(blobs, plan.base).list_blobs(), *plan.patches}
             missing_bytes[plan] = sum(blobs.count_missing_bytes(ref) for ref in refs)
     return min(missing_bytes.items(), key=lambda item: item[1], default=(plans[0], 0))
+
+
+def _check_free_space(blobs: BlobStore, plan: DownloadPlan, spec_ref: BlobRef) -> None:
+    """A download that cannot finish would occupy the link, and fill the disk that deltas also need."""
+    refs = {*list_model_blobs(blobs, plan.base), *plan.patches, *list_model_blobs(blobs, spec_ref)}
+    required_bytes = sum(map(blobs.count_missing_bytes, refs))
+    if required_bytes > max(free_bytes := blobs.get_free_bytes(), 0):
+        raise OSError(errno.ENOSPC, f"the model needs {required_bytes:,} more bytes; the disk has {free_bytes:,} free")
 
 
 async def _download_snapshot(blobs: BlobStore, source: ChunkSource, spec_ref: BlobRef) -> None:

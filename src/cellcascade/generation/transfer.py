@@ -1,6 +1,8 @@
 """Both ends of blob and manifest transfer."""
 
 import asyncio
+import contextlib
+import math
 from collections import deque
 from collections.abc import Callable, Sequence
 from typing import Protocol
@@ -10,6 +12,7 @@ from cellcascade.generation.messages import (
     READ_BLOB,
     READ_MANIFESTS,
     BlobChunk,
+    BlobPart,
     BlobRequest,
     ManifestList,
     ManifestRequest,
@@ -17,7 +20,7 @@ from cellcascade.generation.messages import (
 from cellcascade.generation.waiting import cancel_tasks
 from cellcascade.link.rpc import CallError, Peer, Router, Transport, UnreachableError
 from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
-from cellcascade.storage.blob_store import BlobStore
+from cellcascade.storage.blob_store import CHECKSUM_BLOCK_BYTES, CHECKSUM_BYTES, BlobStore
 
 
 class BlobUnavailableError(CallError):
@@ -26,10 +29,6 @@ class BlobUnavailableError(CallError):
 
 class HashMismatchError(CallError):
     """The downloaded bytes did not match the blob's hash and were discarded."""
-
-    def __init__(self, message: str, sha256: str | None = None) -> None:
-        super().__init__(message)
-        self.sha256 = sha256
 
 
 class ChunkSource(Protocol):
@@ -81,6 +80,10 @@ async def download_blob(blobs: BlobStore, source: ChunkSource, ref: BlobRef) -> 
         return
     if ref.size_bytes > source.chunk_bytes:
         await _download_chunks(blobs, source, ref)
+        if await asyncio.to_thread(blobs.commit_partial, ref.sha256, keep_damaged=True):
+            return
+        with contextlib.suppress(BlobUnavailableError):
+            await _repair_blocks(blobs, source, ref)
         if await asyncio.to_thread(blobs.commit_partial, ref.sha256):
             return
     else:
@@ -88,7 +91,7 @@ async def download_blob(blobs: BlobStore, source: ChunkSource, ref: BlobRef) -> 
         if compute_blob_ref(data) == ref:
             await asyncio.to_thread(blobs.write_blob, data)
             return
-    raise HashMismatchError(f"the bytes downloaded for blob {ref.sha256} have a different hash", ref.sha256)
+    raise HashMismatchError(f"the bytes downloaded for blob {ref.sha256} have a different hash")
 
 
 async def _download_chunks(blobs: BlobStore, source: ChunkSource, ref: BlobRef) -> None:
@@ -108,11 +111,27 @@ async def _download_chunks(blobs: BlobStore, source: ChunkSource, ref: BlobRef) 
         await cancel_tasks([task for _, task in in_flight])
 
 
+async def _repair_blocks(blobs: BlobStore, source: ChunkSource, ref: BlobRef) -> None:
+    """Download again the blocks of a finished download whose checksums differ from those of the source's copy."""
+
+    async def read_range(part: BlobPart, start: int, end: int) -> bytes:
+        offsets = range(start, end, source.chunk_bytes)
+        requests = (BlobRequest(ref.sha256, offset, min(offsets.step, end - offset), part) for offset in offsets)
+        return b"".join([await source.read_chunk(request) for request in requests])
+
+    block_count = math.ceil(ref.size_bytes / CHECKSUM_BLOCK_BYTES)
+    checksums = await read_range(BlobPart.CHECKSUMS, 0, block_count * CHECKSUM_BYTES)
+    for offset in await asyncio.to_thread(blobs.find_damaged_offsets, ref.sha256, checksums):
+        data = await read_range(BlobPart.VERIFIED_DATA, offset, min(offset + CHECKSUM_BLOCK_BYTES, ref.size_bytes))
+        await asyncio.to_thread(blobs.repair_partial, ref.sha256, offset, data)
+
+
 def add_blob_handler(router: Router, blobs: BlobStore) -> None:
     """Serve READ_BLOB from `blobs`."""
 
     async def read_blob(peer: Peer, request: BlobRequest) -> BlobChunk:
-        return BlobChunk(await asyncio.to_thread(blobs.read_range, request.sha256, request.offset, request.length))
+        read_range = blobs.read_checksums if request.part is BlobPart.CHECKSUMS else blobs.read_range
+        return BlobChunk(await asyncio.to_thread(read_range, request.sha256, request.offset, request.length))
 
     router.add_handler(READ_BLOB, read_blob)
 

@@ -26,6 +26,8 @@ class NodeContext:
     """Whether `watermark` outlives a reboot. If not, it outlives only a restart of the process."""
     settings_version: int = 0
     """The version of the signed settings in `fleet`; 0 while the node runs its own fleet file."""
+    offered_settings_version: int = 0
+    """The version of the signed settings that a hub machine offers to towers, or that a tower has been offered."""
     metrics: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))
     """Counters (names end in `_total`) and gauges. A label value follows a colon: `fallbacks_total:timeout`."""
     conditions: dict[str, str] = field(default_factory=dict)
@@ -33,3 +35,10 @@ class NodeContext:
 
     The component that sets an entry removes it when the problem ends.
     """
+
+    def set_condition(self, name: str, explanation: str | None) -> None:
+        """Set the condition `name`, or remove it if `explanation` is None."""
+        if explanation is None:
+            self.conditions.pop(name, None)
+        else:
+            self.conditions[name] = explanation

@@ -2,6 +2,7 @@
 
 import hashlib
 import itertools
+import struct
 import threading
 import zlib
 from array import array
@@ -12,6 +13,7 @@ from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
 from cellcascade.storage.disk import Disk
 
 CHECKSUM_BLOCK_BYTES = 64 << 10
+CHECKSUM_BYTES = 4
 MIN_MAPPED_BYTES = 1 << 20
 """Smaller blobs are copied, which costs no file descriptor and isolates the reader from later damage to the file."""
 
@@ -102,6 +104,16 @@ class BlobStore:
             return None
         return data[skipped_bytes : skipped_bytes + length]
 
+    def read_checksums(self, sha256: str, offset: int, length: int) -> bytes | None:
+        """Return a range of the blob's encoded block checksums, or None if the blob is missing or corrupt."""
+        if sha256 not in self._block_checksums:
+            self.verify_blob(sha256)
+        checksums = self._block_checksums.get(sha256, ())
+        return struct.pack(f"<{len(checksums)}I", *checksums)[offset : offset + length] or None
+
+    def get_free_bytes(self) -> int:
+        return self._disk.get_free_bytes()
+
     def count_missing_bytes(self, ref: BlobRef) -> int:
         """Estimate from file sizes, without hashing, how many bytes of `ref` remain to be downloaded."""
         if self._disk.get_size(f"blobs/{ref.sha256}") == ref.size_bytes:
@@ -129,12 +141,25 @@ class BlobStore:
             return None
         return data if len(data) == length else None
 
-    def commit_partial(self, sha256: str) -> bool:
-        """Turn a finished download into a durable blob. If its hash differs, delete it and return False."""
+    def find_damaged_offsets(self, sha256: str, encoded_checksums: bytes) -> list[int]:
+        """Return the offsets of a finished download's blocks that differ from another node's `read_checksums`."""
+        blocks = zip(itertools.count(0, CHECKSUM_BLOCK_BYTES), struct.iter_unpack("<I", encoded_checksums))
+        return [
+            offset
+            for offset, (expected,) in iterate_paced(blocks)
+            if zlib.crc32(self._disk.read_file(f"partial/{sha256}", offset, CHECKSUM_BLOCK_BYTES)) != expected
+        ]
+
+    def repair_partial(self, sha256: str, offset: int, data: bytes) -> None:
+        self._disk.write_range(f"partial/{sha256}", offset, data)
+
+    def commit_partial(self, sha256: str, keep_damaged: bool = False) -> bool:
+        """Turn a finished download into a durable blob. If its hash differs, return False, and by default delete it."""
         name = f"partial/{sha256}"
         checksums = self._compute_block_checksums(name, sha256)
         if checksums is None:
-            self._disk.delete_file(name)
+            if not keep_damaged:
+                self._disk.delete_file(name)
             return False
         try:
             self._disk.sync_file(name)

@@ -22,6 +22,12 @@ class Disk(Protocol):
     def append_file(self, name: str, data: bytes | memoryview) -> None:
         """Append to the file, creating it if needed. A crash may lose the data until `sync_file` returns."""
 
+    def write_range(self, name: str, offset: int, data: bytes) -> None:
+        """Overwrite part of an existing file. A crash may lose the data until `sync_file` returns."""
+
+    def get_free_bytes(self) -> int:
+        """Return the space that is left. A quota may make a smaller write fail."""
+
     def sync_file(self, name: str) -> None:
         """Make the file's data and directory entry durable."""
 

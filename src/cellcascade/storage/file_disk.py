@@ -5,6 +5,7 @@ import errno
 import math
 import mmap
 import os
+import sys
 import time
 from pathlib import Path
 
@@ -67,6 +68,15 @@ class FileDisk:
         self._create_directory(path.parent)
         with path.open("ab") as file:
             file.write(data)
+
+    def write_range(self, name: str, offset: int, data: bytes) -> None:
+        with self._get_path(name).open("r+b") as file:
+            file.seek(offset)
+            file.write(data)
+
+    def get_free_bytes(self) -> int:
+        status = os.statvfs(self.root)
+        return status.f_bavail * status.f_frsize if status.f_blocks else sys.maxsize  # ramfs reports no blocks.
 
     def sync_file(self, name: str) -> None:
         path = self._get_path(name)

@@ -119,7 +119,7 @@ async def test_a_corrupt_partial_file_does_not_circulate_between_machines(cluste
 
 @use_cluster
 async def test_a_generation_stays_resident_while_a_tower_runs_or_downloads_it(cluster):
-    cluster.nodes["tower-0"].disk.is_full = True
+    await cluster.nodes["tower-0"].link_lock.acquire()
     await cluster.advance_generations(10, ["tower-1"])
     assert all(loaded == {1, 2, 8, 9, 10, 11} for loaded in cluster.loaded.values()), cluster.loaded
 

@@ -3,6 +3,7 @@ import asyncio
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from cellcascade.generation.manifest import compute_canary_rank
+from cellcascade.generation.messages import POLL_HUB
 from cellcascade.generation.signing import sign_record
 from tests.generation.sync_cluster import MACHINE_IDS, MODEL_BYTES, TOWER_IDS, use_cluster
 
@@ -187,3 +188,34 @@ async def test_a_tower_reports_a_download_only_while_it_expects_bytes(cluster):
     assert sync.is_downloading()
     await cluster.wait_for_towers(cluster.core.roll_back(1), 5)
     assert not sync.is_downloading()
+
+
+@use_cluster
+async def test_a_model_that_does_not_fit_is_reported_and_does_not_block_the_next(cluster):
+    node = cluster.nodes["tower-0"]
+    node.disk.capacity_bytes = int(2.5 * MODEL_BYTES)
+    cluster.core.model_bytes = 2 * MODEL_BYTES
+    await cluster.wait_for_towers(cluster.core.publish_import(), 120, ["tower-1"])
+    assert "more bytes; the disk has" in node.context.conditions["generation_install_failed"]
+    assert cluster.downloaded_bytes["tower-0"] < MODEL_BYTES / 10
+    cluster.core.model_bytes = MODEL_BYTES
+    for _ in range(2):  # The second import fits only after the previous model is deleted.
+        await cluster.wait_for_towers(cluster.core.publish_import(), 60)
+    assert not node.context.conditions
+
+
+@use_cluster
+async def test_a_rollback_does_not_wait_for_a_poll_interval(cluster):
+    cluster.nodes["hub-b"].process.kill()
+    for _ in range(10):
+        await asyncio.sleep(5 + cluster.loop.random.random())
+        await cluster.wait_for_towers(cluster.core.roll_back(1), 0.5)
+
+
+@use_cluster
+async def test_an_idle_tower_polls_once_per_interval(cluster):
+    node, names = cluster.nodes["tower-0"], []
+    send_request = node.send_request
+    node.send_request = lambda peer_id, name, *rest: names.append(name) or send_request(peer_id, name, *rest)
+    await asyncio.sleep(100)
+    assert set(names) == {POLL_HUB.name} and len(names) <= 102

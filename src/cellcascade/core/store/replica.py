@@ -22,6 +22,7 @@ from cellcascade.link.rpc import CallError, Peer, RetryLaterError, Router, Trans
 from cellcascade.model.format.tensors import compute_spec_ref
 from cellcascade.model.spec import Model, ModelPair
 from cellcascade.node.context import NodeContext
+from cellcascade.node.notifier import Notifier
 from cellcascade.storage.blob_ref import compute_blob_ref
 from cellcascade.storage.blob_store import MissingBlobError
 
@@ -61,6 +62,7 @@ class Replica:
     ) -> None:
         self.snapshot = Snapshot(Record(), CoreState(), None, {}, {}, DeltaIdSet())
         """The newest version that this node has read. It is committed, but may be out of date."""
+        self.snapshot_changed = Notifier()
         self.blobs = ReplicatedBlobs(context, transport, router)
         self._context = context
         self._store = store
@@ -209,6 +211,7 @@ class Replica:
             snapshot = await self._build_snapshot(record, CoreState(paused=state.paused))
         if record.version > self.snapshot.record.version:
             self.snapshot = snapshot
+            self.snapshot_changed.notify_waiters()
 
     async def _build_snapshot(self, record: Record, state: CoreState) -> Snapshot:
         manifests, signed_manifests, ledger = {}, {}, DeltaIdSet()

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 from dataclasses import dataclass, field
 
-from cellcascade.generation.messages import COPY_CHUNK, RELAY_CHUNK, BlobChunk, BlobRequest
+from cellcascade.generation.messages import COPY_CHUNK, RELAY_CHUNK, BlobChunk, BlobPart, BlobRequest
 from cellcascade.generation.transfer import BlobUnavailableError, PeerSource
 from cellcascade.generation.waiting import cancel_tasks
 from cellcascade.hub.generations.state import HubGenerationState
@@ -43,13 +43,11 @@ class ChunkRelay:
         self.chunk_bytes = transport.chunk_bytes
         self._cache: dict[BlobRequest, _CacheEntry] = {}
         self._unreachable_site_ids: set[str] = set()
-        self.mismatched_sha256: str | None = None
-        """The last blob that failed its hash check. It is not relayed, because a peer's partial file may be corrupt."""
         router.add_handler(RELAY_CHUNK, self._handle_relay)
         router.add_handler(COPY_CHUNK, self._handle_copy)
 
     async def read_chunk(self, request: BlobRequest) -> bytes:
-        if request.sha256 == self.mismatched_sha256:
+        if request.part is not BlobPart.DATA:
             source_ids = [*sorted(self._state.peers), *self._context.fleet.site_ids]
             return await PeerSource(self._transport, source_ids).read_chunk(request)
         owner_ids = self._list_owner_ids()

@@ -8,7 +8,7 @@ from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.manifest_store import ManifestStore
 from cellcascade.generation.model_fetch import ModelFetcher, list_download_inputs, list_plans
 from cellcascade.generation.model_store import has_model, list_model_blobs
-from cellcascade.generation.transfer import HashMismatchError, download_blob
+from cellcascade.generation.transfer import download_blob
 from cellcascade.generation.waiting import SYNC_ERRORS, CancelScope, consume_event
 from cellcascade.hub.generations.chunk_relay import ChunkRelay
 from cellcascade.hub.generations.state import HubGenerationState
@@ -120,8 +120,6 @@ class GenerationInstaller:
             except SYNC_ERRORS as error:
                 self._failures.record_failure(error, generation=number)
                 state.is_lagging |= isinstance(error, OSError)
-                if isinstance(error, HashMismatchError):
-                    self._relay.mismatched_sha256 = error.sha256
 
     async def _install_generation(self, manifest: Manifest) -> None:
         release = self._state.release

@@ -12,17 +12,27 @@ from cellcascade.delta.records import MAX_STALENESS
 from cellcascade.generation.chain import list_release_generations
 from cellcascade.generation.manifest import Release, Signed
 from cellcascade.generation.manifest_store import ManifestStore
-from cellcascade.generation.messages import POLL_CORE, POLL_MACHINE, CorePoll, MachinePoll, MachineStatus
+from cellcascade.generation.messages import (
+    CORE_WATCH_S,
+    POLL_CORE,
+    POLL_MACHINE,
+    WATCH_CORE,
+    CorePoll,
+    MachinePoll,
+    MachineStatus,
+)
 from cellcascade.generation.signing import decode_signed, verify_record
 from cellcascade.generation.waiting import SYNC_ERRORS, consume_event
 from cellcascade.hub.generations.state import PEER_COUNT, HubGenerationState
 from cellcascade.hub.topology import check_hub_member, list_peer_ids
-from cellcascade.link.rpc import Peer, RetryLaterError, Router, Transport
+from cellcascade.link.rpc import CallError, Peer, RetryLaterError, Router, Transport
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import FailureLog
+from cellcascade.node.notifier import Notifier
 
 RELEASE_FILE = "release"
 MAX_PENDING_POLLS_PER_SITE = 2
+WATCH_RETRY_S = 5.0
 
 
 class ReleaseTracker:
@@ -44,6 +54,8 @@ class ReleaseTracker:
         self._store = store
         self._state = state
         self._on_release = on_release
+        self.state_changed = Notifier()
+        self._site_has_news = asyncio.Event()
         self._change_count = 0
         self._poll_requests = [asyncio.Event() for _ in range(PEER_COUNT)]
         self._file_lock = asyncio.Lock()
@@ -63,12 +75,15 @@ class ReleaseTracker:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._poll_core())
+            for site_id in self._context.fleet.site_ids:
+                tasks.create_task(self._watch_site(site_id))
             for peer_index in range(PEER_COUNT):
                 tasks.create_task(self._poll_peer(peer_index))
 
     def notify_peers(self) -> None:
         """Make the peers read this machine's status now instead of at their next interval."""
         self._change_count += 1
+        self.state_changed.notify_waiters()
         for event in self._poll_requests:
             event.set()
 
@@ -93,7 +108,22 @@ class ReleaseTracker:
                         break
                 else:
                     self._state.has_core_link = False
-                await asyncio.sleep(settings.poll_interval_s * self._context.random.uniform(0.5, 1.0))
+                interval_s = settings.poll_interval_s * self._context.random.uniform(0.9, 1.0)
+                await consume_event(self._site_has_news, interval_s)
+
+    async def _watch_site(self, site_id: str) -> None:
+        """Poll `site_id` as soon as it has a newer release. The leading site has it first."""
+        sequence = 0
+        while True:
+            sequence = max(sequence, self._state.release.sequence if self._state.release else 0)
+            with contextlib.suppress(CallError):
+                if self._state.has_core_link:
+                    newest = await self._transport.call_method(site_id, WATCH_CORE, sequence, 1.1 * CORE_WATCH_S)
+                    if newest > sequence:
+                        sequence, self._preferred_site_id = newest, site_id
+                        self._site_has_news.set()
+                    continue
+            await asyncio.sleep(WATCH_RETRY_S if self._state.has_core_link else 1.0)
 
     async def _poll_site(self, site_id: str) -> bool:
         """Return whether `site_id` confirmed the current release."""
@@ -138,6 +168,7 @@ class ReleaseTracker:
                 self._state.handle_peer_status(peer_id, status, poll_time)
             except SYNC_ERRORS:
                 self._state.peers.pop(peer_id, None)
+            self.state_changed.notify_waiters()
             await consume_event(self._poll_requests[peer_index], settings.poll_interval_s)
             if peer_id not in list_peer_ids(self._context):
                 self._state.peers.pop(peer_id, None)

@@ -54,7 +54,6 @@ class HubGenerationState:
         return HubStatus(
             release=self.signed_release if is_newer else None,
             core_contact_age_s=now - self.core_contact_time,
-            is_confirmed=self.is_confirmed(),
             available=tuple(sorted(self.available.union(*(peer.available for peer in self.peers.values())))),
             ready=self._list_ready_generations(),
         )

@@ -4,13 +4,15 @@ import asyncio
 import contextlib
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+from msgspec.structs import replace
 
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.manifest_store import ManifestStore
-from cellcascade.generation.messages import POLL_HUB, HubPoll, HubStatus
+from cellcascade.generation.messages import POLL_HUB, Activation, HubPoll, HubStatus
 from cellcascade.generation.model_store import load_spec
 from cellcascade.generation.transfer import add_blob_handler, add_manifest_handler, download_blob
 from cellcascade.generation.waiting import SYNC_ERRORS, consume_event
+from cellcascade.hub.generations.activation_register import ActivationRegister
 from cellcascade.hub.generations.chunk_relay import ChunkRelay
 from cellcascade.hub.generations.installer import GenerationInstaller, SetGenerations
 from cellcascade.hub.generations.release_tracker import ReleaseTracker
@@ -20,6 +22,9 @@ from cellcascade.link.rpc import CallError, Peer, RetryLaterError, Router, Trans
 from cellcascade.model.spec import ModelSpec
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.blob_store import BlobStore
+
+HOLD_STEP_S = 0.08
+"""Long polls expire on multiples of this, so that one wake-up answers several."""
 
 
 class HubGenerationSync:
@@ -43,6 +48,7 @@ class HubGenerationSync:
         self._installer = GenerationInstaller(
             context, self._relay, blobs, store, state, set_generations, self._tracker.notify_peers
         )
+        self._register = ActivationRegister(context, transport, router)
         self._release_changed = asyncio.Event()
         add_blob_handler(router, blobs)
         add_manifest_handler(router, store.signed_manifests.get)
@@ -52,6 +58,7 @@ class HubGenerationSync:
         await self._tracker.restore_release()
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._tracker.run())
+            tasks.create_task(self._register.run())
             tasks.create_task(self._installer.run())
             tasks.create_task(self._fetch_head_blobs())
 
@@ -85,7 +92,25 @@ class HubGenerationSync:
 
     async def _handle_tower_poll(self, peer: Peer, poll: HubPoll) -> HubStatus:
         check_hub_member(self._context, peer)
-        return self._state.handle_tower_poll(peer.node_id, poll, asyncio.get_running_loop().time())
+        loop, state = asyncio.get_running_loop(), self._state
+        if poll.active:
+            self._register.update_record(peer.node_id, Activation(poll.active, poll.rehome_count), is_from_tower=True)
+
+        def has_news() -> bool:
+            if state.release and state.release.sequence > (poll.release_sequence or 0):
+                return True
+            if not (poll.awaited_available or poll.awaited_ready):
+                return False
+            status = state.handle_tower_poll(peer.node_id, poll, loop.time())
+            return poll.awaited_available in status.available or poll.awaited_ready in status.ready
+
+        if hold_s := poll.hold_ms / 1000:
+            await self._tracker.state_changed.wait_until(has_news, hold_s + -(loop.time() + hold_s) % HOLD_STEP_S)
+        return replace(
+            state.handle_tower_poll(peer.node_id, poll, loop.time()),
+            activation=None if poll.active else self._register.get_record(peer.node_id, poll.rehome_count),
+            settings_version=self._context.offered_settings_version,
+        )
 
     def _handle_release(self) -> None:
         self._installer.handle_release()

@@ -11,6 +11,7 @@ class VirtualDisk:
     def __init__(self) -> None:
         self.files: dict[str, bytes] = {}
         self.is_full = False
+        self.capacity_bytes = 1 << 40
         self.before_change: Callable[[], None] | None = None
         """Called before each change. It may kill the process, which then crashes between two disk operations."""
         self._durable_files: dict[str, bytes] = {}
@@ -30,6 +31,13 @@ class VirtualDisk:
     def append_file(self, name: str, data: bytes | memoryview) -> None:
         self._begin_change(needs_space=True)
         self.files[name] = self.files.get(name, b"") + bytes(data)
+
+    def write_range(self, name: str, offset: int, data: bytes) -> None:
+        self._begin_change()
+        self.files[name] = self.read_file(name, 0, offset) + data + self.read_file(name, offset + len(data))
+
+    def get_free_bytes(self) -> int:
+        return 0 if self.is_full else self.capacity_bytes - sum(map(len, self.files.values()))
 
     def sync_file(self, name: str) -> None:
         self._begin_change()

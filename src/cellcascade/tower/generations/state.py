@@ -6,6 +6,7 @@ from collections.abc import Collection
 from cellcascade.generation.chain import ManifestChain, list_release_generations
 from cellcascade.generation.manifest import Release
 from cellcascade.generation.messages import HubPoll, HubStatus
+from cellcascade.tower.generations.lower_bound import LowerBoundSearch
 
 MAX_PENDING_TARGETS = 32
 
@@ -17,7 +18,10 @@ class TowerGenerationState:
         self.release: Release | None = None
         self._lowest_permitted: int | None = None
         """The lowest generation that may be activated; None while the tower cannot bound what it ran before."""
-        self._confirmed_machine_ids: set[str] = set()
+        self._bound_search: LowerBoundSearch | None = LowerBoundSearch()
+        self._stored_activation = 0
+        """The generation that the tower ran before its restart, according to its watermark or its data disk."""
+        self._is_resume_pending = False
         self._targets: list[int] = []
         """The generations that releases assigned to this tower, ascending. The hub may lag behind the newest."""
         self._activations: deque[int] = deque(maxlen=2)
@@ -27,10 +31,30 @@ class TowerGenerationState:
         self._available: tuple[int, ...] = ()
         self._ready: tuple[int, ...] = ()
 
-    def build_poll(self) -> HubPoll:
+    def build_poll(self, rehome_count: int, hold_s: float) -> HubPoll:
         pending = list(filter(self.is_target, self._attempts))
         generations = {numbers[-1] for numbers in (self._activations, pending) if numbers}
-        return HubPoll(self.release.sequence if self.release else None, tuple(sorted(generations)))
+        target = max(filter(self.is_target, self._targets), default=0)
+        return HubPoll(
+            self.release.sequence if self.release else None,
+            tuple(sorted(generations)),
+            active=self.get_active(),
+            awaited_available=0 if target in self._available else target,
+            awaited_ready=0 if target in self._ready else target,
+            rehome_count=rehome_count,
+            hold_ms=int(hold_s * 1000),
+        )
+
+    def get_active(self) -> int:
+        return self._activations[-1] if self._activations else 0
+
+    def explain_wait(self) -> str | None:
+        """Return what the tower awaits in order not to go backwards, if that keeps it from serving."""
+        if self._lowest_permitted is None:
+            return "the tower has no watermark, and awaits its last generation from two hub machines or from the core"
+        if not self._activations and self._targets and self._targets[-1] < self._lowest_permitted:
+            return f"the tower ran generation {self._lowest_permitted}, and its hub has only {self._targets[-1]}"
+        return None
 
     def handle_release(self, release: Release) -> None:
         """Adopt `release` if it is the newest. The chain must hold the manifest of this tower's target."""
@@ -46,17 +70,24 @@ class TowerGenerationState:
     def handle_status(self, machine_id: str, status: HubStatus, uptime_s: float, machine_ids: Collection[str]) -> None:
         """Record the response to a poll that was sent at `uptime_s`, after its release was handled."""
         self._available, self._ready = status.available, status.ready
-        if self._lowest_permitted is not None:
-            return
-        # Without a watermark, the release must be at least as new as any that this tower saw before its restart.
-        # That holds if the core confirmed it since, or if all machines answered and none can have lost its state.
-        if status.is_confirmed:
-            self._confirmed_machine_ids.add(machine_id)
-        if status.core_contact_age_s <= uptime_s or self._confirmed_machine_ids.issuperset(machine_ids):
-            self._lowest_permitted = max(self._targets, default=1)
+        if search := self._bound_search:
+            search.handle_record(machine_id, status.activation)
+            if status.core_contact_age_s <= uptime_s:
+                search.handle_confirmed_target(max(self._targets, default=1))
+            if bound := search.get_bound(machine_ids):
+                # Every bound is valid, and an activation that an earlier one permitted may be in progress.
+                self._lowest_permitted = max(min(bound, self._lowest_permitted or bound), self._stored_activation)
 
-    def handle_watermark(self, number: int) -> None:
-        self._lowest_permitted = number
+    def handle_stored_activations(self, on_watermark: int, on_disk: int) -> None:
+        """Each is 0 if it is missing. The disk may be old, so it can only raise the lower bound."""
+        self._stored_activation = max(on_watermark, on_disk)
+        self._is_resume_pending = True
+        if on_watermark >= max(on_disk, 1):
+            self._lowest_permitted, self._bound_search = on_watermark, None
+
+    def is_recorded_at_hub(self, number: int) -> bool:
+        """Generation 1 needs no record, because no tower can go back from it."""
+        return number <= max(self._stored_activation, 1)
 
     def handle_download_start(self, number: int) -> None:
         if self.is_target(number):
@@ -67,21 +98,33 @@ class TowerGenerationState:
     def handle_download_finish(self, number: int) -> None:
         self._downloaded.add(number)
 
+    def handle_download_failure(self, number: int) -> None:
+        """Give up `number` if the hub offers a newer target, which may fit on the disk."""
+        if number in self._attempts and any(self.is_target(other) and other > number for other in self._available):
+            self._attempts.remove(number)
+
     def handle_model_loss(self, number: int) -> None:
         self._downloaded.discard(number)
 
     def handle_activation(self, number: int) -> None:
         lowest = self._lowest_permitted
         assert lowest is not None and number >= lowest, f"generation {number} is below the lowest permitted, {lowest}"
-        self._lowest_permitted = number + 1
+        self._lowest_permitted, self._bound_search = number + 1, None
         self._activations.append(number)
 
     def is_target(self, number: int) -> bool:
         return number in self._targets and number >= (self._lowest_permitted or 0)
 
+    def can_resume(self) -> bool:
+        return self._is_resume_pending and self._stored_activation == self._lowest_permitted
+
     def select_activation(self) -> int | None:
+        """Return the stored activation once, if it is permitted, and otherwise the newest target that is ready."""
         if self._lowest_permitted is None:
             return None
+        if self.can_resume():
+            self._is_resume_pending = False
+            return self._stored_activation
         return max(filter(self.is_target, self._downloaded.intersection(self._ready)), default=None)
 
     def select_download(self) -> int | None:
@@ -102,17 +145,11 @@ class TowerGenerationState:
         """Return whether the download of `number`, a prefetch or a rolled-back target, must yield to a target."""
         return not self.is_target(number) and any(map(self.is_target, self._targets))
 
-    def is_rollback_pending(self) -> bool:
-        """Return whether the tower waits for its hub to load a rollback."""
-        number = self._chain.find_newest_rollback()
-        return self.is_target(number) and number > max(self._ready, default=0)
-
-    def evict_models(self) -> set[int]:
+    def evict_models(self, is_disk_full: bool) -> set[int]:
         """Forget the downloads that are no longer needed, and return the generations whose models stay on disk."""
-        retained = {
-            *self._activations,
-            *filter(self.is_target, self._attempts),
-            *list_release_generations(self.release),
-        }
+        pending = list(filter(self.is_target, self._attempts))
+        retained = {self.get_active() or self._stored_activation, *pending[-1:]}
+        if not is_disk_full:
+            retained.update(self._activations, pending, list_release_generations(self.release))
         self._downloaded &= retained
         return retained

@@ -1,6 +1,8 @@
 """Keeps a tower on the generation that the current release assigns to it."""
 
 import asyncio
+import contextlib
+import errno
 import itertools
 from collections.abc import Awaitable, Callable
 
@@ -11,25 +13,27 @@ from cellcascade.errors import InputError
 from cellcascade.generation.chain import list_release_generations
 from cellcascade.generation.manifest import Manifest, Release, Signed
 from cellcascade.generation.manifest_store import ManifestStore
-from cellcascade.generation.messages import POLL_HUB
+from cellcascade.generation.messages import ACTIVATION_QUORUM, POLL_HUB, RECORD_ACTIVATION, WATCH_HUB, Activation
 from cellcascade.generation.model_fetch import ModelFetcher, list_download_inputs
 from cellcascade.generation.model_store import copy_model, list_model_blobs
 from cellcascade.generation.signing import decode_signed, verify_record
 from cellcascade.generation.transfer import PeerSource
 from cellcascade.generation.waiting import SYNC_ERRORS, CancelScope, consume_event
-from cellcascade.link.rpc import RetryLaterError, Transport
+from cellcascade.link.rpc import CallError, RetryLaterError, Transport, UnreachableError
 from cellcascade.model.spec import Model
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import FailureLog
 from cellcascade.storage.blob_store import BlobStore, MissingBlobError
+from cellcascade.storage.disk import Disk
 from cellcascade.tower.generations.state import TowerGenerationState
 
 PrepareGeneration = Callable[[Manifest, Model], Awaitable[Callable[[], None]]]
 """Loads a generation, and returns the function that switches decisions to it."""
 
-WATERMARK_FILE = "activation"
-"""Holds the signed manifest of the last generation that the tower activated."""
-ROLLBACK_POLL_SPEEDUP = 3
+ACTIVATION_FILE = "activation"
+"""On the watermark and on the data disk: the signed manifest of the last generation that the tower activated."""
+MAX_HOLD_S = 1.0
+RECORD_TIMEOUT_S = 5.0
 
 
 class TowerGenerationSync:
@@ -49,6 +53,11 @@ class TowerGenerationSync:
         self._store = ManifestStore(context.disk, verify_key)
         self._state = TowerGenerationState(context.node_id, self._store)
         self._unreachable_ids: set[str] = set()
+        self._responsive_ids: set[str] = set()
+        self._poll_failures = FailureLog(context.log, "hub_poll_failed")
+        self._start_time = 0.0
+        self._watermark_number = 0
+        self._machine_responded = asyncio.Event()
         self._status_received = asyncio.Event()
         self._download_scope = CancelScope()
         self._download_number = 0
@@ -57,55 +66,77 @@ class TowerGenerationSync:
 
     async def run(self) -> None:
         await self._store.load_manifests()
+        self._watermark_number = await self._read_activation(self._context.watermark)
+        if not self._watermark_number:
+            self._context.log.emit_event("watermark_unavailable")
+        self._state.handle_stored_activations(self._watermark_number, await self._read_activation(self._context.disk))
+        self._start_time = asyncio.get_running_loop().time()
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._install_generations(await self._read_watermark()))
-            tasks.create_task(self._poll_hub())
+            tasks.create_task(self._install_generations())
+            tasks.create_task(self._poll_hub(tasks))
 
     def is_downloading(self) -> bool:
         return self._fetcher.remaining_bytes > 0
 
-    async def _read_watermark(self) -> int | None:
+    async def _read_activation(self, disk: Disk) -> int:
         try:
-            data = await asyncio.to_thread(self._context.watermark.read_file, WATERMARK_FILE)
-            number = self._store.add_manifest(decode_signed(data)).number
-        except SYNC_ERRORS as error:
-            self._context.log.emit_event("watermark_unavailable", error=str(error))
-            return None
-        self._state.handle_watermark(number)
-        return number
+            data = await asyncio.to_thread(disk.read_file, ACTIVATION_FILE)
+            return self._store.add_manifest(decode_signed(data)).number
+        except SYNC_ERRORS:
+            return 0
+
+    def _get_rehome_count(self) -> int:
+        return self._context.fleet.towers_by_id[self._context.node_id].rehome_count
 
     def _list_machine_ids(self) -> list[str]:
         return [machine.id for machine in self._context.fleet.get_hub(self._context.node_id).machines]
 
-    async def _poll_hub(self) -> None:
-        """Poll the machines in turn, so that each knows the tower's generations and a stale one delays nothing."""
-        loop = asyncio.get_running_loop()
-        start_time = loop.time()
-        failures = FailureLog(self._context.log, "hub_poll_failed")
-        for poll_index in itertools.count(self._context.random.randrange(1 << 16)):
+    async def _poll_hub(self, tasks: asyncio.TaskGroup) -> None:
+        """Poll the machines in turn, so that each knows the tower's generations and a stale one delays little.
+
+        The one long poll goes only to machines that answered their last poll. The others are probed in the background.
+        """
+        loop, random = asyncio.get_running_loop(), self._context.random
+        probes: dict[str, asyncio.Task[bool]] = {}
+        for poll_index in itertools.count(random.randrange(1 << 16)):
             machine_ids = self._list_machine_ids()
             machine_id = machine_ids[poll_index % len(machine_ids)]
-            settings = self._context.fleet.distribution
-            uptime_s = loop.time() - start_time
-            try:
-                poll = self._state.build_poll()
-                status = await self._transport.call_method(machine_id, POLL_HUB, poll, settings.poll_timeout_s)
-                if status.release:
-                    await self._adopt_release(machine_id, status.release)
-            except SYNC_ERRORS as error:
-                self._unreachable_ids.add(machine_id)
-                if not self._unreachable_ids.issuperset(machine_ids):
-                    continue
-                failures.record_failure(error)
-            else:
-                failures.record_success()
-                self._unreachable_ids.discard(machine_id)
-                self._state.handle_status(machine_id, status, uptime_s, machine_ids)
-                if self._state.is_download_obsolete(self._download_number):
-                    self._download_scope.cancel_operation()
-                self._status_received.set()
-            speedup = ROLLBACK_POLL_SPEEDUP if self._state.is_rollback_pending() else 1
-            await asyncio.sleep(settings.poll_interval_s * self._context.random.uniform(0.9, 1.1) / speedup)
+            interval_s = self._context.fleet.distribution.poll_interval_s
+            if machine_id in self._responsive_ids:
+                start_time, hold_s = loop.time(), min(interval_s, MAX_HOLD_S) * random.uniform(0.9, 1.0)
+                if await self._poll_machine(machine_id, hold_s) and loop.time() >= start_time + hold_s:
+                    await asyncio.sleep(interval_s - MAX_HOLD_S)
+            elif machine_id not in probes or probes[machine_id].done():
+                probes[machine_id] = tasks.create_task(self._poll_machine(machine_id, hold_s=0))
+            if self._responsive_ids.isdisjoint(machine_ids) and probes.keys() >= set(machine_ids):
+                await consume_event(self._machine_responded, interval_s / len(machine_ids))
+
+    async def _poll_machine(self, machine_id: str, hold_s: float) -> bool:
+        """Return whether `machine_id` answered."""
+        context = self._context
+        uptime_s = asyncio.get_running_loop().time() - self._start_time
+        poll = self._state.build_poll(self._get_rehome_count(), hold_s)
+        timeout_s = hold_s + context.fleet.distribution.poll_timeout_s
+        try:
+            status = await self._transport.call_method(machine_id, WATCH_HUB if hold_s else POLL_HUB, poll, timeout_s)
+            context.offered_settings_version = status.settings_version
+            if status.release:
+                await self._adopt_release(machine_id, status.release)
+        except SYNC_ERRORS as error:
+            self._responsive_ids.discard(machine_id)
+            self._unreachable_ids.add(machine_id)
+            if self._unreachable_ids.issuperset(self._list_machine_ids()):
+                self._poll_failures.record_failure(error)
+            return False
+        self._poll_failures.record_success()
+        self._responsive_ids.add(machine_id)
+        self._unreachable_ids.discard(machine_id)
+        self._state.handle_status(machine_id, status, uptime_s, self._list_machine_ids())
+        if self._state.can_resume() or self._state.is_download_obsolete(self._download_number):
+            self._download_scope.cancel_operation()
+        self._machine_responded.set()
+        self._status_received.set()
+        return True
 
     async def _adopt_release(self, machine_id: str, signed: Signed) -> None:
         release = verify_record(signed, Release, self._verify_key)
@@ -118,28 +149,33 @@ class TowerGenerationSync:
             raise RetryLaterError(f"{machine_id} did not return the manifest of generation {target}")
         self._state.handle_release(release)
 
-    async def _install_generations(self, watermark_number: int | None) -> None:
+    async def _install_generations(self) -> None:
         failures = FailureLog(self._context.log, "generation_sync_failed")
-        if watermark_number is not None:
-            try:
-                await self._activate_generation(watermark_number, is_restart=True)
-            except SYNC_ERRORS as error:
-                failures.record_failure(error)
+
+        def record_failure(number: int, error: Exception) -> None:
+            failures.record_failure(error)
+            if self._state.is_target(number) and not isinstance(error, UnreachableError):
+                self._context.conditions["generation_install_failed"] = f"generation {number}: {error}"
+
         while True:
-            try:
-                if number := self._state.select_activation():
-                    await self._activate_generation(number, is_restart=False)
+            is_resume = self._state.can_resume()
+            if number := self._state.select_activation():
+                try:
+                    await self._activate_generation(number)
                     failures.record_success()
-                    await self._collect_garbage(unfinished=None)
+                    self._context.set_condition("generation_install_failed", None)
+                    if not is_resume:  # An interrupted download is not known yet, and must stay on the disk.
+                        await self._collect_garbage(unfinished=None)
                     continue
-            except SYNC_ERRORS as error:  # A later generation may be loadable, so downloads continue.
-                failures.record_failure(error)
-            try:
-                if number := self._state.select_download():
+                except SYNC_ERRORS as error:  # A later generation may be loadable, so downloads continue.
+                    record_failure(number, error)
+            self._context.set_condition("awaiting_generation", self._state.explain_wait())
+            if number := self._state.select_download():
+                try:
                     await self._download_generation(self._store.manifests[number])
                     continue
-            except SYNC_ERRORS as error:
-                failures.record_failure(error)
+                except SYNC_ERRORS as error:
+                    record_failure(number, error)
             await consume_event(self._status_received)
 
     async def _download_generation(self, manifest: Manifest) -> None:
@@ -155,10 +191,16 @@ class TowerGenerationSync:
             self._patched_model = None  # Frees the previous result before the next is allocated.
             self._patched_model = await self._fetcher.fetch_model(source, manifest.tower.spec, history)
 
-        if await self._download_scope.run_operation(fetch_model()):
-            self._state.handle_download_finish(manifest.number)
+        try:
+            if await self._download_scope.run_operation(fetch_model()):
+                self._state.handle_download_finish(manifest.number)
+        except OSError as error:
+            self._state.handle_download_failure(manifest.number)
+            if error.errno in (errno.ENOSPC, errno.EDQUOT) and self._state.is_target(manifest.number):
+                await self._collect_garbage(unfinished=manifest, is_disk_full=True)
+            raise
 
-    async def _activate_generation(self, number: int, is_restart: bool) -> None:
+    async def _activate_generation(self, number: int) -> None:
         manifest = self._store.manifests[number]
         patched_model, self._patched_model = self._patched_model, None
         try:
@@ -172,9 +214,10 @@ class TowerGenerationSync:
             raise
         except Exception as error:  # The errors of ONNX Runtime have no narrower common base.
             raise InputError(f"cannot load the tower model of generation {number}: {error}") from error
-        if not is_restart:
-            data = msgspec.msgpack.encode(self._store.signed_manifests[number])
-            await asyncio.to_thread(self._context.watermark.write_file, WATERMARK_FILE, data)
+        if not self._state.is_recorded_at_hub(number):
+            await self._record_at_hub(number)
+        if number > self._watermark_number:
+            await asyncio.to_thread(self._write_activation, self._store.signed_manifests[number])
         self._state.handle_activation(number)
         self._context.log.emit_event(
             "generation_activated",
@@ -185,8 +228,27 @@ class TowerGenerationSync:
         )
         switch_generation()
 
-    async def _collect_garbage(self, unfinished: Manifest | None) -> None:
-        numbers = self._state.evict_models()
+    async def _record_at_hub(self, number: int) -> None:
+        activation = Activation(number, self._get_rehome_count())
+        machine_ids, recorded_ids = self._list_machine_ids(), set[str]()
+        self._context.random.shuffle(machine_ids)
+        for machine_id in sorted(machine_ids, key=self._responsive_ids.__contains__, reverse=True):
+            with contextlib.suppress(CallError):
+                call = self._transport.call_method(machine_id, RECORD_ACTIVATION, activation, RECORD_TIMEOUT_S)
+                recorded_ids.update(await call)
+            if len(recorded_ids) >= ACTIVATION_QUORUM:
+                return
+        awaited_ids = ", ".join(sorted(set(machine_ids) - recorded_ids))
+        raise RetryLaterError(f"two hub machines must record the activation first; awaiting {awaited_ids}")
+
+    def _write_activation(self, signed: Signed) -> None:
+        data = msgspec.msgpack.encode(signed)
+        self._context.watermark.write_file(ACTIVATION_FILE, data)
+        with contextlib.suppress(OSError):  # A full disk must not block a rollback.
+            self._context.disk.write_file(ACTIVATION_FILE, data)
+
+    async def _collect_garbage(self, unfinished: Manifest | None, is_disk_full: bool = False) -> None:
+        numbers = self._state.evict_models(is_disk_full)
         manifests = self._store.manifests
         oldest = max(manifests) - self._context.fleet.distribution.retained_patch_count
         await self._store.prune_manifests(

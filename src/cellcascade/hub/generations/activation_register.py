@@ -1,0 +1,116 @@
+"""Records the generation that each tower last activated, for towers that lose their watermark in a reboot.
+
+A tower writes to two machines before it activates, and reads two after a reboot (journal/activation-register.md).
+"""
+
+import asyncio
+import contextlib
+from functools import partial
+
+from msgspec.structs import replace
+
+from cellcascade.generation.messages import FORWARD_ACTIVATIONS, RECORD_ACTIVATION, Activation, ActivationRecord
+from cellcascade.generation.waiting import cancel_tasks
+from cellcascade.hub.deltas.coalescer import Coalescer
+from cellcascade.hub.generations.state import PEER_COUNT
+from cellcascade.hub.topology import check_hub_member, list_peer_ids
+from cellcascade.link.rpc import CallError, Peer, Router, Transport
+from cellcascade.node.context import NodeContext
+from cellcascade.storage.record_file import read_record, write_record
+
+REGISTER_FILE = "activations.v1"
+FORWARD_TIMEOUT_S = 2.0
+
+Records = dict[str, ActivationRecord]
+
+
+class ActivationRegister:
+    def __init__(self, context: NodeContext, transport: Transport, router: Router) -> None:
+        self._context = context
+        self._transport = transport
+        self._records = _read_records(context)
+        self._durable_records = dict(self._records)
+        self._writer = Coalescer[None, bool](self._save_records)
+        self._forwarders = [Coalescer(partial(self._forward_activations, index)) for index in range(PEER_COUNT)]
+        router.add_handler(RECORD_ACTIVATION, self._handle_activation)
+        router.add_handler(FORWARD_ACTIVATIONS, self._handle_forwarded)
+
+    async def run(self) -> None:
+        """Forget the towers that leave the hub, and save the records that polls have changed."""
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._writer.run())
+            for forwarder in self._forwarders:
+                tasks.create_task(forwarder.run())
+            while True:
+                fleet = self._context.fleet
+                towers = fleet.towers_by_hub_id[fleet.get_hub(self._context.node_id).id]
+                self._records = {tower.id: self._records[tower.id] for tower in towers if tower.id in self._records}
+                await self._writer.submit_item(None)
+                await asyncio.sleep(fleet.distribution.poll_interval_s)
+
+    def get_record(self, tower_id: str, rehome_count: int) -> ActivationRecord | None:
+        record = self._records.get(tower_id)
+        return record if record and record.rehome_count == rehome_count else None
+
+    def update_record(self, tower_id: str, activation: Activation, is_from_tower: bool) -> None:
+        """Only the tower's own message makes a record current: a forwarded one may have been delayed."""
+        previous = self.get_record(tower_id, activation.rehome_count)
+        self._records[tower_id] = ActivationRecord(
+            max(activation.generation, previous.generation if previous else 0),
+            activation.rehome_count,
+            is_current=is_from_tower or bool(previous and previous.is_current),
+        )
+
+    async def _handle_activation(self, peer: Peer, activation: Activation) -> list[str]:
+        check_hub_member(self._context, peer)
+        self.update_record(peer.node_id, activation, is_from_tower=True)
+        write = asyncio.create_task(self._writer.submit_item(None))
+        item = (peer.node_id, activation)
+        forwards = [asyncio.create_task(forwarder.submit_item(item)) for forwarder in self._forwarders]
+        try:
+            for forward in asyncio.as_completed(forwards):
+                if peer_ids := await forward:
+                    break
+            return [*peer_ids, self._context.node_id] if await write else peer_ids
+        finally:
+            await cancel_tasks([write, *forwards])
+
+    async def _forward_activations(self, peer_index: int, items: list[tuple[str, Activation]]) -> list[str]:
+        """Return the peer's ID if it has stored `items`."""
+        peer_id = list_peer_ids(self._context)[peer_index]
+        with contextlib.suppress(CallError):
+            if await self._transport.call_method(peer_id, FORWARD_ACTIVATIONS, items, FORWARD_TIMEOUT_S):
+                return [peer_id]
+        return []
+
+    async def _handle_forwarded(self, peer: Peer, items: list[tuple[str, Activation]]) -> bool:
+        check_hub_member(self._context, peer)
+        for tower_id, activation in items:
+            self.update_record(tower_id, activation, is_from_tower=False)
+        return await self._writer.submit_item(None)
+
+    async def _save_records(self, _: object) -> bool:
+        if (records := dict(self._records)) != self._durable_records:
+            try:
+                await asyncio.to_thread(_write_records, self._context, records)
+            except OSError as error:
+                self._context.set_condition("activation_write_failed", f"cannot write the watermark: {error}")
+                return False
+            self._context.set_condition("activation_write_failed", None)
+            self._durable_records = records
+        return True
+
+
+def _read_records(context: NodeContext) -> Records:
+    if (records := read_record(context.watermark, REGISTER_FILE, Records)) is not None:
+        return records
+    records = read_record(context.disk, REGISTER_FILE, Records) or {}
+    return {tower_id: replace(record, is_current=False) for tower_id, record in records.items()}
+
+
+def _write_records(context: NodeContext, records: Records) -> None:
+    write_record(context.watermark, REGISTER_FILE, records)
+    try:
+        write_record(context.disk, REGISTER_FILE, records)
+    except OSError:  # A full disk must not block a rollback. A missing file is safe, but an old one is not.
+        context.disk.delete_file(REGISTER_FILE)

@@ -1,0 +1,29 @@
+"""Bounds the generation that a tower without a watermark ran before its restart. This module does no I/O."""
+
+from collections.abc import Collection
+
+from cellcascade.generation.messages import ACTIVATION_QUORUM, ActivationRecord
+
+
+class LowerBoundSearch:
+    def __init__(self) -> None:
+        self._records: dict[str, ActivationRecord | None] = {}
+        self._confirmed_target: int | None = None
+
+    def handle_record(self, machine_id: str, record: ActivationRecord | None) -> None:
+        self._records[machine_id] = record
+
+    def handle_confirmed_target(self, number: int) -> None:
+        """Record the tower's target in a release that the core confirmed after the tower started."""
+        self._confirmed_target = self._confirmed_target or number
+
+    def get_bound(self, machine_ids: Collection[str]) -> int | None:
+        """Return a generation that is at least as high as every one that the tower has activated, if one is known."""
+        records = [record for machine_id in machine_ids if (record := self._records.get(machine_id))]
+        if sum(record.is_current for record in records) < ACTIVATION_QUORUM:
+            if self._confirmed_target:
+                return self._confirmed_target
+            # After a reboot of the hub, reading all machines tolerates one old or empty disk among them.
+            if len(records) < ACTIVATION_QUORUM or not self._records.keys() >= set(machine_ids):
+                return None
+        return max(record.generation for record in records)

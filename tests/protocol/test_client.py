@@ -11,7 +11,7 @@ FRAMES = st.lists(st.tuples(st.integers(0, 255), st.integers(0, 65535), st.binar
 def test_records_have_the_documented_bytes():
     features = np.array([[1.0]], np.float32)
     request = encode_frame(1, 1, build_requests(2, 3, 1, features).tobytes())
-    assert request == bytes.fromhex("01 01 0100 18000000  0200000000000000 0300000000000000 01 000000 0000803f")
+    assert request == bytes.fromhex("02 01 0100 18000000  0200000000000000 0300000000000000 01 000000 0000803f")
     assert build_outcomes(1, 2, features).tobytes() == bytes.fromhex("01 02 0000 0000803f")
 
 
@@ -27,8 +27,9 @@ def test_frames_survive_any_segmentation(frames, segment_bytes):
 def test_corrupt_stream_decodes_to_its_own_prefix_or_raises_input_error(frames, offset, inserted):
     stream = b"".join(encode_frame(*frame) for frame in frames)
     stream = stream[:offset] + inserted + stream[offset:]
+    decoder = FrameDecoder()
     try:
-        decoded = FrameDecoder().decode_frames(stream)
+        decoded = decoder.decode_frames(stream)
     except InputError:
         return
-    assert stream.startswith(b"".join(encode_frame(*frame) for frame in decoded))
+    assert stream.startswith(b"".join(encode_frame(*frame, decoder.version) for frame in decoded))

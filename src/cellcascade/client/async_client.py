@@ -1,17 +1,25 @@
 """The asyncio client."""
 
 import asyncio
+import math
 import os
+import time
 from collections import deque
-from typing import Any, Self, TypeVar, cast
+from typing import Any, Self, cast
 
 from numpy.typing import ArrayLike
 
-from cellcascade.client.records import Decision, build_error, decode_results, encode_outcomes, encode_requests
+from cellcascade.client.records import (
+    Decision,
+    build_error,
+    decode_decisions,
+    decode_responses,
+    encode_outcomes,
+    encode_requests,
+)
 from cellcascade.errors import InputError
-from cellcascade.protocol.client import FrameDecoder, FrameKind
-
-ResultT = TypeVar("ResultT")
+from cellcascade.protocol.client import Frame, FrameDecoder, FrameKind
+from cellcascade.protocol.labelling import PendingCall, split_records
 
 
 class AsyncTowerClient:
@@ -34,7 +42,7 @@ class AsyncTowerClient:
         self.close()
 
     def close(self) -> None:
-        """Close the connection. Calls in progress raise ConnectionError."""
+        """Close the connection. A call in progress returns its fallbacks, or raises ConnectionError."""
         if self._connection is not None:
             self._connection.transport.abort()
             self._connection = None
@@ -47,26 +55,27 @@ class AsyncTowerClient:
     async def request_decisions(
         self, decision_types: ArrayLike, features: ArrayLike, issued_ns: int | None = None
     ) -> list[Decision]:
-        """Return one decision per row of `features` once all are known, or raise a row's error."""
-        request_ids, request = encode_requests(self._next_request_id, decision_types, features, issued_ns)
-        self._next_request_id = request_ids.stop
+        """Return one decision per row of `features` once all are known, or raise the first row's error."""
+        call, request = encode_requests(self._next_request_id, decision_types, features, issued_ns)
+        self._next_request_id = call.request_ids.stop
         async with asyncio.timeout(self._timeout_s):
             connection = await self._send_frame(request)
-            futures = [asyncio.Future[Decision]() for _ in request_ids]
-            connection.decisions.update(zip(request_ids, futures, strict=True))
-            try:
-                return await asyncio.gather(*futures)
-            finally:
-                for request_id in request_ids:
-                    connection.decisions.pop(request_id, None)
+            await connection.receive_records(call)
+        return call.build_result(decode_decisions, time.monotonic_ns)
 
     async def report_outcomes(self, decision_types: ArrayLike, features: ArrayLike, labels: ArrayLike) -> None:
         """Give the tower the correct class of each row of `features`, for training."""
-        request = encode_outcomes(decision_types, features, labels)
+        await self._exchange_frames(encode_outcomes(decision_types, features, labels))
+
+    async def _exchange_frames(self, request: bytes) -> bytes:
+        """Return the payload of the response to a frame other than REQUESTS, or raise its error."""
         async with asyncio.timeout(self._timeout_s):
             connection = await self._send_frame(request)
-            connection.outcome_statuses.append(status := asyncio.Future[None]())
-            await status
+            connection.responses.append(response := asyncio.Future[Frame]())
+            _, code, payload = await response
+        if code:
+            raise build_error(code, payload.decode())
+        return payload
 
     async def _send_frame(self, frame: bytes) -> "_Connection":
         async with self._connect_lock:
@@ -88,11 +97,29 @@ class _Connection(asyncio.Protocol):
     transport: asyncio.Transport
 
     def __init__(self) -> None:
-        self.decisions: dict[int, asyncio.Future[Decision]] = {}
-        self.outcome_statuses: deque[asyncio.Future[None]] = deque()
+        self.responses: deque[asyncio.Future[Frame]] = deque()
+        """For the frames other than REQUESTS, which the tower answers in order."""
         self.writable = asyncio.Event()
+        self._calls: dict[int, tuple[PendingCall, asyncio.Event]] = {}
+        """By request ID. The event is set when the call's `return_at_ns` changes."""
         self._decoder = FrameDecoder()
         self._close_reason = "the connection to the tower is closed"
+
+    async def receive_records(self, call: PendingCall) -> None:
+        wakeup = asyncio.Event()
+        self._calls.update(dict.fromkeys(call.request_ids, (call, wakeup)))
+        try:
+            while (delay_s := (call.return_at_ns - time.monotonic_ns()) / 1e9) > 0 and not self.transport.is_closing():
+                timer = asyncio.get_running_loop().call_later(delay_s, wakeup.set) if delay_s < math.inf else None
+                wakeup.clear()
+                await wakeup.wait()
+                if timer:
+                    timer.cancel()
+        finally:
+            for request_id in call.request_ids:
+                del self._calls[request_id]
+        if call.return_at_ns == math.inf:
+            raise ConnectionError(self._close_reason)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
@@ -106,29 +133,28 @@ class _Connection(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         try:
-            for frame in self._decoder.decode_frames(data):
-                if frame.kind == FrameKind.OUTCOME_STATUS:
-                    rejection = build_error(frame.width, frame.payload.decode()) if frame.width else None
-                    _resolve_future(self.outcome_statuses.popleft(), rejection)
-                else:
-                    for request_id, result in decode_results(frame).items():
-                        if future := self.decisions.pop(request_id, None):
-                            _resolve_future(future, result)
+            for frame in decode_responses(self._decoder, data):
+                if frame.kind == FrameKind.DECISIONS:
+                    self._add_records(frame)
+                elif not (response := self.responses.popleft()).done():
+                    response.set_result(frame)
         except (ConnectionError, InputError) as error:
             self._close_reason = str(error)
             self.transport.abort()
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.writable.set()
-        futures: list[asyncio.Future[Any]] = [*self.decisions.values(), *self.outcome_statuses]
-        for future in futures:
-            _resolve_future(future, ConnectionError(self._close_reason))
+        for _, wakeup in self._calls.values():
+            wakeup.set()
+        for response in self.responses:
+            if not response.done():
+                response.set_exception(ConnectionError(self._close_reason))
 
-
-def _resolve_future(future: asyncio.Future[ResultT], result: ResultT | Exception) -> None:
-    if future.done():
-        return
-    if isinstance(result, Exception):
-        future.set_exception(result)
-    else:
-        future.set_result(result)
+    def _add_records(self, frame: Frame) -> None:
+        for record in split_records(frame.width, frame.payload):
+            if record[0] in self._calls:
+                call, wakeup = self._calls[record[0]]
+                previous_ns = call.return_at_ns
+                call.add_record(*record)
+                if call.return_at_ns != previous_ns:
+                    wakeup.set()

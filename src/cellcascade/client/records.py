@@ -9,16 +9,19 @@ from numpy.typing import ArrayLike, NDArray
 from cellcascade.errors import InputError
 from cellcascade.model.spec import Floats
 from cellcascade.protocol.client import (
+    DecisionFlag,
     ErrorCode,
     FallbackReason,
     Frame,
+    FrameDecoder,
     FrameKind,
     Source,
     build_outcomes,
     build_requests,
-    decode_decisions,
     encode_frame,
+    get_decision_struct,
 )
+from cellcascade.protocol.labelling import PendingCall
 
 MAX_WIDTH = 0xFFFF
 
@@ -45,17 +48,20 @@ class Decision:
     source: Source
     reason: FallbackReason
     generation: int
+    is_reduced_precision: bool = False
+    """The hub computed the answer from features of reduced precision, because the link had no room for exact ones."""
 
 
 def encode_requests(
     first_id: int, decision_types: ArrayLike, features: ArrayLike, issued_ns: int | None
-) -> tuple[range, bytes]:
-    """Return the rows' request IDs and their frame."""
-    issued_ns = time.monotonic_ns() if issued_ns is None else issued_ns
+) -> tuple[PendingCall, bytes]:
+    """Return the call that collects the rows' decisions, and their frame."""
+    now_ns = time.monotonic_ns()
+    issued_ns = issued_ns if issued_ns is not None and 0 < issued_ns < now_ns else now_ns
     rows = _convert_features(features)
     request_ids = range(first_id, first_id + len(rows))
     records = build_requests(request_ids, issued_ns, _convert_column("decision_types", decision_types, rows), rows)
-    return request_ids, encode_frame(FrameKind.REQUESTS, rows.shape[1], records.tobytes())
+    return PendingCall(request_ids, issued_ns), encode_frame(FrameKind.REQUESTS, rows.shape[1], records.tobytes())
 
 
 def encode_outcomes(decision_types: ArrayLike, features: ArrayLike, labels: ArrayLike) -> bytes:
@@ -66,21 +72,29 @@ def encode_outcomes(decision_types: ArrayLike, features: ArrayLike, labels: Arra
     return encode_frame(FrameKind.OUTCOMES, rows.shape[1], records.tobytes())
 
 
-def decode_results(frame: Frame) -> dict[int, Decision | Exception]:
-    """Return the decision or the error for each request ID in a DECISIONS frame."""
-    if frame.kind != FrameKind.DECISIONS:
-        raise ConnectionError(f"the tower closed the connection: {frame.payload.decode(errors='replace')}")
-    results: dict[int, Decision | Exception] = {}
-    for record in decode_decisions(frame).tolist():
-        request_id, generation, confidence, error, source, reason, action, class_count, probabilities = record
+def decode_responses(decoder: FrameDecoder, data: bytes) -> list[Frame]:
+    """Return the frames that `data` completes, or raise ConnectionError if the tower reports a protocol error."""
+    frames = decoder.decode_frames(data)
+    for kind, _, payload in frames:
+        if kind == FrameKind.PROTOCOL_ERROR:
+            raise ConnectionError(f"the tower closed the connection: {payload.decode(errors='replace')}")
+    return frames
+
+
+def decode_decisions(records: list[bytes]) -> list[Decision]:
+    """Raise the error of the first record that has one."""
+    decisions = []
+    header_bytes = get_decision_struct(0).size
+    for record in records:
+        fields = get_decision_struct((len(record) - header_bytes) // 4).unpack(record)
+        _, generation, confidence, error, source, reason, action, class_count, flags = fields[:9]
         if error:
-            results[request_id] = build_error(error, ErrorCode(error).format_message(class_count))
-        else:
-            probabilities = tuple(probabilities[:class_count].tolist())
-            results[request_id] = Decision(
-                action, probabilities, confidence, Source(source), FallbackReason(reason), generation
-            )
-    return results
+            raise build_error(error, ErrorCode(error).format_message(class_count))
+        probabilities, is_reduced = fields[9 : 9 + class_count], flags & DecisionFlag.REDUCED_PRECISION.value > 0
+        decisions.append(
+            Decision(action, probabilities, confidence, Source(source), FallbackReason(reason), generation, is_reduced)
+        )
+    return decisions
 
 
 def build_error(code: int, message: str) -> Exception:

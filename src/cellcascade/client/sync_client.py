@@ -1,15 +1,25 @@
 """The blocking client."""
 
+import math
 import os
 import socket
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any, Self
 
 from numpy.typing import ArrayLike
 
-from cellcascade.client.records import Decision, build_error, decode_results, encode_outcomes, encode_requests
+from cellcascade.client.records import (
+    Decision,
+    build_error,
+    decode_decisions,
+    decode_responses,
+    encode_outcomes,
+    encode_requests,
+)
 from cellcascade.protocol.client import Frame, FrameDecoder, FrameKind
+from cellcascade.protocol.labelling import PendingCall, split_records
 
 
 class TowerClient:
@@ -22,6 +32,8 @@ class TowerClient:
         self._socket_path = os.fspath(socket_path)
         self._timeout_s = timeout_s
         self._socket: socket.socket | None = None
+        self._decoder = FrameDecoder()
+        self._next_request_id = 0
 
     def __enter__(self) -> Self:
         return self
@@ -43,47 +55,73 @@ class TowerClient:
         self, decision_types: ArrayLike, features: ArrayLike, issued_ns: int | None = None
     ) -> list[Decision]:
         """Return one decision per row of `features` once all are known, or raise the first row's error."""
-        request_ids, request = encode_requests(0, decision_types, features, issued_ns)
-        results: dict[int, Decision | Exception] = {}
-        with self._send_frame(request) as frames:
-            while len(results) < len(request_ids):
-                results |= decode_results(next(frames))
-        decisions = []
-        for request_id in request_ids:
-            if isinstance(result := results[request_id], Exception):
-                raise result
-            decisions.append(result)
-        return decisions
+        call, request = encode_requests(self._next_request_id, decision_types, features, issued_ns)
+        self._next_request_id = call.request_ids.stop
+        with self._send_frame(request):
+            self._receive_records(call)
+        return call.build_result(decode_decisions, time.monotonic_ns)
 
     def report_outcomes(self, decision_types: ArrayLike, features: ArrayLike, labels: ArrayLike) -> None:
         """Give the tower the correct class of each row of `features`, for training."""
-        with self._send_frame(encode_outcomes(decision_types, features, labels)) as frames:
-            kind, code, message = next(frames)
-            if kind != FrameKind.OUTCOME_STATUS:
-                raise ConnectionError(f"the tower closed the connection: {message.decode(errors='replace')}")
+        self._exchange_frames(encode_outcomes(decision_types, features, labels))
+
+    def _exchange_frames(self, request: bytes) -> bytes:
+        """Return the payload of the response to a frame other than REQUESTS, or raise its error."""
+        responses: list[Frame] = []
+        with self._send_frame(request):
+            while not responses:
+                responses = [item for item in self._receive_frames(self._timeout_s) if item.kind != FrameKind.DECISIONS]
+        _, code, payload = responses[0]
         if code:
-            raise build_error(code, message.decode())
+            raise build_error(code, payload.decode())
+        return payload
+
+    def _receive_records(self, call: PendingCall) -> None:
+        while call.return_at_ns > -math.inf:
+            has_fallbacks = call.return_at_ns < math.inf
+            timeout_s = max(call.return_at_ns - time.monotonic_ns(), 0) / 1e9 if has_fallbacks else self._timeout_s
+            try:
+                frames = self._receive_frames(timeout_s)
+            except OSError as error:
+                if not has_fallbacks:
+                    raise
+                if isinstance(error, ConnectionError):
+                    self.close()
+                return
+            for _, width, payload in frames:
+                for record in split_records(width, payload):
+                    if record[0] in call.request_ids:  # The others belong to calls that returned a fallback.
+                        call.add_record(*record)
+
+    def _receive_frames(self, timeout_s: float) -> list[Frame]:
+        assert self._socket is not None
+        self._socket.settimeout(timeout_s)
+        if not (data := self._socket.recv(65536)):
+            raise ConnectionError("the tower closed the connection")
+        return decode_responses(self._decoder, data)
 
     @contextmanager
-    def _send_frame(self, frame: bytes) -> Iterator[Iterator[Frame]]:
-        """Yield the response frames. An interrupted call closes the socket, so no later call reads its response."""
+    def _send_frame(self, frame: bytes) -> Iterator[None]:
+        """An interrupted call closes the socket, so no later call reads its response."""
         try:
-            if self._socket is None:
-                self._socket = socket.socket(socket.AF_UNIX)
+            if self._socket is not None:
                 self._socket.settimeout(self._timeout_s)
                 try:
-                    self._socket.connect(self._socket_path)
-                except OSError as error:
-                    raise ConnectionError(f"cannot connect to the tower at {self._socket_path}: {error}") from error
-            self._socket.sendall(frame)
-            yield _receive_frames(self._socket)
+                    self._socket.sendall(frame)
+                except BrokenPipeError:  # The tower has restarted, or has closed this connection as idle.
+                    self.close()
+            if self._socket is None:
+                self._connect_socket().sendall(frame)
+            yield
         except BaseException:
             self.close()
             raise
 
-
-def _receive_frames(connection: socket.socket) -> Iterator[Frame]:
-    decoder = FrameDecoder()
-    while data := connection.recv(65536):
-        yield from decoder.decode_frames(data)
-    raise ConnectionError("the tower closed the connection")
+    def _connect_socket(self) -> socket.socket:
+        self._socket, self._decoder = socket.socket(socket.AF_UNIX), FrameDecoder()
+        self._socket.settimeout(self._timeout_s)
+        try:
+            self._socket.connect(self._socket_path)
+        except OSError as error:
+            raise ConnectionError(f"cannot connect to the tower at {self._socket_path}: {error}") from error
+        return self._socket

@@ -5,7 +5,7 @@
     hosts/<index>/host.json        HostInfo
         logs/<process>.jsonl       standard error of each daemon, appended across restarts
         requests/<tower>.bin       REQUEST_DTYPE records, one per row that was scheduled
-        decisions/<tower>.bin      DECISION_DTYPE records, one per row of each response
+        decisions/<tower>.bin      DECISION_DTYPE records, one per decision that the client returned
         samples/<tower>.jsonl      SampledDecision
         links/<link name>.<n>.bin  TRAFFIC_DTYPE records; the files of one link name are added up
         faults.jsonl               FaultRecord
@@ -31,7 +31,7 @@ DECISION_DTYPE = np.dtype(
         ("received_ns", "<i8"),
         ("generation", "<u4"),
         ("source", "u1"),  # A client Source value, or one of the two codes below.
-        ("reason", "u1"),  # A client FallbackReason value; 0 is none.
+        ("reason", "u1"),  # A client FallbackReason value, or the code below; 0 is none.
         ("action", "u1"),
         ("tower_confidence", "<f4"),
         ("label_probability", "<f4"),  # The probability that the decision gave to the true label.
@@ -41,6 +41,8 @@ SOURCE_NOT_READY = 254
 """The tower returned the `not_ready` error."""
 SOURCE_ERROR = 255
 """The tower returned another error. A row whose connection failed has no record."""
+REASON_REDUCED_PRECISION = 255
+"""The decision had the REDUCED_PRECISION flag."""
 
 TRAFFIC_DTYPE = np.dtype([("time_ns", "<i8"), ("up_bytes", "<u4"), ("down_bytes", "<u4")])
 """Wire bytes offered to a link, before its limiter, in the TRAFFIC_BIN_NS from `time_ns`. Empty bins are omitted."""

@@ -4,7 +4,7 @@
 """
 
 import struct
-from enum import IntEnum
+from enum import IntEnum, IntFlag
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -13,10 +13,15 @@ from numpy.typing import ArrayLike, NDArray
 
 from cellcascade.errors import InputError
 
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 2
 MAX_PAYLOAD_BYTES = 1 << 20
 LOCAL_DEADLINE_NS = 20_000_000
 ESCALATED_DEADLINE_NS = 60_000_000
+DELIVERY_MARGINS_NS = {1: 6_000_000, 2: 3_000_000}
+"""The part of each deadline that is reserved for timer delay and delivery, by protocol version.
+
+A version 1 client cannot fall back by itself, so its margin must cover a delay of the tower as well as its own.
+"""
 
 _HEADER = struct.Struct("<BBHI")  # Version, kind, width, payload size in bytes.
 
@@ -27,7 +32,7 @@ FrameRun = tuple[int, int, list[bytes]]
 
 class FrameKind(IntEnum):
     REQUESTS = 1
-    """Client to tower. The tower returns one decision record for each request record, in any order."""
+    """Client to tower. The tower returns one final decision record for each request record, in any order."""
     DECISIONS = 2
     OUTCOMES = 3
     """Client to tower. The tower returns one OUTCOME_STATUS frame for each of these frames, in order."""
@@ -59,6 +64,17 @@ class FallbackReason(IntEnum):
     """The tower's own answer was too late to be `LOCAL`, or too late to escalate."""
     HUB_ERROR = 7
     """The hub model failed on the row or returned a value that is not finite."""
+    LINK_LATENCY = 8
+    """The link's round trip is too long for the deadline. A version 1 client receives `TIMEOUT`."""
+
+
+class DecisionFlag(IntFlag):
+    """A version 1 client receives no flags, and no provisional records."""
+
+    PROVISIONAL = 1
+    """The tower's answer to a row that it escalates, labelled as a `TIMEOUT` fallback. The final record follows."""
+    REDUCED_PRECISION = 2
+    """The hub computed the answer from features that the tower encoded with reduced precision."""
 
 
 class ErrorCode(IntEnum):
@@ -123,9 +139,9 @@ def get_decision_dtype(probability_count: int) -> np.dtype[np.void]:
         {
             "names": [
                 *("request_id", "generation", "tower_confidence"),
-                *("error", "source", "reason", "action", "class_count", "probabilities"),
+                *("error", "source", "reason", "action", "class_count", "flags", "reserved", "probabilities"),
             ],
-            "formats": ["<u8", "<u4", "<f4", "u1", "u1", "u1", "u1", "<u4", ("<f4", (probability_count,))],
+            "formats": ["<u8", "<u4", "<f4", "u1", "u1", "u1", "u1", "<u2", "u1", "u1", ("<f4", (probability_count,))],
         }
     )
 
@@ -139,7 +155,7 @@ def get_request_struct(feature_count: int) -> struct.Struct:
 @lru_cache(maxsize=16)
 def get_decision_struct(probability_count: int) -> struct.Struct:
     """The layout of `get_decision_dtype`, for one record at a time."""
-    return struct.Struct(f"<QIfBBBBI{probability_count}f")
+    return struct.Struct(f"<QIfBBBBHBx{probability_count}f")
 
 
 def build_requests(
@@ -163,20 +179,18 @@ def build_outcomes(decision_types: ArrayLike, labels: ArrayLike, features: NDArr
     return records
 
 
-def decode_decisions(frame: Frame) -> Records:
-    return np.frombuffer(frame.payload, get_decision_dtype(frame.width))
-
-
-def encode_frame(kind: int, width: int, payload: bytes) -> bytes:
+def encode_frame(kind: int, width: int, payload: bytes, version: int = PROTOCOL_VERSION) -> bytes:
     if len(payload) > MAX_PAYLOAD_BYTES:
         raise InputError(f"frame payload has {len(payload)} bytes; the limit is {MAX_PAYLOAD_BYTES}")
-    return _HEADER.pack(PROTOCOL_VERSION, kind, width, len(payload)) + payload
+    return _HEADER.pack(version, kind, width, len(payload)) + payload
 
 
 class FrameDecoder:
     """Splits a byte stream into frames."""
 
     def __init__(self) -> None:
+        self.version = 0
+        """The protocol version of the stream's first frame, which all its frames must have."""
         self._remainder = b""
 
     def decode_frames(self, data: bytes) -> list[Frame]:
@@ -190,8 +204,10 @@ class FrameDecoder:
         offset, size_bytes, header_bytes = 0, len(data), _HEADER.size
         while len(header := data[offset : offset + header_bytes]) == header_bytes:
             version, kind, width, payload_bytes = _HEADER.unpack(header)
-            if version != PROTOCOL_VERSION:
-                raise InputError(f"frame has protocol version {version}; expected {PROTOCOL_VERSION}")
+            if version != self.version or not version:
+                if self.version or version not in DELIVERY_MARGINS_NS:
+                    raise InputError(f"frame has protocol version {version}; expected {self.version or '1 or 2'}")
+                self.version = version
             if payload_bytes > MAX_PAYLOAD_BYTES:
                 raise InputError(f"frame payload has {payload_bytes} bytes; the limit is {MAX_PAYLOAD_BYTES}")
             payloads = []

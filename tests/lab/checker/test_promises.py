@@ -101,9 +101,18 @@ def pause_tower(history, backlog_s):
     """Pause from 3 to 4 s, and answer no request until `backlog_s` later."""
     history.add_fault("pause", "tower", 3, 4)
     received_ns = history.decisions["received_ns"]
-    received_ns[(received_ns > convert_to_ns(3)) & (received_ns < convert_to_ns(4 + backlog_s))] = convert_to_ns(
-        4 + backlog_s
-    )
+    is_delayed = (received_ns > convert_to_ns(3)) & (received_ns < convert_to_ns(4 + backlog_s))
+    received_ns[is_delayed] = convert_to_ns(4 + backlog_s)
+    history.probabilities[is_delayed] = history.local_probabilities[is_delayed]
+    history.decisions["action"] = history.probabilities.argmax(axis=1)
+    history.decisions["source"][is_delayed] = Source.LOCAL_FALLBACK
+    history.decisions["reason"][is_delayed] = FallbackReason.LOCAL_DEADLINE
+
+
+@expect_violations("deadline")
+def keep_local_label_during_pause(history):
+    delay_local_decision(history)
+    history.add_fault("pause", "tower", 4, 5)
 
 
 @expect_violations()

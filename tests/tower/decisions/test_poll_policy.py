@@ -1,3 +1,5 @@
+import math
+
 import pytest
 
 from cellcascade.tower.decisions.poll_policy import PollPolicy
@@ -9,17 +11,17 @@ def record_calls(policy, durations_ms):
 
 
 @pytest.mark.parametrize(
-    ("client_poll_ms", "call_ms", "expected_ms"),
-    [(5, 0.1, 5), (5, 1, 3), (5, 1.8, 3), (5, 2.4, 4), (5, 6, 5), (2, 1.8, 2), (0, 1.8, 0)],
+    ("slack_ms", "call_ms", "expected_ms"),
+    [(45, 0.1, 5), (45, 1, 3), (45, 1.8, 3), (45, 2.4, 4), (45, 6, 5), (14, 1.8, 2), (9, 0.1, 1), (-1, 0.1, 1)],
 )
-def test_slow_model_is_polled_as_often_as_its_cpu_share_allows(client_poll_ms, call_ms, expected_ms):
-    policy = PollPolicy()
+def test_slow_model_and_long_link_shorten_the_interval(slack_ms, call_ms, expected_ms):
+    policy = PollPolicy(lambda: slack_ms * 1e6)
     record_calls(policy, [call_ms] * 1000)
-    assert policy.get_interval_ns(client_poll_ms) == expected_ms * 10**6
+    assert policy.get_interval_ns() == expected_ms * 10**6
 
 
 def test_interval_follows_the_current_model_and_ignores_stalls():
-    policy = PollPolicy()
+    policy = PollPolicy(lambda: math.inf)
     record_calls(policy, [1.5] * 1000)
     record_calls(policy, [0.1, 0.1, 0.1, 6] * 250)
-    assert policy.get_interval_ns(5) == 5 * 10**6
+    assert policy.get_interval_ns() == 5 * 10**6

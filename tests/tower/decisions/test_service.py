@@ -1,4 +1,4 @@
-"""The clients against a decision service on a real socket. The service's clock is frozen unless a test moves it."""
+"""The clients against a decision service on a real socket. Their common clock is frozen unless a test moves it."""
 
 import asyncio
 import contextlib
@@ -6,6 +6,7 @@ import struct
 import tempfile
 import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -18,6 +19,9 @@ from cellcascade.client import (
     NotReadyError,
     Source,
     TowerClient,
+    async_client,
+    records,
+    sync_client,
 )
 from cellcascade.model.format.rows import check_rows
 from cellcascade.protocol.client import (
@@ -25,10 +29,11 @@ from cellcascade.protocol.client import (
     FrameDecoder,
     FrameKind,
     build_requests,
-    decode_decisions,
     encode_frame,
+    get_decision_dtype,
 )
 from cellcascade.tower.api import client_listener
+from cellcascade.tower.decisions.poll_policy import MAX_POLL_INTERVAL_MS
 from cellcascade.tower.decisions.service import MAX_QUEUED_ROWS, DecisionService
 from tests.cascade import (
     FEATURE_COUNT,
@@ -81,11 +86,13 @@ class TowerUnderTest:
 
 
 @pytest.fixture
-async def tower():
+async def tower(monkeypatch):
     callback_errors = []
     asyncio.get_running_loop().set_exception_handler(lambda _, details: callback_errors.append(details))
     with tempfile.TemporaryDirectory() as directory:  # The path of tmp_path can exceed the limit of a Unix socket.
         tower = TowerUnderTest(Path(directory, "tower.sock"))
+        for module in (async_client, records, sync_client):
+            monkeypatch.setattr(module, "time", SimpleNamespace(monotonic_ns=lambda: tower.now_ns))
         await tower.start_service()
         await tower.activate_generation(1)
         yield tower
@@ -99,9 +106,23 @@ async def client(tower):
         yield client
 
 
+@pytest.fixture(params=["blocking", "asyncio"])
+def request_decisions(request, tower, client):
+    with TowerClient(tower.socket_path, timeout_s=30) as blocking_client:
+        if request.param == "blocking":
+            yield lambda *arguments: asyncio.to_thread(blocking_client.request_decisions, *arguments)
+        else:
+            yield client.request_decisions
+
+
 def encode_requests(features):
-    records = build_requests(np.arange(len(features)), 0, 0, features)
-    return encode_frame(FrameKind.REQUESTS, features.shape[1], records.tobytes())
+    """Return a version 1 frame."""
+    payload = build_requests(np.arange(len(features)), 0, 0, features).tobytes()
+    return encode_frame(FrameKind.REQUESTS, features.shape[1], payload, version=1)
+
+
+def decode_decisions(frame):
+    return np.frombuffer(frame.payload, get_decision_dtype(frame.width))
 
 
 @pytest.mark.parametrize("decision_type", DecisionType)
@@ -133,11 +154,64 @@ async def test_request_keeps_its_generation_across_an_activation(tower, client):
     assert decision.probabilities == pytest.approx(compute_expected(create_pair(1).hub, FEATURES[:1])[0], abs=1e-4)
 
 
-@pytest.mark.parametrize(("threshold", "age_ms"), [(0, 19), (2, 55)])
-async def test_late_answer_is_marked_as_a_fallback(tower, client, threshold, age_ms):
+@pytest.mark.parametrize(("threshold", "age_ms"), [(0, 19), (2, 58)])
+async def test_late_answer_is_marked_as_a_fallback(tower, threshold, age_ms):
     await tower.activate_generation(1, threshold)
-    decision = await client.request_decision(0, FEATURES[0], issued_ns=tower.now_ns - age_ms * 10**6)
-    assert (decision.source, decision.reason) == (Source.LOCAL_FALLBACK, FallbackReason.LOCAL_DEADLINE)
+    (record,) = await tower.service.request_decisions(0, FEATURES[:1], age_ms * 10**6)
+    assert (record["source"], record["reason"]) == (Source.LOCAL_FALLBACK, FallbackReason.LOCAL_DEADLINE)
+
+
+@pytest.mark.parametrize(
+    ("threshold", "delay_ms", "source", "reason"),
+    [
+        (0, 19, Source.LOCAL, FallbackReason.NONE),
+        (0, 20, Source.LOCAL_FALLBACK, FallbackReason.LOCAL_DEADLINE),
+        (2, 60, Source.LOCAL_FALLBACK, FallbackReason.TIMEOUT),
+    ],
+)
+async def test_client_labels_an_answer_that_was_delayed_after_the_tower_labelled_it(
+    tower, request_decisions, monkeypatch, threshold, delay_ms, source, reason
+):
+    write_decisions = client_listener.ClientConnection.write_decisions
+
+    def write_after_stall(connection, width, payload):
+        if not np.frombuffer(payload, get_decision_dtype(width))["flags"].any():
+            tower.now_ns += delay_ms * 10**6
+        write_decisions(connection, width, payload)
+
+    monkeypatch.setattr(client_listener.ClientConnection, "write_decisions", write_after_stall)
+    await tower.activate_generation(1, threshold)
+    (decision,) = await request_decisions(0, FEATURES[:1])
+    assert (decision.source, decision.reason) == (source, reason)
+    assert decision.probabilities == pytest.approx(compute_expected(create_pair(1).tower, FEATURES[:1])[0], abs=1e-4)
+
+
+@pytest.mark.parametrize("is_stopped", [False, True])
+async def test_client_falls_back_without_a_final_record(tower, request_decisions, is_stopped):
+    await tower.activate_generation(1, threshold=2)
+    tower.held_responses = asyncio.Queue()
+    request = asyncio.create_task(request_decisions(0, FEATURES[:1]))
+    response = await tower.held_responses.get()
+    if is_stopped:
+        await tower.stop_service()
+        await tower.start_service()
+    else:
+        async_client.time.monotonic_ns = sync_client.time.monotonic_ns = lambda: tower.now_ns + 57 * 10**6
+    (decision,) = await request
+    assert (decision.source, decision.reason) == (Source.LOCAL_FALLBACK, FallbackReason.TIMEOUT)
+    tower.link.on_escalation_response(response)
+    await tower.activate_generation(2, threshold=0)
+    assert (await request_decisions(0, FEATURES[:1]))[0].generation == 2
+
+
+async def test_idle_connections_do_not_lock_out_clients(tower, request_decisions, monkeypatch):
+    monkeypatch.setattr(client_listener, "MAX_CONNECTION_COUNT", 4)
+    await request_decisions(0, FEATURES[:1])
+    connections = [await asyncio.open_unix_connection(tower.socket_path) for _ in range(10)]
+    assert await connections[5][0].read() == b""
+    assert (await request_decisions(0, FEATURES[:1]))[0].generation == 1
+    for _, writer in connections:
+        writer.close()
 
 
 async def test_drain_answers_accepted_requests_and_refuses_new_ones(tower, client):
@@ -151,7 +225,7 @@ async def test_drain_answers_accepted_requests_and_refuses_new_ones(tower, clien
     with pytest.raises(NotReadyError):
         await client.report_outcomes(0, FEATURES[:1], 0)
     assert not drain.done()
-    tower.now_ns += 55 * 10**6
+    tower.now_ns += 58 * 10**6
     await drain
     assert (await request).reason == FallbackReason.TIMEOUT
 
@@ -228,7 +302,7 @@ async def test_stall_during_the_gate_marks_the_answer_as_a_fallback(tower, clien
     evaluate_row = gate.evaluate_tower_row
 
     def evaluate_row_after_stall(logits, decision_type):
-        tower.now_ns += 15 * 10**6
+        tower.now_ns += 18 * 10**6
         return evaluate_row(logits, decision_type)
 
     monkeypatch.setattr(gate, "evaluate_tower_row", evaluate_row_after_stall)
@@ -243,7 +317,7 @@ async def test_escalations_expire_after_the_polling_of_their_connection_stops(to
     writer.write(2 * encode_requests(FEATURES[:1]))
     await tower.held_responses.get()
     poll_timer = tower.service._listener.poll_timer
-    assert poll_timer.interval_ns == tower.context.fleet.cascade.client_poll_ms * 10**6
+    assert poll_timer.interval_ns == MAX_POLL_INTERVAL_MS * 10**6
     writer.write(encode_requests(FEATURES[:1]))
     async with asyncio.timeout(30):
         while poll_timer.interval_ns < np.inf:
@@ -289,9 +363,9 @@ async def test_client_that_does_not_read_is_disconnected(tower, client, monkeypa
 async def test_in_process_requests_keep_row_order_and_are_bounded(tower):
     features = FEATURES.copy()
     features[5, 0] = np.nan
-    records = await tower.service.request_decisions(0, features)
-    assert records["request_id"].tolist() == list(range(len(features)))
-    assert np.flatnonzero(records["error"]).tolist() == [5]
+    decisions = await tower.service.request_decisions(0, features)
+    assert decisions["request_id"].tolist() == list(range(len(features)))
+    assert np.flatnonzero(decisions["error"]).tolist() == [5]
     await tower.activate_generation(1, threshold=0)
     many_rows = draw_features(MAX_QUEUED_ROWS)
     first, _, last = await asyncio.gather(*(tower.service.request_decisions(0, many_rows) for _ in range(3)))

@@ -11,7 +11,14 @@ from numpy.typing import NDArray
 from cellcascade.client import FallbackReason, Source
 from cellcascade.lab.checker.events import DISCONNECTING_FAULTS, PROCESS_FAULTS, EventIndex, read_json_lines
 from cellcascade.lab.checker.violations import Promise, Violations
-from cellcascade.lab.history import DECISION_DTYPE, REQUEST_DTYPE, SOURCE_NOT_READY, HostInfo, SampledDecision
+from cellcascade.lab.history import (
+    DECISION_DTYPE,
+    REASON_REDUCED_PRECISION,
+    REQUEST_DTYPE,
+    SOURCE_NOT_READY,
+    HostInfo,
+    SampledDecision,
+)
 from cellcascade.lab.report.fields import FaultRow, TowerRow
 from cellcascade.model.spec import DecisionType
 
@@ -39,6 +46,7 @@ class Sample(msgspec.Struct, array_like=True):
     action: int
     tower_confidence: float
     probabilities: list[float]
+    is_reduced_precision: bool = False
 
 
 def read_records(path: Path, dtype: np.dtype[np.void]) -> NDArray[np.void]:
@@ -72,9 +80,11 @@ class TowerHistory:
         self._is_stopped = self._mask_faults(PROCESS_FAULTS)
         self._is_low_confidence = self._is_decided & (self._responses["tower_confidence"] < self._get_thresholds())
         self._is_on_time = self._is_low_confidence & (self._sources == Source.ESCALATED) & ~self._is_late
+        self._has_wrong_label = self._is_late & np.isin(self._sources, [Source.LOCAL, Source.ESCALATED])
+        self._is_late_fallback = self._is_late & (self._sources == Source.LOCAL_FALLBACK) & ~self._is_stopped
 
     def check_deadlines(self) -> None:
-        """A fault on the tower's own process excuses a late or missing decision, and nothing else does."""
+        """A fault on the tower's own process excuses a late fallback or a missing decision, but no wrong label."""
         is_running = ~self._is_stopped
         is_catching_up = (self._sources == SOURCE_NOT_READY) & self._mask_catch_up()
         is_unexplained = (self._sources == Source.LOCAL_FALLBACK) & (self._responses["reason"] == 0)
@@ -83,14 +93,9 @@ class TowerHistory:
         self._report_rows("deadline", is_running & ~self._is_decided & ~is_catching_up, lambda _: "no decision")
         self._report_rows("deadline", self._is_decided & is_unexplained, lambda _: "fallback without a reason")
         self._report_rows("deadline", is_unmarked, lambda _: "low-confidence local answer not marked as a fallback")
-        self._report_rows(
-            "deadline",
-            is_running & self._is_late & (self._is_decided | is_catching_up),
-            lambda row: (
-                f"source {self._sources[row]} took {self._latency_ms[row]:.1f} ms"
-                f" (send lag {self._requests['send_lag_us'][row] / 1000:.1f} ms)"
-            ),
-        )
+        self._report_late_rows(self._has_wrong_label, "wrong label")
+        self._report_late_rows(self._is_late_fallback, "late fallback")
+        self._report_late_rows(is_running & self._is_late & is_catching_up, "late not_ready error")
 
     def check_paused_requests(self, client_timeout_s: float) -> None:
         """A pause only delays responses, unless the client gives up first or another fault stops the tower."""
@@ -132,6 +137,9 @@ class TowerHistory:
             "correct": self._is_decided & (self._responses["action"] == self._requests["label"]),
             "low_confidence": self._is_low_confidence,
             "on_time": self._is_on_time,
+            "reduced_precision": self._is_on_time & (self._responses["reason"] == REASON_REDUCED_PRECISION),
+            "wrong_label": self._has_wrong_label,
+            "late_fallback": self._is_late_fallback,
             "connected_low_confidence": self._is_low_confidence & is_connected,
             "connected_on_time": self._is_on_time & is_connected,
         }
@@ -139,7 +147,7 @@ class TowerHistory:
         reasons = self._responses["reason"][self._is_decided & (self._sources == Source.LOCAL_FALLBACK)]
         counts["fallbacks"] = np.bincount(reasons, minlength=max(FallbackReason) + 1)
         bin_count = len(LATENCY_EDGES_MS)
-        # A tower marks a slow local answer as a fallback, so the source would leave the slowest rows out.
+        # A slow local answer is labelled as a fallback, so the source would leave the slowest rows out.
         selections = {"local_latency": ~self._is_low_confidence, "escalated_latency": self._sources == Source.ESCALATED}
         for name, is_selected in selections.items():
             mask = self._is_decided & ~self._is_stopped & is_selected
@@ -175,6 +183,7 @@ class TowerHistory:
                 int(self._responses["action"][row]),
                 float(self._responses["tower_confidence"][row]),
                 sample.probabilities,
+                bool(self._responses["reason"][row] == REASON_REDUCED_PRECISION),
             )
             for sample in read_json_lines(self._sample_path, SampledDecision)
             if self._is_decided[row := sample.row_index]
@@ -223,6 +232,16 @@ class TowerHistory:
         )
         return self._mask_intervals(
             [(start_s, next((time_s for time_s in activations if time_s >= start_s), np.inf)) for start_s in starts]
+        )
+
+    def _report_late_rows(self, mask: Mask, kind: str) -> None:
+        self._report_rows(
+            "deadline",
+            mask,
+            lambda row: (
+                f"{kind}: source {self._sources[row]} took {self._latency_ms[row]:.1f} ms"
+                f" (send lag {self._requests['send_lag_us'][row] / 1000:.1f} ms)"
+            ),
         )
 
     def _report_rows(self, promise: Promise, mask: NDArray[Any], describe_row: Callable[[int], str]) -> None:

@@ -59,12 +59,14 @@ def _create_towers(
     max_slice_s = max(1.0, len(spec.node_ids) / SLICES_PER_S)
     outstanding_s = settings.client_timeout_s + 4 * max_slice_s
     outstanding_rows = int(settings.peak_decisions_per_s * outstanding_s) + 64 * settings.rows_per_request
-    tower_indexes = {tower.id: index for index, tower in enumerate(plan.fleet.towers)}
+    tower_indices = {tower.id: index for index, tower in enumerate(plan.fleet.towers)}
     directory = Path(spec.host_history_directory)
     towers = []
     for tower_id in spec.node_ids:
-        index = tower_indexes[tower_id]
+        index = tower_indices[tower_id]
         pool = RowPool(workload, scenario, index, rates[index])
+        recorder = Recorder(directory, tower_id, pool, appender, progress, outstanding_rows, sample_share)
+        socket_path = f"{spec.socket_directory}/{tower_id}.sock"
         tower = TowerLoad(
             scenario,
             float(rates[index]),
@@ -72,8 +74,8 @@ def _create_towers(
             [name for name, members in plan.groups.items() if tower_id in members],
             np.random.default_rng([scenario.seed, index]),
             pool,
-            Connection(f"{spec.socket_directory}/{tower_id}.sock", poller, settings.client_timeout_s),
-            Recorder(directory, tower_id, pool, appender, progress, outstanding_rows, sample_share),
+            Connection(socket_path, poller, settings.client_timeout_s, recorder.get_scheduled_ns),
+            recorder,
         )
         towers.append(tower)
     return towers

@@ -7,9 +7,16 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cellcascade.lab.file_appender import FileAppender
-from cellcascade.lab.history import DECISION_DTYPE, REQUEST_DTYPE, SOURCE_ERROR, SOURCE_NOT_READY, SampledDecision
+from cellcascade.lab.history import (
+    DECISION_DTYPE,
+    REASON_REDUCED_PRECISION,
+    REQUEST_DTYPE,
+    SOURCE_ERROR,
+    SOURCE_NOT_READY,
+    SampledDecision,
+)
 from cellcascade.lab.load.row_pool import RowPool
-from cellcascade.protocol.client import ESCALATED_DEADLINE_NS, ErrorCode, FallbackReason, Records, Source
+from cellcascade.protocol.client import ESCALATED_DEADLINE_NS, DecisionFlag, ErrorCode, FallbackReason, Records, Source
 
 
 class LoadProgress(msgspec.Struct):
@@ -44,42 +51,46 @@ class Recorder:
         self._sample_share = sample_share
         self._row_count = 0
         self._scheduled_ns = np.zeros(max_outstanding_rows, np.int64)
-        self._pool_indexes = np.zeros(max_outstanding_rows, np.int32)
+        self._pool_indices = np.zeros(max_outstanding_rows, np.int32)
         self._is_sampled = np.zeros(max_outstanding_rows, bool)
 
     def create_requests(
-        self, random: np.random.Generator, pool_indexes: NDArray[np.int64], scheduled_ns: NDArray[np.int64]
+        self, random: np.random.Generator, pool_indices: NDArray[np.int64], scheduled_ns: NDArray[np.int64]
     ) -> Records:
         """Return the request records of the next rows."""
-        request_ids = np.arange(self._row_count, self._row_count + len(pool_indexes))
-        self._row_count += len(pool_indexes)
-        slots = request_ids % len(self._pool_indexes)
+        request_ids = np.arange(self._row_count, self._row_count + len(pool_indices))
+        self._row_count += len(pool_indices)
+        slots = request_ids % len(self._pool_indices)
         self._scheduled_ns[slots] = scheduled_ns
-        self._pool_indexes[slots] = pool_indexes
+        self._pool_indices[slots] = pool_indices
         self._is_sampled[slots] = random.random(len(slots)) < self._sample_share
-        requests = self._pool.requests.take(pool_indexes)
+        requests = self._pool.requests.take(pool_indices)
         requests["request_id"] = request_ids
         requests["issued_ns"] = scheduled_ns
         return requests
+
+    def get_scheduled_ns(self, request_id: int) -> int:
+        return self._scheduled_ns.item(request_id % len(self._scheduled_ns))
 
     def record_requests(self, requests: Records, sent_ns: NDArray[np.int64]) -> None:
         records = np.empty(len(requests), REQUEST_DTYPE)
         records["scheduled_ns"] = requests["issued_ns"]
         records["send_lag_us"] = (sent_ns - requests["issued_ns"]) // 1000
         records["decision_type"] = requests["decision_type"]
-        records["label"] = self._pool.labels[self._pool_indexes[requests["request_id"] % len(self._pool_indexes)]]
+        records["label"] = self._pool.labels[self._pool_indices[requests["request_id"] % len(self._pool_indices)]]
         self._appender.append_bytes(self._request_path, records.tobytes())
 
     def record_decisions(self, decisions: Records, received_ns: NDArray[np.int64]) -> None:
-        slots = np.asarray(decisions["request_id"] % len(self._pool_indexes), np.intp)
-        pool_indexes = self._pool_indexes[slots]
-        labels = self._pool.labels[pool_indexes]
+        slots = np.asarray(decisions["request_id"] % len(self._pool_indices), np.intp)
+        pool_indices = self._pool_indices[slots]
+        labels = self._pool.labels[pool_indices]
         is_decided = decisions["error"] == ErrorCode.NONE
         records = np.zeros(len(decisions), DECISION_DTYPE)
         records["row_index"] = np.minimum(decisions["request_id"], np.iinfo(np.uint32).max)
         records["received_ns"] = received_ns
         for field in ("generation", "reason", "action", "tower_confidence"):
             records[field] = decisions[field]
+        records["reason"][decisions["flags"] & DecisionFlag.REDUCED_PRECISION.value > 0] = REASON_REDUCED_PRECISION
         error_sources = np.where(decisions["error"] == ErrorCode.NOT_READY, SOURCE_NOT_READY, SOURCE_ERROR)
         records["source"] = sources = np.where(is_decided, decisions["source"], error_sources)
         records["label_probability"][is_decided] = decisions["probabilities"][is_decided, labels[is_decided]]
@@ -88,7 +99,7 @@ class Recorder:
         samples = [
             SampledDecision(
                 int(decisions["request_id"][index]),
-                self._pool.requests["features"][pool_indexes[index]].tobytes(),
+                self._pool.requests["features"][pool_indices[index]].tobytes(),
                 decisions["probabilities"][index].tolist(),
             )
             for index in np.flatnonzero(self._is_sampled[slots] & is_decided)
@@ -97,7 +108,7 @@ class Recorder:
 
         shows_confidence = is_decided & (decisions["reason"] != FallbackReason.LOCAL_DEADLINE)
         is_low_confidence = sources[shows_confidence] != Source.LOCAL
-        self._pool.is_low_confidence[pool_indexes[shows_confidence]] = is_low_confidence
+        self._pool.is_low_confidence[pool_indices[shows_confidence]] = is_low_confidence
         is_on_time = (sources == Source.ESCALATED) & (received_ns - self._scheduled_ns[slots] <= ESCALATED_DEADLINE_NS)
         self._progress.decision_count += int(is_decided.sum())
         self._progress.correct_count += int((is_decided & (decisions["action"] == labels)).sum())

@@ -54,23 +54,23 @@ class RowPool:
     def choose_requests(
         self, random: np.random.Generator, row_count: int, drift: float, low_confidence_share: float | None
     ) -> NDArray[np.int64]:
-        """Return the indexes of `row_count` request rows."""
+        """Return the indices of `row_count` request rows."""
         start = self._drifts.index(drift) * self._rows_per_drift
-        indexes = random.integers(self._rows_per_drift, size=row_count)
+        indices = random.integers(self._rows_per_drift, size=row_count)
         if low_confidence_share is not None:
             is_low = self.is_low_confidence[start : start + self._rows_per_drift]
             should_be_low = random.random(row_count) < low_confidence_share
             for value in (False, True):
                 slots = np.flatnonzero(should_be_low == value)
                 if len(candidates := np.flatnonzero(is_low == value)):
-                    indexes[slots] = candidates[random.integers(len(candidates), size=len(slots))]
-        return start + indexes
+                    indices[slots] = candidates[random.integers(len(candidates), size=len(slots))]
+        return start + indices
 
     def take_outcomes(self, row_count: int, drift: float) -> Records:
         """Return the next outcome records. They are never chosen by confidence, since the core calibrates on them."""
-        indexes = self._outcome_count + np.arange(row_count)
+        indices = self._outcome_count + np.arange(row_count)
         self._outcome_count += row_count
-        return self._outcomes[drift].take(indexes, mode="wrap")
+        return self._outcomes[drift].take(indices, mode="wrap")
 
 
 def _draw_outcomes(workload: Workload, scenario: Scenario, tower_index: int, drift: float) -> Records:

@@ -79,7 +79,7 @@ class TowerLoad:
 
     def _plan_requests(self, load_start_ns: int, slice_start_ns: int, slice_end_ns: int) -> Records:
         settings = self.scenario.load
-        times_ns, pool_indexes = [np.empty(0, np.int64)], [np.empty(0, np.int64)]
+        times_ns, pool_indices = [np.empty(0, np.int64)], [np.empty(0, np.int64)]
         phase_end_ns = load_start_ns
         for phase in self.scenario.phases:
             start_ns = max(slice_start_ns, phase_end_ns)
@@ -89,7 +89,7 @@ class TowerLoad:
                 rate = self.decisions_per_s * load.rate_factor
                 arrivals_ns = draw_arrivals(self.random, settings, rate, start_ns, end_ns)
                 times_ns.append(np.repeat(arrivals_ns, settings.rows_per_request))
-                pool_indexes.append(
+                pool_indices.append(
                     self.pool.choose_requests(self.random, len(times_ns[-1]), phase.drift, load.low_confidence_share)
                 )
-        return self.recorder.create_requests(self.random, np.concatenate(pool_indexes), np.concatenate(times_ns))
+        return self.recorder.create_requests(self.random, np.concatenate(pool_indices), np.concatenate(times_ns))

@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 import socket
+import time
 from collections.abc import Callable
+from operator import attrgetter
 from pathlib import Path
 
 from cellcascade.errors import InputError
@@ -12,7 +14,8 @@ from cellcascade.protocol.client import ESCALATED_DEADLINE_NS, FrameDecoder, Fra
 from cellcascade.tower.decisions.periodic_timer import PeriodicTimer
 from cellcascade.tower.decisions.poll_policy import PollPolicy
 
-MAX_CONNECTION_COUNT = 256
+MAX_CONNECTION_COUNT = 1024
+"""A further connection replaces the one that has been idle the longest."""
 MAX_UNSENT_BYTES = 2 << 20
 """A client that leaves more than this unread is disconnected."""
 _READ_BYTES = 64 << 10
@@ -27,15 +30,22 @@ class ClientConnection:
         self.is_readable = True
         """False after the end of the client's stream, a protocol error or `close`."""
         self.remaining_poll_count = 0
+        self.last_active_ns = time.monotonic_ns()
         self._on_closed = on_closed
         self._loop = asyncio.get_running_loop()
         self._decoder = FrameDecoder()
         self._unsent = bytearray()
 
+    @property
+    def protocol_version(self) -> int:
+        """The version of the client's frames, in which the tower responds."""
+        return self._decoder.version or 1
+
     def read_frames(self) -> list[FrameRun]:
         """Return the frames that the available bytes complete."""
         try:
             if data := self.socket.recv(_READ_BYTES):
+                self.last_active_ns = time.monotonic_ns()
                 return self._decoder.decode_runs(data)
             self.stop_reading()
         except BlockingIOError:
@@ -49,7 +59,7 @@ class ClientConnection:
 
     def write_frame(self, kind: FrameKind, width: int, payload: bytes) -> None:
         was_blocked = bool(self._unsent)
-        self._unsent += encode_frame(kind, width, payload)
+        self._unsent += encode_frame(kind, width, payload, self.protocol_version)
         if len(self._unsent) > MAX_UNSENT_BYTES:
             self.close()
         elif not was_blocked:
@@ -131,8 +141,7 @@ class ClientListener:
                     self._connections.append(connection)
                     loop.add_reader(client_socket.fileno(), self._handle_readable, connection)
                     if len(self._connections) > MAX_CONNECTION_COUNT:
-                        self._reject_connection(connection, f"the limit of {MAX_CONNECTION_COUNT} clients is reached")
-                        connection.close()
+                        min(self._connections, key=attrgetter("last_active_ns")).close()
             finally:
                 self.poll_timer.stop()
                 self._polled_connections.clear()
@@ -158,15 +167,15 @@ class ClientListener:
     def _handle_readable(self, connection: ClientConnection) -> None:
         self._read_connection(connection)
         self._process_batch()
-        if connection.remaining_poll_count and connection.is_readable and (interval_ns := self._get_poll_interval_ns()):
+        if connection.remaining_poll_count and connection.is_readable:
             with contextlib.suppress(OSError):  # Without a free descriptor, the connection remains event-driven.
                 if not self._polled_connections:
-                    self.poll_timer.start(interval_ns)
+                    self.poll_timer.start(self._poll_policy.get_interval_ns())
                 asyncio.get_running_loop().remove_reader(connection.socket.fileno())
                 self._polled_connections.append(connection)
 
     def _poll_connections(self) -> None:
-        is_interval_current = self.poll_timer.interval_ns == self._get_poll_interval_ns()
+        is_interval_current = self.poll_timer.interval_ns == self._poll_policy.get_interval_ns()
         connections, self._polled_connections = self._polled_connections, []
         for connection in connections:
             if connection.is_readable:
@@ -179,9 +188,6 @@ class ClientListener:
             self.poll_timer.stop()
         self._process_batch()
 
-    def _get_poll_interval_ns(self) -> int:
-        return self._poll_policy.get_interval_ns(self._context.fleet.cascade.client_poll_ms)
-
     def _read_connection(self, connection: ClientConnection) -> None:
         try:
             runs = connection.read_frames()
@@ -191,9 +197,6 @@ class ClientListener:
                 connection.remaining_poll_count -= 1
             self._handle_frames(connection, runs)
         except InputError as error:
-            self._reject_connection(connection, str(error))
-
-    def _reject_connection(self, connection: ClientConnection, message: str) -> None:
-        self._context.metrics["client_errors_total:protocol"] += 1
-        connection.write_frame(FrameKind.PROTOCOL_ERROR, 0, message.encode())
-        connection.stop_reading()
+            self._context.metrics["client_errors_total:protocol"] += 1
+            connection.write_frame(FrameKind.PROTOCOL_ERROR, 0, str(error).encode())
+            connection.stop_reading()

@@ -1,7 +1,11 @@
-"""Shortens the interval at which a tower polls its clients when its model is slow. This module performs no I/O."""
+"""Shortens a tower's client poll interval when its model is slow or its link is long. This module performs no I/O."""
 
 import math
+from collections.abc import Callable
 
+MAX_POLL_INTERVAL_MS = 5
+_MAX_SLACK_SHARE = 1 / 6
+_CALLS_PER_SLACK_READING = 16
 _SAMPLE_COUNT = 255
 _MIN_SLOW_CALL_NS = 700_000
 _MIN_INTERVAL_MS = 3
@@ -12,18 +16,23 @@ _MAX_MODEL_CPU_SHARE = 0.65
 class PollPolicy:
     """A row waits for a poll and then for the model. Only what both leave of its deadline can absorb a stall."""
 
-    def __init__(self) -> None:
-        self._max_interval_ms: int | None = None
+    def __init__(self, get_slack_ns: Callable[[], float]) -> None:
+        """`get_slack_ns` returns how long an escalated row can wait at the tower and still be answered in time."""
+        self._get_slack_ns = get_slack_ns
+        self._model_interval_ms = self._link_interval_ms = MAX_POLL_INTERVAL_MS
         self._call_durations_ns: list[int] = []
 
-    def get_interval_ns(self, client_poll_ms: int) -> int:
-        return min(client_poll_ms, self._max_interval_ms or client_poll_ms) * 1_000_000
+    def get_interval_ns(self) -> int:
+        return min(self._model_interval_ms, self._link_interval_ms) * 1_000_000
 
     def record_model_call(self, duration_ns: int) -> None:
         """Update the interval from the median of each _SAMPLE_COUNT calls, which stalls do not affect."""
         self._call_durations_ns.append(duration_ns)
+        if len(self._call_durations_ns) % _CALLS_PER_SLACK_READING == 1:
+            interval_ms = self._get_slack_ns() / 1e6 * _MAX_SLACK_SHARE
+            self._link_interval_ms = int(min(max(interval_ms, 1), MAX_POLL_INTERVAL_MS))
         if len(self._call_durations_ns) == _SAMPLE_COUNT:
             median_ns = sorted(self._call_durations_ns)[_SAMPLE_COUNT // 2]
             self._call_durations_ns.clear()
             interval_ms = max(_MIN_INTERVAL_MS, math.ceil(median_ns / 1e6 / _MAX_MODEL_CPU_SHARE))
-            self._max_interval_ms = interval_ms if median_ns >= _MIN_SLOW_CALL_NS else None
+            self._model_interval_ms = interval_ms if median_ns >= _MIN_SLOW_CALL_NS else MAX_POLL_INTERVAL_MS

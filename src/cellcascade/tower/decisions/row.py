@@ -4,7 +4,16 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from cellcascade.model.serving.served_model import ServedModel
-from cellcascade.protocol.client import ErrorCode, FallbackReason, Source, get_decision_struct
+from cellcascade.protocol.client import (
+    DELIVERY_MARGINS_NS,
+    ESCALATED_DEADLINE_NS,
+    PROTOCOL_VERSION,
+    DecisionFlag,
+    ErrorCode,
+    FallbackReason,
+    Source,
+    get_decision_struct,
+)
 
 DecisionSink = Callable[[int, bytes], None]
 """Receives the probability count and the bytes of one or more decision records."""
@@ -23,21 +32,48 @@ class DecisionRow:
     """The tower's answer, until the hub's replaces it."""
     confidence: float = 0.0
     is_delivered: bool = False
+    protocol_version: int = PROTOCOL_VERSION
+
+    @property
+    def deadline_ns(self) -> int:
+        """The last time at which the tower may deliver a hub answer. A fallback is due then."""
+        return self.issued_ns + ESCALATED_DEADLINE_NS - DELIVERY_MARGINS_NS[self.protocol_version]
 
 
-def deliver_decisions(rows: Sequence[DecisionRow], source: Source, reason: FallbackReason) -> None:
-    """Send the current answer of each of `rows`, which share one model, with one call per sink."""
-    model = rows[0].model
+def deliver_decisions(rows: Sequence[DecisionRow], source: Source, reason: FallbackReason, flags: int = 0) -> None:
+    """Send the current answer of each of `rows`, which share one model, as its final record."""
+    _write_records(rows[0].model, (rows, source, reason, flags))
+
+
+def deliver_local_answers(
+    model: ServedModel, confident_rows: Sequence[DecisionRow], uncertain_rows: Sequence[DecisionRow]
+) -> None:
+    """Send the final records of `confident_rows` and the provisional records of `uncertain_rows` in one write."""
+    _write_records(
+        model,
+        (confident_rows, Source.LOCAL, FallbackReason.NONE, 0),
+        (uncertain_rows, Source.LOCAL_FALLBACK, FallbackReason.TIMEOUT, DecisionFlag.PROVISIONAL),
+    )
+
+
+def _write_records(model: ServedModel, *groups: tuple[Sequence[DecisionRow], Source, FallbackReason, int]) -> None:
     generation, class_counts, width = model.generation, model.class_counts, model.gate.class_count
     pack = get_decision_struct(width).pack
     records: dict[DecisionSink, list[bytes]] = {}
-    for row in rows:
-        assert not row.is_delivered, f"request {row.request_id} has two decisions"
-        row.is_delivered = True
-        values = row.probabilities
-        action, class_count = values.index(max(values)), class_counts[row.decision_type]
-        record = pack(row.request_id, generation, row.confidence, 0, source, reason, action, class_count, *values)
-        records.setdefault(row.sink, []).append(record)
+    for rows, source, group_reason, group_flags in groups:
+        is_final = group_flags != DecisionFlag.PROVISIONAL
+        for row in rows:
+            assert not row.is_delivered, f"request {row.request_id} has two decisions"
+            row.is_delivered = is_final
+            values, reason, flags = row.probabilities, group_reason, group_flags
+            if row.protocol_version == 1:
+                if not is_final:
+                    continue
+                reason, flags = FallbackReason.TIMEOUT if reason == FallbackReason.LINK_LATENCY else reason, 0
+            action, class_count = values.index(max(values)), class_counts[row.decision_type]
+            records.setdefault(row.sink, []).append(
+                pack(row.request_id, generation, row.confidence, 0, source, reason, action, class_count, flags, *values)
+            )
     for sink, parts in records.items():
         sink(width, b"".join(parts))
 

@@ -16,21 +16,23 @@ from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import Floats, LabelledRows, Model
 from cellcascade.node.context import NodeContext
 from cellcascade.protocol.client import (
+    DELIVERY_MARGINS_NS,
     LOCAL_DEADLINE_NS,
+    PROTOCOL_VERSION,
     ErrorCode,
     FallbackReason,
     FrameKind,
     FrameRun,
     Records,
-    Source,
     build_requests,
     get_decision_dtype,
     get_outcome_dtype,
     get_request_struct,
 )
+from cellcascade.protocol.labelling import PendingCall, split_records
 from cellcascade.tower.api.client_listener import ClientConnection, ClientListener
 from cellcascade.tower.decisions.poll_policy import PollPolicy
-from cellcascade.tower.decisions.row import DecisionRow, DecisionSink, deliver_decisions, deliver_errors
+from cellcascade.tower.decisions.row import DecisionRow, DecisionSink, deliver_errors, deliver_local_answers
 from cellcascade.tower.escalation.escalator import EscalationLink, Escalator
 
 MAX_QUEUED_ROWS = 8192
@@ -54,7 +56,7 @@ class DecisionService:
         self._on_outcomes = on_outcomes
         self._get_time_ns = get_time_ns
         self._escalator = Escalator(context, link)
-        self._poll_policy = PollPolicy()
+        self._poll_policy = PollPolicy(lambda: math.inf)
         self._listener = ClientListener(
             context, socket_path, self._handle_frames, self._process_batch, self._poll_policy
         )
@@ -94,28 +96,30 @@ class DecisionService:
 
         return activate_generation
 
-    async def request_decisions(self, decision_types: ArrayLike, features: Floats) -> Records:
-        """Return one decision record per row of `features`, in order. All of them come from one generation."""
-        records = np.zeros(len(features), get_decision_dtype(self.active.gate.class_count if self.active else 0))
-        record_bytes = records.view(np.uint8).reshape(len(records), records.itemsize)
-        pending_count = len(records)
-        finished = asyncio.Event()
+    async def request_decisions(self, decision_types: ArrayLike, features: Floats, age_ns: int = 0) -> Records:
+        """Return one decision record per row of `features`, in order, for a request that was issued `age_ns` ago.
+
+        All records come from one generation, and their labels are true at the time of the return.
+        """
+        dtype = get_decision_dtype(self.active.gate.class_count if self.active else 0)
+        issued_ns = self._get_time_ns() - age_ns
+        call, finished = PendingCall(range(len(features)), issued_ns), asyncio.Event()
 
         def store_records(width: int, payload: bytes) -> None:
-            nonlocal pending_count
-            indices = np.frombuffer(payload, get_decision_dtype(width))["request_id"]
-            received_bytes = np.frombuffer(payload, np.uint8).reshape(len(indices), -1)
-            record_bytes[indices, : received_bytes.shape[1]] = received_bytes
-            pending_count -= len(indices)
-            if pending_count == 0:
+            for record in split_records(width, payload):
+                call.add_record(*record)
+            if call.return_at_ns == -math.inf:
                 finished.set()
 
-        if pending_count:
-            requests = build_requests(np.arange(len(features)), 0, decision_types, features)
-            self._queue_requests(features.shape[1], requests.tobytes(), store_records)
+        def join_records(records: list[bytes]) -> Records:
+            return np.frombuffer(b"".join([record.ljust(dtype.itemsize, b"\0") for record in records]), dtype)
+
+        if len(features):
+            requests = build_requests(call.request_ids, issued_ns, decision_types, features)
+            self._queue_requests(features.shape[1], requests.tobytes(), store_records, PROTOCOL_VERSION)
             self._schedule_timer()
             await finished.wait()
-        return records
+        return call.build_result(join_records, self._get_time_ns)
 
     def add_outcomes(self, rows: LabelledRows) -> None:
         """Pass `rows` on for training, or raise InputError."""
@@ -129,7 +133,7 @@ class DecisionService:
         for kind, width, payloads in runs:
             if kind == FrameKind.REQUESTS:
                 _check_payload_size(payloads[0], get_request_struct(width).size)
-                self._queue_requests(width, b"".join(payloads), connection.write_decisions)
+                self._queue_requests(width, b"".join(payloads), connection.write_decisions, connection.protocol_version)
             elif kind == FrameKind.OUTCOMES:
                 for payload in payloads:
                     code, message = self._accept_outcomes(width, payload)
@@ -147,7 +151,7 @@ class DecisionService:
             return ErrorCode.INVALID_OUTCOME if self.active else ErrorCode.NOT_READY, str(error)
         return ErrorCode.NONE, ""
 
-    def _queue_requests(self, feature_count: int, payload: bytes, sink: DecisionSink) -> None:
+    def _queue_requests(self, feature_count: int, payload: bytes, sink: DecisionSink, version: int) -> None:
         layout = get_request_struct(feature_count)
         model, queued_rows = self.active, self._queued_rows
         if model is None:
@@ -160,7 +164,9 @@ class DecisionService:
             now_ns = self._get_time_ns()
             for request_id, issued_ns, decision_type, features in layout.iter_unpack(payload):
                 issued_ns = issued_ns if 0 < issued_ns < now_ns else now_ns
-                queued_rows.append(DecisionRow(sink, model, request_id, issued_ns, decision_type, features))
+                queued_rows.append(
+                    DecisionRow(sink, model, request_id, issued_ns, decision_type, features, protocol_version=version)
+                )
             return
         request_ids = [request[0] for request in layout.iter_unpack(payload)]
         for start in range(0, len(request_ids), MAX_QUEUED_ROWS):
@@ -205,7 +211,7 @@ class DecisionService:
                 self._reject_requests(row.sink, [row.request_id], ErrorCode.NON_FINITE)
             else:
                 confident_rows.append(row)
-        self._deliver_confident_rows(confident_rows)
+        self._deliver_local_answers(model, confident_rows, uncertain_rows)
         metrics, decision_count = self._context.metrics, len(confident_rows) + len(uncertain_rows)
         metrics["decisions_total"] += decision_count
         metrics["low_confidence_total"] += len(uncertain_rows)
@@ -214,15 +220,17 @@ class DecisionService:
             metrics["generation_low_confidence"] += len(uncertain_rows)
         return uncertain_rows
 
-    def _deliver_confident_rows(self, rows: list[DecisionRow]) -> None:
+    def _deliver_local_answers(
+        self, model: ServedModel, confident_rows: list[DecisionRow], uncertain_rows: list[DecisionRow]
+    ) -> None:
         """The clock is read just before the write, because a stall after that makes a `LOCAL` answer late."""
-        late_ns = self._get_time_ns() - LOCAL_DEADLINE_NS + int(self._context.fleet.cascade.local_margin_ms * 1e6)
+        late_ns = self._get_time_ns() - LOCAL_DEADLINE_NS
         local_rows: list[DecisionRow] = []
         late_rows: list[DecisionRow] = []
-        for row in rows:
-            (local_rows if row.issued_ns >= late_ns else late_rows).append(row)
-        if local_rows:
-            deliver_decisions(local_rows, Source.LOCAL, FallbackReason.NONE)
+        for row in confident_rows:
+            is_late = row.issued_ns - DELIVERY_MARGINS_NS[row.protocol_version] < late_ns
+            (late_rows if is_late else local_rows).append(row)
+        deliver_local_answers(model, local_rows, uncertain_rows)
         if late_rows:
             self._escalator.deliver_fallbacks(late_rows, FallbackReason.LOCAL_DEADLINE)
 

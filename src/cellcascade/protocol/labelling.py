@@ -1,0 +1,79 @@
+"""The rule by which a client sets a decision's final label from its own clock. This module performs no I/O."""
+
+import math
+from collections.abc import Callable
+from typing import TypeVar
+
+from cellcascade.protocol.client import (
+    DELIVERY_MARGINS_NS,
+    ESCALATED_DEADLINE_NS,
+    LOCAL_DEADLINE_NS,
+    PROTOCOL_VERSION,
+    DecisionFlag,
+    FallbackReason,
+    Source,
+    get_decision_struct,
+)
+
+FALLBACK_AGE_NS = ESCALATED_DEADLINE_NS - DELIVERY_MARGINS_NS[PROTOCOL_VERSION]
+"""A client waits for a row's final record until the row has this age. It then returns the provisional record."""
+_RETURN_MARGIN_NS = 500_000
+"""Allowance for the time between the client's last clock reading and its caller's."""
+_MAX_LOCAL_AGE_NS = LOCAL_DEADLINE_NS - _RETURN_MARGIN_NS
+_MAX_ESCALATED_AGE_NS = ESCALATED_DEADLINE_NS - _RETURN_MARGIN_NS
+_SOURCE_OFFSET, _FLAGS_OFFSET = 17, 22
+_LATE_LOCAL_LABEL = bytes([Source.LOCAL_FALLBACK, FallbackReason.LOCAL_DEADLINE])
+_PROVISIONAL = DecisionFlag.PROVISIONAL.value
+
+ResultT = TypeVar("ResultT")
+
+
+def split_records(width: int, payload: bytes) -> list[tuple[int, bool, bytes]]:
+    """Return the request ID, whether it is provisional, and the bytes of each record of a DECISIONS frame."""
+    size_bytes = get_decision_struct(width).size
+    records = [payload[offset : offset + size_bytes] for offset in range(0, len(payload), size_bytes)]
+    return [(int.from_bytes(item[:8], "little"), item[_FLAGS_OFFSET] & _PROVISIONAL > 0, item) for item in records]
+
+
+def label_record(record: bytes, provisional_record: bytes | None, age_ns: int) -> bytes:
+    """Return `record` if its source is true `age_ns` after the request was issued, and otherwise the fallback."""
+    if age_ns > _MAX_LOCAL_AGE_NS and record[_SOURCE_OFFSET] == Source.LOCAL:
+        return record[:_SOURCE_OFFSET] + _LATE_LOCAL_LABEL + record[_SOURCE_OFFSET + len(_LATE_LOCAL_LABEL) :]
+    if age_ns > _MAX_ESCALATED_AGE_NS and record[_SOURCE_OFFSET] == Source.ESCALATED and provisional_record:
+        return provisional_record
+    return record
+
+
+class PendingCall:
+    """Collects the decision records of rows that were issued together and are returned together."""
+
+    def __init__(self, request_ids: range, issued_ns: int) -> None:
+        self.request_ids = request_ids
+        self._issued_ns = issued_ns
+        self._records: dict[int, bytes] = {}
+        self._provisional_records: dict[int, bytes] = {}
+        self._final_count = 0
+
+    @property
+    def return_at_ns(self) -> float:
+        """When the call returns unless another record arrives. Infinity while a row has no answer at all."""
+        if self._final_count == len(self.request_ids):
+            return -math.inf
+        return self._issued_ns + FALLBACK_AGE_NS if len(self._records) == len(self.request_ids) else math.inf
+
+    def add_record(self, request_id: int, is_provisional: bool, record: bytes) -> None:
+        self._records[request_id] = record
+        if is_provisional:
+            self._provisional_records[request_id] = record
+        else:
+            self._final_count += 1
+
+    def build_result(self, convert: Callable[[list[bytes]], ResultT], get_time_ns: Callable[[], int]) -> ResultT:
+        """Return `convert` of the labelled records, in row order. Label again if a deadline passes meanwhile."""
+        pairs = [(self._records[key], self._provisional_records.get(key)) for key in self.request_ids]
+        age_ns = get_time_ns() - self._issued_ns
+        while True:
+            result = convert([label_record(*pair, age_ns) for pair in pairs])
+            label_age_ns, age_ns = age_ns, get_time_ns() - self._issued_ns
+            if not (label_age_ns <= _MAX_LOCAL_AGE_NS < age_ns or label_age_ns <= _MAX_ESCALATED_AGE_NS < age_ns):
+                return result

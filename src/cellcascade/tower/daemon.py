@@ -27,8 +27,7 @@ from cellcascade.tower.generations.sync import TowerGenerationSync
 
 def preload_modules(settings: LearningSettings) -> None:
     """Import extension modules before the first decision, because their initialization holds the GIL."""
-    if settings.preload_onnx_runtime:
-        pkgutil.resolve_name(DEFAULT_ONNX_TRAINER)
+    pkgutil.resolve_name(DEFAULT_ONNX_TRAINER)
     if settings.tower_trainer:
         with contextlib.suppress(Exception):  # Training reports the failure.
             pkgutil.resolve_name(settings.tower_trainer)

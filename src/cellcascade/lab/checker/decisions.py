@@ -138,6 +138,7 @@ class TowerHistory:
             "low_confidence": self._is_low_confidence,
             "on_time": self._is_on_time,
             "reduced_precision": self._is_on_time & (self._responses["reason"] == REASON_REDUCED_PRECISION),
+            "fallback": self._is_decided & (self._sources == Source.LOCAL_FALLBACK),
             "wrong_label": self._has_wrong_label,
             "late_fallback": self._is_late_fallback,
             "connected_low_confidence": self._is_low_confidence & is_connected,

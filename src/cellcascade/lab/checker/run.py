@@ -69,6 +69,9 @@ def build_report(history: History) -> Report:
             sum(tower.on_time_count for tower in unaffected), sum(tower.low_confidence_count for tower in unaffected)
         ),
         worst_second_on_time_escalation_share=min((share for share in shares if share is not None), default=None),
+        wrong_label_count=figures.get_total("wrong_label"),
+        late_fallback_count=figures.get_total("late_fallback"),
+        reduced_precision_count=figures.get_total("reduced_precision"),
         fallback_counts=figures.count_fallbacks(),
         local_p999_ms=figures.compute_p999_ms("local_latency"),
         escalated_p999_ms=figures.compute_p999_ms("escalated_latency"),

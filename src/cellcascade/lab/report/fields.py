@@ -133,6 +133,12 @@ class Report(msgspec.Struct, kw_only=True):
     unaffected_on_time_escalation_share: float | None
     """Leaves out every tower that was ever stopped or partitioned."""
     worst_second_on_time_escalation_share: float | None
+    wrong_label_count: int
+    """The `deadline` violations in which a `local` or `escalated` decision arrived after its deadline."""
+    late_fallback_count: int
+    """The `deadline` violations in which a fallback arrived after 60 ms."""
+    reduced_precision_count: int
+    """On-time escalations whose features travelled with reduced precision."""
     fallback_counts: dict[str, int]
     local_p999_ms: float | None
     """Of all confident rows, including those that the tower marked as `local_deadline` fallbacks."""

@@ -53,6 +53,8 @@ def format_summary(report: Report) -> dict[str, str]:
             f"{_format_figure(drift.accuracy_recovered)} at the end"
         )
     violations = ", ".join(f"{promise} {count:,}" for promise, count in report.violations.items() if count)
+    if report.violations["deadline"]:
+        violations += f" ({report.wrong_label_count:,} wrong labels, {report.late_fallback_count:,} late fallbacks)"
     lines["Violations"] = violations or "0"
     if report.expectations:
         lines["Expectations"] = f"{sum(row.is_met for row in report.expectations)} of {len(report.expectations)} met"

@@ -4,6 +4,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from cellcascade.model.serving.served_model import ServedModel
+from cellcascade.model.spec import Floats
 from cellcascade.protocol.client import (
     DELIVERY_MARGINS_NS,
     ESCALATED_DEADLINE_NS,
@@ -45,6 +46,13 @@ def deliver_decisions(rows: Sequence[DecisionRow], source: Source, reason: Fallb
     _write_records(rows[0].model, (rows, source, reason, flags))
 
 
+def deliver_hub_answers(rows: Sequence[DecisionRow], hub_probabilities: Floats, flags: int = 0) -> None:
+    """Send the final records of `rows`, which share one model, as `ESCALATED`."""
+    for row, probabilities in zip(rows, hub_probabilities.tolist(), strict=True):
+        row.probabilities = probabilities
+    deliver_decisions(rows, Source.ESCALATED, FallbackReason.NONE, flags)
+
+
 def deliver_local_answers(
     model: ServedModel, confident_rows: Sequence[DecisionRow], uncertain_rows: Sequence[DecisionRow]
 ) -> None:
@@ -80,4 +88,4 @@ def _write_records(model: ServedModel, *groups: tuple[Sequence[DecisionRow], Sou
 
 def deliver_errors(sink: DecisionSink, request_ids: Sequence[int], code: ErrorCode, feature_count: int) -> None:
     pack = get_decision_struct(0).pack
-    sink(0, b"".join([pack(request_id, 0, 0, code, 0, 0, 0, feature_count) for request_id in request_ids]))
+    sink(0, b"".join([pack(request_id, 0, 0, code, 0, 0, 0, feature_count, 0) for request_id in request_ids]))

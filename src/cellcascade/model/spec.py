@@ -104,13 +104,17 @@ class RowEncoding(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Gate(msgspec.Struct, frozen=True, array_like=True):
-    """A row escalates if the margin between its two highest calibrated tower probabilities is below `threshold`."""
+    """A row escalates if the tower's confidence is below `threshold` (see `ConfidenceGate`)."""
 
     decision_type: DecisionType
     threshold: float
     tower_temperature: float
     hub_temperature: float
     row_encoding: RowEncoding | None = None
+    hub_weight: float = 1.0
+    """An escalated answer is this share of the hub's probabilities, and the rest of the tower's."""
+    scorer: bytes = b""
+    """Empty, or a float32 weight for each feature and then a bias, which predict where the hub disagrees."""
 
     def list_hashed_fields(self) -> list[Any]:
         """Return the fields without trailing defaults, so that a new field changes no existing content hash."""

@@ -1,7 +1,6 @@
 """Softmax over the head that each row's decision type selects."""
 
 from collections.abc import Mapping, Sequence
-from math import exp, inf
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,7 +19,6 @@ class HeadSoftmax:
         self._columns = np.zeros((self.class_count, len(DecisionType)), np.intp)
         self._padding = np.full((self.class_count, len(DecisionType)), -np.inf, np.float32)
         self._scales = np.ones(len(DecisionType), np.float32)
-        self._row_layouts: dict[int, tuple[slice, float, list[float]]] = {}
         start = 0
         for head in heads:
             stop = start + head.class_count
@@ -28,13 +26,11 @@ class HeadSoftmax:
             self._columns[: head.class_count, head.decision_type] = range(start, stop)
             self._padding[: head.class_count, head.decision_type] = 0
             self._scales[head.decision_type] = scale
-            zeros = [0.0] * (self.class_count - head.class_count)
-            self._row_layouts[head.decision_type] = (slice(start, stop), scale, zeros)
             start = stop
 
     def compute_probabilities(self, logits: Floats, decision_types: NDArray[np.uint8]) -> Floats:
         # The layout is (class, row), because NumPy reduces over a short last axis slowly.
-        scores = logits.take(self._compute_flat_indexes(decision_types))
+        scores = logits.take(self._compute_flat_indices(decision_types))
         scores += self._padding.take(decision_types, axis=1)
         scores -= np.maximum.reduce(scores)
         scores *= self._scales.take(decision_types)
@@ -42,38 +38,18 @@ class HeadSoftmax:
         scores /= np.add.reduce(scores)
         return np.ascontiguousarray(scores.T)
 
-    def compute_row(self, logits: Sequence[float], decision_type: int) -> tuple[list[float], float]:
-        """Return one row's probabilities and the margin between the two highest, without the fixed cost of NumPy."""
-        columns, scale, zeros = self._row_layouts[decision_type]
-        scores = logits[columns]
-        highest = second_highest = -inf
-        for score in scores:
-            if score > highest:
-                highest, second_highest = score, highest
-            elif score > second_highest:
-                second_highest = score
-        total = 0.0
-        weights, probabilities = [], []  # In Python 3.11, a comprehension costs a function call.
-        for score in scores:
-            weights.append(weight := exp((score - highest) * scale))
-            total += weight
-        for weight in weights:
-            probabilities.append(weight / total)
-        probabilities += zeros
-        return probabilities, (1.0 - exp((second_highest - highest) * scale)) / total
-
     def compute_logit_gradient(self, logits: Floats, rows: LabelledRows) -> Floats:
         """Return the gradient of the mean log loss of `rows` with respect to `logits`, at temperature 1."""
         errors = self.compute_probabilities(logits, rows.decision_types)
         errors[np.arange(len(rows)), rows.labels] -= 1
-        indexes = self._compute_flat_indexes(rows.decision_types)
-        gradient = np.bincount(indexes.ravel(), errors.T.ravel(), logits.size) / len(rows)
+        indices = self._compute_flat_indices(rows.decision_types)
+        gradient = np.bincount(indices.ravel(), errors.T.ravel(), logits.size) / len(rows)
         return gradient.astype(np.float32).reshape(logits.shape)
 
-    def _compute_flat_indexes(self, decision_types: NDArray[np.uint8]) -> NDArray[np.intp]:
-        indexes = self._columns.take(decision_types, axis=1)
-        indexes += np.arange(0, len(decision_types) * self._logit_count, self._logit_count)
-        return indexes
+    def _compute_flat_indices(self, decision_types: NDArray[np.uint8]) -> NDArray[np.intp]:
+        indices = self._columns.take(decision_types, axis=1)
+        indices += np.arange(0, len(decision_types) * self._logit_count, self._logit_count)
+        return indices
 
 
 def compute_row_losses(probabilities: Floats, labels: NDArray[np.uint8]) -> Floats:

@@ -3,7 +3,6 @@
 import numpy as np
 
 from cellcascade.model.format.rows import select_rows
-from cellcascade.model.serving.gate import compute_confidence
 from cellcascade.model.serving.heads import HeadSoftmax, compute_row_losses
 from cellcascade.model.serving.runtime import compute_all_logits
 from cellcascade.model.spec import Floats, Gate, LabelledRows, Model
@@ -33,7 +32,7 @@ def calibrate_gates(tower: Model, hub: Model, rows: LabelledRows, escalation_sha
         tower_temperature = _fit_temperature(softmax, tower_logits[mask], head_rows)
         hub_temperature = _fit_temperature(softmax, hub_logits[mask], head_rows)
         probabilities = softmax.compute_probabilities(tower_logits[mask] / tower_temperature, head_rows.decision_types)
-        threshold = float(np.quantile(compute_confidence(probabilities), escalation_share))
+        threshold = float(np.quantile(np.diff(np.sort(probabilities))[:, -1], escalation_share))
         gates.append(Gate(head.decision_type, threshold, tower_temperature, hub_temperature))
     return tuple(gates)
 

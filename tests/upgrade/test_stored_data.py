@@ -1,0 +1,57 @@
+"""Today's daemons open everything that version 0.1.0 stored. tools/record_stored_data.py made the fixture."""
+
+import json
+import shutil
+import tarfile
+from pathlib import Path
+
+import pytest
+
+from cellcascade.client import Source
+from tests.local_fleet import LocalFleet, format_host
+from tests.waiting import block_until
+
+pytestmark = pytest.mark.cluster
+
+
+def check_decisions(fleet, expected, source):
+    for _, decision_type, features, probabilities in (row for row in expected["decisions"] if row[0] == source.name):
+
+        def request_decision(decision_type=decision_type, features=features):
+            (decision,) = fleet.request_decisions("tower", [decision_type], [features])
+            return decision.source is source and decision
+
+        decision = block_until(request_decision)
+        assert decision.generation == expected["generations"][0]["number"]
+        assert decision.probabilities == pytest.approx(probabilities, abs=1e-4)
+
+
+@pytest.mark.parametrize("store", ["sqlite", "etcd"])
+def test_a_fleet_continues_from_the_data_of_the_previous_release(tmp_path, store):
+    if store == "etcd" and not shutil.which("etcd"):
+        pytest.skip("etcd is not installed")
+    with tarfile.open(Path(__file__).with_name("0.1.0.tar.xz")) as archive:
+        archive.extraction_filter = getattr(tarfile, "data_filter", None)
+        archive.extractall(tmp_path)
+    expected = json.loads((tmp_path / store / "expected.json").read_text())
+    with LocalFleet(tmp_path / store) as fleet:
+        with fleet.edit_fleet_file() as document:
+            for index, node in enumerate([*document["cores"], *document["hubs"][0]["machines"]], start=1):
+                node["host"] = format_host(index)
+        fleet.run_command("fleet", "migrate")
+        fleet.start_nodes("tower")
+        check_decisions(fleet, expected, Source.LOCAL)
+        fleet.start_nodes("hub")
+        check_decisions(fleet, expected, Source.ESCALATED)
+        fleet.start_nodes("core")
+        for actual, stored in zip(fleet.run_command("generations"), expected["generations"], strict=True):
+            assert all(actual[key] == stored[key] for key in ("number", "kind", "content_hash"))
+        assert not fleet.read_events("generation_committed")
+        fleet.run_command("resume")
+        for delta_id in (*expected["folded"], *expected["unfolded"]):
+            block_until(lambda delta_id=delta_id: fleet.run_command("delta", "show", delta_id)["state"] == "folded")
+        if store == "sqlite":
+            fleet.run_command("rollback", "--to=4")
+            files = ["--tower=models/tower.safetensors", "--hub=models/hub.onnx"]
+            fleet.run_command("publish", *files, "--skip-validation", "--skip-canary")
+        assert not fleet.read_events("node_failed") and not fleet.read_events("core_state_lost")

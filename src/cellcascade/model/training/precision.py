@@ -1,0 +1,129 @@
+"""Measures what reduced precision costs, and selects the encoding of escalated rows."""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from cellcascade.model.format.row_encoding import RowCodec, fit_row_encoding
+from cellcascade.model.format.rows import select_rows
+from cellcascade.model.serving.gate import ConfidenceGate
+from cellcascade.model.serving.runtime import Runtime, compute_all_logits, load_runtime
+from cellcascade.model.spec import Floats, Gate, LabelledRows, ModelPair
+
+MAX_LOSS_INCREASE = 0.005
+MAX_CHANGED_ACTION_SHARE = 0.02
+
+_BIT_COUNTS = (6, 8, 9, 10, 12, 16)
+_MIN_ROWS = 100
+_MAX_ROWS = 20_000
+_MAX_COMPARED_ROWS = 1000
+_NEAR_TIE_SHARE = 0.25
+_MIN_PROBABILITY = 1e-7
+
+
+class PrecisionLoss(NamedTuple):
+    loss_increase: float
+    """Relative to the log loss at full precision."""
+    changed_action_share: float
+
+    @property
+    def limit_ratio(self) -> float:
+        """At most 1 if both figures are within their limits. NaN if the reduced precision failed on a row."""
+        return float(np.max(np.divide(self, (MAX_LOSS_INCREASE, MAX_CHANGED_ACTION_SHARE))))
+
+    def __str__(self) -> str:
+        return f"changes {self.changed_action_share:.2%} of the actions and adds {self.loss_increase:.3%} of log loss"
+
+
+class ReferenceAnswers:
+    """The answers of `runtime`, which runs one model of `pair` at full precision, to the `rows` that it would serve."""
+
+    def __init__(self, pair: ModelPair, rows: LabelledRows, runtime: Runtime, for_hub: bool) -> None:
+        self._pair = pair
+        self._for_hub = for_hub
+        self._gate = ConfidenceGate(pair.hub.spec.heads, pair.gates)
+        rows = select_rows(rows, np.concatenate([*self._iterate_served_indices(rows)]))
+        probabilities = self._compute_probabilities(runtime.compute_logits(rows.features), rows)
+        is_finite = np.isfinite(probabilities).all(axis=1)
+        self.rows, self._probabilities = select_rows(rows, is_finite), probabilities[is_finite]
+
+    def compare_logits(self, logits: Floats) -> PrecisionLoss:
+        """Return the loss of the worst decision type, given the reduced-precision `logits` of `self.rows`."""
+        reduced, losses = self._compute_probabilities(logits, self.rows), [PrecisionLoss(0.0, 0.0)]
+        for head in self._pair.hub.spec.heads:
+            if (mask := self.rows.decision_types == head.decision_type).any():
+                costs = self._pair.schema.get_output(head.decision_type.label).action_costs or -np.eye(head.class_count)
+                index = mask, slice(head.class_count)
+                losses.append(estimate_precision_loss(self._probabilities[index], reduced[index], np.array(costs)))
+        return PrecisionLoss(*np.max(losses, axis=0).tolist())
+
+    def _iterate_served_indices(self, rows: LabelledRows) -> Iterator[NDArray[np.intp]]:
+        for gate in self._pair.gates:
+            indices = np.flatnonzero(rows.decision_types == gate.decision_type)[:_MAX_ROWS]
+            if self._for_hub:
+                types, features = rows.decision_types[indices], rows.features[indices]
+                logits = compute_all_logits(self._pair.tower, features)
+                _, confidence, is_low = self._gate.evaluate_tower(logits, types, features)
+                indices = indices[np.argsort(confidence, kind="stable")[: max(int(is_low.sum()), _MIN_ROWS)]]
+            yield indices[:: 1 + len(indices) // (_MAX_COMPARED_ROWS + 1)]
+
+    def _compute_probabilities(self, logits: Floats, rows: LabelledRows) -> Floats:
+        if self._for_hub:
+            return self._gate.compute_hub_probabilities(logits, rows.decision_types)
+        return self._gate.evaluate_tower(logits, rows.decision_types, rows.features)[0]
+
+
+def estimate_precision_loss(exact: Floats, reduced: Floats, action_costs: NDArray[np.float64]) -> PrecisionLoss:
+    """Compare two sets of probabilities. A few hundred rows are too few for labels or for a count of changed actions.
+
+    The loss increase is therefore the expectation under `exact`. The rows nearest to a tie are taken to have uniformly
+    distributed margins, so each contributes the probability that its error changes the action.
+    """
+    log_exact, log_reduced = (np.log(values.astype(np.float64) + _MIN_PROBABILITY) for values in (exact, reduced))
+    entropy = max(-float((exact * log_exact).sum()), _MIN_PROBABILITY)
+    costs, reduced_costs = exact @ action_costs, reduced @ action_costs
+    best_actions = np.argsort(costs, axis=1, kind="stable")[:, :2]
+    margins, reduced_margins = np.diff([np.take_along_axis(item, best_actions, 1) for item in (costs, reduced_costs)])
+    window = max(float(np.quantile(margins, _NEAR_TIE_SHARE)), _MIN_PROBABILITY)
+    window = min(window, _NEAR_TIE_SHARE * float(np.ptp(action_costs)) + _MIN_PROBABILITY)
+    change_probabilities = np.minimum(np.abs(reduced_margins - margins) / (2 * window), 1)
+    has_changed = reduced_costs.argmin(axis=1, keepdims=True) != best_actions[:, :1]
+    changed_share = float(np.where(margins < window, change_probabilities, has_changed).mean())
+    # Margins that cluster at a tie, as those of trees can, show in the count beyond its sampling error.
+    minimum_share = float(has_changed.sum() - 2 * np.sqrt(has_changed.sum())) / len(exact)
+    return PrecisionLoss(float((exact * (log_exact - log_reduced)).sum()) / entropy, max(changed_share, minimum_share))
+
+
+def fit_row_encodings(pair: ModelPair, rows: LabelledRows) -> tuple[Gate, ...]:
+    """Return the gates of `pair` with the smallest encoding that keeps the hub's answers to `rows` within the limits.
+
+    A decision type with fewer than _MIN_ROWS rows keeps its encoding. If no encoding passes, rows travel exactly.
+    """
+    features = {gate: rows.features[rows.decision_types == gate.decision_type][:_MAX_ROWS] for gate in pair.gates}
+    features = {gate: values for gate, values in features.items() if len(values) >= _MIN_ROWS}
+    if not features:
+        return pair.gates
+
+    def replace_encodings(bit_count: int | None) -> tuple[Gate, ...]:
+        return tuple(
+            msgspec.structs.replace(
+                gate, row_encoding=fit_row_encoding(features[gate], bit_count) if bit_count else None
+            )
+            if gate in features
+            else gate
+            for gate in pair.gates
+        )
+
+    runtime = load_runtime(pair.hub, for_hub=True)
+    rows = select_rows(rows, np.isin(rows.decision_types, [gate.decision_type for gate in features]))
+    reference = ReferenceAnswers(pair, rows, runtime, for_hub=True)
+    for bit_count in _BIT_COUNTS:
+        codec = RowCodec(gates := replace_encodings(bit_count), pair.hub.spec.feature_count)
+        rounded = codec.round_features(reference.rows.decision_types, reference.rows.features)
+        # Fewer than 8 bits cost CPU time, and must not pass through sampling error.
+        if reference.compare_logits(runtime.compute_logits(rounded)).limit_ratio <= (1 if bit_count >= 8 else 0.5):
+            return gates
+    return replace_encodings(None)

@@ -1,0 +1,59 @@
+import dataclasses
+
+import numpy as np
+import pytest
+
+from cellcascade.model.format.row_encoding import RowCodec
+from cellcascade.model.format.rows import select_rows
+from cellcascade.model.format.tensors import build_model
+from cellcascade.model.serving.gate import ConfidenceGate
+from cellcascade.model.serving.heads import compute_row_losses
+from cellcascade.model.serving.runtime import compute_all_logits
+from cellcascade.model.spec import DecisionType, Gate, Head, LabelledRows, ModelPair
+from cellcascade.model.training.precision import estimate_precision_loss, fit_row_encodings
+from tests.model.synthetic import draw_rows, get_trained_pair
+
+
+def test_selected_encoding_meets_the_limits_on_new_escalated_rows():
+    pair, rows = get_trained_pair(), draw_rows(60_000, seed=2)
+    gates = fit_row_encodings(pair, draw_rows(2000, seed=1))
+    gate, codec = ConfidenceGate(pair.hub.spec.heads, gates), RowCodec(gates, rows.features.shape[1])
+    tower_logits = compute_all_logits(pair.tower, rows.features)
+    rows = select_rows(rows, gate.evaluate_tower(tower_logits, rows.decision_types, rows.features)[2])
+    exact, reduced = (
+        gate.compute_hub_probabilities(compute_all_logits(pair.hub, features), rows.decision_types)
+        for features in (rows.features, codec.round_features(rows.decision_types, rows.features))
+    )
+    assert codec.has_compact_encoding and codec.bit_count <= 8
+    assert 0 < (exact.argmax(axis=1) != reduced.argmax(axis=1)).mean() <= 0.02
+    assert compute_row_losses(reduced, rows.labels).mean() <= 1.005 * compute_row_losses(exact, rows.labels).mean()
+
+
+@pytest.mark.parametrize(("gain", "expected_bit_counts"), [(30, {12, 16}), (1e5, {None})])
+def test_model_that_reads_a_small_difference_gets_more_bits_or_exact_rows(gain, expected_bit_counts):
+    arrays = {"layer0.weight": np.float32([[0, -gain], [0, gain]]), "layer0.bias": np.zeros(2, np.float32)}
+    hub = build_model("mlp", 2, [Head(DecisionType.HANDOFF, 2)], arrays, [])
+    tower = dataclasses.replace(hub, tensors=arrays | {"layer0.weight": np.float32([[0, 1], [0, 0]])})
+    level, difference = np.random.default_rng(0).standard_normal((2, 2000), np.float32)
+    zeros = np.zeros(2000, np.uint8)
+    rows = LabelledRows(zeros, np.column_stack([level, level + difference / gain]), zeros)
+    (gate,) = fit_row_encodings(ModelPair(tower, hub, (Gate(DecisionType.HANDOFF, 0.05, 1.0, 1.0),)), rows)
+    assert (gate.row_encoding and gate.row_encoding.bit_count) in expected_bit_counts
+
+
+def test_estimate_from_few_rows_matches_the_count_on_many():
+    random = np.random.default_rng(0)
+    logits = random.standard_normal(200_000)
+    exact, reduced = (
+        np.float32(1 / (1 + np.exp(np.outer(values, [1, -1]))))
+        for values in (logits, logits + random.normal(0, 0.06, len(logits)))
+    )
+    for costs in (-np.eye(2), np.array([[0.0, 1.0], [3.0, 0.0]])):
+        expected = ((exact @ costs).argmin(axis=1) != (reduced @ costs).argmin(axis=1)).mean()
+        actual = estimate_precision_loss(exact[:400], reduced[:400], costs).changed_action_share
+        assert actual == pytest.approx(expected, rel=0.3)
+
+
+def test_row_that_fails_at_reduced_precision_exceeds_the_limit():
+    exact = np.float32([[0.2, 0.8], [0.6, 0.4]])
+    assert not estimate_precision_loss(exact, exact * np.float32([[1], [np.nan]]), -np.eye(2)).limit_ratio <= 1

@@ -47,7 +47,7 @@ class ReferenceAnswers:
         self._gate = ConfidenceGate(pair.hub.spec.heads, pair.gates)
         rows = select_rows(rows, np.concatenate([*self._iterate_served_indices(rows)]))
         probabilities = self._compute_probabilities(runtime.compute_logits(rows.features), rows)
-        is_finite = np.isfinite(probabilities).all(axis=1)
+        is_finite = np.isfinite(probabilities.sum(axis=1))
         self.rows, self._probabilities = select_rows(rows, is_finite), probabilities[is_finite]
 
     def compare_logits(self, logits: Floats) -> PrecisionLoss:

@@ -43,11 +43,12 @@ def build_rows(row_count, seed):
 
 
 @functools.cache
-def build_pair(seed=0, escalation_share=0.05):
+def build_pair(seed=0, escalation_share=0.05, feature_count=4, decision_type=DecisionType.HANDOFF):
+    rows = build_rows(2000, seed)
     return train_model_pair(
-        build_rows(2000, seed),
-        [Head(DecisionType.HANDOFF, 2)],
-        4,
+        LabelledRows(rows.decision_types + int(decision_type), rows.features[:, :feature_count], rows.labels),
+        [Head(decision_type, 2)],
+        feature_count,
         tower_widths=(8,),
         hub_widths=(64,),
         escalation_share=escalation_share,
@@ -63,7 +64,7 @@ def build_delta(sequence, lineage=1, sample_row_count=10):
 
 
 def build_batch(*deltas, hub_id="hub"):
-    builder = BatchBuilder(build_pair().tower.spec, deltas[0].content.lineage, hub_id, LearningSettings())
+    builder = BatchBuilder(deltas[0].content.lineage, hub_id, LearningSettings())
     for delta in deltas:
         builder.add_delta(msgspec.msgpack.encode(delta), MACHINE_IDS[:2], 0)
     return builder.build_batch()

@@ -77,7 +77,7 @@ class VirtualCore:
 
     def list_folded_sequences(self):
         receipts = [self.read_receipt(number) for number in self.get_snapshot().manifests]
-        return sorted(entry.id.sequence for receipt in receipts for entry in receipt.entries + receipt.superseded)
+        return sorted(entry.id.sequence for receipt in receipts for entry in receipt.entries + receipt.lost)
 
     def list_events(self, name):
         return [event for event in self.events if event["event"] == name]

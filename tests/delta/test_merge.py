@@ -34,7 +34,7 @@ def create_content(seed, norm=1.0, row_count=4096, lineage=1):
 
 
 def build_batch(contents_by_sequence, settings=SETTINGS):
-    builder = BatchBuilder(SPEC, 1, "hub-1", settings)
+    builder = BatchBuilder(1, "hub-1", settings)
     for sequence, content in contents_by_sequence:
         builder.add_delta(encode_delta(content, sequence), ("a", "b"), staleness=0)
     return builder.build_batch()
@@ -130,12 +130,11 @@ def test_invalid_batch_leaves_the_sum_unchanged():
     assert (fold_sum(batch_sum.total, 1.0), batch_sum.entries) == (expected, batch.entries)
 
 
-def test_batch_of_a_superseded_lineage_contributes_only_samples():
-    builder, content = BatchBuilder(None, 7, "hub-1", SETTINGS), create_content(0, lineage=7)
-    builder.add_delta(encode_delta(content, 0), ("a", "b"), staleness=0)
-    batch_sum = sum_batches([builder.build_batch()])
-    assert (len(batch_sum.entries), len(batch_sum.superseded), batch_sum.sample_set.samples) == (0, 1, [content.sample])
-    assert not decode_update(fold_sum(batch_sum.total, 1.0), SPEC.parameter_count).any()
+def test_batch_of_another_lineage_is_refused():
+    builder = BatchBuilder(7, "hub-1", SETTINGS)
+    builder.add_delta(encode_delta(create_content(0, lineage=7), 0), ("a", "b"), staleness=0)
+    with pytest.raises(InputError, match="lineage 7; expected 1"):
+        sum_batches([builder.build_batch()])
 
 
 def test_sample_set_is_bounded_and_covers_the_whole_stream():

@@ -11,6 +11,7 @@ from cellcascade.config.fleet import CoreNode, Fleet, Hub, HubMachine, Tower
 from cellcascade.delta.codec import encode_update
 from cellcascade.delta.patch import apply_patch
 from cellcascade.generation.chain import ManifestChain
+from cellcascade.generation.load_report import LoadReport
 from cellcascade.generation.manifest import Manifest, ModelRef, Release
 from cellcascade.generation.messages import CORE_WATCH_S, POLL_CORE, READ_BLOB, WATCH_CORE, CoreRelease
 from cellcascade.generation.model_store import load_model, save_model
@@ -208,12 +209,16 @@ class SyncCluster:
 
         async def set_generations(manifests):
             await asyncio.sleep(self.load_delays_s[node_id])
-            for manifest in manifests:
+            reports = {manifest.number: load_generation(manifest) for manifest in manifests}
+            self.loaded[node_id] = {number for number, report in reports.items() if not report.error}
+            return reports
+
+        def load_generation(manifest):
+            try:
                 load_model(BlobStore(node.disk), manifest.hub.spec)
-            numbers = {manifest.number for manifest in manifests}
-            self.loaded[node_id] = {number for number in numbers if (node_id, number) not in self.unloadable}
-            if self.loaded[node_id] != numbers:
-                raise OSError("unsupported operator")
+            except OSError as error:
+                return LoadReport(str(error))
+            return LoadReport("unsupported operator" if (node_id, manifest.number) in self.unloadable else None)
 
         transport = RateLimitedTransport(node, UPLINK_SHARE_BYTES_PER_S, self.downloaded_bytes)
         node.view = HubGenerationSync(node.context, transport, node.router, VERIFY_KEY, set_generations)

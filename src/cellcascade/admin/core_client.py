@@ -12,6 +12,7 @@ from cellcascade.config.fleet import Fleet
 from cellcascade.delta.records import DeltaId
 from cellcascade.errors import InputError
 from cellcascade.generation import operator_messages as messages
+from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.model_store import list_model_blobs, load_model
 from cellcascade.generation.transfer import PeerSource, download_blob
 from cellcascade.generation.upload import compute_disk_timeout_s, upload_chunk
@@ -24,6 +25,9 @@ from cellcascade.storage.blob_store import BlobStore
 from cellcascade.storage.file_disk import FileDisk
 
 DEFAULT_TIMEOUT_S = 30.0
+CALL_TIMEOUT_S = 3.0
+ARCHIVE_TIMEOUT_S = 1800.0
+"""A generation from the archive is copied to a second core node before its commit."""
 RETRY_INTERVAL_S = 0.1
 
 ProgressCallback = Callable[[int, int], None]
@@ -39,7 +43,7 @@ class CoreClient:
         self._site_ids = deque(fleet.site_ids)
 
     async def call_leader(
-        self, method: Method[RequestT, ResponseT], request: RequestT, timeout_s: float = 3.0
+        self, method: Method[RequestT, ResponseT], request: RequestT, timeout_s: float = CALL_TIMEOUT_S
     ) -> ResponseT:
         return await self._run_on_leader(
             lambda site_id: self._transport.call_method(site_id, method, request, timeout_s)
@@ -54,12 +58,17 @@ class CoreClient:
         return (await self.call_leader(messages.LIST_GENERATIONS, query)).generations
 
     async def roll_back(self, to: int | None = None) -> int:
-        """Restore generation `to`, or the previous release, and return the number of the new generation."""
+        """Restore generation `to`, or the newest healthy one, and return the number of the new generation."""
         request = messages.RollbackRequest(secrets.token_hex(16), to)
-        return (await self.call_leader(messages.ROLL_BACK, request)).generation
+        is_archived = to is not None and await self._find_retained_manifest(to) is None
+        timeout_s = ARCHIVE_TIMEOUT_S if is_archived else CALL_TIMEOUT_S
+        return (await self.call_leader(messages.ROLL_BACK, request, timeout_s)).generation
 
     async def set_paused(self, paused: bool) -> None:
         await self.call_leader(messages.SET_PAUSED, messages.PauseRequest(secrets.token_hex(16), paused))
+
+    async def set_pinned(self, generation: int, pinned: bool) -> None:
+        await self.call_leader(messages.SET_PINNED, messages.PinRequest(secrets.token_hex(16), generation, pinned))
 
     async def look_up_delta(self, delta_id: DeltaId) -> messages.DeltaReport:
         return await self.call_leader(messages.LOOK_UP_DELTA, delta_id)
@@ -106,10 +115,9 @@ class CoreClient:
         number = release.released if number is None else number
         if not 1 <= number <= release.head:
             raise InputError(f"generation {number} does not exist; the head is {release.head}")
-        listed = (await self.call_leader(messages.LIST_GENERATIONS, messages.GenerationQuery(number, 1))).generations
-        if not (listed and listed[0].manifest.number == number and listed[0].retained):
+        if (manifest := await self._find_retained_manifest(number)) is None:
             raise InputError(f"generation {number} is no longer retained; see release.retained_generations")
-        manifest, source, models = listed[0].manifest, PeerSource(self._transport, self._site_ids), []
+        source, models = PeerSource(self._transport, self._site_ids), []
         with tempfile.TemporaryDirectory(prefix="cellcascade-") as directory:  # Memory maps outlive their files.
             blobs = BlobStore(FileDisk(Path(directory)))
             for spec_ref in (manifest.tower.spec, manifest.hub.spec):
@@ -118,6 +126,10 @@ class CoreClient:
                     await download_blob(blobs, source, ref)
                 models.append(load_model(blobs, spec_ref))
         return ModelPair(models[0], models[1], manifest.gates)
+
+    async def _find_retained_manifest(self, number: int) -> Manifest | None:
+        listed = (await self.call_leader(messages.LIST_GENERATIONS, messages.GenerationQuery(number, 1))).generations
+        return next((info.manifest for info in listed if info.manifest.number == number and info.retained), None)
 
     async def _run_on_leader(self, operation: Callable[[str], Awaitable[ResponseT]]) -> ResponseT:
         loop = asyncio.get_running_loop()

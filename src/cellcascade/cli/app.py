@@ -51,5 +51,7 @@ def create_app(daemon_help: dict[str, str]) -> typer.Typer:
     app.command("rollback", rich_help_panel="Operation")(releases.roll_back_generation)
     app.command("pause", rich_help_panel="Operation")(releases.pause_releases)
     app.command("resume", rich_help_panel="Operation")(releases.resume_releases)
+    app.command("pin", rich_help_panel="Operation")(releases.pin_generation)
+    app.command("unpin", rich_help_panel="Operation")(releases.unpin_generation)
     app.add_typer(releases.delta_app, name="delta", rich_help_panel="Operation")
     return app

@@ -1,5 +1,6 @@
-"""The commands that inspect and control generations: `generations`, `rollback`, `pause`, `resume`, `delta show`."""
+"""The commands that inspect and control generations, and `delta show`."""
 
+from datetime import UTC, datetime
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -21,10 +22,12 @@ from cellcascade.generation.operator_messages import (
     GenerationInfo,
     GenerationQuery,
 )
+from cellcascade.model.training.scores import Quality, summarize_scores
 
 if TYPE_CHECKING:
     from cellcascade.admin.core_client import CoreClient
 
+GenerationArgument = Annotated[int, typer.Argument(min=1, max=2**53)]
 delta_app = typer.Typer(help="Trace the deltas that towers send.", no_args_is_help=True)
 
 
@@ -34,20 +37,19 @@ def list_generations(
     credentials: CredentialsOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """List the newest generations."""
+    """List the newest generations, with their verdicts and the quality of their models."""
 
     async def fetch_rows(client: "CoreClient") -> list[dict[str, object]]:
         generations, release = await client.list_generations(limit), (await client.get_status()).release
         return [_describe_generation(generation, release) for generation in generations] if release else []
 
     rows = call_core(fleet, credentials, fetch_rows)
-    short_rows = [row | {"content_hash": str(row["content_hash"])[:12]} for row in rows]
-    print_result(as_json, rows, format_table(short_rows))
+    print_result(as_json, rows, _format_generations(rows))
 
 
 def roll_back_generation(
     to: Annotated[
-        int | None, typer.Option(min=1, max=2**32, help="Generation to restore.", show_default="the previous release")
+        int | None, typer.Option(min=1, max=2**53, help="Generation to restore.", show_default="the newest healthy one")
     ] = None,
     fleet: FleetOption = DEFAULT_FLEET_PATH,
     credentials: CredentialsOption = None,
@@ -81,6 +83,28 @@ def resume_releases(
     print_result(as_json, {"paused": False}, "Releases are resumed.")
 
 
+def pin_generation(
+    generation: GenerationArgument,
+    fleet: FleetOption = DEFAULT_FLEET_PATH,
+    credentials: CredentialsOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Keep a generation's models in the core, so that `rollback --to` and `export` can always use it."""
+    call_core(fleet, credentials, lambda client: client.set_pinned(generation, True))
+    print_result(as_json, {"generation": generation, "pinned": True}, f"Generation {generation} is pinned.")
+
+
+def unpin_generation(
+    generation: GenerationArgument,
+    fleet: FleetOption = DEFAULT_FLEET_PATH,
+    credentials: CredentialsOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Let the core delete a pinned generation's models when they are no longer recent."""
+    call_core(fleet, credentials, lambda client: client.set_pinned(generation, False))
+    print_result(as_json, {"generation": generation, "pinned": False}, f"Generation {generation} is not pinned.")
+
+
 @delta_app.command("show")
 def show_delta(
     delta_id: Annotated[str, typer.Argument(help="TOWER.BOOT_ID.SEQUENCE, from a tower's delta_sealed log event.")],
@@ -104,7 +128,7 @@ def show_delta(
 
 
 def _describe_generation(generation: GenerationInfo, release: Release) -> dict[str, object]:
-    manifest = generation.manifest
+    manifest, record = generation.manifest, generation.record
     stages = {release.rollback_target: "rollback_target", release.canary: "canary", release.released: "released"}
     return {
         "number": manifest.number,
@@ -115,4 +139,49 @@ def _describe_generation(generation: GenerationInfo, release: Release) -> dict[s
         "tower_patch_bytes": manifest.tower.patch.size_bytes if manifest.tower.patch else None,
         "retained": generation.retained,
         "content_hash": manifest.content_hash,
+        "lineage": manifest.lineage,
+        "pinned": manifest.number in release.pinned,
+        "time": record and datetime.fromtimestamp(record.timestamp_seconds, UTC).strftime("%Y-%m-%dT%H:%M:%SZ"),
+        "cause": record and record.cause,
+        "verdict": record and record.verdict,
+        "reason": record and record.reason,
+        "tower_quality": record and summarize_scores(record.tower_scores),
+        "hub_quality": record and summarize_scores(record.hub_scores),
+    }
+
+
+def _format_generations(rows: list[dict[str, object]]) -> str:
+    """Return a table of the generations, a table of their models' quality, and the reason of each bad verdict."""
+    columns = ("number", "kind", "stage", "restores", "delta_count", "tower_patch_bytes")
+    generations = [
+        {name: row[name] for name in columns}
+        | {"retained": "pinned" if row["pinned"] else row["retained"], "content_hash": str(row["content_hash"])[:12]}
+        | {"verdict": row["verdict"], "time": row["time"]}
+        for row in rows
+    ]
+    qualities = [
+        {"number": row["number"], "model": model} | _format_quality(quality)
+        for row in rows
+        for model in ("tower", "hub")
+        if isinstance(quality := row[f"{model}_quality"], Quality)
+    ]
+    reasons = [
+        f"Generation {row['number']} is {row['verdict']}: {row['reason']}"
+        for row in rows
+        if row["verdict"] in ("rejected", "unhealthy", "withheld")
+    ]
+    sections = format_table(generations), format_table(qualities) if qualities else "", "\n".join(reasons)
+    return "\n\n".join(filter(None, sections))
+
+
+def _format_quality(quality: Quality) -> dict[str, object]:
+    recalls = (
+        f"{name} " + "/".join("-" if value is None else f"{value:.2f}" for value in values)
+        for name, values in quality.recall.items()
+    )
+    return {
+        "row_count": quality.row_count,
+        "log_loss": f"{quality.log_loss:.3f}",
+        "accuracy": f"{quality.accuracy:.3f}",
+        "recall_by_class": ", ".join(recalls),
     }

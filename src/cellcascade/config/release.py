@@ -12,17 +12,15 @@ class ReleaseSettings(Section, frozen=True):
     generation_period_s: Positive = 900.0
     """Time between learned generations. A period in which no hub submits a delta commits nothing."""
     retained_generations: Annotated[int, msgspec.Meta(ge=2, le=256)] = 32
-    """Recent generations whose weights and receipts the core keeps, besides the released one and its predecessor."""
-    canary_enabled: bool = True
-    """Release a generation to canary towers first, and roll it back if their low-confidence share jumps."""
+    """Recent generations whose weights and receipts the core keeps, besides those that are pinned or in use."""
     canary_share: Annotated[float, msgspec.Meta(ge=0, le=0.05)] = 0.04
-    """Share of the towers that run a canary, rounded down. A fleet where that is no tower releases at once."""
+    """Share of the towers that run a canary, rounded down. If that is none, the trial follows the release."""
     canary_duration_s: NonNegative = 60.0
     """Time for which a canary must pass before all towers get it; at most a quarter of `generation_period_s`."""
     canary_timeout_s: Positive = 1200.0
-    """An import without `canary_min_decisions` by then is rolled back; a learned generation is released."""
+    """Limit of each trial stage, doubled during a download. A generation without enough evidence is rolled back."""
     canary_min_decisions: Count = 500
-    """Decisions that the canary towers must report, in total, before the canary is judged."""
+    """Decisions that the canary towers must report, in total, before an import can pass."""
     canary_max_increase: Share = 0.1
     """Largest absolute rise of the canary towers' low-confidence share, beyond the rise on the other towers."""
     heartbeat_interval_s: Positive = 0.5

@@ -8,9 +8,9 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cellcascade.core.dashboard.fleet_status import FleetStatus
 from cellcascade.core.folding.batch_intake import BatchIntake
 from cellcascade.core.folding.round_committer import RoundCommitter
-from cellcascade.core.release.canary import CanaryMonitor
 from cellcascade.core.release.importer import Importer
 from cellcascade.core.release.operator_service import OperatorService
+from cellcascade.core.release.releaser import Releaser
 from cellcascade.core.release.server import ReleaseServer
 from cellcascade.core.release.watch import add_watch_handler
 from cellcascade.core.store.interface import Store
@@ -29,21 +29,22 @@ class CoreService:
         is_witness = context.fleet.cores_by_id[context.node_id].witness
         site_router = Router() if is_witness else router  # A witness only stores data, and serves no other call.
         self.fleet_status = FleetStatus(context, site_router)
-        self.replica = replica = Replica(context, transport, router, store, signing_key, self.fleet_status)
+        self.replica = replica = Replica(context, transport, router, store, signing_key)
         telemetry = CoreTelemetry(context, transport, partial(self.fleet_status.store_core_report, context.node_id))
         self._runners = [Maintenance(context, replica).run, telemetry.run]
         leadership = Leadership(context, store, self.fleet_status.count_connected_towers)
         intake = BatchIntake(context, site_router, replica, leadership)
-        importer = Importer(context, site_router, replica, leadership)
-        self.get_status = OperatorService(context, site_router, replica, leadership, intake).get_status
+        releaser = Releaser(context, replica, leadership, self.fleet_status)
+        importer = Importer(context, site_router, replica, leadership, releaser)
+        self.get_status = OperatorService(context, site_router, replica, leadership, intake, releaser).get_status
         add_watch_handler(site_router, replica)
         if not is_witness:
             self._runners += [
                 leadership.run,
                 importer.run,
                 ReleaseServer(context, transport, site_router, replica, leadership, signing_key.public_key()).run,
-                RoundCommitter(context, replica, leadership, intake, importer).run,
-                CanaryMonitor(context, replica, leadership, self.fleet_status).run,
+                RoundCommitter(context, replica, leadership, self.fleet_status, intake, importer, releaser).run,
+                releaser.run,
             ]
 
     async def run(self) -> None:

@@ -97,6 +97,11 @@ def encode_coefficients(parameter_count: int, chunks: Iterable[Floats]) -> bytes
     return b"".join([_HEADER.pack(_FORMAT_VERSION, parameter_count), *magnitudes, *signs])
 
 
+def read_parameter_count(data: bytes) -> int:
+    """Return the parameter count of an update that `parse_update` has accepted."""
+    return int(_HEADER.unpack_from(data)[1])
+
+
 def parse_update(data: bytes | memoryview, parameter_count: int) -> SignUpdate:
     """Validate `data` as an update of `parameter_count` parameters."""
     expected_bytes = compute_update_bytes(parameter_count)

@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cellcascade.config.learning import MAX_CLIP_NORM
-from cellcascade.delta.codec import BLOCK_SIZE, count_blocks, iterate_chunks, parse_update, unpack_signs
+from cellcascade.delta.codec import BLOCK_SIZE, SignUpdate, count_blocks, iterate_chunks, parse_update, unpack_signs
 from cellcascade.delta.records import ReceiptEntry
 from cellcascade.errors import InputError
 from cellcascade.model.spec import Floats
@@ -36,6 +36,14 @@ def _compute_bound(weight: int, clip_norm: float) -> int:
 assert MAX_UPDATE_COUNT * _compute_bound(MAX_WEIGHT, MAX_CLIP_NORM) < 2**63
 
 
+def compute_block_units(update: SignUpdate, entry: ReceiptEntry) -> NDArray[np.int64]:
+    """Return the magnitude that each block of `update` adds to a sum, clipped and weighted as `entry` states."""
+    magnitudes = update.magnitudes.astype(np.float64)
+    norm = BLOCK_SIZE * math.sqrt(np.square(magnitudes).cumsum().max(initial=0))  # `cumsum` adds in a fixed order.
+    scale = _UNITS_PER_ONE * entry.clip_norm / max(norm, entry.clip_norm)
+    return np.rint(magnitudes * scale).astype(np.int64) * entry.weight
+
+
 class FixedPointSum:
     """A method that raises InputError leaves the sum unchanged."""
 
@@ -52,10 +60,7 @@ class FixedPointSum:
         """Add one encoded update, clipped and weighted as `entry` states."""
         update = parse_update(data, self.parameter_count)
         _check_entry(entry)
-        magnitudes = update.magnitudes.astype(np.float64)
-        norm = BLOCK_SIZE * math.sqrt(np.square(magnitudes).cumsum().max(initial=0))  # `cumsum` adds in a fixed order.
-        scale = _UNITS_PER_ONE * entry.clip_norm / max(norm, entry.clip_norm)
-        units = np.rint(magnitudes * scale).astype(np.int64) * entry.weight
+        units = compute_block_units(update, entry)
         target = self._reserve_range([entry], int(units.max(initial=0)))
         units = units.astype(target.dtype)
         for blocks in iterate_chunks(len(target)):

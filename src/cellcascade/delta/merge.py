@@ -5,6 +5,7 @@ import hashlib
 import msgspec
 
 from cellcascade.config.learning import LearningSettings
+from cellcascade.delta.codec import read_parameter_count
 from cellcascade.delta.fixed_point import MAX_WEIGHT, FixedPointSum
 from cellcascade.delta.records import Batch, Delta, ReceiptEntry
 from cellcascade.errors import InputError
@@ -37,13 +38,10 @@ class SampleSet:
 
 
 class BatchBuilder:
-    """Merges validated deltas of one lineage, one at a time.
+    """Merges validated deltas of one lineage, one at a time. The hub need not hold that lineage's model."""
 
-    `spec` is the lineage's tower spec. It is None for a superseded lineage, whose batch carries no sum.
-    """
-
-    def __init__(self, spec: ModelSpec | None, lineage: int, hub_id: str, settings: LearningSettings) -> None:
-        self._sum = None if spec is None else FixedPointSum(spec.parameter_count)
+    def __init__(self, lineage: int, hub_id: str, settings: LearningSettings) -> None:
+        self._sum: FixedPointSum | None = None
         self._lineage = lineage
         self._hub_id = hub_id
         self._settings = settings
@@ -61,8 +59,9 @@ class BatchBuilder:
         weight = compute_weight(delta.content.row_count, staleness, self._settings)
         sha256 = hashlib.sha256(encoded_delta).hexdigest()
         entry = ReceiptEntry(delta.id, sha256, self._hub_id, machine_ids, weight, self._settings.clip_norm)
-        if self._sum is not None:
-            self._sum.add_update(delta.content.update, entry)
+        if self._sum is None:
+            self._sum = FixedPointSum(read_parameter_count(delta.content.update))
+        self._sum.add_update(delta.content.update, entry)
         self._entries.append(entry)
         self._sample_set.add_sample(delta.content.sample)
 
@@ -78,20 +77,19 @@ class BatchSum:
         self.lineage = lineage
         self.total = FixedPointSum(spec.parameter_count)
         self.entries: list[ReceiptEntry] = []
-        self.superseded: list[ReceiptEntry] = []
         self.sample_set = SampleSet(_MAX_ROUND_SAMPLE_BYTES)
 
     def add_batch(self, batch: Batch) -> None:
-        """Add `batch`, or raise InputError and change nothing. Of another lineage, only the samples apply."""
+        """Add `batch`, or raise InputError and change nothing."""
+        if batch.lineage != self.lineage:
+            raise InputError(f"the batch has lineage {batch.lineage}; expected {self.lineage}")
         try:
             samples = msgspec.msgpack.decode(batch.sample, type=list[bytes])
         except msgspec.DecodeError as error:
             raise InputError(f"invalid batch sample: {error}") from error
-        if batch.lineage == self.lineage:
+        if batch.entries or batch.total:
             self.total.add_encoded_sum(batch.total, batch.entries)
-            self.entries += batch.entries
-        else:
-            self.superseded += batch.entries
+        self.entries += batch.entries
         for sample in samples:
             self.sample_set.add_sample(sample)
 

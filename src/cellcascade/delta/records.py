@@ -38,7 +38,7 @@ class RefusalReason(StrEnum):
     ROLLED_BACK = "rolled_back"
     """The base generation was rolled back."""
     REPLACED = "replaced"
-    """The base generation belongs to a lineage that an import replaced."""
+    """The base generation belongs to a lineage that an import or a rollback replaced."""
     INVALID = "invalid"
     """The payload is malformed, not finite, or does not fit the model."""
 
@@ -90,6 +90,9 @@ class Receipt(msgspec.Struct, frozen=True):
 
     entries: list[ReceiptEntry] = []
     step: float = 1.0
-    superseded: list[ReceiptEntry] = []
-    """Deltas of a lineage that was replaced after their acknowledgement. Only their labelled samples apply."""
+    lost: list[ReceiptEntry] = msgspec.field(default_factory=list, name="superseded")
+    """Deltas whose update was not applied, because every core disk had lost the weights of their lineage.
+
+    Release 0.1 also listed here each delta whose lineage an import had replaced.
+    """
     format_version: Literal[1] = 1

@@ -8,6 +8,8 @@ import msgspec
 from cellcascade.model.spec import Gate
 from cellcascade.storage.blob_ref import BlobRef, Sha256
 
+GenerationKind = Literal["import", "learned", "rollback"]
+
 
 class ModelRef(msgspec.Struct, frozen=True, array_like=True):
     """`patch`, applied to the model whose spec is `patch_base`, reproduces `spec` bit for bit."""
@@ -23,9 +25,9 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     """Consecutive, from 1."""
     parent_hash: Sha256 | None
     """SHA-256 of the signed body of generation `number` - 1."""
-    kind: Literal["import", "learned", "rollback"]
+    kind: GenerationKind
     lineage: int
-    """The import that these weights descend from. A delta applies only within its base's lineage."""
+    """The import or operator's rollback that these weights descend from. A delta applies only to its own lineage."""
     restores: int | None = None
     """For a rollback, the generation whose content it repeats. The generations between the two are rolled back."""
     tower: ModelRef
@@ -47,7 +49,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
 class Release(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     """Which generations towers should run. The release with the highest `sequence` is current."""
 
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 2
+    """Version 1 lacks the fields from `staged` on."""
     sequence: int
     head: int
     """The newest committed generation."""
@@ -57,9 +60,16 @@ class Release(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     """A generation above `released`, for the towers whose canary rank is below `canary_rank_limit`."""
     canary_rank_limit: int = 0
     rollback_target: int | None = None
-    """The generation that a rollback of `released` restores. Sites keep its weights."""
+    """The generation that a rollback of `released` restores by default. Sites keep its weights."""
     canary_salt: int = 0
     """Chosen by the core so that the canary towers are ones that serve traffic."""
+    staged: int | None = None
+    """A generation above `released` that only the hub machines `staged_machine_ids` load, and no tower runs."""
+    staged_machine_ids: tuple[str, ...] = ()
+    paused: bool = False
+    """Only the core reads this and `pinned`. The hubs' copies let them survive the loss of all core disks."""
+    pinned: tuple[int, ...] = ()
+    """The generations that an operator keeps restorable."""
 
     def get_target(self, tower_id: str) -> int:
         """Return the generation that `tower_id` should run."""
@@ -74,6 +84,8 @@ class Signed(msgspec.Struct, frozen=True, array_like=True):
 
     body: bytes
     signature: bytes
+    format_version: Literal[1] = 1
+    """Absent in the records that release 0.1 stored."""
 
 
 def compute_canary_rank(tower_id: str, seed: int) -> int:

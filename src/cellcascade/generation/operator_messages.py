@@ -6,6 +6,7 @@ import msgspec
 
 from cellcascade.config.fleet import Role
 from cellcascade.delta.records import DeltaId, ReceiptEntry, RefusalReason
+from cellcascade.generation.history import ReleaseRecord, TrialProgress
 from cellcascade.generation.manifest import Manifest, Release
 from cellcascade.link.rpc import Empty, Method
 from cellcascade.model.spec import Gate
@@ -26,6 +27,9 @@ class CoreStatus(msgspec.Struct, frozen=True):
     """Deltas that this site has received for the next generation."""
     suspension: str | None = None
     """If set, why the site commits nothing at present."""
+    history: list[ReleaseRecord] = []
+    """Newest first."""
+    trial: TrialProgress | None = None
 
 
 class GenerationQuery(msgspec.Struct, frozen=True):
@@ -40,6 +44,7 @@ class GenerationInfo(msgspec.Struct, frozen=True):
     """Whether the core still holds the weights, so that the generation can be exported or restored."""
     delta_count: int | None
     """The number of deltas that the generation folded; None if it is not retained."""
+    record: ReleaseRecord | None = None
 
 
 class GenerationList(msgspec.Struct, frozen=True):
@@ -77,9 +82,18 @@ class PauseRequest(msgspec.Struct, frozen=True):
     paused: bool
 
 
+class PinRequest(msgspec.Struct, frozen=True):
+    request_id: RequestId
+    generation: GenerationNumber
+    pinned: bool
+
+
 class DeltaReport(msgspec.Struct, frozen=True):
-    state: Literal["folded", "superseded", "queued", "saved", "refused", "unknown"]
-    """`saved`: a hub has offered it. `queued`: it is in the sum for the next generation."""
+    state: Literal["folded", "lost", "queued", "saved", "refused", "unknown"]
+    """`saved`: a hub has offered it. `queued`: it is in the sum for the next generation.
+
+    `lost`: a receipt lists it without its update; see `Receipt.lost`.
+    """
     generation: int | None = None
     """The generation that folded it, if that generation's receipt is retained."""
     entry: ReceiptEntry | None = None
@@ -89,9 +103,10 @@ class DeltaReport(msgspec.Struct, frozen=True):
 
 
 _OPERATOR = (Role.OPERATOR,)
-GET_STATUS = Method("operator.status.v1", Empty, CoreStatus, _OPERATOR)
-LIST_GENERATIONS = Method("operator.generations.v1", GenerationQuery, GenerationList, _OPERATOR)
+GET_STATUS = Method("operator.status.v2", Empty, CoreStatus, _OPERATOR)
+LIST_GENERATIONS = Method("operator.generations.v2", GenerationQuery, GenerationList, _OPERATOR)
 PUBLISH = Method("operator.publish.v1", PublishRequest, PublishProgress, _OPERATOR)
 ROLL_BACK = Method("operator.rollback.v1", RollbackRequest, RollbackResult, _OPERATOR)
 SET_PAUSED = Method("operator.pause.v1", PauseRequest, Empty, _OPERATOR)
-LOOK_UP_DELTA = Method("operator.delta.v1", DeltaId, DeltaReport, _OPERATOR)
+SET_PINNED = Method("operator.pin.v1", PinRequest, Empty, _OPERATOR)
+LOOK_UP_DELTA = Method("operator.delta.v2", DeltaId, DeltaReport, _OPERATOR)

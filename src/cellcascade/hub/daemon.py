@@ -30,7 +30,7 @@ async def run_hub(context: NodeContext, credentials: Credentials, data_directory
             workers,
             sync,
             DeltaService(context, transport, router, sync),
-            HubTelemetry(context, transport, router),
+            HubTelemetry(context, transport, router, sync.get_load_reports),
             CertificateMonitor(context, credentials),
             HttpServer(context, credentials, router),
             HttpListener(context, create_metrics_handler(context)),

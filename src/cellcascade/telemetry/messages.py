@@ -1,11 +1,14 @@
 """The reports that travel up the tree. Counters are cumulative, so a lost or repeated report changes no total."""
 
+from collections.abc import Iterable
 from typing import Annotated
 
 import msgspec
 
 from cellcascade.config.fleet import Role
+from cellcascade.generation.load_report import LoadReport
 from cellcascade.link.rpc import Empty, Method
+from cellcascade.model.training.scores import Scores
 from cellcascade.protocol.client import ErrorCode, FallbackReason
 
 LINK_COUNTERS = ("link_bytes_total:up", "link_bytes_total:down")
@@ -21,6 +24,8 @@ COUNTER_NAMES = (
     *(f"client_errors_total:{code}" for code in CLIENT_ERRORS),
 )
 """Keys of `NodeContext.metrics`, in wire order. A change other than an append needs new method versions."""
+_COUNTER_INDICES = {name: index for index, name in enumerate(COUNTER_NAMES)}
+REQUEST_COUNTERS = ("decisions_total", *(f"client_errors_total:{code}" for code in CLIENT_ERRORS))
 
 MAX_CONDITION_COUNT = 8
 MAX_NAME_LENGTH = 48
@@ -51,6 +56,13 @@ class NodeReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     settings_version: Unsigned = 0
     has_persistent_watermark: bool = False
     conditions: Annotated[dict[Name, Explanation], msgspec.Meta(max_length=MAX_CONDITION_COUNT)] = {}
+    scores: Annotated[Scores, msgspec.Meta(max_length=16)] = ()
+    """The tower model's scores on the outcomes that were reported since `generation` was activated."""
+    loads: Annotated[dict[Unsigned, LoadReport], msgspec.Meta(max_length=64)] = {}
+    """By generation, what the hub machine found when it loaded it."""
+
+    def sum_counters(self, names: Iterable[str]) -> int:
+        return sum(self.counters[index] for name in names if (index := _COUNTER_INDICES[name]) < len(self.counters))
 
     def compute_increments(self, earlier: "NodeReport") -> list[int]:
         """Return the growth of each of COUNTER_NAMES since `earlier`, a report of the same boot."""

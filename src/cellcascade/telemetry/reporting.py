@@ -7,8 +7,12 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import Any
 
+from msgspec.structs import replace
+
 from cellcascade import __version__
+from cellcascade.generation.load_report import LoadReport
 from cellcascade.link.rpc import CallError, Empty, Peer, RejectedError, RetryLaterError, Router, Transport
+from cellcascade.model.training.scores import Scores
 from cellcascade.node.context import NodeContext
 from cellcascade.telemetry.messages import (
     COUNTER_NAMES,
@@ -30,9 +34,10 @@ TOWER_REPORT_TIMEOUT_S = 1.0
 class TowerTelemetry:
     """Reports to one hub machine, and moves to the next one after a failure."""
 
-    def __init__(self, context: NodeContext, transport: Transport) -> None:
+    def __init__(self, context: NodeContext, transport: Transport, get_scores: Callable[[], Scores] = tuple) -> None:
         self._context = context
         self._transport = transport
+        self._get_scores = get_scores
         self._machine_index = context.random.getrandbits(16)
 
     async def run(self) -> None:
@@ -41,6 +46,7 @@ class TowerTelemetry:
     async def _send_report(self, report: NodeReport) -> None:
         machines = self._context.fleet.get_hub(self._context.node_id).machines
         machine = machines[self._machine_index % len(machines)]
+        report = replace(report, scores=self._get_scores())
         try:
             await self._transport.call_method(machine.id, REPORT_TOWER, report, TOWER_REPORT_TIMEOUT_S)
         except CallError:
@@ -50,9 +56,16 @@ class TowerTelemetry:
 class HubTelemetry:
     """Forwards the newest report of each tower to both core sites, because either may lead."""
 
-    def __init__(self, context: NodeContext, transport: Transport, router: Router) -> None:
+    def __init__(
+        self,
+        context: NodeContext,
+        transport: Transport,
+        router: Router,
+        get_load_reports: Callable[[], dict[int, LoadReport]] = dict,
+    ) -> None:
         self._context = context
         self._transport = transport
+        self._get_load_reports = get_load_reports
         self._unsent_by_site: dict[str, dict[str, NodeReport]] = {site_id: {} for site_id in context.fleet.site_ids}
         self._unreachable_site_ids: set[str] = set()
         router.add_handler(REPORT_TOWER, self._handle_report)
@@ -76,6 +89,7 @@ class HubTelemetry:
     async def _send_report(self, site_id: str, report: NodeReport) -> None:
         """A failed report is not repeated: the core would take an old report as proof that its tower is connected."""
         towers, self._unsent_by_site[site_id] = self._unsent_by_site[site_id], {}
+        report = replace(report, loads=self._get_load_reports())
         try:
             await self._transport.call_method(site_id, REPORT_HUB, HubReport(report, towers))
             self._unreachable_site_ids.discard(site_id)

@@ -24,7 +24,7 @@ SETTINGS = LearningSettings(sample_rows=200, recent_sample_rows=3000)
 
 
 def sum_contents(pair, contents, settings=SETTINGS):
-    builder, batch_sum = BatchBuilder(pair.tower.spec, 1, "hub-1", settings), BatchSum(pair.tower.spec, 1)
+    builder, batch_sum = BatchBuilder(1, "hub-1", settings), BatchSum(pair.tower.spec, 1)
     for sequence, content in enumerate(contents):
         builder.add_delta(encode_delta(content, sequence), ("a", "b"), staleness=0)
     batch_sum.add_batch(builder.build_batch())

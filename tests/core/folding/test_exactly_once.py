@@ -7,6 +7,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from cellcascade.core.release.rollback import commit_rollback
 from cellcascade.core.store.leadership import Heartbeat
 from cellcascade.delta.fold import recompute_tower_patch
 from cellcascade.delta.messages import SUBMIT_BATCH, BatchChunk, Overlap
@@ -50,7 +51,7 @@ async def test_leader_partitioned_before_its_swap_cannot_commit_over_its_success
     core.network.blocked_pairs.clear()
 
     with pytest.raises(RetryLaterError, match="another commit replaced"):
-        await core.services[old_leader_id].replica.commit_rollback(base, 1)
+        await commit_rollback(core.services[old_leader_id].replica, base, 1, "test")
     await asyncio.sleep(2 * PERIOD_S)
     assert core.list_folded_sequences() == [0, 1]
 
@@ -72,20 +73,6 @@ async def test_round_of_a_deposed_leader_is_not_folded_when_it_leads_again(core)
 
     assert "another commit folded" in core.list_events("commit_failed")[-1]["error"]
     assert core.list_folded_sequences() == [0]
-
-
-@run_on_core()
-async def test_delta_of_a_replaced_lineage_is_recorded_as_superseded(core):
-    await core.submit_batch(build_batch(build_delta(0)))
-    await core.client.publish_models(build_pair(1))
-    await asyncio.sleep(2 * PERIOD_S)
-    assert await core.offer_deltas(build_delta(0)) == Overlap()
-
-    await core.submit_batch(replace(build_batch(build_delta(0)), total=b""))
-    await core.wait_for_head(3)
-
-    report = await core.client.look_up_delta(build_delta(0).id)
-    assert (report.state, report.generation) == ("superseded", 3)
 
 
 @run_on_core()
@@ -114,13 +101,12 @@ async def test_invalid_batches_are_refused_and_leave_the_round_intact(core):
         ("text", "invalid batch"),
         (replace(batch, entries=batch.entries * 2), "lists a delta twice"),
         (replace(batch, total=batch.total[:-1]), "sum"),
+        (replace(batch, total=b""), "sum"),
         (build_batch(build_delta(1), hub_id="other"), "only the deltas of hub hub"),
     ]:
         with pytest.raises(RejectedError, match=message):
             await core.submit_batch(invalid)
-    with pytest.raises(RetryLaterError, match="has no sum"):
-        await core.submit_batch(replace(batch, total=b""))
-    with pytest.raises(RejectedError, match="the limit for the head's tower model"):
+    with pytest.raises(RejectedError, match="the limit for the tower models"):
         await core.nodes["m0"].call_method(leader_id, SUBMIT_BATCH, BatchChunk(BlobRef("0" * 64, 1 << 40), 0, b"x"))
     data = msgspec.msgpack.encode(batch)
     with pytest.raises(RetryLaterError, match="different hash"):

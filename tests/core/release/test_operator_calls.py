@@ -27,14 +27,15 @@ async def test_repeated_rollbacks_walk_back_through_the_released_generations(cor
     for number, restored in ((4, 2), (5, 1), (6, 3)):
         assert manifests[number].restores == restored
         assert manifests[number].content_hash == manifests[restored].content_hash
-        assert manifests[number].lineage == manifests[restored].lineage
+    assert [manifest.lineage for manifest in manifests.values()] == [1, 1, 3, 1, 5, 3]
     assert (await core.offer_deltas(build_delta(0))).folded == [build_delta(0).id]
 
 
 @run_on_core(retained_generations=2)
 async def test_generation_that_is_unknown_or_not_retained_is_refused(core):
-    for seed in (1, 2, 3):
-        await core.client.publish_models(build_pair(seed))
+    for sequence in range(3):
+        await core.fold_deltas(build_delta(sequence))
+    core.nodes[await core.get_leader_id()].context.archive = None
 
     for to, message in ((1, "no longer retained"), (4, "the head is 4"), (9, "the head is 4")):
         with pytest.raises(RejectedError, match=message):
@@ -43,6 +44,39 @@ async def test_generation_that_is_unknown_or_not_retained_is_refused(core):
         with pytest.raises(InputError, match=message):
             await core.client.fetch_models(number)
     assert [info.retained for info in await core.client.list_generations()] == [True, True, True, False]
+
+
+@run_on_core(retained_generations=2)
+async def test_pinned_generation_stays_restorable_until_it_is_unpinned(core):
+    await core.client.set_pinned(1, True)
+    for sequence in range(4):
+        await core.fold_deltas(build_delta(sequence))
+    core.nodes[await core.get_leader_id()].process.kill()
+    assert (await core.client.fetch_models(1)).tower.spec == build_pair().tower.spec
+    for pinned, message in ((True, "2 is not retained"), (False, "2 is not pinned")):
+        with pytest.raises(RejectedError, match=message):
+            await core.client.set_pinned(2, pinned)
+
+    await core.client.set_pinned(1, False)
+    await core.fold_deltas(build_delta(4))
+
+    assert 1 not in core.get_snapshot().state.retained
+
+
+@run_on_core(retained_generations=2)
+async def test_rollback_reads_an_intact_generation_from_the_archive(core):
+    for sequence in range(5):
+        await core.fold_deltas(build_delta(sequence))
+    manifests, context = core.get_snapshot().manifests, core.nodes[await core.get_leader_id()].context
+    context.archive.write_file(f"blobs/{manifests[2].tower.spec.sha256}", b"damaged")
+    with pytest.raises(RejectedError, match="cannot restore it"):
+        await core.client.roll_back(to=2)
+
+    assert 1 not in core.get_snapshot().state.retained and await core.client.roll_back(to=1) == 7
+
+    assert core.get_snapshot().released.content_hash == manifests[1].content_hash
+    core.nodes[context.node_id].process.kill()
+    assert (await core.client.fetch_models()).tower.spec == build_pair().tower.spec
 
 
 @run_on_core()

@@ -23,6 +23,6 @@ async def test_poll_within_the_read_interval_returns_a_commit_of_the_other_site(
     leader_id = await core.get_leader_id()
     (follower_id,), leader = set(SITE_IDS) - {leader_id}, core.services[leader_id].replica
     await core.nodes["m0"].call_method(follower_id, POLL_CORE, CorePoll(None))
-    await leader.commit_state(leader.snapshot, leader.snapshot.state.release_head())
+    await leader.commit_state(leader.snapshot, leader.snapshot.state.update_release())
     response = await core.nodes["m0"].call_method(follower_id, POLL_CORE, CorePoll(None))
     assert response.release == leader.snapshot.signed_release

@@ -63,12 +63,9 @@ async def test_rolled_back_and_replaced_bases_are_refused(cluster):
 
 
 @run_on_cluster
-async def test_delta_survives_an_import_that_fails_its_canary_trial(cluster):
+async def test_delta_of_the_released_lineage_is_admitted_while_an_import_is_in_trial(cluster):
     view, chunk = cluster.views["a"], build_chunk(9)
     view.imports, view.is_head_canary = [1, 10], True
-    with pytest.raises(RetryLaterError, match="import 10 is a canary"):
-        await cluster.send_header("a", chunk)
-    view.head, view.imports, view.is_head_canary, view.rolled_back = 11, [1], False, {10}
     assert await cluster.send_chunk("a", chunk) == ACKNOWLEDGED
 
 

@@ -67,12 +67,12 @@ async def test_another_machine_submits_if_the_first_cannot_reach_the_core(cluste
 
 
 @run_on_cluster
-async def test_delta_of_a_replaced_lineage_is_submitted_without_a_sum(cluster):
+async def test_delta_of_a_replaced_lineage_is_submitted_with_its_sum(cluster):
     await cluster.send_chunk("a", build_chunk(10))
     cluster.set_head(11)
     cluster.views["a"].imports = [1, 11]
     await asyncio.sleep(PERIOD_S)
-    assert [(batch.lineage, batch.total) for batch in cluster.batches] == [(1, b"")]
+    assert [(batch.lineage, any(batch.total[1:])) for batch in cluster.batches] == [(1, True)]
 
 
 @pytest.mark.parametrize("full_ids", ["a", "bc"])

@@ -52,7 +52,7 @@ def run_polls(seed, *behaviours):
 
     async def run_machine(node):
         store = ManifestStore(node.disk, VERIFY_KEY)
-        states.append(HubGenerationState(store))
+        states.append(HubGenerationState(node.context.node_id, store))
         await ReleaseTracker(node.context, node, node.router, VERIFY_KEY, store, states[0], lambda: None).run()
 
     async def run_network():

@@ -2,12 +2,20 @@
 
 import asyncio
 from collections import OrderedDict
+from collections.abc import Sequence
 
 import msgspec
 
 from cellcascade.link.rpc import Empty, Peer, Router
 from cellcascade.node.context import NodeContext
-from cellcascade.telemetry.messages import COUNTER_NAMES, REPORT_CORE, REPORT_HUB, HubReport, NodeReport
+from cellcascade.telemetry.messages import (
+    COUNTER_NAMES,
+    REPORT_CORE,
+    REPORT_HUB,
+    REQUEST_COUNTERS,
+    HubReport,
+    NodeReport,
+)
 from cellcascade.telemetry.summary import (
     GET_FLEET_SUMMARY,
     LIST_TOWERS,
@@ -22,25 +30,57 @@ DISCONNECT_INTERVAL_COUNT = 5
 """A node is disconnected after this many report intervals without a report."""
 
 
-class _NodeReports(msgspec.Struct, gc=False):
-    """Reports of one boot of a node. Rates and totals are computed from them on demand, not for each report."""
+class NodeReports(msgspec.Struct, frozen=True, gc=False):
+    """Reports of one boot and one generation of a node. `previous` equals `newest` if there is only one."""
 
-    newest: NodeReport
+    first: NodeReport
     previous: NodeReport
-    counted: NodeReport
-    """The newest report that the hub's totals include. The first report of a boot only sets this baseline."""
+    newest: NodeReport
+    report_count: int
     received_s: float
+    previous_generation: "NodeReports | None" = None
+
+    def add_report(self, report: NodeReport, now_s: float) -> "NodeReports":
+        before = self.previous_generation
+        if (report.boot_id, report.generation) == (self.newest.boot_id, self.newest.generation):
+            return NodeReports(self.first, self.newest, report, self.report_count + 1, now_s, before)
+        if self.newest.generation != report.generation and (self.newest.generation or before is None):
+            before = msgspec.structs.replace(self, previous_generation=None)
+        elif before and before.newest.generation == report.generation:  # The node restarted.
+            before = None
+        return NodeReports(report, report, report, 1, now_s, before)
+
+    def get_preceding_report(self) -> NodeReport:
+        """Return the report of this boot before `newest`, of any generation; `newest` if there is none."""
+        before = self.previous_generation
+        is_continued = self.report_count == 1 and before and before.newest.boot_id == self.newest.boot_id
+        return before.newest if before and is_continued else self.previous
+
+    def compute_rate(self, counter_names: Sequence[str]) -> float:
+        """Return the growth per second of the sum of the counters, since the preceding report."""
+        earlier = self.get_preceding_report()
+        growth = self.newest.sum_counters(counter_names) - earlier.sum_counters(counter_names)
+        return 1000 * growth / max(self.newest.uptime_ms - earlier.uptime_ms, 1)
+
+    def is_serving(self) -> bool:
+        """Return whether the tower has received a request under its generation, or just before."""
+        earlier = self.first if self.report_count > 1 else self.get_preceding_report()
+        return bool(self.newest.generation_decisions) or (
+            self.newest.sum_counters(REQUEST_COUNTERS) > earlier.sum_counters(REQUEST_COUNTERS)
+        )
 
 
 class FleetStatus:
     def __init__(self, context: NodeContext, router: Router) -> None:
         self._context = context
-        self._reports: dict[str, _NodeReports] = {}
+        self._reports: dict[str, NodeReports] = {}
         """Includes disconnected nodes, so that the fallbacks of an outage are counted when it ends."""
-        self._connected_towers: OrderedDict[str, _NodeReports] = OrderedDict()
+        self._connected_towers: OrderedDict[str, NodeReports] = OrderedDict()
         """Ordered by `received_s`, so that expiry visits no connected node."""
-        self._connected_machines: OrderedDict[str, _NodeReports] = OrderedDict()
+        self._connected_machines: OrderedDict[str, NodeReports] = OrderedDict()
         """Hub machines and core nodes."""
+        self._counted_reports: dict[str, NodeReport] = {}
+        """Each tower's newest report that its hub's totals include. The first report of a boot adds nothing."""
         self._fleet = context.fleet
         self._totals_by_hub_id: dict[str, dict[str, int]] = {}
         router.add_handler(REPORT_HUB, self._handle_report)
@@ -57,18 +97,32 @@ class FleetStatus:
         self._expire_nodes()
         return {tower_id: reports.newest for tower_id, reports in self._connected_towers.items()}
 
+    def get_connected_nodes(self) -> dict[str, NodeReports]:
+        self._expire_nodes()
+        return {**self._connected_towers, **self._connected_machines}
+
+    def compute_drained_generation(self) -> int:
+        """Return the `drained_generation` of the whole fleet. Any two machines of a hub hold all of its deltas."""
+        nodes = self.get_connected_nodes()
+        by_hub = (
+            sorted(
+                nodes[machine.id].newest.drained_generation if machine.id in nodes else 0 for machine in hub.machines
+            )
+            for hub in self._context.fleet.hubs
+        )
+        return min((generations[-2] for generations in by_hub), default=0)
+
     def compute_hub_totals(self, hub_id: str) -> dict[str, int]:
         """Return the growth of the hub's towers' counters since this site started. A restart does not lower it."""
         for tower in self._context.fleet.towers_by_hub_id.get(hub_id, ()):
-            if reports := self._reports.get(tower.id):
-                self._update_totals(hub_id, reports)
+            if tower.id in self._reports:
+                self._update_totals(hub_id, tower.id)
         return self._totals_by_hub_id.get(hub_id, {})
 
     def create_summarizer(self) -> FleetSummarizer:
         """The result holds an immutable snapshot, so another thread may use it."""
-        self._expire_nodes()
-        connected = {**self._connected_towers, **self._connected_machines}
-        states = {node_id: NodeState(reports.newest, reports.previous) for node_id, reports in connected.items()}
+        connected = self.get_connected_nodes().items()
+        states = {node_id: NodeState(reports.newest, reports.get_preceding_report()) for node_id, reports in connected}
         return FleetSummarizer(self._context.fleet, states)
 
     def store_core_report(self, node_id: str, report: NodeReport) -> None:
@@ -85,8 +139,11 @@ class FleetStatus:
         for tower_id, tower_report in report.towers.items():
             if not fleet.is_tower_of_hub(tower_id, hub_id):
                 continue
-            if previous_boot := self._store_report(self._connected_towers, tower_id, tower_report, now_s):
-                self._update_totals(hub_id, previous_boot)
+            counted = self._counted_reports.setdefault(tower_id, tower_report)
+            if counted.boot_id != tower_report.boot_id:
+                self._update_totals(hub_id, tower_id)
+                self._counted_reports[tower_id] = tower_report
+            self._store_report(self._connected_towers, tower_id, tower_report, now_s)
         return Empty()
 
     async def _handle_summary_request(self, peer: Peer, request: Empty) -> FleetSummary:
@@ -96,28 +153,26 @@ class FleetStatus:
         return self.create_summarizer().list_towers(query.id)
 
     def _store_report(
-        self, connected: OrderedDict[str, _NodeReports], node_id: str, report: NodeReport, now_s: float
-    ) -> _NodeReports | None:
-        """If `report` is the first of a new boot, return the reports that it replaces."""
-        reports, replaced = self._reports.get(node_id), None
-        if reports is None or reports.newest.boot_id != report.boot_id:
-            replaced = reports
-            reports = self._reports[node_id] = _NodeReports(report, report, report, now_s)
-        elif report.uptime_ms > reports.newest.uptime_ms:
-            reports.previous, reports.newest, reports.received_s = reports.newest, report, now_s
+        self, connected: OrderedDict[str, NodeReports], node_id: str, report: NodeReport, now_s: float
+    ) -> None:
+        reports = self._reports.get(node_id)
+        if reports is None:
+            reports = NodeReports(report, report, report, 1, now_s)
+        elif reports.newest.boot_id != report.boot_id or report.uptime_ms > reports.newest.uptime_ms:
+            reports = reports.add_report(report, now_s)
         else:
-            return None
-        connected[node_id] = reports
+            return
+        connected[node_id] = self._reports[node_id] = reports
         connected.move_to_end(node_id)
-        return replaced
 
-    def _update_totals(self, hub_id: str, reports: _NodeReports) -> None:
+    def _update_totals(self, hub_id: str, tower_id: str) -> None:
         if hub_id not in self._totals_by_hub_id:
             self._totals_by_hub_id[hub_id] = dict.fromkeys(COUNTER_NAMES, 0)
-        totals = self._totals_by_hub_id[hub_id]
-        for name, increment in zip(COUNTER_NAMES, reports.newest.compute_increments(reports.counted), strict=True):
+        totals, newest = self._totals_by_hub_id[hub_id], self._reports[tower_id].newest
+        increments = newest.compute_increments(self._counted_reports[tower_id])
+        for name, increment in zip(COUNTER_NAMES, increments, strict=True):
             totals[name] += increment
-        reports.counted = reports.newest
+        self._counted_reports[tower_id] = newest
 
     def _expire_nodes(self) -> None:
         """Delete the nodes that the fleet file no longer lists, and disconnect those without a recent report."""
@@ -125,7 +180,7 @@ class FleetStatus:
         if fleet is not self._fleet:
             self._fleet = fleet
             for node_id in [node_id for node_id in self._reports if fleet.get_role(node_id) is None]:
-                for table in (self._reports, self._connected_towers, self._connected_machines):
+                for table in (self._reports, self._counted_reports, self._connected_towers, self._connected_machines):
                     table.pop(node_id, None)
         oldest_s = asyncio.get_running_loop().time() - DISCONNECT_INTERVAL_COUNT * fleet.telemetry.report_interval_s
         for connected in (self._connected_towers, self._connected_machines):

@@ -26,13 +26,17 @@ MAX_REPORTED_DELTA_COUNT = 50_000
 MAX_BATCHES_IN_MEMORY = 6
 MAX_BATCH_OVERHEAD_BYTES = 16 << 20
 """Allowance for a batch's entries and samples, besides 8 bytes for each parameter."""
+MIN_PARAMETER_LIMIT = 1 << 24
+"""Admits the batches of a lineage whose spec the core has lost."""
 
 
 @dataclass
 class Round:
     """The batches for one generation. A round exists only in memory: if it is lost, hubs submit its deltas again."""
 
-    batch_sum: BatchSum
+    lineage: int
+    batch_sum: BatchSum | None
+    """None if the core has lost the weights of `lineage`."""
     entries: dict[DeltaId, ReceiptEntry] = field(default_factory=dict)
 
 
@@ -56,7 +60,8 @@ class BatchIntake:
         self._context = context
         self._replica = replica
         self._leadership = leadership
-        self._open_round: Round | None = None
+        self._open_rounds: dict[int, Round] = {}
+        """By lineage, oldest round first."""
         self._closed_round: Round | None = None
         self._round_lock = asyncio.Lock()
         self._memory_slots = asyncio.Semaphore(MAX_BATCHES_IN_MEMORY)
@@ -75,19 +80,25 @@ class BatchIntake:
                 return DeltaReport("queued", entry=entry, machine_ids=entry.machine_ids)
         return self._hub_reports.get(delta_id, DeltaReport("unknown"))
 
-    @contextlib.asynccontextmanager
-    async def close_round(self) -> AsyncIterator[Round | None]:
-        """Start a new round, and yield the previous one. Its deltas count as queued until the block ends."""
+    def list_lineages(self) -> list[int]:
+        return list(self._open_rounds)
+
+    async def discard_rounds(self) -> None:
         async with self._round_lock:
-            closed_round = self._closed_round = self._open_round
-            self._open_round = None
+            self._open_rounds.clear()
+
+    @contextlib.asynccontextmanager
+    async def close_round(self, lineage: int) -> AsyncIterator[Round | None]:
+        """Yield the open round of `lineage`. Its deltas count as queued until the block ends."""
+        async with self._round_lock:
+            closed_round = self._closed_round = self._open_rounds.pop(lineage, None)
         try:
-            yield closed_round if closed_round and closed_round.entries else None
+            yield closed_round
         finally:
             self._closed_round = None
 
     def _list_rounds(self) -> list[Round]:
-        return [round_ for round_ in (self._open_round, self._closed_round) if round_ is not None]
+        return [round_ for round_ in (*self._open_rounds.values(), self._closed_round) if round_ is not None]
 
     def _find_overlap(self, delta_ids: Sequence[DeltaId]) -> Overlap:
         overlap, ledger, rounds = Overlap(), self._replica.snapshot.ledger, self._list_rounds()
@@ -141,17 +152,20 @@ class BatchIntake:
                 await asyncio.to_thread(disk.delete_file, name)
 
     async def _check_batch_size(self, size_bytes: int) -> None:
-        spec, _ = await self._read_head_spec()
-        limit_bytes = 8 * spec.parameter_count + MAX_BATCH_OVERHEAD_BYTES
-        if size_bytes > limit_bytes:
-            raise InputError(f"the batch has {size_bytes} bytes; the limit for the head's tower model is {limit_bytes}")
+        specs = [await self._read_tower_spec(lineage) for lineage in self._replica.snapshot.find_lineage_heads()]
+        parameter_count = max([MIN_PARAMETER_LIMIT, *(spec.parameter_count for spec in specs if spec)])
+        if size_bytes > (limit_bytes := 8 * parameter_count + MAX_BATCH_OVERHEAD_BYTES):
+            raise InputError(f"the batch has {size_bytes} bytes; the limit for the tower models is {limit_bytes}")
 
-    async def _read_head_spec(self) -> tuple[ModelSpec, int]:
-        """Return the tower spec and the lineage of the last known head. The commit checks the lineage again."""
-        head = self._replica.snapshot.head
-        if head is None:
-            raise RetryLaterError("the core has no generation yet")
-        return decode_spec(await self._replica.blobs.read_blob(head.tower.spec)), head.lineage
+    async def _read_tower_spec(self, lineage: int) -> ModelSpec | None:
+        """Return None if no retained generation belongs to `lineage`."""
+        snapshot = self._replica.snapshot
+        if snapshot.head is None or lineage > snapshot.head.number:
+            raise RetryLaterError(f"the core has no generation {lineage} yet")
+        number = snapshot.find_lineage_heads().get(lineage)
+        if number is None:
+            return None
+        return decode_spec(await self._replica.blobs.read_blob(snapshot.manifests[number].tower.spec))
 
     def _load_batch(self, name: str, ref: BlobRef, machine_id: str) -> Batch:
         data = self._context.disk.map_file(name)
@@ -169,24 +183,25 @@ class BatchIntake:
         return batch
 
     async def _add_batch(self, batch: Batch) -> Overlap:
-        spec, lineage = await self._read_head_spec()
+        spec = await self._read_tower_spec(batch.lineage)
         async with self._round_lock:
-            if self._open_round is None or self._open_round.batch_sum.lineage != lineage:
-                self._open_round = Round(BatchSum(spec, lineage))
-            round_ = self._open_round
             overlap = self._find_overlap([entry.id for entry in batch.entries])
             if overlap.folded or overlap.queued:
                 self._context.metrics["batches_total:overlapping"] += 1
                 return overlap
-            if batch.lineage == lineage and not batch.total and spec.parameter_count:
-                raise RetryLaterError(f"the batch has no sum, but its lineage {lineage} is current")
+            round_ = self._open_rounds.get(batch.lineage)
+            if round_ is None:
+                round_ = Round(batch.lineage, BatchSum(spec, batch.lineage) if spec else None)
             if len(round_.entries) + len(batch.entries) > MAX_ROUND_DELTA_COUNT:
                 raise RetryLaterError(f"the round is full: it holds {len(round_.entries)} deltas")
             try:
-                await asyncio.to_thread(round_.batch_sum.add_batch, batch)
+                if round_.batch_sum is not None:
+                    await asyncio.to_thread(round_.batch_sum.add_batch, batch)
             except asyncio.CancelledError:
-                self._open_round = None  # The thread still modifies the sum.
+                self._open_rounds.pop(batch.lineage, None)  # The thread still modifies the sum.
                 raise
+            if batch.entries:
+                self._open_rounds[batch.lineage] = round_
             for entry in batch.entries:
                 round_.entries[entry.id] = entry
                 self._hub_reports.pop(entry.id, None)

@@ -80,7 +80,7 @@ def build_candidate(
     except Exception as error:  # Divergence or a faulty trainer plug-in must not stop the folding of deltas.
         hub_error = repr(error)
     gates = _recalibrate_gates(ModelPair(tower, hub, parent.gates), held_out_rows, len(new_rows), settings)
-    receipt = Receipt(list(batch_sum.entries), step, list(batch_sum.superseded))
+    receipt = Receipt(list(batch_sum.entries), step)
     return Candidate(ModelPair(tower, hub, gates), tower_patch, hub_patch, receipt, encode_rows(recent_rows), hub_error)
 
 

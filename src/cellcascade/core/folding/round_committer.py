@@ -1,27 +1,44 @@
-"""Folds each period's round of batches into a learned generation."""
+"""Folds each period's rounds of batches into learned generations, one for each lineage."""
 
 import asyncio
 
+from msgspec.structs import replace
+
+from cellcascade.core.dashboard.fleet_status import FleetStatus
 from cellcascade.core.folding.batch_intake import BatchIntake, Round
 from cellcascade.core.folding.candidate import build_candidate
 from cellcascade.core.polling import repeat_step
 from cellcascade.core.release.importer import Importer
+from cellcascade.core.release.releaser import Releaser
+from cellcascade.core.release.rollback import commit_rollback
 from cellcascade.core.store.leadership import Leadership
-from cellcascade.core.store.replica import ConflictError, Draft, Replica
-from cellcascade.core.store.state import Snapshot
+from cellcascade.core.store.replica import ConflictError, Replica, Successor
+from cellcascade.core.store.state import CoreState, Snapshot
+from cellcascade.delta.merge import BatchSum
+from cellcascade.delta.records import MAX_STALENESS, Receipt
+from cellcascade.generation.manifest import Manifest
 from cellcascade.link.rpc import RetryLaterError
 from cellcascade.node.context import NodeContext
 
 
 class RoundCommitter:
     def __init__(
-        self, context: NodeContext, replica: Replica, leadership: Leadership, intake: BatchIntake, importer: Importer
+        self,
+        context: NodeContext,
+        replica: Replica,
+        leadership: Leadership,
+        status: FleetStatus,
+        intake: BatchIntake,
+        importer: Importer,
+        releaser: Releaser,
     ) -> None:
         self._context = context
         self._replica = replica
         self._leadership = leadership
+        self._status = status
         self._intake = intake
         self._importer = importer
+        self._releaser = releaser
         self._period_start_s = 0.0
         self._observed_head = 0
 
@@ -30,54 +47,110 @@ class RoundCommitter:
         await repeat_step(self._context, self._commit_if_due, "commit_failed")
 
     async def _commit_if_due(self) -> None:
-        now_s, snapshot = asyncio.get_running_loop().time(), self._replica.snapshot
-        has_new_head = snapshot.state.release.head != self._observed_head
-        self._observed_head = snapshot.state.release.head
+        now_s, state = asyncio.get_running_loop().time(), self._replica.snapshot.state
+        has_new_head = state.release.head != self._observed_head
+        self._observed_head = state.release.head
         if not self._leadership.can_commit():
             if has_new_head:  # A follower tracks the leader's period, so a failover does not restart it.
                 self._period_start_s = now_s
             if self._leadership.get_leader_id() is not None:
-                async with self._intake.close_round():
-                    pass  # Hubs submit these deltas to the other site.
+                await self._intake.discard_rounds()  # Hubs submit these deltas to the other site.
             return
         is_due = now_s - self._period_start_s >= self._context.fleet.release.generation_period_s
-        if not is_due or _is_release_held(snapshot) or self._importer.is_importing():
-            return
-        async with self._intake.close_round() as round_:
-            if round_ is None:
-                return
-            with self._leadership.resign_on_disk_error():
+        with self._leadership.resign_on_disk_error():
+            await self._release_newer_number()
+            if is_due and not self._is_held(state) and not self._importer.is_importing():
+                for lineage in self._select_lineages():
+                    await self._commit_open_round(lineage)
+                    self._period_start_s = now_s
+                await self._release_newer_number()
+
+    def _is_held(self, state: CoreState) -> bool:
+        return state.paused or self._releaser.is_holding_rounds(state)
+
+    def _select_lineages(self) -> list[int]:
+        """Return at most one replaced lineage, because each generation ages the towers' deltas, then the served one."""
+        lineages, released = self._intake.list_lineages(), self._replica.snapshot.released
+        served = [lineage for lineage in lineages if released and lineage == released.lineage]
+        return [lineage for lineage in lineages if lineage not in served][:1] + served
+
+    async def _release_newer_number(self) -> None:
+        """Follow an unreleased head with a rollback, or the towers' base generation would become stale."""
+        base = self._replica.snapshot
+        release = base.state.release
+        if release.head > release.released and not (release.staged or release.canary):
+            cause = f"generation {release.head} was {base.state.get_verdict(release.head)}"
+            await commit_rollback(self._replica, base, release.released, cause)
+
+    async def _commit_open_round(self, lineage: int) -> None:
+        async with self._intake.close_round(lineage) as round_:
+            if round_ is not None:
                 try:
                     await self._commit_round(round_)
                 except ConflictError:  # Usually an operator's command. A retry saves the hubs a second upload.
                     await self._commit_round(round_)
-        self._period_start_s = now_s
 
     async def _commit_round(self, round_: Round) -> None:
-        base = await self._replica.read_snapshot()
-        assert base.head is not None
-        if _is_release_held(base) or base.head.lineage != round_.batch_sum.lineage:
+        base, lineage = await self._replica.read_snapshot(), round_.lineage
+        if self._is_held(base.state):
             raise RetryLaterError("discarded the round: releases were paused, or another generation was published")
         if any(delta_id in base.ledger for delta_id in round_.entries):
             raise RetryLaterError("discarded the round: another commit folded some of its deltas")
-        parent = await self._replica.blobs.load_pair(base.head)
+        if parent := base.find_lineage_heads().get(lineage):
+            if round_.batch_sum is None:
+                raise RetryLaterError(f"discarded the round: the weights of lineage {lineage} were just recovered")
+            await self._fold_round(base, base.manifests[parent], round_.batch_sum)
+            return
+        # Only the loss of every core disk removes weights for which a hub holds deltas. The receipt reports that.
+        cause = f"{len(round_.entries)} deltas are lost, because no core disk holds the weights of lineage {lineage}"
+        receipt = Receipt(lost=list(round_.entries.values()))
+        await commit_rollback(self._replica, base, base.state.release.released, cause, receipt=receipt)
+        self._context.log.emit_event("deltas_lost", "error", delta_count=len(round_.entries), lineage=lineage)
+
+    async def _fold_round(self, base: Snapshot, parent: Manifest, batch_sum: BatchSum) -> None:
+        assert base.head is not None and base.released is not None
+        released, lineage = base.released, parent.lineage
+        is_served = lineage == released.lineage
         samples = await self._replica.read_samples(base)
         candidate = await asyncio.to_thread(
-            build_candidate, parent, round_.batch_sum, samples, self._context.fleet.learning, base.head.number
+            build_candidate,
+            await self._replica.blobs.load_pair(parent),
+            batch_sum,
+            samples if is_served else None,
+            self._context.fleet.learning,
+            base.head.number,
         )
         if candidate.hub_error is not None:
             self._context.log.emit_event("hub_training_failed", "warning", error=candidate.hub_error)
-        draft = Draft(
+        start_trial = self._releaser.plan_trial(lineage, has_new_hub_model=False)
+
+        def release_generation(state: CoreState) -> CoreState:
+            number = state.release.head
+            if is_served:
+                return start_trial(state)
+            reason = f"the towers serve lineage {released.lineage}"
+            return state.update_record(number, verdict="withheld", reason=reason).set_lineage_head(lineage, number)
+
+        successor = Successor(
             kind="learned",
+            cause=f"{len(batch_sum.entries)} deltas folded into generation {parent.number}",
+            lineage=lineage,
             pair=candidate.pair,
-            samples=candidate.state,
-            use_canary=True,
+            samples=candidate.state if is_served else samples,
+            release_generation=release_generation,
+            patch_base=parent,
             tower_patch=candidate.tower_patch,
             hub_patch=candidate.hub_patch,
             receipt=candidate.receipt,
         )
-        await self._replica.commit_generation(base, draft)
+        if is_served:
+            base = self._releaser.close_record(base)
+        await self._replica.commit_generation(self._retire_lineages(base), successor)
 
-
-def _is_release_held(snapshot: Snapshot) -> bool:
-    return snapshot.state.paused or snapshot.state.release.canary is not None
+    def _retire_lineages(self, base: Snapshot) -> Snapshot:
+        """Stop retaining the head of each lineage of which no hub can hold a delta any more."""
+        newest = {manifest.lineage: number for number, manifest in base.manifests.items()}
+        margin = MAX_STALENESS + self._context.fleet.release.retained_generations
+        oldest = self._status.compute_drained_generation() - margin
+        heads = {key: number for key, number in base.state.lineage_heads.items() if newest.get(key, 0) >= oldest}
+        return base.replace_state(replace(base.state, lineage_heads=heads))

@@ -9,6 +9,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from cellcascade.config.fleet import Fleet
 from cellcascade.core.recovery.hub_source import HubSource
+from cellcascade.core.release.rollback import commit_rollback
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.state import CoreState
 from cellcascade.delta.id_set import DeltaIdSet
@@ -60,7 +61,7 @@ async def recover_from_hubs(
         signed_manifests=dict(sorted(chain.signed_manifests.items())),
         ledger=msgspec.msgpack.decode(await blobs.read_blob(ledger_ref), type=DeltaIdSet),
     )
-    await replica.commit_rollback(base, release.released)
+    await commit_rollback(replica, base, release.released, "recovery from the hubs")
     blobs.unpin_import(_PIN_ID)
 
 

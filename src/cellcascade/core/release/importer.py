@@ -3,17 +3,20 @@
 import asyncio
 import contextlib
 from dataclasses import dataclass, field
+from functools import partial
 
 from cellcascade.core.folding.candidate import validate_import
+from cellcascade.core.release.releaser import Releaser
 from cellcascade.core.store.leadership import Leadership
-from cellcascade.core.store.replica import ConflictError, Draft, Replica
-from cellcascade.core.store.state import Snapshot
+from cellcascade.core.store.replica import ConflictError, Replica, Successor, Transition
+from cellcascade.core.store.state import CoreState, Snapshot
+from cellcascade.delta.records import MAX_STALENESS
 from cellcascade.errors import InputError
 from cellcascade.generation.model_store import load_model
 from cellcascade.generation.operator_messages import PUBLISH, PublishProgress, PublishRequest
 from cellcascade.generation.transfer_time import check_model_sizes
 from cellcascade.link.rpc import CallError, Peer, Router
-from cellcascade.model.format.tensors import decode_spec
+from cellcascade.model.format.tensors import compute_spec_ref, decode_spec
 from cellcascade.model.spec import ModelPair
 from cellcascade.model.training.pair import check_model_pair
 from cellcascade.node.context import NodeContext
@@ -26,6 +29,7 @@ LONG_POLL_S = 1.0
 @dataclass
 class _Job:
     request: PublishRequest
+    operator_id: str
     finished: asyncio.Event = field(default_factory=asyncio.Event)
     error: Exception | None = None
 
@@ -33,10 +37,13 @@ class _Job:
 class Importer:
     """An import of gigabytes outlasts any call, so it runs in the background while the operator polls."""
 
-    def __init__(self, context: NodeContext, router: Router, replica: Replica, leadership: Leadership) -> None:
+    def __init__(
+        self, context: NodeContext, router: Router, replica: Replica, leadership: Leadership, releaser: Releaser
+    ) -> None:
         self._context = context
         self._replica = replica
         self._leadership = leadership
+        self._releaser = releaser
         self._job: _Job | None = None
         self._queue: asyncio.Queue[_Job] = asyncio.Queue(1)
         router.add_handler(PUBLISH, self._handle_publish)
@@ -49,7 +56,7 @@ class Importer:
             job = await self._queue.get()
             try:
                 with self._leadership.resign_on_disk_error():
-                    await self._import_pair(job.request)
+                    await self._import_pair(job.request, job.operator_id)
                 self._replica.blobs.unpin_import(job.request.request_id)
             except (CallError, InputError, OSError) as error:
                 job.error = error
@@ -69,7 +76,7 @@ class Importer:
             if self.is_importing():
                 await asyncio.sleep(LONG_POLL_S)
                 return PublishProgress()
-            job = self._job = _Job(request)
+            job = self._job = _Job(request, peer.node_id)
             self._queue.put_nowait(job)
             self._context.log.emit_event("operator_command", operator=peer.node_id, command="publish")
         with contextlib.suppress(TimeoutError):
@@ -91,15 +98,15 @@ class Importer:
         check_model_sizes(self._context.fleet, tower, hub)
         return refs + tower.list_blobs() + hub.list_blobs()
 
-    async def _import_pair(self, request: PublishRequest) -> None:
+    async def _import_pair(self, request: PublishRequest, operator_id: str) -> None:
         pair = await asyncio.to_thread(self._load_pair, request)
         while (base := await self._replica.read_snapshot()).state.get_request_result(request.request_id) is None:
             self._leadership.check_can_commit()
             canary = base.state.release.canary
-            if canary is None or request.skip_canary:
+            if not (canary or base.state.release.staged) or request.skip_canary:
                 with contextlib.suppress(ConflictError):
-                    await self._commit_pair(base, pair, request)
-            elif base.state.paused:
+                    await self._commit_pair(base, pair, request, operator_id)
+            elif canary and base.state.paused:
                 raise InputError(f"generation {canary} is a paused canary; resume releases or roll it back first")
             else:
                 await asyncio.sleep(self._context.fleet.release.heartbeat_interval_s)
@@ -113,16 +120,34 @@ class Importer:
         check_model_pair(pair)
         return pair
 
-    async def _commit_pair(self, base: Snapshot, pair: ModelPair, request: PublishRequest) -> None:
+    async def _commit_pair(self, base: Snapshot, pair: ModelPair, request: PublishRequest, operator_id: str) -> None:
         blobs = self._replica.blobs
-        if base.head is not None and base.state.samples is not None and not request.skip_validation:
-            current, samples = await blobs.load_pair(base.head), await blobs.read_blob(base.state.samples)
+        if base.released is not None and base.state.samples is not None and not request.skip_validation:
+            current, samples = await blobs.load_pair(base.released), await blobs.read_blob(base.state.samples)
             await asyncio.to_thread(validate_import, pair, current, samples, self._context.fleet.learning)
-        draft = Draft(
+        lineage = _select_lineage(base, pair)
+        if base.released is None or request.skip_canary:
+            transition: Transition = partial(CoreState.release_head, lineage=lineage, is_trial_enforced=False)
+        else:
+            transition = self._releaser.plan_trial(lineage, compute_spec_ref(pair.hub.spec) != base.released.hub.spec)
+        options = " --skip-validation" * request.skip_validation + " --skip-canary" * request.skip_canary
+        successor = Successor(
             kind="import",
+            cause=f"publish{options} by {operator_id}",
+            lineage=lineage,
             pair=pair,
             samples=await self._replica.read_samples(base),
-            use_canary=not request.skip_canary,
+            release_generation=transition,
             request_id=request.request_id,
         )
-        await self._replica.commit_generation(base, draft)
+        await self._replica.commit_generation(self._releaser.close_record(base), successor)
+
+
+def _select_lineage(base: Snapshot, pair: ModelPair) -> int:
+    """An import starts a lineage, unless it repeats a recent tower model. Pending deltas then apply like stale ones."""
+    released, tower_spec = base.released, compute_spec_ref(pair.tower.spec)
+    if released is not None and released.feature_count == pair.hub.spec.feature_count:
+        recent = list(base.manifests.values())[-1 - MAX_STALENESS :]
+        if any(manifest.lineage == released.lineage and manifest.tower.spec == tower_spec for manifest in recent):
+            return released.lineage
+    return base.state.next_generation

@@ -6,45 +6,63 @@ import msgspec
 from msgspec.structs import replace
 
 from cellcascade.core.folding.batch_intake import BatchIntake
+from cellcascade.core.release.releaser import Releaser
+from cellcascade.core.release.rollback import StoredGeneration, commit_rollback, load_archived_generation
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.state import Snapshot
 from cellcascade.delta.records import DeltaId, Receipt
+from cellcascade.errors import InputError
 from cellcascade.generation import operator_messages as messages
 from cellcascade.generation.manifest import Manifest
 from cellcascade.link.rpc import Empty, Peer, Router
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.blob_store import MissingBlobError
 
+MAX_PINNED_COUNT = 16
+
 
 class _ReceiptOutline(msgspec.Struct):
     """A Receipt whose entries are not decoded, which is much faster."""
 
     entries: list[msgspec.Raw] = []
-    superseded: list[msgspec.Raw] = []
 
 
 class OperatorService:
     def __init__(
-        self, context: NodeContext, router: Router, replica: Replica, leadership: Leadership, intake: BatchIntake
+        self,
+        context: NodeContext,
+        router: Router,
+        replica: Replica,
+        leadership: Leadership,
+        intake: BatchIntake,
+        releaser: Releaser,
     ) -> None:
         self._context = context
         self._replica = replica
         self._leadership = leadership
         self._intake = intake
+        self._releaser = releaser
         router.add_handler(messages.GET_STATUS, self._handle_status)
         router.add_handler(messages.LIST_GENERATIONS, self._list_generations)
         router.add_handler(messages.ROLL_BACK, self._roll_back)
         router.add_handler(messages.SET_PAUSED, self._set_paused)
+        router.add_handler(messages.SET_PINNED, self._set_pinned)
         router.add_handler(messages.LOOK_UP_DELTA, self._look_up_delta)
 
     def get_status(self) -> messages.CoreStatus:
         """Return what this site knows, without confirming it with a quorum."""
-        state = self._replica.snapshot.state
+        state = self._releaser.add_current_scores(self._replica.snapshot.state)
         release = state.release if state.release.head else None
         leader_id = self._leadership.get_leader_id()
         return messages.CoreStatus(
-            leader_id, release, state.paused, self._intake.count_queued_deltas(), self._leadership.suspension
+            leader_id,
+            release,
+            state.paused,
+            self._intake.count_queued_deltas(),
+            self._leadership.suspension,
+            list(reversed(state.history)),
+            self._releaser.get_progress(),
         )
 
     async def _read_as_leader(self) -> Snapshot:
@@ -58,11 +76,11 @@ class OperatorService:
     async def _list_generations(self, peer: Peer, query: messages.GenerationQuery) -> messages.GenerationList:
         snapshot = await self._read_as_leader()
         numbers = [number for number in reversed(snapshot.manifests) if query.last is None or number <= query.last]
-        generations = []
+        generations, state = [], self._releaser.add_current_scores(snapshot.state)
         for number in numbers[: query.count]:
             manifest, is_retained = snapshot.manifests[number], number in snapshot.state.retained
             delta_count = await asyncio.to_thread(self._count_deltas, manifest) if is_retained else None
-            generations.append(messages.GenerationInfo(manifest, is_retained, delta_count))
+            generations.append(messages.GenerationInfo(manifest, is_retained, delta_count, state.get_record(number)))
         return messages.GenerationList(generations)
 
     def _count_deltas(self, manifest: Manifest) -> int | None:
@@ -70,28 +88,53 @@ class OperatorService:
             data = self._replica.blobs.local.read_blob(manifest.receipt)
         except MissingBlobError:
             return None
-        outline = msgspec.msgpack.decode(data, type=_ReceiptOutline)
-        return len(outline.entries) + len(outline.superseded)
+        return len(msgspec.msgpack.decode(data, type=_ReceiptOutline).entries)
 
     async def _roll_back(self, peer: Peer, request: messages.RollbackRequest) -> messages.RollbackResult:
         base = await self._read_as_leader()
         self._leadership.check_can_commit()
         generation = base.state.get_request_result(request.request_id)
         if generation is None:
-            target = base.state.select_rollback_target(request.to)
-            self._context.log.emit_event("operator_command", operator=peer.node_id, command="rollback", to=target)
+            number = base.state.select_rollback_target(request.to)
+            target: int | StoredGeneration = number
+            if number not in base.state.retained:
+                target = await load_archived_generation(self._context, base, number)
+            self._context.log.emit_event("operator_command", operator=peer.node_id, command="rollback", to=number)
+            base, cause = (
+                base.replace_state(self._releaser.add_current_scores(base.state)),
+                f"rollback by {peer.node_id}",
+            )
             with self._leadership.resign_on_disk_error():
-                generation = (await self._replica.commit_rollback(base, target, request.request_id)).number
+                manifest = await commit_rollback(self._replica, base, target, cause, request_id=request.request_id)
+            generation = manifest.number
         return messages.RollbackResult(generation)
 
     async def _set_paused(self, peer: Peer, request: messages.PauseRequest) -> Empty:
         base = await self._read_as_leader()
         self._leadership.check_can_commit()
         if base.state.get_request_result(request.request_id) is None:
-            state = replace(base.state, paused=request.paused).add_request(request.request_id)
+            state = replace(base.state, paused=request.paused).update_release().add_request(request.request_id)
             await self._replica.commit_state(base, state)
             command = "pause" if request.paused else "resume"
             self._context.log.emit_event("operator_command", operator=peer.node_id, command=command)
+        return Empty()
+
+    async def _set_pinned(self, peer: Peer, request: messages.PinRequest) -> Empty:
+        base, number = await self._read_as_leader(), request.generation
+        self._leadership.check_can_commit()
+        if base.state.get_request_result(request.request_id) is None:
+            pinned = set(base.state.release.pinned)
+            if not request.pinned and number not in pinned:
+                raise InputError(f"generation {number} is not pinned; the pinned generations are {sorted(pinned)}")
+            if request.pinned and number not in base.state.retained:
+                raise InputError(f"generation {number} is not retained; the core holds {list(base.state.retained)}")
+            if request.pinned and len(pinned | {number}) > MAX_PINNED_COUNT:
+                raise InputError(f"at most {MAX_PINNED_COUNT} generations can be pinned; unpin one of {sorted(pinned)}")
+            pinned = pinned | {number} if request.pinned else pinned - {number}
+            state = base.state.update_release(pinned=tuple(sorted(pinned))).add_request(request.request_id)
+            await self._replica.commit_state(base, state)
+            command = "pin" if request.pinned else "unpin"
+            self._context.log.emit_event("operator_command", operator=peer.node_id, command=command, generation=number)
         return Empty()
 
     async def _look_up_delta(self, peer: Peer, delta_id: DeltaId) -> messages.DeltaReport:
@@ -104,10 +147,8 @@ class OperatorService:
             if encoded_id not in data:
                 continue
             receipt = await asyncio.to_thread(msgspec.msgpack.Decoder(Receipt).decode, data)
-            for index, entry in enumerate((*receipt.entries, *receipt.superseded)):
+            for index, entry in enumerate((*receipt.entries, *receipt.lost)):
                 if entry.id == delta_id:
                     is_summed = index < len(receipt.entries)
-                    return messages.DeltaReport(
-                        "folded" if is_summed else "superseded", number, entry, entry.machine_ids
-                    )
+                    return messages.DeltaReport("folded" if is_summed else "lost", number, entry, entry.machine_ids)
         return messages.DeltaReport("folded")

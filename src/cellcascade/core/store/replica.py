@@ -1,7 +1,8 @@
 """One core node's view of the committed state, and the only path that changes that state."""
 
 import asyncio
-from collections.abc import Sequence
+import time
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Literal
 
@@ -9,13 +10,13 @@ import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from cellcascade.core.dashboard.fleet_status import FleetStatus
 from cellcascade.core.store.interface import Record, Store
 from cellcascade.core.store.replicated_blobs import PIN_PROPOSAL, MissingBlobs, Proposal, ReplicatedBlobs
-from cellcascade.core.store.state import CoreState, Snapshot, select_canaries
+from cellcascade.core.store.state import CoreState, Snapshot
 from cellcascade.delta.id_set import DeltaIdSet
-from cellcascade.delta.records import MAX_STALENESS, Receipt
-from cellcascade.generation.manifest import Manifest, ModelRef, Signed
+from cellcascade.delta.records import Receipt
+from cellcascade.generation.history import ReleaseRecord
+from cellcascade.generation.manifest import GenerationKind, Manifest, ModelRef, Release, Signed
 from cellcascade.generation.model_store import save_model
 from cellcascade.generation.signing import compute_manifest_hash, sign_record
 from cellcascade.link.rpc import CallError, Peer, RetryLaterError, Router, Transport
@@ -31,18 +32,32 @@ MIN_READ_INTERVAL_S = 0.1
 """Bounds the rate of quorum reads, which cost CPU time on all three nodes, for any number of polling hubs."""
 
 
+class _ManifestList(msgspec.Struct, frozen=True):
+    """Version 1 was the bare list."""
+
+    manifests: list[Signed]
+    format_version: Literal[2] = 2
+
+
 class ConflictError(RetryLaterError):
     """Another commit replaced the state on which this one was based."""
 
 
+Transition = Callable[[CoreState], CoreState]
+
+
 @dataclass(frozen=True, kw_only=True)
-class Draft:
+class Successor:
     """The content of the next generation."""
 
-    kind: Literal["import", "learned", "rollback"]
+    kind: GenerationKind
+    cause: str
+    lineage: int
     pair: ModelPair
     samples: bytes | None
-    use_canary: bool
+    release_generation: Transition
+    """Receives the state in which this generation is the unreleased head. It runs in another thread."""
+    patch_base: Manifest | None = None
     tower_patch: bytes | None = None
     hub_patch: bytes | None = None
     receipt: Receipt = field(default_factory=Receipt)
@@ -58,7 +73,6 @@ class Replica:
         router: Router,
         store: Store,
         signing_key: Ed25519PrivateKey,
-        fleet_status: FleetStatus,
     ) -> None:
         self.snapshot = Snapshot(Record(), CoreState(), None, {}, {}, DeltaIdSet())
         """The newest version that this node has read. It is committed, but may be out of date."""
@@ -67,7 +81,6 @@ class Replica:
         self._context = context
         self._store = store
         self._signing_key = signing_key
-        self._fleet_status = fleet_status
         self._read_lock = asyncio.Lock()
         self._started_read_count = 0
         self._next_read_s = 0.0
@@ -109,43 +122,29 @@ class Replica:
             raise ConflictError(f"another commit replaced version {base.record.version} of the core state")
         await self._load_record(record)
 
-    async def commit_generation(self, base: Snapshot, draft: Draft) -> Manifest:
-        """Make `draft` durable in two locations, then commit and release it as the successor of `base`'s head."""
-        reports = self._fleet_status.get_tower_reports()
-        serving_ids = {tower_id for tower_id, report in reports.items() if report.generation_decisions}
-        manifest, state, contents = await asyncio.to_thread(self._build_successor, base, draft, serving_ids)
+    async def commit_generation(self, base: Snapshot, successor: Successor) -> Manifest:
+        """Make `successor` durable in two locations, then commit and release it as the successor of `base`'s head."""
+        manifest, state, contents = await asyncio.to_thread(self._build_successor, base, successor)
         refs = {*await asyncio.to_thread(lambda: [compute_blob_ref(content) for content in contents])}
-        for model_ref, model in ((manifest.tower, draft.pair.tower), (manifest.hub, draft.pair.hub)):
+        for model_ref, model in ((manifest.tower, successor.pair.tower), (manifest.hub, successor.pair.hub)):
             refs |= {model_ref.spec, *model.spec.list_blobs()}
         proposal = Proposal(base.record.version, frozenset(refs))
         await self.blobs.pin_proposal(proposal)
-        await asyncio.to_thread(self._write_blobs, draft.pair, contents)
+        await asyncio.to_thread(self._write_blobs, successor.pair, contents)
         await self.blobs.replicate_proposal(proposal)
         self._log_generation("commit_started", manifest)
         await self.commit_state(base, state)
         self._log_generation("generation_committed", manifest)
         self._context.metrics[f"generations_committed_total:{manifest.kind}"] += 1
-        self._context.metrics["deltas_folded_total"] += len(draft.receipt.entries) + len(draft.receipt.superseded)
-        self._log_release(manifest, "all" if state.release.canary is None else "canary")
+        self._context.metrics["deltas_folded_total"] += len(successor.receipt.entries)
+        self._log_release(manifest, state.release)
         return manifest
 
-    async def commit_rollback(self, base: Snapshot, target: int, request_id: str | None = None) -> Manifest:
-        """Commit a generation that repeats the content of generation `target`, and release it to all towers."""
-        draft = Draft(
-            kind="rollback",
-            pair=await self.blobs.load_pair(base.manifests[target]),
-            samples=await self.read_samples(base),
-            use_canary=False,
-            restores=target,
-            request_id=request_id,
-        )
-        return await self.commit_generation(base, draft)
-
-    async def release_canary(self, base: Snapshot) -> None:
-        """Release the canary generation of `base` to all towers."""
-        assert base.head is not None and base.state.release.canary == base.head.number
-        await self.commit_state(base, base.state.release_head())
-        self._log_release(base.head, "all")
+    async def commit_release(self, base: Snapshot, state: CoreState) -> None:
+        """Like `commit_state`, for a state that may move the head to its next stage."""
+        await self.commit_state(base, state)
+        if base.head is not None and state.release != base.state.release:
+            self._log_release(base.head, state.release)
 
     async def _handle_proposal(self, peer: Peer, proposal: Proposal) -> MissingBlobs:
         if proposal.base_version > self.snapshot.record.version:
@@ -153,42 +152,54 @@ class Replica:
         await self.blobs.pin_proposal(proposal)
         return MissingBlobs(await self.blobs.list_missing(proposal.refs))
 
-    def _build_successor(
-        self, base: Snapshot, draft: Draft, serving_ids: set[str]
-    ) -> tuple[Manifest, CoreState, list[bytes]]:
+    def _build_successor(self, base: Snapshot, successor: Successor) -> tuple[Manifest, CoreState, list[bytes]]:
         """Return the manifest, the state, and the content of every blob of theirs except the two models'."""
-        fleet, parent, number = self._context.fleet, base.head, base.state.release.head + 1
+        fleet, parent, number = self._context.fleet, base.head, base.state.next_generation
         ledger = base.ledger.copy()
-        for entry in (*draft.receipt.entries, *draft.receipt.superseded):
+        for entry in (*successor.receipt.entries, *successor.receipt.lost):
             assert entry.id not in ledger, f"generation {number} would fold delta {entry.id} a second time"
             ledger.add_id(entry.id)
-        receipt_data, ledger_data = msgspec.msgpack.encode(draft.receipt), msgspec.msgpack.encode(ledger)
+        receipt_data, ledger_data = msgspec.msgpack.encode(successor.receipt), msgspec.msgpack.encode(ledger)
+        patch_base = successor.patch_base
         manifest = Manifest(
             number=number,
             parent_hash=compute_manifest_hash(base.signed_manifests[parent.number]) if parent else None,
-            kind=draft.kind,
-            lineage=_select_lineage(base, draft, number),
-            restores=draft.restores,
-            tower=_build_model_ref(draft.pair.tower, draft.tower_patch, parent.tower if parent else None),
-            hub=_build_model_ref(draft.pair.hub, draft.hub_patch, parent.hub if parent else None),
-            feature_count=draft.pair.hub.spec.feature_count,
-            gates=draft.pair.gates,
+            kind=successor.kind,
+            lineage=successor.lineage,
+            restores=successor.restores,
+            tower=_build_model_ref(
+                successor.pair.tower, successor.tower_patch, patch_base.tower if patch_base else None
+            ),
+            hub=_build_model_ref(successor.pair.hub, successor.hub_patch, patch_base.hub if patch_base else None),
+            feature_count=successor.pair.hub.spec.feature_count,
+            gates=successor.pair.gates,
             receipt=compute_blob_ref(receipt_data),
             ledger=compute_blob_ref(ledger_data),
         )
-        canaries = select_canaries(fleet.towers_by_id, serving_ids, number, fleet.release) if draft.use_canary else None
-        state = base.state.add_generation(manifest, canaries, fleet.release.retained_generations)
-        if draft.request_id is not None:
-            state = state.add_request(draft.request_id)
-        older_manifests = [
-            signed
-            for old, signed in base.signed_manifests.items()
-            if old > number - RECENT_MANIFEST_COUNT or old in state.retained
-        ]
-        manifests_data = msgspec.msgpack.encode([*older_manifests, sign_record(manifest, self._signing_key)])
-        samples_ref = None if draft.samples is None else compute_blob_ref(draft.samples)
+        record = ReleaseRecord(
+            generation=number,
+            timestamp_seconds=time.time(),
+            kind=successor.kind,
+            cause=successor.cause,
+            restores=successor.restores,
+        )
+        state = replace(base.state, lineage_heads=base.state.lineage_heads or base.find_lineage_heads())
+        state = successor.release_generation(state.add_generation(manifest, record, fleet.release.retained_generations))
+        if successor.request_id is not None:
+            state = state.add_request(successor.request_id)
+        listed = {*sorted(base.signed_manifests)[1 - RECENT_MANIFEST_COUNT :], *state.retained}
+        older = [signed for old, signed in base.signed_manifests.items() if old in listed]
+        manifests_data = msgspec.msgpack.encode(_ManifestList([*older, sign_record(manifest, self._signing_key)]))
+        samples_ref = None if successor.samples is None else compute_blob_ref(successor.samples)
         state = replace(state, manifests=compute_blob_ref(manifests_data), samples=samples_ref)
-        contents = (manifests_data, receipt_data, ledger_data, draft.tower_patch, draft.hub_patch, draft.samples)
+        contents = (
+            manifests_data,
+            receipt_data,
+            ledger_data,
+            successor.tower_patch,
+            successor.hub_patch,
+            successor.samples,
+        )
         return manifest, state, [content for content in contents if content is not None]
 
     def _write_blobs(self, pair: ModelPair, contents: Sequence[bytes]) -> None:
@@ -216,7 +227,9 @@ class Replica:
     async def _build_snapshot(self, record: Record, state: CoreState) -> Snapshot:
         manifests, signed_manifests, ledger = {}, {}, DeltaIdSet()
         if state.manifests is not None:
-            for signed in msgspec.msgpack.decode(await self.blobs.read_blob(state.manifests), type=list[Signed]):
+            data = await self.blobs.read_blob(state.manifests)
+            stored = msgspec.msgpack.decode(data, type=_ManifestList | list[Signed])
+            for signed in stored if isinstance(stored, list) else stored.manifests:
                 manifest = msgspec.msgpack.decode(signed.body, type=Manifest)
                 manifests[manifest.number], signed_manifests[manifest.number] = manifest, signed
             if ledger_ref := manifests[state.release.head].ledger:
@@ -228,20 +241,11 @@ class Replica:
         log = self._context.log
         log.emit_event(event, generation=manifest.number, content_hash=manifest.content_hash, kind=manifest.kind)
 
-    def _log_release(self, manifest: Manifest, stage: str) -> None:
-        self._context.log.emit_event("generation_released", generation=manifest.number, stage=stage, kind=manifest.kind)
-
-
-def _select_lineage(base: Snapshot, draft: Draft, number: int) -> int:
-    """An import starts a lineage, unless it repeats a recent tower model. Pending deltas then apply like stale ones."""
-    if draft.kind != "import":
-        return base.manifests[draft.restores or number - 1].lineage
-    head, tower_spec = base.head, compute_spec_ref(draft.pair.tower.spec)
-    if head is not None and head.feature_count == draft.pair.hub.spec.feature_count:
-        recent = (manifest for manifest in base.manifests.values() if manifest.number >= head.number - MAX_STALENESS)
-        if any(manifest.lineage == head.lineage and manifest.tower.spec == tower_spec for manifest in recent):
-            return head.lineage
-    return number
+    def _log_release(self, manifest: Manifest, release: Release) -> None:
+        stages = {release.staged: "hubs", release.canary: "canary", release.released: "all"}
+        if stage := stages.get(manifest.number):
+            log = self._context.log
+            log.emit_event("generation_released", generation=manifest.number, stage=stage, kind=manifest.kind)
 
 
 def _build_model_ref(model: Model, patch: bytes | None, parent: ModelRef | None) -> ModelRef:

@@ -4,87 +4,143 @@ The state is one small record that references everything else by hash, so one co
 together with its receipt, its release and the ledger of folded deltas.
 """
 
-from collections.abc import Collection
-from dataclasses import dataclass
-from typing import Literal, NamedTuple
+import dataclasses
+from typing import Any, Literal, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
-from cellcascade.config.release import ReleaseSettings
 from cellcascade.core.store.interface import Record
 from cellcascade.delta.id_set import DeltaIdSet
 from cellcascade.errors import InputError
-from cellcascade.generation.manifest import Manifest, Release, Signed, compute_canary_rank
+from cellcascade.generation.history import ReleaseRecord, Stage, Verdict
+from cellcascade.generation.manifest import Manifest, Release, Signed
 from cellcascade.storage.blob_ref import BlobRef
 
 REMEMBERED_REQUEST_COUNT = 32
-MAX_CANARY_SALT_COUNT = 32
+RECENT_RECORD_COUNT = 64
 
 
-class CanarySet(NamedTuple):
-    salt: int
-    rank_limit: int
+class Trial(NamedTuple):
+    generation: int
+    stage: Stage
+    baseline: int | None
+    """The generation that the towers ran before, and that a rejection restores."""
+    is_enforced: bool
+    """Whether a failure rolls the generation back."""
 
 
 class CoreState(msgspec.Struct, frozen=True, kw_only=True):
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 2
+    """Version 1 lacks the fields from `history` on."""
     release: Release = Release(sequence=0, head=0, released=0)
     """Its `head` is 0 before the first generation."""
     manifests: BlobRef | None = None
-    """The recent and the retained manifests: a list of Signed, in ascending order."""
+    """The recent and the retained manifests, in ascending order."""
     samples: BlobRef | None = None
     """Recent labelled rows, for validation, calibration and the hub model."""
     retained: tuple[int, ...] = ()
     """The generations whose blobs every core node keeps, in ascending order."""
-    release_history: tuple[int, ...] = ()
+    released_generations: tuple[int, ...] = msgspec.field(default=(), name="release_history")
     """The retained generations that were released to all towers and not rolled back, in ascending order."""
     paused: bool = False
     requests: tuple[tuple[str, int], ...] = ()
     """The IDs of recent operator requests, each with the head that it left."""
+    history: tuple[ReleaseRecord, ...] = ()
+    """The records of the recent and the retained generations, in ascending order."""
+    is_trial_enforced: bool = False
+    """Whether the released generation is rolled back if it fails its trial."""
+    lineage_heads: dict[int, int] = {}
+    """By lineage, the generation into whose weights its next deltas are folded. These generations stay retained."""
+    validation_rows: BlobRef | None = None
+    """The operator's trusted labelled rows, on which each import and learned generation is validated."""
+    min_generation: int = 1
+    """Lower numbers may have been issued by commits that the core has lost."""
+    recovered: tuple[int, ...] = ()
+    """Generations that were read back from hubs or a backup. They stay retained up to the head `recovered_until`."""
+    recovered_until: int = 0
 
-    def add_generation(self, manifest: Manifest, canaries: CanarySet | None, retained_count: int) -> "CoreState":
-        """Make `manifest` the head, and release it to `canaries` or, if there are none, to all towers."""
-        number, release = manifest.number, self.release
-        assert number == release.head + 1, f"generation {number} does not follow the head, {release.head}"
-        history = [old for old in self.release_history if manifest.restores is None or old < manifest.restores]
-        retained = [old for old in self.retained if old > number - retained_count or old in history[-2:]]
-        state = replace(
-            self,
-            release=replace(release, head=number),
-            retained=(*retained, number),
-            release_history=tuple(old for old in history if old in retained),
-        )
-        if canaries is None:
-            return state.release_head()
-        assert release.canary is None, f"generation {number} would replace canary {release.canary}"
-        release = replace(
-            state.release,
-            sequence=release.sequence + 1,
-            canary=number,
-            canary_rank_limit=canaries.rank_limit,
-            canary_salt=canaries.salt,
-        )
-        return replace(state, release=release)
+    @property
+    def next_generation(self) -> int:
+        return max(self.release.head + 1, self.min_generation)
 
-    def release_head(self) -> "CoreState":
-        """Release the head to all towers."""
-        head, history = self.release.head, self.release_history
-        rollback_target = history[-1] if history else None
-        release = Release(sequence=self.release.sequence + 1, head=head, released=head, rollback_target=rollback_target)
-        return replace(self, release=release, release_history=(*history, head))
+    def add_generation(self, manifest: Manifest, record: ReleaseRecord, retained_count: int) -> "CoreState":
+        """Make `manifest` the head without releasing it. This ends the trial of an unreleased generation."""
+        number, release, state = manifest.number, self.release, self
+        assert number == self.next_generation, f"generation {number} is not the next one, {self.next_generation}"
+        if (replaced := release.staged or release.canary) and self.get_verdict(replaced) == "in_trial":
+            state = state.update_record(replaced, verdict="withheld", reason=f"generation {number} ended its trial")
+        restores = manifest.restores or number
+        for old in self.released_generations:
+            if old > restores and self.get_verdict(old) not in ("rejected", "unhealthy"):
+                state = state.update_record(old, verdict="rolled_back", reason=f"by generation {number}")
+        released = [old for old in self.released_generations if old < restores]
+        lineage_heads = {manifest.lineage: number} | self.lineage_heads
+        candidates = (*self.retained, number)
+        required = {
+            *candidates[-retained_count:],
+            *released[-2:],
+            self._select_healthiest(released),
+            *lineage_heads.values(),
+            *release.pinned,
+            *(self.recovered if number <= self.recovered_until else ()),
+        }
+        records = (*state.history, record)
+        oldest_recent = records[-RECENT_RECORD_COUNT:][0].generation
+        return replace(
+            state._end_stage(head=number),
+            retained=tuple(old for old in candidates if old in required),
+            released_generations=tuple(old for old in released if old in required and old in candidates),
+            history=tuple(item for item in records if item.generation >= oldest_recent or item.generation in required),
+            lineage_heads=lineage_heads,
+        )
+
+    def release_head(self, lineage: int, is_trial_enforced: bool) -> "CoreState":
+        """Release the head, which belongs to `lineage`, to all towers."""
+        head, earlier = self.release.head, self.released_generations
+        return replace(
+            self._end_stage(released=head, rollback_target=self._select_healthiest(list(earlier))),
+            released_generations=(*earlier, head),
+            is_trial_enforced=is_trial_enforced,
+        ).set_lineage_head(lineage, head)
+
+    def update_release(self, **changes: Any) -> "CoreState":
+        """Return the state with the next release, whose fields differ by `changes`."""
+        release = replace(self.release, format_version=2, sequence=self.release.sequence + 1, **changes)
+        return replace(self, format_version=2, release=replace(release, paused=self.paused))
+
+    def set_lineage_head(self, lineage: int, generation: int) -> "CoreState":
+        return replace(self, lineage_heads=self.lineage_heads | {lineage: generation})
+
+    def update_record(self, generation: int, **changes: Any) -> "CoreState":
+        records = (replace(item, **changes) if item.generation == generation else item for item in self.history)
+        return replace(self, history=tuple(records))
+
+    def get_record(self, generation: int) -> ReleaseRecord | None:
+        return next((record for record in reversed(self.history) if record.generation == generation), None)
+
+    def get_verdict(self, generation: int) -> Verdict:
+        record = self.get_record(generation)
+        return record.verdict if record else "unverified"
+
+    def get_trial(self) -> Trial | None:
+        release = self.release
+        if generation := release.staged or release.canary:
+            return Trial(generation, "hubs" if release.staged else "canary", release.released, True)
+        if self.get_verdict(release.released) != "in_trial":
+            return None
+        baseline = max(self.released_generations[:-1], default=None)
+        return Trial(release.released, "fleet", baseline, self.is_trial_enforced and baseline is not None)
 
     def select_rollback_target(self, to: int | None) -> int:
-        """Return `to`, or by default the last generation that all towers ran before the head."""
+        """Return `to`. The default is the released generation if a newer one is in trial, else its rollback target."""
         release = self.release
         if to is None:
-            to = release.rollback_target if release.canary is None else release.released
+            to = release.released if release.staged or release.canary else release.rollback_target
         if to is None:
             raise InputError(f"no retained generation was released before the head, which is {release.head}")
         if to >= release.head:
             raise InputError(f"cannot roll back to generation {to}: the head is {release.head}")
-        if to not in self.retained:
-            raise InputError(f"generation {to} is no longer retained; the core holds {list(self.retained)}")
         return to
 
     def add_request(self, request_id: str) -> "CoreState":
@@ -93,8 +149,18 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
     def get_request_result(self, request_id: str) -> int | None:
         return dict(self.requests).get(request_id)
 
+    def _end_stage(self, **changes: Any) -> "CoreState":
+        return self.update_release(
+            staged=None, staged_machine_ids=(), canary=None, canary_rank_limit=0, canary_salt=0, **changes
+        )
 
-@dataclass(frozen=True)
+    def _select_healthiest(self, generations: list[int]) -> int | None:
+        """Return the newest healthy generation, else the newest that is not unhealthy, else the newest."""
+        ranks = {"healthy": 1, "unhealthy": -1}
+        return max(generations, key=lambda number: (ranks.get(self.get_verdict(number), 0), number), default=None)
+
+
+@dataclasses.dataclass(frozen=True)
 class Snapshot:
     """One version of the committed state, with the small blobs that it references decoded."""
 
@@ -109,21 +175,16 @@ class Snapshot:
     def head(self) -> Manifest | None:
         return self.manifests.get(self.state.release.head)
 
+    @property
+    def released(self) -> Manifest | None:
+        return self.manifests.get(self.state.release.released)
 
-def select_canaries(
-    tower_ids: Collection[str], serving_ids: Collection[str], generation: int, settings: ReleaseSettings
-) -> CanarySet | None:
-    """Select `canary_share` of `tower_ids`, rounded down. Try salts until half of them are in `serving_ids`."""
-    canary_count = int(len(tower_ids) * settings.canary_share) if settings.canary_enabled else 0
-    if canary_count == 0 or generation == 1:
-        return None
-    best_set, best_count = None, -1
-    for attempt in range(MAX_CANARY_SALT_COUNT):
-        salt = attempt << 32  # So that no other generation has the same seed.
-        ranks = sorted((compute_canary_rank(tower_id, generation + salt), tower_id) for tower_id in tower_ids)
-        serving_count = sum(tower_id in serving_ids for _, tower_id in ranks[:canary_count])
-        if serving_count > best_count:
-            best_set, best_count = CanarySet(salt, ranks[canary_count - 1][0] + 1), serving_count
-        if 2 * serving_count >= min(canary_count, len(serving_ids)):
-            break
-    return best_set
+    def replace_state(self, state: CoreState) -> "Snapshot":
+        """Return a base whose successor also commits the changes in `state`."""
+        return dataclasses.replace(self, state=state)
+
+    def find_lineage_heads(self) -> dict[int, int]:
+        """Return the head of each lineage that has retained weights. A state of version 1 names none."""
+        retained = self.state.retained
+        newest = {self.manifests[number].lineage: number for number in retained}
+        return newest | {lineage: number for lineage, number in self.state.lineage_heads.items() if number in retained}

@@ -37,14 +37,12 @@ def judge_base(base_generation: int, head: int, view: GenerationView, period_s: 
     """Return why a new delta on `base_generation` is refused, or None. Raise RetryLaterError if that is uncertain."""
     if head - base_generation > MAX_STALENESS:
         return RefusalReason.STALE
-    base_manifest, head_manifest = view.get_manifest(base_generation), view.get_manifest(view.get_head())
-    if not view.is_caught_up() or base_manifest is None or head_manifest is None:
+    base_manifest, released = view.get_manifest(base_generation), view.get_manifest(view.get_released())
+    if not view.is_caught_up() or base_manifest is None or released is None:
         raise RetryLaterError(f"the hub has not learned generation {base_generation} and the head from the core")
     if view.is_rolled_back(base_generation):
         return RefusalReason.ROLLED_BACK
-    if base_manifest.lineage != head_manifest.lineage:
-        if view.get_released() < head_manifest.lineage:
-            raise RetryLaterError(f"import {head_manifest.lineage} is a canary, and may still be rolled back")
+    if base_generation < released.number and base_manifest.lineage != released.lineage:
         return RefusalReason.REPLACED
     if view.get_head() - base_generation + view.get_core_contact_age_s() / period_s >= MAX_STALENESS + 1:
         raise RetryLaterError(f"base generation {base_generation} may be stale: the hub has no contact with the core")
@@ -156,8 +154,8 @@ class DeltaAdmission:
         unfolded_count = sum(other.tower_id == header.id.tower_id for other in self._store.ledger.open_entries)
         if unfolded_count >= fleet.deltas.max_unfolded_per_tower:
             raise RetryLaterError(f"the hub already stores {unfolded_count} unfolded deltas of {header.id.tower_id}")
-        manifest = self._view.get_manifest(self._view.get_head())
-        assert manifest, "judge_base admitted a delta without the head manifest"
+        manifest = self._view.get_manifest(header.base_generation)
+        assert manifest, "judge_base admitted a delta without its base manifest"
         upload = self._start_upload(header, manifest.lineage)
         self._context.log.emit_event(
             "delta_admitted", delta_id=str(header.id), base_generation=header.base_generation, head_generation=head

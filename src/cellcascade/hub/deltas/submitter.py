@@ -55,6 +55,9 @@ class DeltaSubmitter:
         """The deltas for which the core's last answer still counts."""
         self._answer_source = ("", 0)
         self._answers_expire_s = 0.0
+        self._arrival_heads: dict[DeltaId, int] = {}
+        """For each unfolded delta, a lower bound of this machine's head when it arrived."""
+        self._previous_head = 0
 
     async def run(self) -> None:
         await self._replica.recovered.wait()
@@ -65,6 +68,7 @@ class DeltaSubmitter:
             await asyncio.sleep(max(fleet.deltas.offer_interval_s, fleet.release.generation_period_s / 100))
             site_ids = self._context.fleet.site_ids
             site_id = site_ids[site_index % len(site_ids)]
+            self._update_drained_generation()
             try:
                 await self._offer_deltas(site_id)
                 if self._is_batch_due():
@@ -75,6 +79,12 @@ class DeltaSubmitter:
                 site_index += 1
                 failures.record_failure(error, site=site_id)
                 self._postpone_takeover(start_s)
+
+    def _update_drained_generation(self) -> None:
+        """The core retains the weights of a replaced lineage until this gauge shows that none of its deltas remain."""
+        heads = {key: self._arrival_heads.get(key, self._previous_head) for key in self._store.ledger.open_entries}
+        self._context.metrics["drained_generation"] = min(heads.values(), default=self._previous_head)
+        self._arrival_heads, self._previous_head = heads, self._view.get_head()
 
     def _postpone_takeover(self, failure_start_s: float) -> None:
         """Exclude a failed attempt from the takeover delay, or all three machines would submit after a core outage."""
@@ -132,7 +142,6 @@ class DeltaSubmitter:
         head = self._view.get_manifest(self._view.get_head())
         if head is None or not self._view.is_caught_up():
             raise RetryLaterError("the hub has not learned the head from the core")
-        spec = await self._view.fetch_tower_spec(head.number)
         hub_id = fleet.get_hub(self._context.node_id).id
         holders = {delta_id: self._replica.list_holders(delta_id) for delta_id in self._unqueued_since_s}
         saved_ids = [delta_id for delta_id in holders if len(holders[delta_id]) >= 2]
@@ -143,8 +152,7 @@ class DeltaSubmitter:
         def add_delta(data: bytes, machine_ids: tuple[str, ...]) -> None:
             content = msgspec.msgpack.decode(data, type=Delta).content
             if (lineage := content.lineage) not in builders:
-                lineage_spec = spec if lineage == head.lineage else None
-                builders[lineage] = BatchBuilder(lineage_spec, lineage, hub_id, fleet.learning)
+                builders[lineage] = BatchBuilder(lineage, hub_id, fleet.learning)
             builders[lineage].add_delta(data, machine_ids, head.number - content.base_generation)
 
         for delta_id in saved_ids[:MAX_BATCH_DELTA_COUNT]:

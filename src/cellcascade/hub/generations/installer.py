@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable
 
+from cellcascade.generation.load_report import LoadReport
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.manifest_store import ManifestStore
 from cellcascade.generation.model_fetch import ModelFetcher, list_download_inputs, list_plans
@@ -17,8 +18,8 @@ from cellcascade.node.context import NodeContext
 from cellcascade.node.log import FailureLog
 from cellcascade.storage.blob_store import BlobStore
 
-SetGenerations = Callable[[list[Manifest]], Awaitable[None]]
-"""Returns when the workers serve exactly these generations."""
+SetGenerations = Callable[[list[Manifest]], Awaitable[dict[int, LoadReport] | None]]
+"""Returns when the workers serve exactly those of the generations whose report has no error."""
 
 TOWER_EXPIRY_POLL_COUNT = 60
 """A tower's generations stop counting toward residency after this many poll intervals of silence."""
@@ -37,6 +38,8 @@ class GenerationInstaller:
         set_generations: SetGenerations,
         on_change: Callable[[], None],
     ) -> None:
+        self.load_reports: dict[int, LoadReport] = {}
+        """The core's evidence about each generation that this machine has tried to load."""
         self._context = context
         self._relay = relay
         self._blobs = blobs
@@ -119,7 +122,8 @@ class GenerationInstaller:
                 await self._install_generation(self._store.manifests[number])
             except SYNC_ERRORS as error:
                 self._failures.record_failure(error, generation=number)
-                state.is_lagging |= isinstance(error, OSError)
+                is_staged = state.release is not None and state.release.staged == number
+                state.is_lagging |= isinstance(error, OSError) and not is_staged
 
     async def _install_generation(self, manifest: Manifest) -> None:
         release = self._state.release
@@ -128,6 +132,8 @@ class GenerationInstaller:
         if await self._download_scope.run_operation(self._download_models(manifest)):
             others = self._state.rank_generations(self._state.loaded - {manifest.number})
             await self._load_generations([manifest.number, *others])
+            if (report := self.load_reports.get(manifest.number)) and report.error:
+                raise OSError(report.error)
             self._failures.record_success()
 
     async def _download_models(self, manifest: Manifest) -> None:
@@ -144,20 +150,23 @@ class GenerationInstaller:
         await self._fetcher.fetch_model(self._relay, manifest.hub.spec, [entry.hub for entry in history])
 
     async def _load_generations(self, ranked_numbers: list[int]) -> None:
-        numbers = set(ranked_numbers[: self._context.fleet.distribution.resident_generation_limit])
+        resident = ranked_numbers[: self._context.fleet.distribution.resident_generation_limit]
         state = self._state
-        state.loaded &= numbers
-        manifests = [self._store.manifests[number] for number in sorted(numbers)]
-        try:
-            await self._set_generations(manifests)
-        except SYNC_ERRORS:
-            await asyncio.to_thread(self._verify_models, manifests)
-            raise
+        state.loaded &= set(resident)
+        reports = await self._set_generations([self._store.manifests[number] for number in resident])
+        reports = reports or dict.fromkeys(resident, LoadReport())
+        numbers = {number for number, report in reports.items() if not report.error}
+        new_failures = [
+            number for number in reports.keys() - numbers if reports[number] != self.load_reports.get(number)
+        ]
+        await asyncio.to_thread(self._verify_models, [self._store.manifests[number] for number in new_failures])
+        # A damaged blob is downloaded again, and says nothing about the model.
+        self.load_reports = {number: reports[number] for number in numbers} if self._has_lost_blobs() else reports
         for number in sorted(numbers - state.loaded):
             content_hash = self._store.manifests[number].content_hash
             self._context.log.emit_event("generation_loaded", generation=number, content_hash=content_hash)
         state.loaded = numbers
-        state.available &= numbers
+        state.available &= set(resident)
         self._context.metrics["generation"] = max(numbers, default=0)
         self._context.metrics["resident_generations"] = len(numbers)
         self._on_change()

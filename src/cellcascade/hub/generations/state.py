@@ -12,7 +12,8 @@ PEER_COUNT = 2
 
 
 class HubGenerationState:
-    def __init__(self, chain: ManifestChain) -> None:
+    def __init__(self, machine_id: str, chain: ManifestChain) -> None:
+        self._machine_id = machine_id
         self._chain = chain
         self.start_time = math.inf
         self.release: Release | None = None
@@ -92,16 +93,22 @@ class HubGenerationState:
         """
         on_peers = {number for peer in self.peers.values() for number in peer.loaded}
         demanded = on_peers & self._count_towers().keys()
-        return self.rank_generations({*list_release_generations(self.release), *self.loaded, *demanded})[:limit]
+        return self.rank_generations({*self._list_reserved_generations(), *self.loaded, *demanded})[:limit]
 
     def rank_generations(self, numbers: Iterable[int]) -> list[int]:
         """Order those of `numbers` that have a manifest: the release's own, then by tower count, then newest first."""
-        reserved, tower_counts = list_release_generations(self.release), self._count_towers()
+        reserved, tower_counts = self._list_reserved_generations(), self._count_towers()
 
         def compute_rank(number: int) -> tuple[int, int, int]:
             return reserved.index(number) if number in reserved else len(reserved), -tower_counts[number], -number
 
         return sorted(self._chain.manifests.keys() & numbers, key=compute_rank)
+
+    def _list_reserved_generations(self) -> list[int]:
+        release, numbers = self.release, list_release_generations(self.release)
+        if release and release.staged and self._machine_id in release.staged_machine_ids:
+            numbers.append(release.staged)
+        return numbers
 
     def _count_towers(self) -> Counter[int]:
         return Counter(number for _, poll in self._tower_polls.values() for number in poll.generations)

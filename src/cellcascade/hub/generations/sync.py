@@ -6,6 +6,7 @@ import contextlib
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from msgspec.structs import replace
 
+from cellcascade.generation.load_report import LoadReport
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.manifest_store import ManifestStore
 from cellcascade.generation.messages import POLL_HUB, Activation, HubPoll, HubStatus
@@ -42,7 +43,7 @@ class HubGenerationSync:
         self._transport = transport
         blobs = self._blobs = BlobStore(context.disk)
         store = self._store = ManifestStore(context.disk, verify_key)
-        state = self._state = HubGenerationState(store)
+        state = self._state = HubGenerationState(context.node_id, store)
         self._relay = ChunkRelay(context, transport, router, blobs, state)
         self._tracker = ReleaseTracker(context, transport, router, verify_key, store, state, self._handle_release)
         self._installer = GenerationInstaller(
@@ -64,6 +65,9 @@ class HubGenerationSync:
 
     def is_caught_up(self) -> bool:
         return self._state.is_caught_up()
+
+    def get_load_reports(self) -> dict[int, LoadReport]:
+        return self._installer.load_reports
 
     def get_head(self) -> int:
         return self._state.release.head if self._state.release else 0

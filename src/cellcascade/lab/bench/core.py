@@ -98,7 +98,7 @@ def _build_batch_templates(spec: ModelSpec, workload: RadioSimulator) -> list[Ba
         sample = workload.draw_evaluation_rows(settings.sample_rows, seed)
         contents.append(build_delta_content(1, 1, update, settings.max_outcome_rows, sample))
     for _ in range(_DISTINCT_SUM_COUNT):
-        builder = BatchBuilder(spec, 1, "hub", settings)
+        builder = BatchBuilder(1, "hub", settings)
         for index in generator.integers(len(contents), size=TOWERS_PER_HUB):
             delta = Delta(DeltaId("tower", "0" * 16, 0), contents[index])
             builder.add_delta(msgspec.msgpack.encode(delta), (), staleness=int(generator.integers(2)))

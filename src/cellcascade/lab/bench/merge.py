@@ -25,7 +25,7 @@ from cellcascade.delta.records import Batch, Delta, DeltaId
 from cellcascade.errors import InputError
 from cellcascade.lab.bench import flower_merge
 from cellcascade.model.format.rows import allocate_rows
-from cellcascade.model.format.tensors import build_model, decode_spec, encode_spec
+from cellcascade.model.format.tensors import build_model, encode_spec
 from cellcascade.model.spec import DecisionType, Floats, Head, ModelSpec
 
 _SETTINGS = LearningSettings()
@@ -78,9 +78,9 @@ def _write_inputs(directory: Path, spec: ModelSpec, delta_count: int) -> Floats:
 
 
 def _measure_merge(directory: Path) -> dict[str, float]:
-    spec, paths = decode_spec((directory / "spec").read_bytes()), list(directory.glob("*.delta"))
+    paths = list(directory.glob("*.delta"))
     start_s = time.perf_counter()
-    builder = BatchBuilder(spec, 1, "hub", _SETTINGS)
+    builder = BatchBuilder(1, "hub", _SETTINGS)
     for path in paths:
         builder.add_delta(path.read_bytes(), machine_ids=(), staleness=0)
     encoded_batch = msgspec.msgpack.encode(builder.build_batch())

@@ -86,7 +86,7 @@ def _create_aggregators() -> dict[str, _Aggregator]:
 
 def _aggregate_as_in_production(model: Model, updates: Sequence[Floats]) -> _Round:
     """The size of a delta includes its ID and its labelled sample."""
-    builder, batch_sum = BatchBuilder(model.spec, 1, "hub", _SETTINGS), BatchSum(model.spec, 1)
+    builder, batch_sum = BatchBuilder(1, "hub", _SETTINGS), BatchSum(model.spec, 1)
     sample = allocate_rows(_SETTINGS.sample_rows, model.spec.feature_count)
     for sequence, update in enumerate(updates):
         content = build_delta_content(1, 1, update, _ROWS_PER_DELTA, sample)

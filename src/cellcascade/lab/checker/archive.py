@@ -42,8 +42,16 @@ class Archive:
         spec = decode_spec(self.read_blob(spec_ref))
         return assemble_model(spec, {ref: self.read_blob(ref) for ref in spec.list_blobs()})
 
+    def find_source(self, manifest: Manifest) -> Manifest | None:
+        """Return the generation that `manifest` restores, or the newest of its lineage to which its patches apply."""
+        if manifest.restores:
+            return self.manifests.get(manifest.restores)
+        expected = manifest.lineage, *(ref.patch_base or ref.spec for ref in (manifest.tower, manifest.hub))
+        earlier = (item for item in reversed(self.manifests.values()) if item.number < manifest.number)
+        return next((item for item in earlier if (item.lineage, item.tower.spec, item.hub.spec) == expected), None)
+
     def list_folded(self, number: int) -> list[ReceiptEntry]:
-        return self.receipts[number].entries + self.receipts[number].superseded
+        return self.receipts[number].entries
 
     def _read_file(self, name: str, sha256: str) -> memoryview:
         if name not in self._roots:

@@ -3,16 +3,24 @@
 import math
 from collections import defaultdict
 
+from cellcascade.delta.codec import parse_update
+from cellcascade.delta.fixed_point import compute_block_units
 from cellcascade.delta.fold import recompute_tower_patch
+from cellcascade.delta.patch import apply_patch
+from cellcascade.delta.records import Delta, Receipt, ReceiptEntry
 from cellcascade.errors import InputError
+from cellcascade.generation.manifest import Manifest
 from cellcascade.lab.checker.events import DELAYING_FAULTS, Event
 from cellcascade.lab.checker.history import History, get_clock_tolerance_s
-from cellcascade.model.format.tensors import decode_spec
+from cellcascade.model.spec import ModelSpec
 
 PROMISED_MAX_STALENESS = 3
 PEER_QUERY_S = 1.0
 """A peer may learn a head this long before an admission, and still have answered the query without it."""
 PEER_RECOVERY_S = 10.0
+MIN_STEP = 2.0**-12
+MIN_MAGNITUDE = 2.0**-26
+"""The resolution of the sum. An update below it counts as zero."""
 
 
 class DeltaChecker:
@@ -22,7 +30,7 @@ class DeltaChecker:
         self.acknowledgements = self._group_events("delta_acknowledged")
         self.refusals = self._group_events("delta_refused")
         self.folds: dict[str, list[tuple[int, str]]] = {}
-        """The generation and the hash of each receipt entry, by delta ID."""
+        """The generation and the hash of each receipt entry, by delta ID. A delta listed as lost is not folded."""
         for number in history.archive.manifests:
             for entry in history.archive.list_folded(number):
                 self.folds.setdefault(str(entry.id), []).append((number, entry.sha256))
@@ -62,15 +70,37 @@ class DeltaChecker:
                     self._add_violation("exactly_once", f"{manifest.kind} generation {number} claims to fold deltas")
                 continue
             try:
-                spec = decode_spec(archive.read_blob(manifest.tower.spec))
-                deltas = map(archive.read_delta, receipt.entries)
-                patch = recompute_tower_patch(spec, receipt, deltas)
-                if manifest.tower.patch is None or patch != bytes(archive.read_blob(manifest.tower.patch)):
-                    raise InputError("its patch is not the fold of the deltas in its receipt")
+                self._check_fold(manifest, receipt)
                 match_count += 1
             except InputError as error:
                 self._add_violation("exactly_once", f"generation {number}: {error}")
         return match_count
+
+    def _check_fold(self, manifest: Manifest, receipt: Receipt) -> None:
+        """Raise InputError unless each delta of `receipt` moved its own lineage's weights to the archived ones."""
+        archive = self._history.archive
+        if (source := archive.find_source(manifest)) is None:
+            raise InputError(f"its patches apply to no earlier generation of lineage {manifest.lineage}")
+        parent = archive.load_model(source.tower.spec)
+        deltas = (self._read_contribution(entry, manifest, parent.spec) for entry in receipt.entries)
+        patch = recompute_tower_patch(parent.spec, receipt, deltas)
+        if manifest.tower.patch is None or patch != bytes(archive.read_blob(manifest.tower.patch)):
+            raise InputError("its patch is not the fold of the deltas in its receipt")
+        if receipt.step < MIN_STEP:
+            raise InputError(f"its step of {receipt.step:g} discards the updates; expected at least {MIN_STEP:g}")
+        if apply_patch(parent, patch).spec != archive.load_model(manifest.tower.spec).spec:
+            raise InputError(f"its weights are not those of generation {source.number} plus its patch")
+
+    def _read_contribution(self, entry: ReceiptEntry, manifest: Manifest, spec: ModelSpec) -> Delta:
+        archive = self._history.archive
+        delta = archive.read_delta(entry)
+        base = archive.manifests.get(delta.content.base_generation)
+        if (lineage := base.lineage if base else delta.content.lineage) != manifest.lineage:
+            raise InputError(f"{entry.id} has lineage {lineage}; expected {manifest.lineage}")
+        update = parse_update(delta.content.update, spec.parameter_count)
+        if update.magnitudes.max(initial=0) >= MIN_MAGNITUDE and not compute_block_units(update, entry).any():
+            raise InputError(f"the weight and the clip norm of {entry.id} reduce its update to zero")
+        return delta
 
     def check_staleness(self) -> None:
         admissions = self._group_events("delta_admitted")

@@ -88,7 +88,7 @@ class GenerationChecker:
         archive = self._history.archive
         for ref in (manifest.tower, manifest.hub):
             archive.load_model(ref.spec)
-        source = archive.manifests.get(manifest.restores or manifest.number - 1)
+        source = archive.find_source(manifest)
         if source and manifest.kind == "rollback" and manifest.content_hash != source.content_hash:
             raise InputError(f"its content differs from that of generation {source.number}, which it restores")
         if source and manifest.kind == "learned":

@@ -120,7 +120,7 @@ class SimulationChecker:
         tower_model, hub_model = load_model(blobs, manifest.tower.spec), load_model(blobs, manifest.hub.spec)
         self.generations[number] = ModelPair(tower_model, hub_model, manifest.gates)
         receipt = msgspec.msgpack.decode(blobs.read_blob(manifest.receipt), type=Receipt)
-        for entry in (*receipt.entries, *receipt.superseded):
+        for entry in (*receipt.entries, *receipt.lost):
             if str(entry.id) in self.folded_ids:
                 self._add_violation("exactly_once", f"{entry.id} was folded again in generation {number}")
             self.folded_ids.add(str(entry.id))

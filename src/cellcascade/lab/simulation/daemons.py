@@ -10,6 +10,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cellcascade.config.fleet import Role
 from cellcascade.core.service import CoreService
 from cellcascade.core.store.interface import Key, Record
+from cellcascade.generation.load_report import LoadReport
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.model_store import load_model
 from cellcascade.generation.waiting import consume_event
@@ -145,20 +146,26 @@ async def run_simulated_hub(node: VirtualNode) -> None:
         model = load_model(BlobStore(context.disk), manifest.hub.spec)
         return ServedModel(manifest.number, manifest.feature_count, manifest.gates, model, for_hub=True)
 
-    async def set_generations(manifests: list[Manifest]) -> None:
+    async def set_generations(manifests: list[Manifest]) -> dict[int, LoadReport]:
         nonlocal served_models
         served_models = {
             manifest.number: served_models.get(manifest.number) or await asyncio.to_thread(load_served_model, manifest)
             for manifest in manifests
         }
         engine.set_models(served_models.values())
+        return dict.fromkeys(served_models, LoadReport(rows_per_s=1e6))
 
     async def answer_escalation(peer: Peer, payload: bytes) -> bytes:
         return engine.answer_requests([payload], lambda index: peer.node_id)[0]
 
     router.add_handler(ESCALATE, answer_escalation)
     sync = HubGenerationSync(context, node, router, SIGNING_KEY.public_key(), set_generations)
-    await run_components(context, sync, DeltaService(context, node, router, sync), HubTelemetry(context, node, router))
+    await run_components(
+        context,
+        sync,
+        DeltaService(context, node, router, sync),
+        HubTelemetry(context, node, router, sync.get_load_reports),
+    )
 
 
 async def run_simulated_core(node: VirtualNode, registers: dict[Key, Record]) -> None:

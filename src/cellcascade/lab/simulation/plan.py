@@ -64,8 +64,7 @@ def draw_plan(seed: int) -> Plan:
         release=ReleaseSettings(
             generation_period_s=period_s,
             retained_generations=8,
-            canary_enabled=random.random() < 0.5,
-            canary_share=0.5,  # A fleet file allows at most 0.05, which would select none of these few towers.
+            canary_share=0.5 if random.random() < 0.5 else 0,  # A fleet file's limit of 0.05 would select no tower.
             canary_min_decisions=8,
             canary_max_increase=0.3,
             canary_timeout_s=period_s,

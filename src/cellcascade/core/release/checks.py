@@ -1,0 +1,189 @@
+"""Compares a generation with its predecessor on one node. This module does no I/O.
+
+Towers differ, and radio conditions change for many of them at once. A tower's value is therefore compared with its own
+value before the activation, plus the median rise on the control towers, which still run the predecessor.
+"""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from cellcascade.core.dashboard.fleet_status import NodeReports
+from cellcascade.generation.load_report import LoadReport
+from cellcascade.telemetry.messages import FALLBACK_REASONS, NodeReport
+
+MIN_SAMPLE_SIZE = 20
+MAX_HUB_LATENCY_MS = 25.0
+"""A row waits for the running model call and then for its own. Two such calls leave 10 ms for the round trip."""
+MIN_SLOWDOWN_RATIO = 1.5
+"""Two measurements of one hub model differ by less."""
+ESCALATION_FALLBACKS = tuple(f"fallbacks_total:{reason}" for reason in FALLBACK_REASONS if reason != "local_deadline")
+
+
+class Sample(NamedTuple):
+    total: float
+    size: int
+
+    @property
+    def mean(self) -> float:
+        return self.total / self.size if self.size > 0 else 0.0
+
+    def subtract(self, other: "Sample") -> "Sample":
+        return Sample(max(self.total - other.total, 0), self.size - other.size)
+
+
+@dataclass(frozen=True)
+class TowerCheck:
+    """Limits the rise of a share: the sum of `event_counters` over the sum of `size_counters`."""
+
+    name: str
+    max_increase: float
+    event_counters: Sequence[str] = ()
+    size_counters: Sequence[str] = ()
+    max_failed_share: float = 0.5
+    """The generation fails if more than this share of the towers fail, and at least two of several."""
+
+    def measure_interval(self, earlier: NodeReport, later: NodeReport) -> Sample:
+        """Both reports are of one boot and one generation."""
+        return self._read_totals(later).subtract(self._read_totals(earlier))
+
+    def measure_generation(self, reports: NodeReports) -> Sample:
+        return self.measure_interval(reports.first, reports.newest)
+
+    def find_regression(self, reports: NodeReports, control: "ControlGroup | None") -> tuple[float, float] | None:
+        """Return the actual and the expected value if the tower's generation is significantly worse than allowed."""
+        sample, expected = self.measure_generation(reports), self._predict_value(reports, control)
+        if expected is None or sample.size < MIN_SAMPLE_SIZE:
+            return None
+        if sample.mean - self._compute_tolerance(sample, expected) <= expected:
+            return None
+        return (sample.mean, expected) if self._is_attributable(reports, control, expected) else None
+
+    def _predict_value(self, reports: NodeReports, control: "ControlGroup | None") -> float | None:
+        """Return the value that the previous generation would have now, or None without a baseline."""
+        before = reports.previous_generation
+        if before is None or (baseline := self.measure_generation(before)).size < MIN_SAMPLE_SIZE:
+            return control.value if control else self._get_default_baseline()
+        return max(baseline.mean + (control.rise if control else 0), self._measure_final_interval(before, reports).mean)
+
+    def _read_totals(self, report: NodeReport) -> Sample:
+        return Sample(report.sum_counters(self.event_counters), report.sum_counters(self.size_counters))
+
+    def _measure_final_interval(self, before: NodeReports, after: NodeReports) -> Sample:
+        return self.measure_interval(before.previous, before.newest)
+
+    def _compute_tolerance(self, sample: Sample, expected: float) -> float:
+        return self.max_increase + _compute_margin(sample)
+
+    def _get_default_baseline(self) -> float | None:
+        return 0.0
+
+    def _is_attributable(self, reports: NodeReports, control: "ControlGroup | None", expected: float) -> bool:
+        return True
+
+
+class ControlGroup(NamedTuple):
+    """Medians of one check over the control towers."""
+
+    value: float
+    rise: float
+
+
+class DeadlineCheck(TowerCheck):
+    """A share of late answers. A stall raises it for one report, and a slow model for all."""
+
+    def _is_attributable(self, reports: NodeReports, control: ControlGroup | None, expected: float) -> bool:
+        intervals = ((reports.first, reports.previous), (reports.previous, reports.newest))
+        return all(self.measure_interval(*pair).mean > expected + self.max_increase for pair in intervals)
+
+
+@dataclass(frozen=True)
+class LowConfidenceCheck(TowerCheck):
+    event_counters: Sequence[str] = ("low_confidence_total",)
+    size_counters: Sequence[str] = ("decisions_total",)
+    calibrated_share: float = 0.0
+
+    def has_risen(self, reports: NodeReports) -> bool:
+        """Return whether the tower escalates more than under its previous generation, for whatever cause."""
+        baseline = self.measure_generation(reports.previous_generation or reports).mean
+        recent = self.measure_interval(reports.previous, reports.newest)
+        return recent.mean - _compute_margin(recent) > max(baseline, self.calibrated_share) + self.max_increase / 2
+
+    def measure_generation(self, reports: NodeReports) -> Sample:
+        return _count_since_activation(reports.newest)
+
+    def _predict_value(self, reports: NodeReports, control: ControlGroup | None) -> float | None:
+        expected = super()._predict_value(reports, control)
+        return None if expected is None else max(expected, self.calibrated_share)
+
+    def _measure_final_interval(self, before: NodeReports, after: NodeReports) -> Sample:
+        """This interval ends exactly at the activation."""
+        if before.newest.boot_id != after.first.boot_id:
+            return super()._measure_final_interval(before, after)
+        at_activation = self._read_totals(after.first).subtract(_count_since_activation(after.first))
+        sample = at_activation.subtract(self._read_totals(before.newest))
+        return sample if sample.size >= MIN_SAMPLE_SIZE else at_activation.subtract(self._read_totals(before.previous))
+
+    def _get_default_baseline(self) -> float | None:
+        return None
+
+    def _is_attributable(self, reports: NodeReports, control: ControlGroup | None, expected: float) -> bool:
+        """A weak generation raises the share in one step at its activation. An avalanche starts earlier or later."""
+        initial = _count_since_activation(reports.first)
+        later = self.measure_interval(reports.first, reports.newest)
+        if not later.size or initial.mean + _compute_margin(initial) < expected + 0.75 * (later.mean - expected):
+            return False
+        if control or not (before := reports.previous_generation):
+            return True
+        final = self._measure_final_interval(before, reports)
+        return final.mean - _compute_margin(final) <= self.measure_generation(before).mean
+
+
+class LossCheck(TowerCheck):
+    """The log loss of the tower model on reported outcomes. Its limit is relative to the expected loss."""
+
+    def measure_generation(self, reports: NodeReports) -> Sample:
+        return self._read_totals(reports.newest)
+
+    def _read_totals(self, report: NodeReport) -> Sample:
+        return Sample(
+            sum(head.loss_sum for head in report.scores), sum(sum(head.label_counts) for head in report.scores)
+        )
+
+    def _compute_tolerance(self, sample: Sample, expected: float) -> float:
+        """The variance of a calibrated model's row losses is about their mean. That of a wrong one is larger."""
+        return self.max_increase * expected + 3 * math.sqrt(max(sample.mean * (1 + sample.mean), 0.1) / sample.size)
+
+    def _get_default_baseline(self) -> float | None:
+        return None
+
+
+def is_slower(load: LoadReport, baseline: LoadReport) -> bool:
+    return (
+        load.rows_per_s * MIN_SLOWDOWN_RATIO < baseline.rows_per_s
+        or load.min_latency_ms > MIN_SLOWDOWN_RATIO * baseline.min_latency_ms + 1
+    )
+
+
+def find_speed_problem(load: LoadReport, escalations_per_s: float) -> str | None:
+    """Return why two machines like this one cannot answer a hub's `escalations_per_s` in time, if they cannot."""
+    if load.min_latency_ms > MAX_HUB_LATENCY_MS:
+        return f"a call of the hub model takes {load.min_latency_ms:.0f} ms; the limit is {MAX_HUB_LATENCY_MS:.0f} ms"
+    if 2 * load.rows_per_s < escalations_per_s:
+        return (
+            f"a machine computes {load.rows_per_s:.0f} rows/s of the hub model; "
+            f"two machines must carry {escalations_per_s:.0f} rows/s"
+        )
+    return None
+
+
+def _count_since_activation(report: NodeReport) -> Sample:
+    return Sample(report.generation_low_confidence, report.generation_decisions)
+
+
+def _compute_margin(sample: Sample) -> float:
+    """Return two standard errors of a share (Agresti and Coull), which stay positive for shares of 0 and 1."""
+    size = max(sample.size, 0) + 4
+    share = min((sample.total + 2) / size, 1)
+    return 2 * math.sqrt(share * (1 - share) / size)

@@ -1,0 +1,224 @@
+"""Moves each generation through its trial: a few hub machines, the canary towers, then all towers."""
+
+import asyncio
+import math
+import time
+
+from cellcascade.core.dashboard.fleet_status import FleetStatus
+from cellcascade.core.polling import repeat_step
+from cellcascade.core.release import selection
+from cellcascade.core.release.rollback import commit_rollback
+from cellcascade.core.release.trial import Evidence, TrialEvaluator
+from cellcascade.core.store.leadership import Leadership
+from cellcascade.core.store.replica import Replica, Transition
+from cellcascade.core.store.state import CoreState, Snapshot
+from cellcascade.generation.history import TrialProgress, Verdict
+from cellcascade.model.training.scores import merge_scores
+from cellcascade.node.context import NodeContext
+
+REJECTION_CONDITION_S = 3600.0
+MIN_OBSERVED_INTERVAL_COUNT = 2
+"""A site that has just started needs this many report intervals to learn which nodes are connected."""
+
+
+class Releaser:
+    """Both sites follow the trial, so that a failover loses no evidence. Only the leader acts on it."""
+
+    def __init__(self, context: NodeContext, replica: Replica, leadership: Leadership, status: FleetStatus) -> None:
+        self._context = context
+        self._replica = replica
+        self._leadership = leadership
+        self._status = status
+        self._evaluator: TrialEvaluator | None = None
+        self._evidence = Evidence("pending", "")
+        self._passed_since_s = math.inf
+
+    async def run(self) -> None:
+        await repeat_step(self._context, self._advance_trial, "trial_step_failed")
+
+    def get_progress(self) -> TrialProgress | None:
+        state, evidence = self._replica.snapshot.state, self._evidence
+        if self._evaluator is None or (trial := self._evaluator.trial) != state.get_trial():
+            return None
+        if state.paused and trial.stage == "canary":
+            awaited = "`cellcascade resume`"
+        elif math.isfinite(self._passed_since_s):
+            awaited = "the end of release.canary_duration_s"
+        else:
+            awaited = f"more evidence: {evidence.description}"
+        counts = evidence.node_count, evidence.passed_count, evidence.failed_count
+        return TrialProgress(trial.generation, trial.stage, self._get_age_s(), *counts, awaited)
+
+    def is_holding_rounds(self, state: CoreState) -> bool:
+        """Return whether the next learned generation must wait for the current trial."""
+        trial = state.get_trial()
+        if trial is None or not trial.is_enforced:
+            return False
+        is_evaluated = self._evaluator is not None and self._evaluator.trial == trial
+        return trial.stage != "fleet" or not is_evaluated or not (self._is_idle() or self._has_timed_out())
+
+    def close_record(self, base: Snapshot) -> Snapshot:
+        """Return `base` with the scores and the verdict of the released generation, which a commit will replace."""
+        state = self.add_current_scores(base.state)
+        if (evaluator := self._evaluate_trial(base)) and evaluator.trial.stage == "fleet":
+            state = self._record_verdict(state, evaluator)
+        return base.replace_state(state)
+
+    def add_current_scores(self, state: CoreState) -> CoreState:
+        """Return `state` with the towers' scores in the records of the generations that they serve."""
+        reports = self._status.get_tower_reports().values()
+        for generation in filter(None, (state.release.released, state.release.canary)):
+            if scores := merge_scores(report.scores for report in reports if report.generation == generation):
+                state = state.update_record(generation, tower_scores=scores)
+        return state
+
+    def plan_trial(self, lineage: int, has_new_hub_model: bool) -> Transition:
+        """Return the transition that starts the first stage for which the fleet has nodes."""
+        fleet, serving_ids = self._context.fleet, self._list_serving_towers()
+        machine_ids = self._select_machines() if has_new_hub_model else ()
+
+        def start_stage(state: CoreState) -> CoreState:
+            if machine_ids:
+                return state.update_release(staged=state.release.head, staged_machine_ids=machine_ids)
+            if selection.count_canaries(fleet):
+                return selection.start_canary_stage(state, fleet, serving_ids)
+            return state.release_head(lineage, is_trial_enforced=True)
+
+        return start_stage
+
+    async def _advance_trial(self) -> None:
+        base = self._replica.snapshot
+        self._update_conditions(base.state)
+        evaluator = self._evaluate_trial(base)
+        if evaluator is None or not self._leadership.can_commit():
+            return
+        trial, evidence = evaluator.trial, self._evidence
+        if trial.stage != "fleet" and (wider_state := self._add_nodes(base.state)):
+            if self._get_age_s() >= MIN_OBSERVED_INTERVAL_COUNT * self._context.fleet.telemetry.report_interval_s:
+                await self._replica.commit_state(base, wider_state)
+        elif evidence.result == "failed" and trial.is_enforced:
+            await self._roll_back(base, evaluator, "rejected", evidence.description)
+        elif evidence.result == "failed" or self._has_passed(evaluator):
+            if trial.stage != "canary" or not base.state.paused:
+                await self._finish_stage(base, evaluator)
+        elif trial.stage == "canary" and evaluator.manifest.kind == "learned":
+            if self._is_idle() or self._has_timed_out():
+                await self._roll_back(base, evaluator, "withheld", f"too little evidence: {evidence.description}")
+        elif self._has_timed_out() and trial.is_enforced and (trial.stage != "fleet" or evidence.is_rollout_stuck):
+            await self._roll_back(base, evaluator, "rejected", f"at the trial's timeout, {evidence.description}")
+
+    def _evaluate_trial(self, base: Snapshot) -> TrialEvaluator | None:
+        trial, fleet, now_s = base.state.get_trial(), self._context.fleet, asyncio.get_running_loop().time()
+        if trial is None:
+            return None
+        if self._evaluator is None or self._evaluator.trial != trial:
+            self._evaluator, self._passed_since_s = TrialEvaluator(trial, base, fleet, now_s), math.inf
+        reports = self._status.get_connected_nodes()
+        evidence = self._evidence = self._evaluator.evaluate_reports(fleet, base.state.release, reports, now_s)
+        if evidence.result == "passed" and evidence.decision_count >= fleet.release.canary_min_decisions:
+            self._passed_since_s = min(self._passed_since_s, now_s)
+        return self._evaluator
+
+    def _get_age_s(self) -> float:
+        assert self._evaluator is not None
+        return asyncio.get_running_loop().time() - self._evaluator.started_s
+
+    def _is_overdue(self) -> bool:
+        return self._get_age_s() >= self._context.fleet.release.generation_period_s / 2
+
+    def _is_idle(self) -> bool:
+        return self._is_overdue() and not self._evidence.has_traffic
+
+    def _has_timed_out(self) -> bool:
+        """A download over a slow link doubles the timeout."""
+        return self._get_age_s() >= self._context.fleet.release.canary_timeout_s * (1 + self._evidence.is_transferring)
+
+    def _has_passed(self, evaluator: TrialEvaluator) -> bool:
+        settings = self._context.fleet.release
+        duration_s = min(settings.canary_duration_s, settings.generation_period_s / 4)
+        return self._evidence.result == "passed" and (
+            evaluator.trial.stage == "hubs"
+            or asyncio.get_running_loop().time() >= self._passed_since_s + duration_s
+            # A learned generation is a small validated step, so fewer decisions suffice. An import can be anything.
+            or (evaluator.manifest.kind == "learned" and (self._is_overdue() or self._has_timed_out()))
+        )
+
+    def _add_nodes(self, state: CoreState) -> CoreState | None:
+        """Return `state` with other machines or one more tower if the trial's nodes cannot decide it."""
+        fleet, evidence, release = self._context.fleet, self._evidence, state.release
+        if release.staged:
+            machine_ids = self._select_machines() if evidence.result == "split" else ()
+            is_changed = machine_ids not in ((), release.staged_machine_ids)
+            return state.update_release(staged_machine_ids=machine_ids) if is_changed else None
+        is_stalled = (
+            evidence.result == "pending"
+            and not evidence.is_transferring
+            and self._get_age_s() >= fleet.release.canary_timeout_s / 20
+        )
+        if evidence.result == "split" or is_stalled or evidence.node_count < min(2, selection.count_canaries(fleet)):
+            rank_limit = selection.find_wider_rank_limit(release, fleet, self._list_serving_towers())
+            return state.update_release(canary_rank_limit=rank_limit) if rank_limit else None
+        return None
+
+    async def _finish_stage(self, base: Snapshot, evaluator: TrialEvaluator) -> None:
+        manifest, stage, state = evaluator.manifest, evaluator.trial.stage, base.state
+        if stage == "hubs":
+            state = await asyncio.to_thread(self.plan_trial(manifest.lineage, has_new_hub_model=False), state)
+        elif stage == "canary":
+            state = state.release_head(manifest.lineage, is_trial_enforced=True)
+        # The cost of an import may show only under the load of all towers. Learning does not change the cost.
+        if stage == "fleet" or manifest.kind == "learned":
+            state = self._record_verdict(state, evaluator)
+        await self._replica.commit_release(base, state)
+        self._log_verdict(evaluator, self._evidence.result, self._evidence.description)
+
+    async def _roll_back(self, base: Snapshot, evaluator: TrialEvaluator, verdict: Verdict, reason: str) -> None:
+        generation, _, baseline, _ = evaluator.trial
+        assert baseline is not None, f"the enforced trial of generation {generation} has no baseline"
+        state = self.add_current_scores(base.state).update_record(generation, verdict=verdict, reason=reason)
+        if verdict == "withheld":  # The next round builds on it, so its updates reach the towers after the next trial.
+            state = state.set_lineage_head(evaluator.manifest.lineage, generation)
+        cause = f"generation {generation} was {verdict}"
+        with self._leadership.resign_on_disk_error():
+            await commit_rollback(self._replica, base.replace_state(state), baseline, cause)
+        self._log_verdict(evaluator, verdict, reason)
+
+    def _record_verdict(self, state: CoreState, evaluator: TrialEvaluator) -> CoreState:
+        manifest, reason = evaluator.manifest, self._evidence.description
+        verdict = {"passed": "healthy", "failed": "unhealthy"}.get(self._evidence.result, "unverified")
+        if verdict == "healthy" and state.get_verdict(manifest.lineage) == "unhealthy":
+            verdict, reason = "unverified", f"it descends from the unhealthy generation {manifest.lineage}"
+        return state.update_record(manifest.number, verdict=verdict, reason=reason)
+
+    def _log_verdict(self, evaluator: TrialEvaluator, result: str, reason: str) -> None:
+        trial = evaluator.trial
+        if action := {"passed": "release", "rejected": "roll_back"}.get(result):
+            self._context.metrics[f"canary_verdicts_total:{action}"] += 1
+        self._context.log.emit_event(
+            "trial_stage_finished",
+            "info" if result == "passed" else "warning",
+            generation=trial.generation,
+            stage=trial.stage,
+            result=result,
+            reason=reason,
+        )
+
+    def _select_machines(self) -> tuple[str, ...]:
+        return selection.select_staged_machines(self._context.fleet, self._status.get_connected_nodes())
+
+    def _list_serving_towers(self) -> set[str]:
+        return {node_id for node_id, reports in self._status.get_connected_nodes().items() if reports.is_serving()}
+
+    def _update_conditions(self, state: CoreState) -> None:
+        conditions = self._context.conditions
+        conditions.pop("generation_rejected", None)
+        conditions.pop("generation_unhealthy", None)
+        if self._leadership.get_leader_id() != self._context.node_id:
+            return
+        if (released := state.get_record(state.release.released)) and released.verdict == "unhealthy":
+            conditions["generation_unhealthy"] = f"generation {released.generation} is unhealthy: {released.reason}"
+        for record in reversed(state.history):
+            if record.verdict == "rejected" and time.time() - record.timestamp_seconds < REJECTION_CONDITION_S:
+                conditions["generation_rejected"] = f"generation {record.generation} was rejected: {record.reason}"
+            if record.verdict == "rejected" or (record.verdict == "healthy" and record.kind != "rollback"):
+                break

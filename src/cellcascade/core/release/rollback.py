@@ -1,0 +1,104 @@
+"""Commits a generation that repeats an earlier one, from the retained generations or from the archive."""
+
+import asyncio
+from typing import NamedTuple
+
+import msgspec
+
+from cellcascade.core.store.replica import Replica, Successor
+from cellcascade.core.store.state import CoreState, Snapshot
+from cellcascade.delta.records import Receipt
+from cellcascade.errors import InputError
+from cellcascade.generation.manifest import Manifest
+from cellcascade.generation.model_store import load_model
+from cellcascade.generation.signing import compute_manifest_hash, decode_signed
+from cellcascade.model.spec import ModelPair
+from cellcascade.node.context import NodeContext
+from cellcascade.storage.blob_store import BlobStore
+
+
+class StoredGeneration(NamedTuple):
+    manifest: Manifest
+    pair: ModelPair
+
+
+async def commit_rollback(
+    replica: Replica,
+    base: Snapshot,
+    target: int | StoredGeneration,
+    cause: str,
+    *,
+    request_id: str | None = None,
+    receipt: Receipt | None = None,
+) -> Manifest:
+    """Release the content of `target` to all towers, as the next generation. An operator's call has a `request_id`."""
+    if isinstance(target, int):
+        target = StoredGeneration(base.manifests[target], await replica.blobs.load_pair(base.manifests[target]))
+    restores, trial = target.manifest.number, base.state.get_trial()
+    lineage, lineage_head = target.manifest.lineage, _find_continuing_head(base, target.manifest)
+    if request_id is not None and lineage_head is None:
+        # The deltas that hubs still hold may share the cause of the rollback. They stay with the abandoned weights.
+        lineage = base.state.next_generation
+    record = base.state.get_record(restores)
+
+    def release_generation(state: CoreState) -> CoreState:
+        continues_trial = trial is not None and trial.generation == restores and trial.is_enforced
+        state = state.release_head(lineage, continues_trial)
+        if lineage_head is not None and base.state.get_verdict(lineage_head) == "withheld":
+            state = state.set_lineage_head(lineage, lineage_head)
+        if record and record.verdict in ("healthy", "unhealthy"):
+            return state.update_record(state.release.head, verdict=record.verdict, reason=record.reason)
+        if record and record.verdict == "in_trial":
+            return state.update_record(restores, verdict="unverified", reason=f"see generation {state.release.head}")
+        return state
+
+    successor = Successor(
+        kind="rollback",
+        cause=cause,
+        lineage=lineage,
+        pair=target.pair,
+        samples=await replica.read_samples(base),
+        release_generation=release_generation,
+        receipt=receipt or Receipt(),
+        restores=restores,
+        request_id=request_id,
+    )
+    return await replica.commit_generation(base, successor)
+
+
+async def load_archived_generation(context: NodeContext, base: Snapshot, number: int) -> StoredGeneration:
+    """Return generation `number` from this site's archive, with verified hashes, or raise InputError."""
+    archive, problem = context.archive, f"generation {number} is no longer retained"
+    retained = f"the core holds {list(base.state.retained)}"
+    if archive is None:
+        raise InputError(f"{problem}, and {context.node_id} runs without --archive; {retained}")
+
+    def read_generation() -> StoredGeneration:
+        known = base.signed_manifests.get(number)
+        prefix = f"{number}.{compute_manifest_hash(known) if known else ''}"
+        names = [name for name in archive.list_files("manifests") if name.startswith(prefix)]
+        if len(names) != 1:
+            raise InputError(f"it has {len(names)} manifests with that number; expected 1")
+        signed = decode_signed(archive.read_file(f"manifests/{names[0]}"))
+        if names[0] != f"{number}.{compute_manifest_hash(signed)}":
+            raise InputError(f"manifests/{names[0]} does not have the hash in its name")
+        manifest, blobs = msgspec.msgpack.decode(signed.body, type=Manifest), BlobStore(archive)
+        tower, hub = load_model(blobs, manifest.tower.spec), load_model(blobs, manifest.hub.spec)
+        return StoredGeneration(manifest, ModelPair(tower, hub, manifest.gates))
+
+    try:
+        return await asyncio.to_thread(read_generation)
+    except (InputError, OSError) as error:
+        message = f"{problem}, and the archive of {context.node_id} cannot restore it: {error}; {retained}"
+        raise InputError(message) from error
+
+
+def _find_continuing_head(base: Snapshot, target: Manifest) -> int | None:
+    """Return the head of `target`'s lineage if it has `target`'s tower model, or adds only withheld rounds to it."""
+    number = base.find_lineage_heads().get(target.lineage)
+    specs = {target.tower.spec}
+    for record in base.state.history:
+        manifest = base.manifests.get(record.generation)
+        if record.verdict == "withheld" and manifest and manifest.tower.patch_base in specs:
+            specs.add(manifest.tower.spec)
+    return number if number is not None and base.manifests[number].tower.spec in specs else None

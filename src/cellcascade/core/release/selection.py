@@ -1,0 +1,54 @@
+"""Selects the hub machines and the towers that try a generation first. This module does no I/O."""
+
+import itertools
+from collections.abc import Collection
+
+from cellcascade.config.fleet import Fleet
+from cellcascade.core.store.state import CoreState
+from cellcascade.generation.manifest import Release, compute_canary_rank
+
+STAGED_MACHINE_COUNT = 3
+MAX_CANARY_SALT_COUNT = 32
+MAX_EXTRA_CANARY_COUNT = 2
+
+
+def select_staged_machines(fleet: Fleet, connected_ids: Collection[str]) -> tuple[str, ...]:
+    """Return connected machines of the hubs with the most towers, from different hubs where possible."""
+    hubs = sorted(fleet.hubs, key=lambda hub: -len(fleet.towers_by_hub_id[hub.id]))
+    ids_by_hub = ([machine.id for machine in hub.machines if machine.id in connected_ids] for hub in hubs)
+    machine_ids = filter(None, itertools.chain.from_iterable(itertools.zip_longest(*ids_by_hub)))
+    return tuple(itertools.islice(machine_ids, STAGED_MACHINE_COUNT))
+
+
+def count_canaries(fleet: Fleet) -> int:
+    return int(len(fleet.towers) * fleet.release.canary_share)
+
+
+def start_canary_stage(state: CoreState, fleet: Fleet, serving_ids: Collection[str]) -> CoreState:
+    """Release the head to `count_canaries` towers. Try salts until half of them are in `serving_ids`."""
+    generation, canary_count = state.release.head, count_canaries(fleet)
+    attempts = []
+    for attempt in range(MAX_CANARY_SALT_COUNT):
+        salt = attempt << 32  # So that no other generation has the same seed.
+        ranks = _rank_towers(fleet, generation + salt)[:canary_count]
+        serving_count = sum(tower_id in serving_ids for _, tower_id in ranks)
+        attempts.append((serving_count, salt, ranks[-1][0] + 1))
+        if 2 * serving_count >= min(canary_count, len(serving_ids)):
+            break
+    _, salt, rank_limit = max(attempts)
+    return state.update_release(
+        staged=None, staged_machine_ids=(), canary=generation, canary_salt=salt, canary_rank_limit=rank_limit
+    )
+
+
+def find_wider_rank_limit(release: Release, fleet: Fleet, serving_ids: Collection[str]) -> int | None:
+    """Return the `canary_rank_limit` that adds one tower of `serving_ids`, or None if the set may not grow."""
+    ranks = _rank_towers(fleet, release.head + release.canary_salt)
+    others = [(rank, tower_id) for rank, tower_id in ranks if rank >= release.canary_rank_limit]
+    if len(ranks) - len(others) >= count_canaries(fleet) + MAX_EXTRA_CANARY_COUNT:
+        return None
+    return next((rank + 1 for rank, tower_id in others if tower_id in serving_ids), None)
+
+
+def _rank_towers(fleet: Fleet, seed: int) -> list[tuple[int, str]]:
+    return sorted((compute_canary_rank(tower_id, seed), tower_id) for tower_id in fleet.towers_by_id)

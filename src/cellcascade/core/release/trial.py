@@ -1,0 +1,211 @@
+"""Evaluates one stage of a generation's trial from the nodes' reports. This module does no I/O.
+
+Each node passes or fails by itself and has one vote, so a node with extreme counters cannot outweigh the others.
+"""
+
+import statistics
+from collections import defaultdict
+from collections.abc import Mapping
+from typing import Literal, NamedTuple
+
+from cellcascade.config.fleet import Fleet
+from cellcascade.core.dashboard.fleet_status import NodeReports
+from cellcascade.core.release import checks
+from cellcascade.core.release.checks import MIN_SAMPLE_SIZE, ControlGroup, TowerCheck
+from cellcascade.core.store.state import Snapshot, Trial
+from cellcascade.generation.manifest import Release, compute_canary_rank
+from cellcascade.telemetry.messages import REQUEST_COUNTERS
+
+MAX_GROUP_SIZE = 200
+"""A larger group of trial or control towers is sampled, which bounds the time of one evaluation."""
+MIN_CONTROL_COUNT = 3
+MAX_ERROR_INCREASE = 0.01
+MAX_ERROR_TOWER_SHARE = 0.2
+"""Below a majority, because only some towers may receive the requests that a generation cannot serve."""
+MAX_MISS_INCREASE = 0.05
+MAX_LATE_INCREASE = 0.2
+MAX_RELATIVE_LOSS_INCREASE = 0.2
+
+Reports = Mapping[str, NodeReports]
+
+
+class Evidence(NamedTuple):
+    result: Literal["pending", "split", "passed", "failed"]
+    """`split`: the nodes that take part cannot form a majority any more."""
+    description: str
+    node_count: int = 0
+    passed_count: int = 0
+    failed_count: int = 0
+    decision_count: int = 0
+    has_traffic: bool = False
+    """Whether a tower of the trial is receiving requests, so that more evidence can be expected."""
+    is_transferring: bool = False
+    """Whether a node of the trial is still receiving the generation."""
+    is_rollout_stuck: bool = False
+    """Whether the trial has towers, and none of them runs the generation."""
+
+
+class TrialEvaluator:
+    def __init__(self, trial: Trial, snapshot: Snapshot, fleet: Fleet, now_s: float) -> None:
+        self.trial = trial
+        self.manifest = snapshot.manifests[trial.generation]
+        self.started_s = now_s
+        self._baseline = snapshot.manifests.get(trial.baseline or 0)
+        seed = trial.generation + snapshot.state.release.canary_salt
+        self._ranks = sorted((compute_canary_rank(tower_id, seed), tower_id) for tower_id in fleet.towers_by_id)
+        self._control_starts: dict[str, NodeReports] = {}
+        """The control towers' reports from when most of the trial's towers activated the generation."""
+        self._excused_ids: set[str] = set()
+        """Towers whose missed escalations have another cause: an avalanche, or a lost machine at their hub."""
+
+    def evaluate_reports(self, fleet: Fleet, release: Release, reports: Reports, now_s: float) -> Evidence:
+        """`reports` are those of the connected nodes."""
+        machine_ids = release.staged_machine_ids or fleet.machines_by_id
+        machines = {machine_id: reports[machine_id] for machine_id in machine_ids if machine_id in reports}
+        hub_evidence = self._evaluate_machines(fleet, machines, reports)
+        if self.trial.stage == "hubs" or hub_evidence.result == "failed":
+            return hub_evidence
+        towers, controls = self._select_towers(release, reports)
+        low_confidence = checks.LowConfidenceCheck(
+            "low-confidence share", fleet.release.canary_max_increase, calibrated_share=fleet.learning.escalation_share
+        )
+        is_hub_slower = 2 * sum(self._is_slower(machine) is True for machine in machines.values()) > len(machines)
+        misses = checks.DeadlineCheck(
+            "share of missed escalations",
+            MAX_MISS_INCREASE,
+            checks.ESCALATION_FALLBACKS if is_hub_slower else ("fallbacks_total:hub_error",),
+            ("escalated_total", *checks.ESCALATION_FALLBACKS),
+        )
+        active = {key: tower for key, tower in towers.items() if tower.newest.generation == self.trial.generation}
+        if 2 * len(active) <= len(towers) or not self._control_starts:
+            self._control_starts = controls
+        if is_hub_slower:
+            oldest_s = now_s - 2 * fleet.telemetry.report_interval_s
+            live_ids = {machine_id for machine_id, machine in machines.items() if machine.received_s > oldest_s}
+            self._excused_ids.update(
+                key
+                for key, tower in active.items()
+                if low_confidence.has_risen(tower)
+                or any(item.id not in live_ids for item in fleet.get_hub(key).machines)
+            )
+        regressions: dict[TowerCheck, dict[str, tuple[float, float]]] = defaultdict(dict)
+        for check in (*self._list_request_checks(), low_confidence, misses):
+            control = self._measure_controls(check, reports)
+            for key in active.keys() - (self._excused_ids if check is misses else set()):
+                if regression := check.find_regression(active[key], control):
+                    regressions[check][key] = regression
+        evidence = self._count_votes(fleet, towers, active, regressions)
+        return evidence._replace(
+            has_traffic=any(tower.compute_rate(REQUEST_COUNTERS) for tower in towers.values()),
+            is_transferring=hub_evidence.is_transferring or any(map(_is_transferring, towers.values())),
+            is_rollout_stuck=bool(towers) and not active,
+        )
+
+    def _evaluate_machines(self, fleet: Fleet, machines: Reports, reports: Reports) -> Evidence:
+        problems, passed_count = [], 0
+        for machine_id, machine in machines.items():
+            if (load := machine.newest.loads.get(self.trial.generation)) is None:
+                continue
+            problem = load.error and f"the hub model does not load: {load.error}"
+            if not problem and self.trial.stage == "hubs" and self._is_slower(machine) is not False:
+                towers = (reports.get(tower.id) for tower in fleet.towers_by_hub_id[fleet.get_hub(machine_id).id])
+                decisions_per_s = sum(tower.compute_rate(("decisions_total",)) for tower in towers if tower)
+                problem = checks.find_speed_problem(load, decisions_per_s * fleet.learning.escalation_share)
+            if problem:
+                problems.append(f"{problem} ({machine_id})")
+            else:
+                passed_count += 1
+        counts = len(machines), passed_count, len(problems)
+        if 2 * len(problems) > len(machines):
+            return Evidence("failed", f"on {len(problems)} of {len(machines)} hub machines, {problems[0]}", *counts)
+        if 2 * passed_count > len(machines):
+            return Evidence("passed", f"{passed_count} of {len(machines)} hub machines serve it", *counts)
+        return Evidence(
+            "split" if passed_count + len(problems) == len(machines) else "pending",
+            f"{passed_count} of {len(machines)} connected hub machines have loaded the hub model",
+            *counts,
+            is_transferring=any(map(_is_transferring, machines.values())),
+        )
+
+    def _is_slower(self, machine: NodeReports) -> bool | None:
+        """Return None if the machine has not measured both generations."""
+        if self.manifest.kind == "learned" or (self._baseline and self._baseline.hub.spec == self.manifest.hub.spec):
+            return False
+        load, baseline = (machine.newest.loads.get(key) for key in (self.trial.generation, self.trial.baseline or 0))
+        return checks.is_slower(load, baseline) if load and baseline and not baseline.error else None
+
+    def _select_towers(self, release: Release, reports: Reports) -> tuple[Reports, dict[str, NodeReports]]:
+        """Return the connected towers with traffic to which `release` assigns the generation, and the others."""
+        towers: dict[str, NodeReports] = {}
+        controls: dict[str, NodeReports] = {}
+        for rank, tower_id in self._ranks:
+            group = towers if release.canary is None or rank < release.canary_rank_limit else controls
+            if len(group) < MAX_GROUP_SIZE and (tower := reports.get(tower_id)) and tower.is_serving():
+                group[tower_id] = tower
+        return towers, controls
+
+    def _list_request_checks(self) -> list[TowerCheck]:
+        """An error counts only if the generation can have caused it, so that a faulty client rejects nothing."""
+        manifest, baseline = self.manifest, self._baseline or self.manifest
+        codes = ["non_finite"]
+        if manifest.feature_count != baseline.feature_count:
+            codes.append("wrong_feature_count")
+        if {gate.decision_type for gate in baseline.gates} - {gate.decision_type for gate in manifest.gates}:
+            codes.append("unknown_decision_type")
+        errors = tuple(f"client_errors_total:{code}" for code in codes)
+        name = f"share of failed requests ({', '.join(reversed(codes))})"
+        result = [TowerCheck(name, MAX_ERROR_INCREASE, errors, REQUEST_COUNTERS, MAX_ERROR_TOWER_SHARE)]
+        if manifest.kind != "learned" and manifest.tower.spec != baseline.tower.spec:
+            late = ("fallbacks_total:local_deadline", "client_errors_total:overloaded")
+            result.append(checks.DeadlineCheck("share of late decisions", MAX_LATE_INCREASE, late, REQUEST_COUNTERS))
+        # Without control towers, drift would reject the learned generation that adapts to it. The core has already
+        # compared that generation with its parent on the same rows.
+        if manifest.kind != "learned" or self.trial.stage == "canary":
+            result.append(checks.LossCheck("log loss on reported outcomes", MAX_RELATIVE_LOSS_INCREASE))
+        return result
+
+    def _measure_controls(self, check: TowerCheck, reports: Reports) -> ControlGroup | None:
+        values, rises = [], []
+        for tower_id, start in self._control_starts.items():
+            if (tower := reports.get(tower_id)) and tower.first is start.first:
+                sample = check.measure_interval(start.newest, tower.newest)
+                if sample.size >= MIN_SAMPLE_SIZE / 2:
+                    values.append(sample.mean)
+                    rises.append(sample.mean - check.measure_generation(start).mean)
+        if len(values) < MIN_CONTROL_COUNT:
+            return None
+        return ControlGroup(statistics.median(values), max(statistics.median(rises), 0))
+
+    def _count_votes(
+        self,
+        fleet: Fleet,
+        towers: Reports,
+        active: Reports,
+        regressions: Mapping[TowerCheck, Mapping[str, tuple[float, float]]],
+    ) -> Evidence:
+        failed_ids = {tower_id for by_tower in regressions.values() for tower_id in by_tower}
+        min_report_count = 2 if self.manifest.kind == "learned" else 3  # A DeadlineCheck needs two intervals.
+        decision_counts = [
+            tower.newest.generation_decisions
+            for tower_id, tower in active.items()
+            if tower_id not in failed_ids
+            and tower.report_count >= min_report_count
+            and tower.newest.generation_decisions >= min(MIN_SAMPLE_SIZE, fleet.release.canary_min_decisions)
+        ]
+        passed_count, decision_count = len(decision_counts), sum(decision_counts)
+        counts = len(towers), passed_count, len(failed_ids), decision_count
+        for check, by_tower in regressions.items():
+            if len(by_tower) > check.max_failed_share * len(towers) and len(by_tower) >= min(2, len(towers)):
+                actual, expected = map(statistics.median, zip(*by_tower.values(), strict=True))
+                description = f"the {check.name} is {actual:.3f}; expected about {expected:.3f}"
+                return Evidence("failed", f"on {len(by_tower)} of {len(towers)} towers, {description}", *counts)
+        description = (
+            f"{passed_count} of {len(towers)} towers with traffic have passed, with {decision_count} decisions"
+        )
+        if 2 * passed_count > len(towers):
+            return Evidence("passed", description, *counts)
+        return Evidence("split" if passed_count + len(failed_ids) == len(towers) else "pending", description, *counts)
+
+
+def _is_transferring(node: NodeReports) -> bool:
+    return node.newest.transfer_size_bytes > 0

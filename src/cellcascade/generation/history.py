@@ -1,0 +1,47 @@
+"""The release history: why each generation exists, and what became of it."""
+
+from typing import Literal
+
+import msgspec
+
+from cellcascade.generation.manifest import GenerationKind
+from cellcascade.model.training.scores import Scores
+
+Verdict = Literal["in_trial", "healthy", "unverified", "unhealthy", "rejected", "withheld", "rolled_back"]
+"""
+`unverified`: released, and replaced before its trial had enough evidence.
+`unhealthy`: failed its trial, but stayed released because an operator chose it or nothing preceded it.
+`rejected`: failed validation or its trial, and was rolled back automatically.
+`withheld`: committed and never released, without a fault being found.
+`rolled_back`: discarded by the rollback of an operator, or together with a rejected generation.
+"""
+
+Stage = Literal["hubs", "canary", "fleet"]
+"""Who runs a generation in trial: a few hub machines, also the canary towers, or all towers."""
+
+
+class ReleaseRecord(msgspec.Struct, frozen=True, kw_only=True):
+    generation: int
+    timestamp_seconds: float
+    """The wall clock of the committing site."""
+    kind: GenerationKind
+    cause: str
+    restores: int | None = None
+    verdict: Verdict = "in_trial"
+    reason: str = ""
+    """The evidence for `verdict`."""
+    tower_scores: Scores = ()
+    """The tower model's scores on the outcomes that clients reported while towers served it."""
+    hub_scores: Scores = ()
+    """The hub model's scores on the samples of the next round."""
+
+
+class TrialProgress(msgspec.Struct, frozen=True):
+    generation: int
+    stage: Stage
+    elapsed_s: float
+    node_count: int
+    """The hub machines, or the towers with traffic, that take part."""
+    passed_count: int
+    failed_count: int
+    awaited: str

@@ -1,0 +1,126 @@
+import asyncio
+
+import msgspec
+from msgspec.structs import replace
+
+from cellcascade.delta.fold import recompute_tower_patch
+from cellcascade.delta.patch import apply_patch
+from tests.core.release.scripted_fleet import ScriptedFleet
+from tests.core.support import CORE_IDS, build_batch, build_delta, build_pair
+from tests.core.virtual_core import run_on_core
+
+
+async def assert_folded(core, delta, number, parent):
+    """Assert that generation `number` can be restored, and that its tower model is `parent` plus `delta`."""
+    report = await core.client.look_up_delta(delta.id)
+    assert (report.state, report.generation) == ("folded", number)
+    expected = apply_patch(parent, recompute_tower_patch(parent.spec, core.read_receipt(number), [delta]))
+    assert (await core.client.fetch_models(number)).tower.spec == expected.spec != parent.spec
+    return expected
+
+
+def list_released(core):
+    return [event["generation"] for event in core.list_events("generation_released")]
+
+
+@run_on_core()
+async def test_delta_of_a_replaced_lineage_is_folded_into_its_own_weights_and_served_after_a_rollback(core):
+    await core.client.set_paused(True)
+    await core.submit_batch(build_batch(build_delta(0)))
+    await core.client.publish_models(build_pair(1, feature_count=3), skip_validation=True)
+    await core.client.set_paused(False)
+    await core.wait_for_head(4)
+
+    tower = await assert_folded(core, build_delta(0), 3, build_pair().tower)
+    assert core.get_snapshot().head.restores == 2
+    assert await core.client.roll_back() == 5 and core.get_snapshot().head.restores == 1
+    await core.fold_deltas(build_delta(1))
+    await assert_folded(core, build_delta(1), 6, tower)
+    assert list_released(core) == [1, 2, 4, 5, 6]
+
+
+@run_on_core()
+async def test_rounds_of_two_lineages_in_one_period_need_no_rollback(core):
+    await core.client.publish_models(build_pair(1))
+    await core.submit_batch(build_batch(build_delta(1, lineage=2)))
+    await core.submit_batch(build_batch(build_delta(0)))
+    await core.wait_for_head(4)
+
+    await assert_folded(core, build_delta(0), 3, build_pair().tower)
+    await assert_folded(core, build_delta(1, lineage=2), 4, build_pair(1).tower)
+    assert list_released(core) == [1, 2, 4]
+
+
+@run_on_core()
+async def test_other_site_follows_a_withheld_generation_with_a_rollback(core):
+    await core.client.publish_models(build_pair(1))
+    core.triggers["generation_committed"] = lambda node: node.process.kill()
+    await core.submit_batch(build_batch(build_delta(0)))
+
+    await core.wait_for_head(4)
+
+    assert core.get_snapshot().released.restores == 2 and len(core.list_events("leadership_acquired")) == 2
+
+
+@run_on_core()
+async def test_delta_from_before_a_rollback_never_changes_the_restored_weights(core):
+    await core.fold_deltas(build_delta(0))
+    abandoned = (await core.client.fetch_models(2)).tower
+    await core.client.roll_back()
+    await core.submit_batch(build_batch(build_delta(1)))
+    await core.wait_for_head(5)
+
+    await assert_folded(core, build_delta(1), 4, abandoned)
+    assert (await core.client.fetch_models()).tower.spec == build_pair().tower.spec
+
+
+@run_on_core(retained_generations=2, generation_period_s=4)
+async def test_replaced_weights_are_retained_until_every_hub_has_drained(core):
+    fleet = ScriptedFleet(core)
+    await core.client.publish_models(build_pair(1), skip_canary=True)
+    for sequence in range(1, 9):
+        await core.fold_deltas(build_delta(sequence, lineage=2))
+    await core.fold_deltas(build_delta(0))
+    await assert_folded(core, build_delta(0), 11, build_pair().tower)
+    await core.wait_for_head(12)
+
+    for sequence in range(9, 16):
+        fleet.drained_generation = core.get_snapshot().head.number
+        await core.fold_deltas(build_delta(sequence, lineage=2))
+
+    assert core.get_snapshot().find_lineage_heads().keys() == {2}
+
+
+@run_on_core()
+async def test_delta_whose_weights_no_core_disk_holds_is_reported_as_lost(core):
+    await core.client.publish_models(build_pair(1))
+    base = core.get_snapshot()
+    await core.services[await core.get_leader_id()].replica.commit_state(base, replace(base.state, retained=(2,)))
+
+    await core.fold_deltas(build_delta(0))
+
+    assert (await core.client.look_up_delta(build_delta(0).id)).state == "lost"
+    assert "1 deltas are lost" in (await core.client.get_status()).history[0].cause
+
+
+@run_on_core()
+async def test_state_of_format_version_1_keeps_its_generations_and_lineages(core):
+    await core.client.publish_models(build_pair(1))
+    await asyncio.sleep(2)
+    snapshot = core.get_snapshot()
+    for service in core.services.values():
+        ref = service.replica.blobs.local.write_blob(
+            msgspec.msgpack.encode([[signed.body, signed.signature] for signed in snapshot.signed_manifests.values()])
+        )
+    state = {"format_version": 1, "release": [1, 9, 2, 2, None, 0, 1, 0], "manifests": ref, "samples": None}
+    state |= {"retained": [1, 2], "release_history": [1, 2], "paused": False, "requests": []}
+    core.registers["state"] = replace(core.registers["state"], value=msgspec.msgpack.encode(state))
+    for core_id in CORE_IDS:
+        core.nodes[core_id].process.kill()
+        core.nodes[core_id].restart()
+
+    await core.fold_deltas(build_delta(0))
+    await core.wait_for_head(4)
+
+    await assert_folded(core, build_delta(0), 3, build_pair().tower)
+    assert await core.client.roll_back() == 5 and core.get_snapshot().head.restores == 1

@@ -1,0 +1,275 @@
+import asyncio
+import time
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from cellcascade.core.release.selection import start_canary_stage
+from cellcascade.core.store.state import CoreState
+from cellcascade.generation.load_report import LoadReport
+from cellcascade.generation.manifest import Release
+from cellcascade.model.spec import DecisionType
+from tests.core.release.scripted_fleet import FAST_LOAD, Behavior, ScriptedFleet
+from tests.core.support import build_batch, build_delta, build_fleet, build_pair, wait_until
+from tests.core.virtual_core import PERIOD_S, run_on_core
+
+HEALTHY, WEAK, IDLE = Behavior(), Behavior(low_confidence_share=0.4), Behavior(requests_per_s=0)
+SLOWER_LOAD = LoadReport(None, 10.0, 5000)
+
+
+async def start_fleet(core, new_behavior=HEALTHY, new_load=FAST_LOAD):
+    """Generation 2 behaves as the arguments state, and every other generation is healthy."""
+    fleet = ScriptedFleet(core, lambda tower_id, content: new_behavior if content == 2 else HEALTHY)
+    fleet.get_load = lambda machine_id, content: new_load if content == 2 else FAST_LOAD
+    await asyncio.sleep(7)
+    return fleet
+
+
+async def wait_for_verdict(core, generation=2):
+    await core.wait_for_head(generation)
+    await wait_until(lambda: core.get_snapshot().state.get_verdict(generation) != "in_trial")
+    return core.get_snapshot().state.get_record(generation)
+
+
+async def wait_for_canaries(core):
+    await wait_until(lambda: core.get_snapshot().state.release.canary)
+    release = core.get_snapshot().state.release
+    return [tower_id for tower_id in core.network.fleet.towers_by_id if release.get_target(tower_id) == release.canary]
+
+
+def list_stages(core):
+    return [(event["generation"], event["stage"]) for event in core.list_events("generation_released")]
+
+
+@given(st.integers(100, 400), st.integers(2, 10**6), st.floats(0.01, 0.05))
+def test_canaries_are_the_share_rounded_down_and_half_of_them_serve(tower_count, generation, share):
+    fleet = build_fleet(tower_count=tower_count, canary_share=share)
+    serving_ids = set(list(fleet.towers_by_id)[::2])
+    state = CoreState(release=Release(sequence=1, head=generation, released=1))
+
+    release = start_canary_stage(state, fleet, serving_ids).release
+
+    canary_ids = {tower_id for tower_id in fleet.towers_by_id if release.get_target(tower_id) == generation}
+    assert len(canary_ids) == int(tower_count * share) <= 2 * len(canary_ids & serving_ids)
+
+
+@run_on_core(tower_count=25)
+async def test_import_passes_every_stage_and_a_learned_generation_skips_the_hub_stage(core):
+    await start_fleet(core)
+    await core.client.publish_models(build_pair(1))
+    assert (await wait_for_verdict(core)).verdict == "healthy"
+    await core.fold_deltas(build_delta(0, lineage=2))
+
+    assert (await wait_for_verdict(core, 3)).verdict == "healthy"
+    assert list_stages(core)[1:] == [(2, "hubs"), (2, "canary"), (2, "all"), (3, "canary"), (3, "all")]
+    history = (await core.client.get_status()).history
+    assert [record.cause for record in history[:2]] == ["1 deltas folded into generation 2", "publish by admin"]
+    assert history[1].tower_scores and abs(history[1].timestamp_seconds - time.time()) < 600
+
+
+@pytest.mark.parametrize("tower_count", [3, 25])
+@pytest.mark.parametrize(
+    ("pair_options", "behavior", "load", "expected"),
+    [
+        ({}, WEAK, FAST_LOAD, "low-confidence share"),
+        ({}, Behavior(error_share=1), FAST_LOAD, "non_finite"),
+        ({"feature_count": 3}, Behavior(error="wrong_feature_count", error_share=1), FAST_LOAD, "wrong_feature_count"),
+        (
+            {"decision_type": DecisionType.INTERFERENCE},
+            Behavior(error="unknown_decision_type", error_share=0.3),
+            FAST_LOAD,
+            "unknown_decision_type",
+        ),
+        ({}, Behavior(log_loss=1.5), FAST_LOAD, "log loss"),
+        ({}, Behavior(fallback="hub_error", fallback_share=1), FAST_LOAD, "missed escalations"),
+        ({}, Behavior(fallback="hub_overloaded", fallback_share=0.4), SLOWER_LOAD, "missed escalations"),
+    ],
+)
+def test_generation_that_fails_on_towers_is_rolled_back(tower_count, pair_options, behavior, load, expected):
+    @run_on_core(tower_count=tower_count)
+    async def run_trial(core):
+        fleet = await start_fleet(core, behavior, load)
+        await core.client.publish_models(build_pair(1, **pair_options), skip_validation=True)
+
+        record = await wait_for_verdict(core)
+
+        assert record.verdict == "rejected" and expected in record.reason
+        assert core.get_snapshot().released.restores == 1
+        assert len(fleet.towers_by_generation[2]) == {3: 3, 25: 1}[tower_count]
+        await asyncio.sleep(1)
+        assert record.reason in core.nodes[await core.get_leader_id()].context.conditions["generation_rejected"]
+
+    run_trial()
+
+
+@pytest.mark.parametrize(
+    ("load", "expected"),
+    [
+        (LoadReport("loading ended the process"), "does not load: loading ended the process"),
+        (LoadReport(None, 225, 0), "takes 225 ms"),
+        (LoadReport(None, 5, 10), "computes 10 rows/s"),
+    ],
+)
+@run_on_core()
+async def test_generation_that_fails_on_hub_machines_reaches_no_tower(core, load, expected):
+    fleet = await start_fleet(core, new_load=load)
+    await core.client.publish_models(build_pair(1))
+
+    assert expected in (await wait_for_verdict(core)).reason
+    assert list_stages(core) == [(1, "all"), (2, "hubs"), (3, "all")] and not fleet.towers_by_generation[2]
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+@run_on_core()
+async def test_one_lost_or_failing_hub_machine_rejects_nothing(core, is_lost):
+    fleet = await start_fleet(core)
+    fleet.get_load = lambda machine_id, content: LoadReport("no memory") if machine_id == "m1" else FAST_LOAD
+    await core.client.publish_models(build_pair(1))
+    fleet.disconnected_ids = {"m1"} if is_lost else set()
+
+    assert (await wait_for_verdict(core)).verdict == "healthy"
+
+
+@pytest.mark.parametrize(("tower_count", "delay_s"), [(3, 0), (3, 2), (3, 4), (25, 0), (25, 1), (25, 4)])
+@pytest.mark.parametrize(
+    ("behavior", "load", "lost_ids"),
+    [
+        pytest.param(
+            Behavior(200, 0.4, fallback="hub_overloaded", fallback_share=0.6), SLOWER_LOAD, (), id="avalanche"
+        ),
+        pytest.param(Behavior(fallback="hub_overloaded", fallback_share=0.4), SLOWER_LOAD, ("m1",), id="lost machine"),
+        pytest.param(Behavior(fallback_share=0.7), FAST_LOAD, (), id="all links fade"),
+        pytest.param(Behavior(error="wrong_feature_count", error_share=0.5), FAST_LOAD, (), id="faulty clients"),
+    ],
+)
+def test_event_during_the_trial_does_not_reject_a_healthy_generation(tower_count, delay_s, behavior, load, lost_ids):
+    @run_on_core(tower_count=tower_count)
+    async def run_trial(core):
+        fleet = await start_fleet(core, new_load=load)
+        await core.client.publish_models(build_pair(1))
+        await wait_until(lambda: not core.get_snapshot().state.release.staged)
+        await asyncio.sleep(delay_s)
+        fleet.get_behavior, fleet.disconnected_ids = lambda tower_id, content: behavior, set(lost_ids)
+
+        record = await wait_for_verdict(core)
+
+        assert record.verdict == "healthy", record.reason
+
+    run_trial()
+
+
+@pytest.mark.parametrize("is_canary", [False, True])
+@pytest.mark.parametrize(("behavior", "expected"), [(HEALTHY, "healthy"), (WEAK, "rejected")])
+@run_on_core(tower_count=50)
+async def test_no_single_tower_decides_a_trial(core, behavior, expected, is_canary):
+    fleet = await start_fleet(core, behavior)
+    await core.client.publish_models(build_pair(1))
+    canary_ids, get_behavior = await wait_for_canaries(core), fleet.get_behavior
+    outlier_id = next(key for key in core.network.fleet.towers_by_id if (key in canary_ids) == is_canary)
+    outlier = Behavior(10**7, float(is_canary == (expected == "healthy")))
+    fleet.get_behavior = lambda key, content: outlier if key == outlier_id else get_behavior(key, content)
+
+    assert (await wait_for_verdict(core)).verdict == expected
+    assert len(canary_ids) == 2 and (expected == "healthy" or len(fleet.towers_by_generation[2]) <= 3)
+
+
+@run_on_core(tower_count=25)
+async def test_weak_generation_is_detected_during_an_avalanche_and_across_a_failover(core):
+    fleet = await start_fleet(core)
+    fleet.get_behavior = lambda tower_id, content: Behavior(low_confidence_share=0.7) if content == 2 else WEAK
+    await core.client.publish_models(build_pair(1))
+    await wait_for_canaries(core)
+    core.nodes[await core.get_leader_id()].process.kill()
+
+    assert (await wait_for_verdict(core)).verdict == "rejected"
+    assert len(fleet.towers_by_generation[2]) == 1
+
+
+@run_on_core(tower_count=25)
+async def test_lost_canary_tower_is_replaced(core):
+    fleet = await start_fleet(core)
+    await core.client.publish_models(build_pair(1))
+    fleet.disconnected_ids = set(await wait_for_canaries(core))
+
+    assert (await wait_for_verdict(core)).verdict == "healthy"
+
+
+@run_on_core(tower_count=25, canary_timeout_s=40)
+async def test_import_without_evidence_holds_later_generations_and_is_rejected(core):
+    await core.client.publish_models(build_pair(1))
+    await core.submit_batch(build_batch(build_delta(0)))
+    second_import = asyncio.create_task(core.client.publish_models(build_pair(2)))
+    await asyncio.sleep(35)
+    status = await core.client.get_status()
+    assert (status.release.head, status.trial.stage) == (2, "canary") and "0 of 0 towers" in status.trial.awaited
+
+    assert await second_import == 4
+    assert "timeout" in (await wait_for_verdict(core)).reason and (2, "all") not in list_stages(core)
+
+
+@run_on_core(tower_count=25)
+async def test_learned_generation_without_evidence_is_withheld_and_the_next_round_builds_on_it(core):
+    await core.fold_deltas(build_delta(0))
+    assert (await wait_for_verdict(core)).verdict == "withheld"
+    await start_fleet(core)
+    await core.fold_deltas(build_delta(1))
+
+    assert (await wait_for_verdict(core, 4)).verdict == "healthy"
+    manifests = core.get_snapshot().manifests
+    assert manifests[3].restores == 1 and manifests[4].tower.patch_base == manifests[2].tower.spec
+
+
+@run_on_core(tower_count=25)
+async def test_paused_canary_is_not_released_but_is_still_rolled_back(core):
+    fleet = await start_fleet(core)
+    await core.client.publish_models(build_pair(1))
+    await core.client.set_paused(True)
+    await asyncio.sleep(PERIOD_S)
+    assert "resume" in (await core.client.get_status()).trial.awaited
+
+    fleet.get_behavior = lambda tower_id, content: Behavior(error_share=content == 2)
+
+    assert (await wait_for_verdict(core)).verdict == "rejected"
+
+
+@run_on_core(retained_generations=2, generation_period_s=8)
+async def test_learning_continues_after_ten_rejected_rounds(core):
+    ScriptedFleet(core, lambda tower_id, content: Behavior(error_share=1 < content <= 20))
+    for sequence in range(10):
+        await core.fold_deltas(build_delta(sequence))
+        assert (await wait_for_verdict(core, 2 + 2 * sequence)).verdict == "rejected"
+    await core.fold_deltas(build_delta(10))
+
+    assert (await wait_for_verdict(core, 22)).verdict == "healthy"
+    snapshot = core.get_snapshot()
+    assert (snapshot.released.lineage, snapshot.released.tower.patch_base) == (1, snapshot.manifests[1].tower.spec)
+    await asyncio.sleep(1)
+    assert "generation_rejected" not in core.nodes[await core.get_leader_id()].context.conditions
+
+
+@run_on_core(retained_generations=2)
+async def test_default_rollback_skips_a_forced_unhealthy_import_and_its_descendants(core):
+    await start_fleet(core, WEAK)
+    await core.client.publish_models(build_pair(1), skip_canary=True)
+    assert (await wait_for_verdict(core)).verdict == "unhealthy"
+    await asyncio.sleep(1)
+    assert "low-confidence" in core.nodes[await core.get_leader_id()].context.conditions["generation_unhealthy"]
+    for sequence in range(3):
+        await core.fold_deltas(build_delta(sequence, lineage=2))
+
+    assert await core.client.roll_back() == 6
+    assert core.get_snapshot().head.restores == 1
+
+
+@run_on_core()
+async def test_import_of_an_idle_fleet_is_checked_when_requests_begin(core):
+    fleet = ScriptedFleet(core, lambda tower_id, content: IDLE)
+    await core.submit_batch(build_batch(build_delta(0)))
+    await core.client.publish_models(build_pair(1))
+    await core.wait_for_head(4)  # The withheld round, and the rollback that repeats the import.
+
+    fleet.get_behavior = lambda tower_id, content: Behavior(error_share=content == 2)
+
+    assert (await wait_for_verdict(core, 4)).verdict == "rejected"
+    assert core.get_snapshot().released.restores == 1

@@ -44,8 +44,9 @@ def convert_to_ns(time_s):
 
 
 class SyntheticHistory:
-    def __init__(self, select_folded=lambda number, deltas: deltas[-1:], select_listed=None):
+    def __init__(self, select_folded=lambda number, deltas: deltas[-1:], select_listed=None, build_receipt=Receipt):
         """The selectors return the deltas that a generation's patch contains, and those that its receipt lists."""
+        self._build_receipt = build_receipt
         machines = tuple(HubMachine(id=f"m{index}", host="localhost", port=7400 + 20 * index) for index in range(3))
         self.fleet = Fleet(
             format_version=1,
@@ -163,7 +164,7 @@ class SyntheticHistory:
     def _add_generation(self, number, time_s, folded, listed):
         model, patch_ref, parent = self.pair.tower, None, self.manifests.get(number - 1)
         if parent:
-            receipt = Receipt([entry for _, entry in folded])
+            receipt = self._build_receipt([entry for _, entry in folded])
             patch = recompute_tower_patch(model.spec, receipt, [delta for delta, _ in folded])
             model, patch_ref = apply_patch(self.models[number - 1], patch), self._add_blob(patch)
         for data in (collect_blobs(model) | collect_blobs(self.pair.hub)).values():
@@ -178,7 +179,7 @@ class SyntheticHistory:
             hub=ModelRef(compute_spec_ref(self.pair.hub.spec)),
             feature_count=32,
             gates=self.pair.gates,
-            receipt=self._add_blob(msgspec.msgpack.encode(Receipt([entry for _, entry in listed]))),
+            receipt=self._add_blob(msgspec.msgpack.encode(self._build_receipt([entry for _, entry in listed]))),
         )
         self.files[f"manifests/{number}"] = msgspec.msgpack.encode(Signed(msgspec.msgpack.encode(manifest), b""))
         fields = {"generation": number, "content_hash": manifest.content_hash}

@@ -26,13 +26,22 @@ def _compute_figures(
     """Return every figure for the towers and the interval of `item`."""
     seconds = slice(item.expectation.start_s, item.expectation.end_s)
     decisions = DecisionFigures(history.summaries, item.expectation.selection)
+    rows = generations.list_generations(item.tower_ids)
     committed = [
         row
-        for row in generations.list_generations(item.tower_ids)
+        for row in rows
         if row.committed_s is not None and seconds.start <= row.committed_s < (seconds.stop or math.inf)
     ]
     released = [row for row in committed if row.rollout_seconds is not None]
-    rollback_count = sum(row.kind == "rollback" for row in released)
+    # A round that no tower ran is also followed by a rollback generation, which withdraws nothing.
+    rollback_count = sum(
+        any(
+            restored < other.number < row.number and other.tower_share > 0 and other.kind != "rollback"
+            for other in rows
+        )
+        for row in released
+        if (restored := history.archive.manifests[row.number].restores)
+    )
     return {
         "on_time_share": decisions.compute_share("on_time", "low_confidence", seconds),
         "connected_on_time_share": decisions.compute_share("connected_on_time", "connected_low_confidence", seconds),
@@ -41,7 +50,7 @@ def _compute_figures(
         "accuracy": decisions.compute_share("correct", "decided", seconds),
         "local_p999_ms": decisions.compute_p999_ms("local_latency", seconds),
         "escalated_p999_ms": decisions.compute_p999_ms("escalated_latency", seconds),
-        "release_count": len(released) - rollback_count,
+        "release_count": sum(row.kind != "rollback" for row in released),
         "rollback_count": rollback_count,
         "rollout_seconds": find_longest_rollout_s(released, is_rollback=False),
         "delivery_seconds": max(filter(None, (row.delivery_seconds for row in released)), default=None),

@@ -1,7 +1,7 @@
+import numpy as np
 import pytest
 
-from cellcascade.client.records import decode_decisions
-from cellcascade.protocol.client import Source, get_decision_struct
+from cellcascade.protocol.client import Source, get_decision_dtype, get_decision_struct
 from cellcascade.protocol.labelling import PendingCall, split_records
 
 pack_record = get_decision_struct(2).pack
@@ -26,7 +26,7 @@ def test_labels_are_true_after_a_slow_conversion(start_ms, expected):
     def decode_slowly(records):
         nonlocal now_ms
         now_ms += 3
-        return decode_decisions(records)
+        return np.frombuffer(b"".join(records), get_decision_dtype(2))
 
     decisions = call.build_result(decode_slowly, lambda: now_ms * 10**6)
-    assert [(item.source, item.action, item.is_reduced_precision) for item in decisions] == expected
+    assert [(item["source"], item["action"], item["flags"] == 2) for item in decisions] == expected

@@ -4,6 +4,7 @@ from cellcascade.client.async_client import AsyncTowerClient
 from cellcascade.client.records import Decision, NotReadyError, OverloadedError, TowerError
 from cellcascade.client.sync_client import TowerClient
 from cellcascade.errors import InputError
+from cellcascade.model.schema import Schema
 from cellcascade.model.spec import DecisionType
 from cellcascade.protocol.client import FallbackReason, Source
 
@@ -15,6 +16,7 @@ __all__ = [
     "InputError",
     "NotReadyError",
     "OverloadedError",
+    "Schema",
     "Source",
     "TowerClient",
     "TowerError",

@@ -5,20 +5,16 @@ import math
 import os
 import time
 from collections import deque
-from typing import Any, Self, cast
+from typing import Self, cast
 
+import numpy as np
 from numpy.typing import ArrayLike
 
-from cellcascade.client.records import (
-    Decision,
-    build_error,
-    decode_decisions,
-    decode_responses,
-    encode_outcomes,
-    encode_requests,
-)
+from cellcascade.client.records import Decision, Features, Request, add_row_axis, encode_outcomes, encode_requests
+from cellcascade.client.session import ClientSession, check_status
 from cellcascade.errors import InputError
-from cellcascade.protocol.client import Frame, FrameDecoder, FrameKind
+from cellcascade.model.schema import Schema
+from cellcascade.protocol.client import Frame, FrameKind
 from cellcascade.protocol.labelling import PendingCall, split_records
 
 
@@ -28,9 +24,13 @@ class AsyncTowerClient:
     A call connects if necessary. After an OSError, the next call reconnects.
     """
 
-    def __init__(self, socket_path: str | os.PathLike[str], timeout_s: float = 1.0) -> None:
+    def __init__(
+        self, socket_path: str | os.PathLike[str], timeout_s: float = 1.0, ignore_unknown: bool = False
+    ) -> None:
+        """With `ignore_unknown`, the tower discards the inputs, values and classes that its generation lacks."""
         self._socket_path = os.fspath(socket_path)
         self._timeout_s = timeout_s
+        self._ignore_unknown = ignore_unknown
         self._connection: _Connection | None = None
         self._connect_lock = asyncio.Lock()
         self._next_request_id = 0
@@ -47,37 +47,37 @@ class AsyncTowerClient:
             self._connection.transport.abort()
             self._connection = None
 
-    async def request_decision(self, decision_type: int, features: ArrayLike, issued_ns: int | None = None) -> Decision:
+    async def request_decision(self, decision_type: int, features: Features, issued_ns: int | None = None) -> Decision:
         """Return the decision for one row. Deadlines count from `issued_ns`, a `time.monotonic_ns()` value."""
-        rows: list[Any] = [features]
-        return (await self.request_decisions(decision_type, rows, issued_ns))[0]
+        return (await self.request_decisions(decision_type, add_row_axis(features), issued_ns))[0]
 
     async def request_decisions(
-        self, decision_types: ArrayLike, features: ArrayLike, issued_ns: int | None = None
+        self, decision_types: ArrayLike, features: Features, issued_ns: int | None = None
     ) -> list[Decision]:
         """Return one decision per row of `features` once all are known, or raise the first row's error."""
-        call, request = encode_requests(self._next_request_id, decision_types, features, issued_ns)
+        call, request = encode_requests(
+            self._next_request_id, decision_types, features, issued_ns, self._ignore_unknown
+        )
         self._next_request_id = call.request_ids.stop
         async with asyncio.timeout(self._timeout_s):
-            connection = await self._send_frame(request)
+            connection = await self._send_request(request)
             await connection.receive_records(call)
-        return call.build_result(decode_decisions, time.monotonic_ns)
+        return connection.session.build_decisions(request, call)
 
-    async def report_outcomes(self, decision_types: ArrayLike, features: ArrayLike, labels: ArrayLike) -> None:
-        """Give the tower the correct class of each row of `features`, for training."""
-        await self._exchange_frames(encode_outcomes(decision_types, features, labels))
-
-    async def _exchange_frames(self, request: bytes) -> bytes:
-        """Return the payload of the response to a frame other than REQUESTS, or raise its error."""
+    async def report_outcomes(self, decision_types: ArrayLike, features: Features, labels: ArrayLike) -> None:
+        """Give the tower the index or name of the correct class of each row of `features`, for training."""
+        request = encode_outcomes(decision_types, features, labels, self._ignore_unknown)
         async with asyncio.timeout(self._timeout_s):
-            connection = await self._send_frame(request)
-            connection.responses.append(response := asyncio.Future[Frame]())
-            _, code, payload = await response
-        if code:
-            raise build_error(code, payload.decode())
-        return payload
+            await (await self._send_request(request)).receive_status()
 
-    async def _send_frame(self, frame: bytes) -> "_Connection":
+    async def get_schema(self) -> Schema:
+        """Return the inputs and classes of the tower's active generation."""
+        async with asyncio.timeout(self._timeout_s):
+            connection = await self._send_request(encode_outcomes([], np.empty((0, 0)), [], self._ignore_unknown))
+            await connection.receive_status()
+        return connection.session.get_schema()
+
+    async def _send_request(self, request: Request) -> "_Connection":
         async with self._connect_lock:
             if self._connection is None or self._connection.transport.is_closing():
                 try:
@@ -89,7 +89,7 @@ class AsyncTowerClient:
             await connection.writable.wait()
             if connection.transport.is_closing():
                 raise ConnectionError("the connection to the tower is closed")
-            connection.transport.write(frame)
+            connection.transport.write(connection.session.encode_request(request))
         return connection
 
 
@@ -97,13 +97,16 @@ class _Connection(asyncio.Protocol):
     transport: asyncio.Transport
 
     def __init__(self) -> None:
-        self.responses: deque[asyncio.Future[Frame]] = deque()
-        """For the frames other than REQUESTS, which the tower answers in order."""
+        self._statuses: deque[asyncio.Future[Frame]] = deque()
         self.writable = asyncio.Event()
         self._calls: dict[int, tuple[PendingCall, asyncio.Event]] = {}
         """By request ID. The event is set when the call's `return_at_ns` changes."""
-        self._decoder = FrameDecoder()
+        self.session = ClientSession()
         self._close_reason = "the connection to the tower is closed"
+
+    async def receive_status(self) -> None:
+        self._statuses.append(status := asyncio.Future[Frame]())
+        check_status(await status)
 
     async def receive_records(self, call: PendingCall) -> None:
         wakeup = asyncio.Event()
@@ -133,10 +136,10 @@ class _Connection(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         try:
-            for frame in decode_responses(self._decoder, data):
+            for frame in self.session.decode_responses(data):
                 if frame.kind == FrameKind.DECISIONS:
                     self._add_records(frame)
-                elif not (response := self.responses.popleft()).done():
+                elif not (response := self._statuses.popleft()).done():
                     response.set_result(frame)
         except (ConnectionError, InputError) as error:
             self._close_reason = str(error)
@@ -146,7 +149,7 @@ class _Connection(asyncio.Protocol):
         self.writable.set()
         for _, wakeup in self._calls.values():
             wakeup.set()
-        for response in self.responses:
+        for response in self._statuses:
             if not response.done():
                 response.set_exception(ConnectionError(self._close_reason))
 

@@ -1,29 +1,32 @@
 """Conversion between the clients' Python values and protocol frames."""
 
 import time
+from collections.abc import Mapping
 from dataclasses import dataclass
+from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from cellcascade.errors import InputError
+from cellcascade.model.client_schema import ClientSchema, Inputs
+from cellcascade.model.schema import IMPLICIT_INPUT_NAME, InputSpec
 from cellcascade.model.spec import Floats
 from cellcascade.protocol.client import (
-    DecisionFlag,
     ErrorCode,
     FallbackReason,
-    Frame,
-    FrameDecoder,
     FrameKind,
     Source,
     build_outcomes,
     build_requests,
     encode_frame,
-    get_decision_struct,
 )
 from cellcascade.protocol.labelling import PendingCall
 
 MAX_WIDTH = 0xFFFF
+
+Features: TypeAlias = ArrayLike | Mapping[str, ArrayLike]
+"""The float32 values in the order of the generation's schema, or an array for each input name."""
 
 
 class TowerError(Exception):
@@ -41,60 +44,58 @@ class OverloadedError(TowerError):
 @dataclass(frozen=True, slots=True)
 class Decision:
     action: int
-    """Index of the most probable class."""
+    """Index of the class with the least expected cost. Without action costs, that is the most probable class."""
     probabilities: tuple[float, ...]
     tower_confidence: float
-    """Margin between the tower model's two highest probabilities, whichever model answered."""
+    """From 0 to 1, whichever model answered. The tower escalates a row below the generation's threshold."""
     source: Source
     reason: FallbackReason
     generation: int
     is_reduced_precision: bool = False
     """The hub computed the answer from features of reduced precision, because the link had no room for exact ones."""
+    class_names: tuple[str, ...] = ()
+    """The names of the classes that `action` and `probabilities` index."""
+
+    @property
+    def action_name(self) -> str:
+        return self.class_names[self.action]
+
+
+class Request(NamedTuple):
+    client_schema: ClientSchema
+    inputs: Inputs
+    decision_types: list[int]
+    frame: bytes
+
+
+def add_row_axis(features: Any) -> Features:
+    return {name: [row] for name, row in features.items()} if isinstance(features, Mapping) else [features]
 
 
 def encode_requests(
-    first_id: int, decision_types: ArrayLike, features: ArrayLike, issued_ns: int | None
-) -> tuple[PendingCall, bytes]:
-    """Return the call that collects the rows' decisions, and their frame."""
+    first_id: int, decision_types: ArrayLike, features: Features, issued_ns: int | None, ignore_unknown: bool
+) -> tuple[PendingCall, Request]:
+    """Return the call that collects the rows' decisions, and its request."""
     now_ns = time.monotonic_ns()
     issued_ns = issued_ns if issued_ns is not None and 0 < issued_ns < now_ns else now_ns
-    rows = _convert_features(features)
+    client_schema, inputs, rows = _convert_features(features, (), ignore_unknown)
     request_ids = range(first_id, first_id + len(rows))
     records = build_requests(request_ids, issued_ns, _convert_column("decision_types", decision_types, rows), rows)
-    return PendingCall(request_ids, issued_ns), encode_frame(FrameKind.REQUESTS, rows.shape[1], records.tobytes())
+    frame = encode_frame(FrameKind.REQUESTS, rows.shape[1], records.tobytes())
+    request = Request(client_schema, inputs, records["decision_type"].tolist(), frame)
+    return PendingCall(request_ids, issued_ns), request
 
 
-def encode_outcomes(decision_types: ArrayLike, features: ArrayLike, labels: ArrayLike) -> bytes:
-    rows = _convert_features(features)
+def encode_outcomes(decision_types: ArrayLike, features: Features, labels: ArrayLike, ignore_unknown: bool) -> Request:
+    class_names = np.empty(0, np.str_)
+    if (label_array := np.asarray(labels)).dtype.kind in "UO":
+        class_names, indices = np.unique(label_array.astype(str), return_inverse=True)
+        labels = indices.reshape(label_array.shape)
+    client_schema, inputs, rows = _convert_features(features, tuple(class_names.tolist()), ignore_unknown)
     records = build_outcomes(
         _convert_column("decision_types", decision_types, rows), _convert_column("labels", labels, rows), rows
     )
-    return encode_frame(FrameKind.OUTCOMES, rows.shape[1], records.tobytes())
-
-
-def decode_responses(decoder: FrameDecoder, data: bytes) -> list[Frame]:
-    """Return the frames that `data` completes, or raise ConnectionError if the tower reports a protocol error."""
-    frames = decoder.decode_frames(data)
-    for kind, _, payload in frames:
-        if kind == FrameKind.PROTOCOL_ERROR:
-            raise ConnectionError(f"the tower closed the connection: {payload.decode(errors='replace')}")
-    return frames
-
-
-def decode_decisions(records: list[bytes]) -> list[Decision]:
-    """Raise the error of the first record that has one."""
-    decisions = []
-    header_bytes = get_decision_struct(0).size
-    for record in records:
-        fields = get_decision_struct((len(record) - header_bytes) // 4).unpack(record)
-        _, generation, confidence, error, source, reason, action, class_count, flags = fields[:9]
-        if error:
-            raise build_error(error, ErrorCode(error).format_message(class_count))
-        probabilities, is_reduced = fields[9 : 9 + class_count], flags & DecisionFlag.REDUCED_PRECISION.value > 0
-        decisions.append(
-            Decision(action, probabilities, confidence, Source(source), FallbackReason(reason), generation, is_reduced)
-        )
-    return decisions
+    return Request(client_schema, inputs, [], encode_frame(FrameKind.OUTCOMES, rows.shape[1], records.tobytes()))
 
 
 def build_error(code: int, message: str) -> Exception:
@@ -103,15 +104,40 @@ def build_error(code: int, message: str) -> Exception:
     return OverloadedError(message) if code == ErrorCode.OVERLOADED else InputError(message)
 
 
-def _convert_features(features: ArrayLike) -> Floats:
+def _convert_features(
+    features: Features, class_names: tuple[str, ...], ignore_unknown: bool
+) -> tuple[ClientSchema, Inputs, Floats]:
+    """Return the description of `features`, their arrays, and the `features` field of their records."""
+    if isinstance(features, Mapping):
+        inputs = {name: _convert_input(name, values, None) for name, values in features.items()}
+    else:
+        inputs = {IMPLICIT_INPUT_NAME: (rows := _convert_input(IMPLICIT_INPUT_NAME, features, np.float32))}
+        if rows.ndim < 2 or rows.shape[1] > MAX_WIDTH:
+            raise InputError(f"features has shape {rows.shape}; expected rows of at most {MAX_WIDTH} numbers")
+        if rows.ndim == 2:
+            return ClientSchema((), class_names, ignore_unknown), inputs, rows
+    specs = (
+        InputSpec(name, "float32" if array.dtype.kind == "f" else "int64", array.shape[1:])
+        for name, array in inputs.items()
+    )
+    client_schema = ClientSchema(tuple(specs), class_names, ignore_unknown)
+    return client_schema, inputs, client_schema.pack_inputs(inputs)
+
+
+def _convert_input(name: str, values: ArrayLike, dtype: type[np.float32] | None) -> NDArray[Any]:
     try:
         with np.errstate(over="ignore"):  # The tower rejects the resulting infinity.
-            rows = np.asarray(features, np.float32)
+            array = np.asarray(values, dtype)
     except (TypeError, ValueError, OverflowError) as error:
-        raise InputError(f"features is not an array of numbers: {error}") from error
-    if rows.ndim != 2 or rows.shape[1] > MAX_WIDTH:
-        raise InputError(f"features has shape {rows.shape}; expected rows of at most {MAX_WIDTH} numbers")
-    return rows
+        raise InputError(f"{name} is not an array of numbers: {error}") from error
+    if dtype is None:
+        if not isinstance(name, str) or not 0 < len(name) <= 128:
+            raise InputError(f"input name {name!r} is not a string of 1 to 128 characters")
+        if array.dtype.kind not in "fiub" or (array.dtype == np.uint64 and (array >> 63).any()):
+            raise InputError(f"{name} is not an array of numbers that fit float32 or int64")
+        if not array.ndim or 0 in array.shape[1:]:
+            raise InputError(f"{name} has shape {array.shape}; expected at least one value for each row")
+    return array
 
 
 def _convert_column(name: str, values: ArrayLike, rows: Floats) -> NDArray[np.uint8]:

@@ -6,19 +6,15 @@ import socket
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
-from typing import Any, Self
+from typing import Self
 
+import numpy as np
 from numpy.typing import ArrayLike
 
-from cellcascade.client.records import (
-    Decision,
-    build_error,
-    decode_decisions,
-    decode_responses,
-    encode_outcomes,
-    encode_requests,
-)
-from cellcascade.protocol.client import Frame, FrameDecoder, FrameKind
+from cellcascade.client.records import Decision, Features, Request, add_row_axis, encode_outcomes, encode_requests
+from cellcascade.client.session import ClientSession, check_status
+from cellcascade.model.schema import Schema
+from cellcascade.protocol.client import Frame, FrameKind
 from cellcascade.protocol.labelling import PendingCall, split_records
 
 
@@ -28,11 +24,15 @@ class TowerClient:
     A call connects if necessary. After an OSError (including TimeoutError), the next call reconnects.
     """
 
-    def __init__(self, socket_path: str | os.PathLike[str], timeout_s: float = 1.0) -> None:
+    def __init__(
+        self, socket_path: str | os.PathLike[str], timeout_s: float = 1.0, ignore_unknown: bool = False
+    ) -> None:
+        """With `ignore_unknown`, the tower discards the inputs, values and classes that its generation lacks."""
         self._socket_path = os.fspath(socket_path)
         self._timeout_s = timeout_s
+        self._ignore_unknown = ignore_unknown
         self._socket: socket.socket | None = None
-        self._decoder = FrameDecoder()
+        self._session = ClientSession()
         self._next_request_id = 0
 
     def __enter__(self) -> Self:
@@ -46,35 +46,34 @@ class TowerClient:
             self._socket.close()
             self._socket = None
 
-    def request_decision(self, decision_type: int, features: ArrayLike, issued_ns: int | None = None) -> Decision:
+    def request_decision(self, decision_type: int, features: Features, issued_ns: int | None = None) -> Decision:
         """Return the decision for one row. Deadlines count from `issued_ns`, a `time.monotonic_ns()` value."""
-        rows: list[Any] = [features]
-        return self.request_decisions(decision_type, rows, issued_ns)[0]
+        return self.request_decisions(decision_type, add_row_axis(features), issued_ns)[0]
 
     def request_decisions(
-        self, decision_types: ArrayLike, features: ArrayLike, issued_ns: int | None = None
+        self, decision_types: ArrayLike, features: Features, issued_ns: int | None = None
     ) -> list[Decision]:
         """Return one decision per row of `features` once all are known, or raise the first row's error."""
-        call, request = encode_requests(self._next_request_id, decision_types, features, issued_ns)
+        call, request = encode_requests(
+            self._next_request_id, decision_types, features, issued_ns, self._ignore_unknown
+        )
         self._next_request_id = call.request_ids.stop
-        with self._send_frame(request):
+        with self._send_request(request):
             self._receive_records(call)
-        return call.build_result(decode_decisions, time.monotonic_ns)
+        return self._session.build_decisions(request, call)
 
-    def report_outcomes(self, decision_types: ArrayLike, features: ArrayLike, labels: ArrayLike) -> None:
-        """Give the tower the correct class of each row of `features`, for training."""
-        self._exchange_frames(encode_outcomes(decision_types, features, labels))
+    def report_outcomes(self, decision_types: ArrayLike, features: Features, labels: ArrayLike) -> None:
+        """Give the tower the index or name of the correct class of each row of `features`, for training."""
+        statuses: list[Frame] = []
+        with self._send_request(encode_outcomes(decision_types, features, labels, self._ignore_unknown)):
+            while not statuses:
+                statuses = [frame for frame in self._receive_frames(self._timeout_s) if frame.kind == FrameKind.STATUS]
+        check_status(statuses[0])
 
-    def _exchange_frames(self, request: bytes) -> bytes:
-        """Return the payload of the response to a frame other than REQUESTS, or raise its error."""
-        responses: list[Frame] = []
-        with self._send_frame(request):
-            while not responses:
-                responses = [item for item in self._receive_frames(self._timeout_s) if item.kind != FrameKind.DECISIONS]
-        _, code, payload = responses[0]
-        if code:
-            raise build_error(code, payload.decode())
-        return payload
+    def get_schema(self) -> Schema:
+        """Return the inputs and classes of the tower's active generation."""
+        self.report_outcomes([], np.empty((0, 0)), [])
+        return self._session.get_schema()
 
     def _receive_records(self, call: PendingCall) -> None:
         while call.return_at_ns > -math.inf:
@@ -98,27 +97,27 @@ class TowerClient:
         self._socket.settimeout(timeout_s)
         if not (data := self._socket.recv(65536)):
             raise ConnectionError("the tower closed the connection")
-        return decode_responses(self._decoder, data)
+        return self._session.decode_responses(data)
 
     @contextmanager
-    def _send_frame(self, frame: bytes) -> Iterator[None]:
+    def _send_request(self, request: Request) -> Iterator[None]:
         """An interrupted call closes the socket, so no later call reads its response."""
         try:
             if self._socket is not None:
                 self._socket.settimeout(self._timeout_s)
                 try:
-                    self._socket.sendall(frame)
+                    self._socket.sendall(self._session.encode_request(request))
                 except BrokenPipeError:  # The tower has restarted, or has closed this connection as idle.
                     self.close()
             if self._socket is None:
-                self._connect_socket().sendall(frame)
+                self._connect_socket().sendall(self._session.encode_request(request))
             yield
         except BaseException:
             self.close()
             raise
 
     def _connect_socket(self) -> socket.socket:
-        self._socket, self._decoder = socket.socket(socket.AF_UNIX), FrameDecoder()
+        self._socket, self._session = socket.socket(socket.AF_UNIX), ClientSession()
         self._socket.settimeout(self._timeout_s)
         try:
             self._socket.connect(self._socket_path)

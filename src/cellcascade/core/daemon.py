@@ -20,8 +20,7 @@ from cellcascade.link.rpc import Router
 from cellcascade.node.context import NodeContext
 from cellcascade.node.process import Component, run_components
 from cellcascade.telemetry.certificate_monitor import CertificateMonitor
-from cellcascade.telemetry.http_listener import HttpListener
-from cellcascade.telemetry.prometheus import create_metrics_handler
+from cellcascade.telemetry.endpoints import HttpEndpoints
 
 
 async def run_core(context: NodeContext, credentials: Credentials, data_directory: Path) -> None:
@@ -52,7 +51,7 @@ async def run_core(context: NodeContext, credentials: Credentials, data_director
             ]
         service = CoreService(context, transport, router, store, credentials.signing_key)
         if context.fleet.cores_by_id[context.node_id].witness:
-            components.append(HttpListener(context, create_metrics_handler(context)))
+            components.append(HttpEndpoints(context))
         else:
             components.append(Dashboard(context, service.fleet_status, service.get_status))
         await run_components(context, service, *components)

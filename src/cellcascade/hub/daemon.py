@@ -13,8 +13,7 @@ from cellcascade.link.rpc import Router
 from cellcascade.node.context import NodeContext
 from cellcascade.node.process import run_components
 from cellcascade.telemetry.certificate_monitor import CertificateMonitor
-from cellcascade.telemetry.http_listener import HttpListener
-from cellcascade.telemetry.prometheus import create_metrics_handler
+from cellcascade.telemetry.endpoints import HttpEndpoints
 from cellcascade.telemetry.reporting import HubTelemetry
 
 
@@ -33,5 +32,5 @@ async def run_hub(context: NodeContext, credentials: Credentials, data_directory
             HubTelemetry(context, transport, router, sync.get_load_reports),
             CertificateMonitor(context, credentials),
             HttpServer(context, credentials, router),
-            HttpListener(context, create_metrics_handler(context)),
+            HttpEndpoints(context),
         )

@@ -35,11 +35,15 @@ class FrameKind(IntEnum):
     """Client to tower. The tower returns one final decision record for each request record, in any order."""
     DECISIONS = 2
     OUTCOMES = 3
-    """Client to tower. The tower returns one OUTCOME_STATUS frame for each of these frames, in order."""
-    OUTCOME_STATUS = 4
+    """Client to tower. The tower returns one STATUS frame for each of these frames, in order."""
+    STATUS = 4
     """The width field is an ErrorCode, and the payload is a UTF-8 message."""
     PROTOCOL_ERROR = 5
     """The payload is a UTF-8 message. The tower then closes the connection."""
+    CLIENT_SCHEMA = 6
+    """Client to tower, since version 2. A JSON `ClientSchema` that describes the records of the following frames."""
+    SCHEMA = 7
+    """Tower to client, since version 2. A JSON `SchemaAnnouncement`, before the first response that depends on it."""
 
 
 class Source(IntEnum):

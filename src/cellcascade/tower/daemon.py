@@ -15,8 +15,7 @@ from cellcascade.model.training.update import DEFAULT_ONNX_TRAINER
 from cellcascade.node.context import NodeContext
 from cellcascade.node.process import run_components
 from cellcascade.telemetry.certificate_monitor import CertificateMonitor
-from cellcascade.telemetry.http_listener import HttpListener
-from cellcascade.telemetry.prometheus import create_metrics_handler
+from cellcascade.telemetry.endpoints import HttpEndpoints
 from cellcascade.telemetry.reporting import TowerTelemetry
 from cellcascade.tower.api.inference_api import InferenceApi
 from cellcascade.tower.decisions.service import DecisionService
@@ -60,7 +59,7 @@ async def run_tower(context: NodeContext, credentials: Credentials, run_director
             sync,
             TowerTelemetry(context, link),
             CertificateMonitor(context, credentials),
-            HttpListener(context, InferenceApi(service).handle_request, create_metrics_handler(context)),
+            HttpEndpoints(context, InferenceApi(service).list_routes()),
         )
     )
     try:

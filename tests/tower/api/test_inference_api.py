@@ -2,11 +2,12 @@
 
 import asyncio
 import contextlib
-import gzip
+import http.client
 import json
 import shutil
 import subprocess
 import tempfile
+import time
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -18,14 +19,17 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from cellcascade.errors import InputError
+from cellcascade.model.format.rows import check_rows
 from cellcascade.model.serving.mlp import create_mlp
 from cellcascade.model.serving.runtime import load_runtime
+from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import DecisionType, Gate, Head
-from cellcascade.telemetry.http_listener import MAX_REQUEST_BYTES, HttpListener, Request
+from cellcascade.telemetry.endpoints import HttpEndpoints
 from cellcascade.tower.api.inference_api import InferenceApi
 from cellcascade.tower.api.inference_tensors import decode_request
 from cellcascade.tower.decisions.service import DecisionService
 from tests.telemetry.support import build_fleet, create_context, find_free_port, run_components, run_listener
+from tests.waiting import wait_until
 
 MODEL = create_mlp((3, 8), (Head(DecisionType.HANDOFF, 4), Head(DecisionType.INTERFERENCE, 2)), seed=0)
 GATES = (Gate(DecisionType.HANDOFF, 0, 1, 1), Gate(DecisionType.INTERFERENCE, 1, 1, 1))
@@ -44,14 +48,19 @@ async def tower():
         max_payload_bytes=1400,
         exchange_overhead_bytes=112,
     )
+
+    def add_outcomes(rows):
+        check_rows(rows, MODEL.spec)
+        outcomes.append(rows)
+
     with tempfile.TemporaryDirectory() as directory:
-        service = DecisionService(context, link, Path(directory, "tower.sock"), outcomes.append)
+        service = DecisionService(context, link, Path(directory, "tower.sock"), add_outcomes)
         (await service.prepare_generation(SimpleNamespace(number=7, feature_count=3, gates=GATES), MODEL))()
         async with (
             run_components(service),
-            run_listener(HttpListener(context, InferenceApi(service).handle_request), port),
+            run_listener(HttpEndpoints(context, InferenceApi(service).list_routes()), port),
         ):
-            yield SimpleNamespace(address=f"127.0.0.1:{port}", service=service, outcomes=outcomes)
+            yield SimpleNamespace(address=f"127.0.0.1:{port}", service=service, outcomes=outcomes, context=context)
 
 
 async def call_triton(tower, operation):
@@ -133,6 +142,8 @@ async def test_health_follows_the_active_generation(tower):
     assert await call_triton(tower, read_health) == [True, True, True, True, False]
     await tower.service.drain()
     assert await call_triton(tower, read_health) == [True, False, False, False, False]
+    async with aiohttp.request("GET", f"http://{tower.address}/v2/models/handoff/ready") as response:
+        assert await response.json() == {"name": "handoff", "ready": False}
     status, body = await post_request(tower, "handoff/infer", json=build_body())
     assert status == 503 and body["error"].startswith("not_ready")
 
@@ -146,7 +157,7 @@ async def test_health_follows_the_active_generation(tower):
         ("handoff/infer", build_body(name="x"), 400, "expected ['features']"),
         ("handoff/infer", build_body(datatype="BYTES"), 400, "datatype 'BYTES'"),
         ("handoff/infer", build_body(shape=[3, 1]), 400, "expected [N, 3]"),
-        ("handoff/infer", build_body(shape=[0, 3], data=[]), 400, "expected [N, 3]"),
+        ("handoff/infer", build_body(shape=[0, 3], data=[]), 400, "at least one value"),
         ("handoff/infer", build_body(data=[[1], [2], [3]]), 400, "shape [1, 3]"),
         ("handoff/infer", build_body(data=[[1, 2], 3]), 400, "shape [1, 3]"),
         ("handoff/infer", build_body(data=[1, "2", 3]), 400, "got `str` - at `$[1]`"),
@@ -160,6 +171,7 @@ async def test_health_follows_the_active_generation(tower):
 async def test_invalid_request_is_rejected_with_its_cause(tower, path, body, status, message):
     actual_status, response = await post_request(tower, path, json=body)
     assert actual_status == status and message in response["error"]
+    assert sum(count for key, count in tower.context.metrics.items() if key.startswith("client_errors_total")) >= 1
 
 
 async def test_only_valid_outcomes_reach_training(tower):
@@ -171,16 +183,35 @@ async def test_only_valid_outcomes_reach_training(tower):
     assert (rows.decision_types.tolist(), rows.features.tolist(), rows.labels.tolist()) == ([1], [[1, 2, 3]], [1])
 
 
-def test_compressed_body_cannot_expand_beyond_the_limit():
-    request = Request(headers={b"content-encoding": b"gzip"}, body=gzip.compress(bytes(2 * MAX_REQUEST_BYTES)))
-    with pytest.raises(InputError, match="expands beyond"):
-        decode_request(request, ("features",))
+async def test_time_in_the_kernel_counts_against_the_deadline(tower):
+    with contextlib.closing(http.client.HTTPConnection(tower.address)) as connection:
+        connection.request("POST", "/v2/models/handoff/infer", json.dumps(build_body()))
+        time.sleep(0.05)
+        outputs = json.load(await asyncio.to_thread(connection.getresponse))["outputs"]
+    assert [output["data"] for output in outputs[3:5]] == [["local_fallback"], ["local_deadline"]]
+
+
+async def test_tower_whose_model_fails_is_not_ready(tower, monkeypatch):
+    def read_readiness(client):
+        return [client.is_server_ready(), client.is_model_ready("handoff"), client.is_model_ready("interference")]
+
+    await tower.service.request_decisions(0, np.full((20, 3), np.nan, np.float32))
+    assert await call_triton(tower, read_readiness) == [True, True, True]
+    monkeypatch.setattr(ServedModel, "compute_logits", lambda _, rows: np.full((len(rows), 6), np.nan, np.float32))
+    await tower.service.request_decisions(0, np.ones((20, 3), np.float32))
+    assert await call_triton(tower, read_readiness) == [False, False, True]
+    (await tower.service.prepare_generation(SimpleNamespace(number=8, feature_count=3, gates=GATES), MODEL))()
+    assert await call_triton(tower, read_readiness) == [False, False, False]
+    await wait_until(lambda: "generation 8" in tower.context.conditions.get("model_failing", ""))
+    monkeypatch.undo()
+    await tower.service.request_decisions([0, 1], FEATURES[:2])
+    assert await call_triton(tower, read_readiness) == [True, True, True]
 
 
 @given(st.lists(st.integers(-1, 3), max_size=3), st.integers(-1, 13), st.binary(max_size=13), st.integers(-2, 2))
 def test_binary_request_is_rejected_or_decoded_exactly(shape, size_bytes, payload, length_error):
     header = json.dumps(build_body(shape=shape, data=None, parameters={"binary_data_size": size_bytes})).encode()
-    headers = {b"inference-header-content-length": b"%d" % (len(header) + length_error)}
+    headers = {"Inference-Header-Content-Length": str(len(header) + length_error)}
     with contextlib.suppress(InputError):
-        features = decode_request(Request(headers=headers, body=header + payload), ("features",))[1]["features"]
+        features = decode_request(headers, header + payload)[1]["features"]
         assert (list(features.shape), features.tobytes()) == (shape, payload[length_error:])

@@ -1,18 +1,10 @@
-"""The clients against a decision service on a real socket. Their common clock is frozen unless a test moves it."""
-
 import asyncio
-import contextlib
 import struct
-import tempfile
-import time
-from pathlib import Path
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from cellcascade.client import (
-    AsyncTowerClient,
     DecisionType,
     FallbackReason,
     InputError,
@@ -20,10 +12,8 @@ from cellcascade.client import (
     Source,
     TowerClient,
     async_client,
-    records,
     sync_client,
 )
-from cellcascade.model.format.rows import check_rows
 from cellcascade.protocol.client import (
     ErrorCode,
     FrameDecoder,
@@ -34,85 +24,15 @@ from cellcascade.protocol.client import (
 )
 from cellcascade.tower.api import client_listener
 from cellcascade.tower.decisions.poll_policy import MAX_POLL_INTERVAL_MS
-from cellcascade.tower.decisions.service import MAX_QUEUED_ROWS, DecisionService
+from cellcascade.tower.decisions.service import MAX_QUEUED_ROWS
 from tests.cascade import (
     FEATURE_COUNT,
-    MemoryLink,
     compute_expected,
-    create_context,
-    create_engine,
-    create_manifest,
     create_pair,
     draw_features,
 )
 
 FEATURES = draw_features(200)
-
-
-class TowerUnderTest:
-    def __init__(self, socket_path):
-        self.socket_path = socket_path
-        self.now_ns = time.monotonic_ns()
-        self.context = create_context(batch_window_ms=0)
-        self.link = MemoryLink(self._transmit)
-        self.service = DecisionService(self.context, self.link, socket_path, self._add_outcomes, lambda: self.now_ns)
-        self.outcomes = []
-        self.held_responses = None
-        self._engine = create_engine(1, 2)
-
-    async def start_service(self):
-        self._task = asyncio.create_task(self.service.run())
-        await asyncio.sleep(0)
-
-    async def stop_service(self):
-        self._task.cancel()
-        with contextlib.suppress(asyncio.CancelledError):
-            await self._task
-
-    async def activate_generation(self, generation, threshold=0.2):
-        pair = create_pair(generation, threshold)
-        (await self.service.prepare_generation(create_manifest(generation, pair), pair.tower))()
-
-    def _add_outcomes(self, rows):
-        check_rows(rows, create_pair(1).tower.spec)
-        self.outcomes.append(rows)
-
-    def _transmit(self, machine_id, payload, response_bytes):
-        (response,) = self._engine.answer_requests([payload], str)
-        if self.held_responses is None:
-            asyncio.get_running_loop().call_soon(self.link.on_escalation_response, response)
-        else:
-            self.held_responses.put_nowait(response)
-
-
-@pytest.fixture
-async def tower(monkeypatch):
-    callback_errors = []
-    asyncio.get_running_loop().set_exception_handler(lambda _, details: callback_errors.append(details))
-    with tempfile.TemporaryDirectory() as directory:  # The path of tmp_path can exceed the limit of a Unix socket.
-        tower = TowerUnderTest(Path(directory, "tower.sock"))
-        for module in (async_client, records, sync_client):
-            monkeypatch.setattr(module, "time", SimpleNamespace(monotonic_ns=lambda: tower.now_ns))
-        await tower.start_service()
-        await tower.activate_generation(1)
-        yield tower
-        await tower.stop_service()
-    assert not callback_errors
-
-
-@pytest.fixture
-async def client(tower):
-    async with AsyncTowerClient(tower.socket_path, timeout_s=30) as client:
-        yield client
-
-
-@pytest.fixture(params=["blocking", "asyncio"])
-def request_decisions(request, tower, client):
-    with TowerClient(tower.socket_path, timeout_s=30) as blocking_client:
-        if request.param == "blocking":
-            yield lambda *arguments: asyncio.to_thread(blocking_client.request_decisions, *arguments)
-        else:
-            yield client.request_decisions
 
 
 def encode_requests(features):
@@ -290,7 +210,7 @@ async def test_clients_reconnect_after_a_restart(tower, client):
 async def test_protocol_error_closes_only_its_connection(tower, client, frame, message):
     reader, writer = await asyncio.open_unix_connection(tower.socket_path)
     writer.write(frame)
-    (reply,) = FrameDecoder().decode_frames(await reader.read())
+    *_, reply = FrameDecoder().decode_frames(await reader.read())
     writer.close()
     assert reply.kind == FrameKind.PROTOCOL_ERROR and message in reply.payload.decode()
     assert (await client.request_decision(0, FEATURES[0])).generation == 1
@@ -299,13 +219,13 @@ async def test_protocol_error_closes_only_its_connection(tower, client, frame, m
 async def test_stall_during_the_gate_marks_the_answer_as_a_fallback(tower, client, monkeypatch):
     await tower.activate_generation(1, threshold=0)
     gate = tower.service.active.gate
-    evaluate_row = gate.evaluate_tower_row
+    evaluate_tower = gate.evaluate_tower
 
-    def evaluate_row_after_stall(logits, decision_type):
+    def evaluate_after_stall(*arguments):
         tower.now_ns += 18 * 10**6
-        return evaluate_row(logits, decision_type)
+        return evaluate_tower(*arguments)
 
-    monkeypatch.setattr(gate, "evaluate_tower_row", evaluate_row_after_stall)
+    monkeypatch.setattr(gate, "evaluate_tower", evaluate_after_stall)
     decision = await client.request_decision(0, FEATURES[0])
     assert (decision.source, decision.reason) == (Source.LOCAL_FALLBACK, FallbackReason.LOCAL_DEADLINE)
 

@@ -2,16 +2,16 @@
 
 import asyncio
 import math
-from collections.abc import AsyncIterator, Callable
+from collections.abc import Callable, Iterator
 from importlib.resources import files
 
-import msgspec
+from aiohttp import web
 
 from cellcascade.core.dashboard.fleet_status import FleetStatus
 from cellcascade.generation.operator_messages import CoreStatus
 from cellcascade.node.context import NodeContext
-from cellcascade.telemetry.http_listener import HttpListener, Request, Response
-from cellcascade.telemetry.prometheus import Sample, create_metrics_handler
+from cellcascade.telemetry.endpoints import HttpEndpoints, build_json_response
+from cellcascade.telemetry.metrics import Sample
 from cellcascade.telemetry.summary import FleetSummary, HubSummary, build_status_document
 
 ASSETS = {
@@ -20,7 +20,6 @@ ASSETS = {
     "/dashboard.js": ("dashboard.js", "text/javascript"),
 }
 ASSET_HEADERS = {"Content-Security-Policy": "default-src 'self'; img-src data:", "Cache-Control": "no-cache"}
-TOWERS_PATH_PREFIX = "/api/v1/towers/"
 SUMMARY_CACHE_S = 1.0
 """A summary visits every tower, so all viewers share one."""
 
@@ -37,21 +36,19 @@ class Dashboard:
         self._summary_lock = asyncio.Lock()
 
     async def run(self) -> None:
-        handle_metrics = create_metrics_handler(self._context, self._list_samples)
-        await HttpListener(self._context, self._handle_request, handle_metrics).run()
+        routes = [
+            *(web.get(path, _get_asset) for path in ASSETS),
+            web.get("/api/v1/status", self._get_status),
+            web.get("/api/v1/towers/{id}", self._list_towers),
+        ]
+        await HttpEndpoints(self._context, routes, self._list_samples).run()
 
-    async def _handle_request(self, request: Request) -> Response | None:
-        if request.path in ASSETS:
-            name, media_type = ASSETS[request.path]
-            body = (files(__package__) / "assets" / name).read_bytes()
-            return Response(body, f"{media_type}; charset=utf-8", headers=ASSET_HEADERS)
-        if request.path == "/api/v1/status":
-            status = build_status_document(self._get_overview(), await self._get_summary())
-            return Response(msgspec.json.encode({"site_id": self._context.node_id, **status}))
-        if request.path.startswith(TOWERS_PATH_PREFIX):
-            hub_or_tower_id = request.path.removeprefix(TOWERS_PATH_PREFIX)
-            return Response(msgspec.json.encode(self._fleet_status.create_summarizer().list_towers(hub_or_tower_id)))
-        return None
+    async def _get_status(self, request: web.Request) -> web.Response:
+        status = build_status_document(self._get_overview(), await self._get_summary())
+        return build_json_response({"site_id": self._context.node_id, **status})
+
+    async def _list_towers(self, request: web.Request) -> web.Response:
+        return build_json_response(self._fleet_status.create_summarizer().list_towers(request.match_info["id"]))
 
     async def _get_summary(self) -> FleetSummary:
         loop = asyncio.get_running_loop()
@@ -61,7 +58,10 @@ class Dashboard:
                 self._summary_expiry_s = loop.time() + SUMMARY_CACHE_S
             return self._summary
 
-    async def _list_samples(self) -> AsyncIterator[Sample]:
+    async def _list_samples(self) -> list[Sample]:
+        return list(self._generate_samples(await self._get_summary()))
+
+    def _generate_samples(self, summary: FleetSummary) -> Iterator[Sample]:
         overview = self._get_overview()
         yield Sample("is_leader", int(overview is not None and overview.leader_id == self._context.node_id))
         if overview:
@@ -72,10 +72,16 @@ class Dashboard:
             yield Sample("head_generation", release.head)
             yield Sample("released_generation", release.released)
             yield Sample("canary_generation", release.canary or 0)
-        for hub in (await self._get_summary()).hubs:
+        for hub in summary.hubs:
             totals = self._fleet_status.compute_hub_totals(hub.id)
             for key, value in (_compute_hub_gauges(hub, release.released if release else 0) | totals).items():
                 yield Sample(f"fleet_{key}", value, {"hub": hub.id})
+
+
+async def _get_asset(request: web.Request) -> web.Response:
+    name, media_type = ASSETS[request.path]
+    body = (files(__package__) / "assets" / name).read_bytes()
+    return web.Response(body=body, content_type=media_type, charset="utf-8", headers=ASSET_HEADERS)
 
 
 def _compute_hub_gauges(hub: HubSummary, released: int) -> dict[str, float]:

@@ -18,7 +18,8 @@ class ServedModel:
         self.feature_count = feature_count
         self.heads = model.spec.heads
         self.class_counts = {int(head.decision_type): head.class_count for head in self.heads}
-        self.gate = ConfidenceGate(self.heads, gates)
+        self.schema = model.resolve_schema(feature_count)
+        self.gate = ConfidenceGate(self.heads, gates, self.schema)
         self._logit_count = model.spec.logit_count
         self._runtime = load_runtime(model, for_hub)
         self._runtime.compute_logits(np.zeros((8, feature_count), np.float32))  # The first call is slow.

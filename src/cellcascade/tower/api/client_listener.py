@@ -9,6 +9,8 @@ from operator import attrgetter
 from pathlib import Path
 
 from cellcascade.errors import InputError
+from cellcascade.model.client_schema import ClientSchema
+from cellcascade.model.schema import Schema
 from cellcascade.node.context import NodeContext
 from cellcascade.protocol.client import ESCALATED_DEADLINE_NS, FrameDecoder, FrameKind, FrameRun, encode_frame
 from cellcascade.tower.decisions.periodic_timer import PeriodicTimer
@@ -31,6 +33,12 @@ class ClientConnection:
         """False after the end of the client's stream, a protocol error or `close`."""
         self.remaining_poll_count = 0
         self.last_active_ns = time.monotonic_ns()
+        self.client_schema = ClientSchema()
+        self.generation = 0
+        """The generation that was active at the client's last frame. The next two attributes describe it."""
+        self.schema: Schema | None = None
+        self.unnamed_width: int | None = None
+        """The width at which unnamed features are a complete row."""
         self._on_closed = on_closed
         self._loop = asyncio.get_running_loop()
         self._decoder = FrameDecoder()
@@ -191,7 +199,7 @@ class ClientListener:
     def _read_connection(self, connection: ClientConnection) -> None:
         try:
             runs = connection.read_frames()
-            if len(runs) > 1 or (runs and len(runs[0][2]) > 1):
+            if sum([len(payloads) for kind, _, payloads in runs if kind != FrameKind.CLIENT_SCHEMA]) > 1:
                 connection.remaining_poll_count = _POLL_COUNT
             elif connection.remaining_poll_count:
                 connection.remaining_poll_count -= 1

@@ -1,134 +1,185 @@
 """The Open Inference Protocol (KServe V2) endpoints. A decision type is a model, and the generation its version."""
 
-import re
+import socket
+import struct
 from http import HTTPStatus
 from typing import Any
 
-import msgspec
 import numpy as np
+from aiohttp import web
 from numpy.typing import NDArray
 
-from cellcascade import __version__
 from cellcascade.errors import InputError
-from cellcascade.model.spec import Floats, Head, LabelledRows
-from cellcascade.protocol.client import ErrorCode, FallbackReason, Source
-from cellcascade.telemetry.http_listener import HttpError, Request, Response
-from cellcascade.tower.api.inference_tensors import Tensor, decode_request, encode_response
+from cellcascade.model.client_schema import ClientSchema, count_rows
+from cellcascade.model.schema import IMPLICIT_INPUT_NAME
+from cellcascade.model.serving.served_model import ServedModel
+from cellcascade.model.spec import DecisionType
+from cellcascade.protocol.client import (
+    DELIVERY_MARGINS_NS,
+    PROTOCOL_VERSION,
+    DecisionFlag,
+    ErrorCode,
+    FallbackReason,
+    Records,
+    Source,
+)
+from cellcascade.telemetry.endpoints import HttpError, build_json_response
+from cellcascade.tower.api.inference_metadata import (
+    SERVER_METADATA,
+    check_output_names,
+    describe_configuration,
+    describe_model,
+)
+from cellcascade.tower.api.inference_tensors import InferenceRequest, Tensor, decode_request, encode_response
 from cellcascade.tower.decisions.service import DecisionService
 
-MODEL_PATH_PATTERN = re.compile(r"/v2/models/([^/]{1,64})(?:/versions/([^/]{1,64}))?(?:/(ready|infer|outcomes))?")
+DECISION_TYPES = {decision_type.label: decision_type for decision_type in DecisionType}
 SOURCE_NAMES = {source.value: source.name.lower() for source in Source}
 REASON_NAMES = {reason.value: reason.name.lower() if reason else "" for reason in FallbackReason}
+_EXTRA_MARGIN_NS = DELIVERY_MARGINS_NS[1] - DELIVERY_MARGINS_NS[PROTOCOL_VERSION]
+"""Like a version 1 client, an HTTP client cannot fall back by itself."""
+_TCP_INFO = struct.Struct("52xI")  # struct tcp_info, up to tcpi_last_data_recv.
 
 
 class InferenceApi:
     def __init__(self, service: DecisionService) -> None:
         self._service = service
 
-    async def handle_request(self, request: Request) -> Response | None:
-        path = request.path.rstrip("/")
-        if match := MODEL_PATH_PATTERN.fullmatch(path):
-            return await self._handle_model_request(request, *match.groups())
-        if path == "/v2":
-            return _describe_server()
-        if path == "/v2/health/live":
-            return Response(msgspec.json.encode({"live": True}))
-        if path == "/v2/health/ready":
-            body = msgspec.json.encode({"live": True, "ready": self._service.active is not None})
-            return Response(body, status=HTTPStatus.OK if self._service.active else HTTPStatus.BAD_REQUEST)
-        return None
+    def list_routes(self) -> list[web.RouteDef]:
+        routes = [
+            (web.get, "/v2", self._get_server_metadata),
+            (web.get, "/v2/health/live", self._get_liveness),
+            (web.get, "/v2/health/ready", self._get_readiness),
+        ]
+        for path in ("/v2/models/{name}", "/v2/models/{name}/versions/{version}"):
+            routes += [
+                (web.post, f"{path}/infer", self._request_decisions),
+                (web.post, f"{path}/outcomes", self._add_outcomes),
+                (web.get, f"{path}/ready", self._get_model_readiness),
+                (web.get, f"{path}/config", self._get_model_configuration),
+                (web.get, path, self._get_model_metadata),
+            ]
+        return [define_route(path + end, handler) for end in ("", "/") for define_route, path, handler in routes]
 
-    async def _handle_model_request(
-        self, request: Request, name: str, version: str | None, action: str | None
-    ) -> Response:
-        active = self._service.active
-        if active is None:
+    async def _get_server_metadata(self, request: web.Request) -> web.Response:
+        return build_json_response(SERVER_METADATA)
+
+    async def _get_liveness(self, request: web.Request) -> web.Response:
+        return build_json_response({"live": True})
+
+    async def _get_readiness(self, request: web.Request) -> web.Response:
+        if reason := self._service.get_unready_reason():
             # The protocol requires a 4xx status from a health endpoint that answers "false".
-            status = HTTPStatus.BAD_REQUEST if action == "ready" else HTTPStatus.SERVICE_UNAVAILABLE
-            raise HttpError(status, _format_error(ErrorCode.NOT_READY, 0))
-        heads = {head.decision_type.label: head for head in active.heads}
-        if name not in heads:
-            raise HttpError(HTTPStatus.NOT_FOUND, f"unknown model {name!r}; this tower serves {', '.join(heads)}")
-        _check_version(version, active.generation)
-        if action is None:
-            return _describe_model(name, active.generation, active.feature_count, heads[name].class_count)
-        if action == "ready":
-            return Response(msgspec.json.encode({"name": name, "ready": True}))
-        if request.method != "POST":
-            raise InputError(f"{action} requires method POST, not {request.method}")
-        if action == "outcomes":
-            return self._add_outcomes(request, heads[name], active.feature_count)
-        return await self._request_decisions(request, name, version, heads[name], active.feature_count)
+            return build_json_response({"live": True, "ready": False, "error": reason}, HTTPStatus.BAD_REQUEST)
+        return build_json_response({"live": True, "ready": True})
 
-    async def _request_decisions(
-        self, request: Request, name: str, version: str | None, head: Head, feature_count: int
-    ) -> Response:
-        header, inputs = decode_request(request, ("features",))
-        features = _convert_features(inputs["features"], feature_count)
-        decisions = await self._service.request_decisions(
-            np.full(len(features), head.decision_type, np.uint8), features
-        )
-        if decisions["error"].any():
-            row_index = decisions["error"].nonzero()[0][0]
-            code = ErrorCode(decisions["error"][row_index])
-            message = _format_error(code, decisions["class_count"][row_index])
-            if code in (ErrorCode.NOT_READY, ErrorCode.OVERLOADED):
-                raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message)
-            raise InputError(f"{message} (row {row_index})")
-        generation = int(decisions["generation"][0])
-        _check_version(version, generation)  # Another generation may have been activated while the rows were queued.
-        outputs: dict[str, Tensor] = {
-            "action": decisions["action"],
-            "probabilities": decisions["probabilities"][:, : decisions["class_count"][0]],
-            "tower_confidence": decisions["tower_confidence"],
-            "source": [SOURCE_NAMES[source] for source in decisions["source"].tolist()],
-            "fallback_reason": [REASON_NAMES[reason] for reason in decisions["reason"].tolist()],
-        }
-        return encode_response(header, name, generation, outputs)
+    async def _get_model_readiness(self, request: web.Request) -> web.Response:
+        try:
+            _, decision_type = self._find_model(request)
+            status = HTTPStatus.BAD_REQUEST if self._service.get_unready_reason(decision_type) else HTTPStatus.OK
+        except HttpError as error:
+            status = error.status if self._service.active else HTTPStatus.BAD_REQUEST
+        return build_json_response({"name": request.match_info["name"], "ready": status == HTTPStatus.OK}, status)
 
-    def _add_outcomes(self, request: Request, head: Head, feature_count: int) -> Response:
-        _, inputs = decode_request(request, ("features", "labels"))
-        features, labels = _convert_features(inputs["features"], feature_count), inputs["labels"].ravel()
-        if len(labels) != len(features) or not np.isin(labels, np.arange(head.class_count)).all():
-            raise InputError(f"labels must be {len(features)} integers from 0 to {head.class_count - 1}")
-        decision_types = np.full(len(labels), head.decision_type, np.uint8)
-        self._service.add_outcomes(LabelledRows(decision_types, features, labels.astype(np.uint8)))
-        return Response(msgspec.json.encode({"row_count": len(labels)}))
+    async def _get_model_metadata(self, request: web.Request) -> web.Response:
+        return build_json_response(describe_model(*self._find_model(request)))
+
+    async def _get_model_configuration(self, request: web.Request) -> web.Response:
+        return build_json_response(describe_configuration(*self._find_model(request)))
+
+    async def _request_decisions(self, request: web.Request) -> web.Response:
+        body = await request.read()
+        model, decision_type = self._find_model(request)
+        row_count = 1
+        try:
+            header, inputs = _decode_inputs(request, body, model)
+            row_count = count_rows(inputs)
+            check_output_names(header)
+            features = ClientSchema(ignore_unknown=header.ignore_unknown).assemble_rows(model.schema, inputs)
+        except InputError:
+            self._service.count_errors(ErrorCode.WRONG_FEATURE_COUNT, row_count)
+            raise
+        age_ns = _measure_receive_delay_ns(request) + _EXTRA_MARGIN_NS
+        decisions = await self._service.request_decisions(decision_type, features, age_ns)
+        _check_errors(decisions)
+        outputs = _list_outputs(decisions, model.schema.get_output(decision_type.label).class_names)
+        return encode_response(header, decision_type.label, model.generation, outputs)
+
+    async def _add_outcomes(self, request: web.Request) -> web.Response:
+        body = await request.read()
+        model, decision_type = self._find_model(request)
+        try:
+            header, inputs = _decode_inputs(request, body, model)
+            if "labels" not in inputs:
+                raise InputError("input 'labels' is missing")
+            labels, class_names = inputs.pop("labels").ravel(), np.empty(0)
+            if labels.dtype == object:
+                class_names, labels = np.unique(labels, return_inverse=True)
+            if not np.isin(labels, np.arange(256)).all():
+                raise InputError("labels must be class names, or integers from 0 to 255")
+            client_schema = ClientSchema(class_names=tuple(class_names), ignore_unknown=header.ignore_unknown)
+            decision_types = np.full(len(labels), decision_type, np.uint8)
+            rows = client_schema.assemble_outcomes(model.schema, decision_types, inputs, labels.astype(np.uint8))
+            self._service.add_outcomes(rows)
+        except InputError:
+            self._service.count_errors(ErrorCode.INVALID_OUTCOME)
+            raise
+        return build_json_response({"row_count": len(rows)})
+
+    def _find_model(self, request: web.Request) -> tuple[ServedModel, DecisionType]:
+        """Count a POST request that fails here as one client error."""
+        name, model = request.match_info["name"], self._service.active
+        if model is None:
+            self._service.count_errors(ErrorCode.NOT_READY, request.method == "POST")
+            raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, _format_error(ErrorCode.NOT_READY))
+        if DECISION_TYPES.get(name) not in model.class_counts:
+            names = ", ".join(head.decision_type.label for head in model.heads)
+            message = f"unknown model {name!r}; this tower serves {names}"
+        elif (version := request.match_info.get("version")) not in (None, str(model.generation)):
+            message = f"version {version!r} is not active; this tower runs {model.generation}"
+        else:
+            return model, DECISION_TYPES[name]
+        self._service.count_errors(ErrorCode.UNKNOWN_DECISION_TYPE, request.method == "POST")
+        raise HttpError(HTTPStatus.NOT_FOUND, message)
 
 
-def _convert_features(tensor: NDArray[Any], feature_count: int) -> Floats:
-    if tensor.shape[-1] != feature_count or not tensor.size:
-        raise InputError(f"features has shape {list(tensor.shape)}; expected [N, {feature_count}] with N >= 1")
-    with np.errstate(over="ignore", invalid="ignore"):  # The decision service rejects values that are not finite.
-        return tensor.astype(np.float32).reshape(-1, feature_count)
+def _decode_inputs(
+    request: web.Request, body: bytes, model: ServedModel
+) -> tuple[InferenceRequest, dict[str, NDArray[Any]]]:
+    """A single row of `features` may omit its row axis."""
+    header, inputs = decode_request(request.headers, body)
+    if IMPLICIT_INPUT_NAME in inputs and model.schema.inputs[0].shape:
+        inputs[IMPLICIT_INPUT_NAME] = np.atleast_2d(inputs[IMPLICIT_INPUT_NAME])
+    return header, inputs
 
 
-def _check_version(version: str | None, generation: int) -> None:
-    if version not in (None, str(generation)):
-        raise HttpError(HTTPStatus.NOT_FOUND, f"version {version!r} is not active; this tower runs {generation}")
+def _measure_receive_delay_ns(request: web.Request) -> int:
+    """Return how long ago the kernel last received data on the request's connection, to within one clock tick."""
+    if request.transport is None or request.transport.is_closing():
+        return 0
+    info = request.transport.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+    return int(_TCP_INFO.unpack(info)[0]) * 1_000_000
 
 
-def _format_error(code: ErrorCode, feature_count: int) -> str:
-    return f"{code.name.lower()}: {code.format_message(feature_count)}"
+def _check_errors(decisions: Records) -> None:
+    for row_index, code in enumerate(decisions["error"].tolist()):
+        if code in (ErrorCode.NOT_READY, ErrorCode.OVERLOADED):
+            raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, _format_error(ErrorCode(code)))
+        if code:
+            raise InputError(f"{_format_error(ErrorCode(code))} (row {row_index})")
 
 
-def _describe_server() -> Response:
-    metadata = {"name": "cellcascade", "version": __version__, "extensions": ["binary_tensor_data", "outcomes"]}
-    return Response(msgspec.json.encode(metadata))
-
-
-def _describe_model(name: str, generation: int, feature_count: int, class_count: int) -> Response:
-    metadata = {
-        "name": name,
-        "versions": [str(generation)],
-        "platform": "cellcascade",
-        "inputs": [{"name": "features", "datatype": "FP32", "shape": [-1, feature_count]}],
-        "outputs": [
-            {"name": "action", "datatype": "UINT8", "shape": [-1]},
-            {"name": "probabilities", "datatype": "FP32", "shape": [-1, class_count]},
-            {"name": "tower_confidence", "datatype": "FP32", "shape": [-1]},
-            {"name": "source", "datatype": "BYTES", "shape": [-1]},
-            {"name": "fallback_reason", "datatype": "BYTES", "shape": [-1]},
-        ],
+def _list_outputs(decisions: Records, class_names: tuple[str, ...]) -> dict[str, Tensor]:
+    return {
+        "action": decisions["action"],
+        "probabilities": decisions["probabilities"][:, : len(class_names)],
+        "tower_confidence": decisions["tower_confidence"],
+        "source": [SOURCE_NAMES[source] for source in decisions["source"].tolist()],
+        "fallback_reason": [REASON_NAMES[reason] for reason in decisions["reason"].tolist()],
+        "action_name": [class_names[action] for action in decisions["action"].tolist()],
+        "is_reduced_precision": decisions["flags"] == DecisionFlag.REDUCED_PRECISION.value,
     }
-    return Response(msgspec.json.encode(metadata))
+
+
+def _format_error(code: ErrorCode) -> str:
+    return f"{code.name.lower()}: {code.format_message(0)}"

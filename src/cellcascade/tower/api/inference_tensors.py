@@ -2,27 +2,29 @@
 
 import math
 import struct
-import zlib
 from collections.abc import Mapping
+from functools import cache
 from typing import Annotated, Any
 
 import msgspec
 import numpy as np
+from aiohttp import web
 from numpy.typing import NDArray
 
 from cellcascade.errors import InputError
-from cellcascade.telemetry.http_listener import MAX_REQUEST_BYTES, Request, Response
+from cellcascade.model.schema import MAX_VALUE_COUNT
+from cellcascade.telemetry.endpoints import MAX_REQUEST_BYTES
 
 MAX_ROW_COUNT = 1024
 MAX_ELEMENT_COUNT = 32 * MAX_ROW_COUNT
-"""Limits of one tensor. Decoding or queueing more would delay the decisions of other clients."""
+"""Limits of the features of one request. Decoding or queueing more would delay the decisions of other clients."""
 HEADER_LENGTH_NAME = "Inference-Header-Content-Length"
 DTYPES = {
     f"{name}{8 * size_bytes}": np.dtype(f"<{kind}{size_bytes}")
     for name, kind, sizes in (("FP", "f", (2, 4, 8)), ("INT", "i", (1, 2, 4, 8)), ("UINT", "u", (1, 2, 4, 8)))
     for size_bytes in sizes
 }
-_DATATYPES = {dtype: datatype for datatype, dtype in DTYPES.items()}
+_DATATYPES = {dtype: datatype for datatype, dtype in DTYPES.items()} | {np.dtype(bool): "BOOL"}
 _NULL = msgspec.Raw(b"null")
 
 Size = Annotated[int, msgspec.Meta(ge=0, le=MAX_REQUEST_BYTES)]
@@ -31,16 +33,17 @@ Tensor = NDArray[Any] | list[str]
 
 
 class Parameters(msgspec.Struct, frozen=True):
-    """The parameters that the binary extension defines for inputs, outputs and requests. Others are ignored."""
+    """The parameters of inputs, outputs and requests. Others are ignored."""
 
     binary_data_size: Size | None = None
     binary_data: bool | None = None
     binary_data_output: bool = False
+    ignore_unknown: bool = False
 
 
 class InputTensor(msgspec.Struct):
     name: str
-    shape: Annotated[tuple[Size, ...], msgspec.Meta(min_length=1, max_length=2)]
+    shape: Annotated[tuple[Size, ...], msgspec.Meta(min_length=1, max_length=16)]
     datatype: str
     data: msgspec.Raw = _NULL
     """Decoded only after its length is checked."""
@@ -53,31 +56,34 @@ class RequestedOutput(msgspec.Struct):
 
 
 class InferenceRequest(msgspec.Struct):
-    inputs: list[InputTensor]
+    inputs: Annotated[list[InputTensor], msgspec.Meta(min_length=1, max_length=MAX_VALUE_COUNT + 1)]
     id: str | None = None
     outputs: Annotated[list[RequestedOutput], msgspec.Meta(max_length=16)] | None = None
     parameters: Parameters | None = None
 
+    @property
+    def ignore_unknown(self) -> bool:
+        return bool(self.parameters and self.parameters.ignore_unknown)
+
 
 _REQUEST_DECODER = msgspec.json.Decoder(InferenceRequest)
-_DATA_DECODER = msgspec.json.Decoder(list[float | list[float]])
 
 
-def decode_request(request: Request, input_names: tuple[str, ...]) -> tuple[InferenceRequest, dict[str, NDArray[Any]]]:
-    """Return the request object and its tensors by name, which must be exactly `input_names`."""
-    body = memoryview(_decompress_body(request))
-    length_text = request.headers.get(HEADER_LENGTH_NAME.lower().encode(), b"%d" % len(body)).strip()
-    if not length_text.isdigit() or len(length_text) > 9 or (offset := int(length_text)) > len(body):
+def decode_request(headers: Mapping[str, str], data: bytes) -> tuple[InferenceRequest, dict[str, NDArray[Any]]]:
+    """Return the request object and its tensors by name. Only `labels` may have strings, as an object array."""
+    body = memoryview(data)
+    length_text = headers.get(HEADER_LENGTH_NAME, str(len(body)))
+    if not length_text.isdecimal() or len(length_text) > 9 or (offset := int(length_text)) > len(body):
         raise InputError(f"{HEADER_LENGTH_NAME} must be a number up to the body size ({len(body)})")
     try:
         header = _REQUEST_DECODER.decode(body[:offset])
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InputError(f"invalid inference request: {error}") from error
-    names = [tensor.name for tensor in header.inputs]
-    if sorted(names) != sorted(input_names):
-        raise InputError(f"inputs are {names[:8]}; expected {list(input_names)}")
+    _check_sizes(header.inputs)
     arrays = {}
     for tensor in header.inputs:
+        if tensor.name in arrays:
+            raise InputError(f"input {tensor.name!r} is repeated")
         size_bytes = tensor.parameters.binary_data_size if tensor.parameters else None
         arrays[tensor.name] = _decode_tensor(tensor, None if size_bytes is None else body[offset : offset + size_bytes])
         offset += size_bytes or 0
@@ -86,60 +92,73 @@ def decode_request(request: Request, input_names: tuple[str, ...]) -> tuple[Infe
     return header, arrays
 
 
-def _decompress_body(request: Request) -> bytes | bytearray:
-    encoding = request.headers.get(b"content-encoding", b"identity").lower()
-    if encoding == b"identity":
-        return request.body
-    if encoding not in (b"gzip", b"deflate"):
-        raise InputError("Content-Encoding must be gzip, deflate or identity")
-    decompressor = zlib.decompressobj(zlib.MAX_WBITS | 32)  # 32 accepts both the gzip and the zlib header.
-    try:
-        body = decompressor.decompress(request.body, MAX_REQUEST_BYTES)
-    except zlib.error as error:
-        raise InputError(f"cannot decompress the body: {error}") from error
-    if not decompressor.eof:
-        raise InputError(f"the compressed body is truncated or expands beyond {MAX_REQUEST_BYTES} bytes")
-    return body
+def _check_sizes(tensors: list[InputTensor]) -> None:
+    feature_count = 0
+    for tensor in tensors:
+        element_count = max(math.prod(tensor.shape), bytes(tensor.data).count(b",") + 1)
+        feature_count += element_count if tensor.name != "labels" else 0
+        if 0 in tensor.shape:
+            raise InputError(f"input {tensor.name!r} has shape {list(tensor.shape)}; expected at least one value")
+        if tensor.shape[0] > MAX_ROW_COUNT or max(element_count, feature_count) > MAX_ELEMENT_COUNT:
+            raise InputError(
+                f"input {tensor.name!r} exceeds {MAX_ROW_COUNT} rows, or the inputs exceed {MAX_ELEMENT_COUNT} elements"
+                "; split the request"
+            )
 
 
 def _decode_tensor(tensor: InputTensor, binary_data: memoryview | None) -> NDArray[Any]:
-    dtype = DTYPES.get(tensor.datatype)
-    if dtype is None:
+    if tensor.datatype not in DTYPES and (tensor.name, tensor.datatype) != ("labels", "BYTES"):
         raise InputError(f"input {tensor.name!r} has datatype {tensor.datatype!r}; expected one of {', '.join(DTYPES)}")
     if (binary_data is None) == (tensor.data == _NULL):
         raise InputError(f"input {tensor.name!r} must have exactly one of data and binary_data_size")
-    element_count = math.prod(tensor.shape)
-    if (
-        tensor.shape[0] > MAX_ROW_COUNT
-        or element_count > MAX_ELEMENT_COUNT
-        or bytes(tensor.data).count(b",") >= MAX_ELEMENT_COUNT
-    ):
-        raise InputError(
-            f"input {tensor.name!r} exceeds {MAX_ROW_COUNT} rows or {MAX_ELEMENT_COUNT} elements; split the request"
-        )
     try:
-        values = (
-            np.array(_DATA_DECODER.decode(tensor.data)) if binary_data is None else np.frombuffer(binary_data, dtype)
-        )
-        if values.shape in (tensor.shape, (element_count,)):
+        values = _decode_json_data(tensor) if binary_data is None else _decode_binary_data(tensor, binary_data)
+        if values.shape in (tensor.shape, (math.prod(tensor.shape),)):
             return values.reshape(tensor.shape)
-    except msgspec.DecodeError as error:
+    except (msgspec.DecodeError, OverflowError) as error:
         raise InputError(f"invalid data in input {tensor.name!r}: {error}") from error
-    except ValueError:  # Rows of unequal length, or a size that is not a multiple of the element size.
+    except (ValueError, TypeError):  # Rows of unequal length, or a size that is not a multiple of the element size.
         pass
     raise InputError(
         f"the data of input {tensor.name!r} is not a {tensor.datatype} tensor of shape {list(tensor.shape)}"
     )
 
 
+def _decode_json_data(tensor: InputTensor) -> NDArray[Any]:
+    if tensor.datatype == "BYTES":
+        return np.array(msgspec.json.decode(tensor.data, type=list[str]), object)
+    if (dtype := DTYPES[tensor.datatype]).kind == "f":
+        return np.array(_get_data_decoder(float, len(tensor.shape)).decode(tensor.data))
+    return np.array(_get_data_decoder(int, len(tensor.shape)).decode(tensor.data), dtype)
+
+
+@cache
+def _get_data_decoder(element_type: Any, rank: int) -> msgspec.json.Decoder[Any]:
+    data_type: Any = list[element_type]
+    for _ in range(rank - 1):
+        data_type = list[element_type | data_type]
+    return msgspec.json.Decoder(data_type)
+
+
+def _decode_binary_data(tensor: InputTensor, data: memoryview) -> NDArray[Any]:
+    if tensor.datatype != "BYTES":
+        return np.frombuffer(data, DTYPES[tensor.datatype])
+    values: list[str] = []
+    while data:
+        stop = 4 + int.from_bytes(data[:4], "little")
+        if stop > len(data) or len(values) == MAX_ROW_COUNT:
+            raise ValueError
+        values.append(str(data[4:stop], "utf-8"))
+        data = data[stop:]
+    return np.array(values, object)
+
+
 def encode_response(
     request: InferenceRequest, model_name: str, generation: int, tensors: Mapping[str, Tensor]
-) -> Response:
+) -> web.Response:
     """Return the outputs of `tensors` that `request` selects, each in the form that it asks for."""
     outputs, binary_parts = [], []
     for requested in request.outputs or map(RequestedOutput, tensors):
-        if requested.name not in tensors:
-            raise InputError(f"unknown output {requested.name!r}; expected one of {', '.join(tensors)}")
         tensor = tensors[requested.name]
         datatype, shape = (
             ("BYTES", (len(tensor),)) if isinstance(tensor, list) else (_DATATYPES[tensor.dtype], tensor.shape)
@@ -155,9 +174,10 @@ def encode_response(
         {"model_name": model_name, "model_version": str(generation), "id": request.id or "", "outputs": outputs}
     )
     if not binary_parts:
-        return Response(header)
+        return web.Response(body=header, content_type="application/json")
     body = b"".join([header, *binary_parts])
-    return Response(body, "application/octet-stream", headers={HEADER_LENGTH_NAME: str(len(header))})
+    headers = {"Content-Type": "application/octet-stream", HEADER_LENGTH_NAME: str(len(header))}
+    return web.Response(body=body, headers=headers)
 
 
 def _is_binary_output(request: InferenceRequest, output: RequestedOutput) -> bool:

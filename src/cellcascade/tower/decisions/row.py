@@ -3,6 +3,8 @@
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
+import numpy as np
+
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import Floats
 from cellcascade.protocol.client import (
@@ -32,6 +34,7 @@ class DecisionRow:
     probabilities: Sequence[float] = ()
     """The tower's answer, until the hub's replaces it."""
     confidence: float = 0.0
+    action: int = 0
     is_delivered: bool = False
     protocol_version: int = PROTOCOL_VERSION
 
@@ -48,8 +51,12 @@ def deliver_decisions(rows: Sequence[DecisionRow], source: Source, reason: Fallb
 
 def deliver_hub_answers(rows: Sequence[DecisionRow], hub_probabilities: Floats, flags: int = 0) -> None:
     """Send the final records of `rows`, which share one model, as `ESCALATED`."""
-    for row, probabilities in zip(rows, hub_probabilities.tolist(), strict=True):
-        row.probabilities = probabilities
+    gate, decision_types = rows[0].model.gate, np.frombuffer(bytes([row.decision_type for row in rows]), np.uint8)
+    tower_probabilities = np.array([row.probabilities for row in rows], np.float32)
+    probabilities = gate.blend_probabilities(tower_probabilities, hub_probabilities, decision_types)
+    actions = gate.choose_actions(probabilities, decision_types)
+    for row, *answer in zip(rows, probabilities.tolist(), actions.tolist(), strict=True):
+        row.probabilities, row.action = answer
     deliver_decisions(rows, Source.ESCALATED, FallbackReason.NONE, flags)
 
 
@@ -78,7 +85,7 @@ def _write_records(model: ServedModel, *groups: tuple[Sequence[DecisionRow], Sou
                 if not is_final:
                     continue
                 reason, flags = FallbackReason.TIMEOUT if reason == FallbackReason.LINK_LATENCY else reason, 0
-            action, class_count = values.index(max(values)), class_counts[row.decision_type]
+            action, class_count = row.action, class_counts[row.decision_type]
             records.setdefault(row.sink, []).append(
                 pack(row.request_id, generation, row.confidence, 0, source, reason, action, class_count, flags, *values)
             )

@@ -10,8 +10,8 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import ArrayLike
 
-from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest
+from cellcascade.model.schema import MAX_FEATURE_MAGNITUDE
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import Floats, LabelledRows, Model
 from cellcascade.node.context import NodeContext
@@ -21,16 +21,15 @@ from cellcascade.protocol.client import (
     PROTOCOL_VERSION,
     ErrorCode,
     FallbackReason,
-    FrameKind,
-    FrameRun,
     Records,
     build_requests,
     get_decision_dtype,
-    get_outcome_dtype,
     get_request_struct,
 )
 from cellcascade.protocol.labelling import PendingCall, split_records
-from cellcascade.tower.api.client_listener import ClientConnection, ClientListener
+from cellcascade.tower.api.client_listener import ClientListener
+from cellcascade.tower.api.native_api import NativeApi
+from cellcascade.tower.decisions.model_health import ModelHealth
 from cellcascade.tower.decisions.poll_policy import PollPolicy
 from cellcascade.tower.decisions.row import DecisionRow, DecisionSink, deliver_errors, deliver_local_answers
 from cellcascade.tower.escalation.escalator import EscalationLink, Escalator
@@ -38,6 +37,7 @@ from cellcascade.tower.escalation.escalator import EscalationLink, Escalator
 MAX_QUEUED_ROWS = 8192
 _MAX_BATCH_ROWS = 128
 """Rows per model call. Between two calls, the event loop handles hub responses and deadlines."""
+_CONDITION_INTERVAL_S = 1.0
 
 
 class DecisionService:
@@ -51,6 +51,8 @@ class DecisionService:
     ) -> None:
         self.active: ServedModel | None = None
         """The generation for new requests. None while the tower is not ready."""
+        self._health: ModelHealth
+        """Of `active`."""
         self._context = context
         self._link = link
         self._on_outcomes = on_outcomes
@@ -58,7 +60,7 @@ class DecisionService:
         self._escalator = Escalator(context, link)
         self._poll_policy = PollPolicy(lambda: math.inf)
         self._listener = ClientListener(
-            context, socket_path, self._handle_frames, self._process_batch, self._poll_policy
+            context, socket_path, NativeApi(self).handle_frames, self._process_batch, self._poll_policy
         )
         self._queued_rows: list[DecisionRow] = []
         self._timer: asyncio.TimerHandle | None = None
@@ -67,9 +69,11 @@ class DecisionService:
         link.on_escalation_response = self._handle_response
 
     async def run(self) -> None:
+        monitor = asyncio.create_task(self._report_model_failures())
         try:
             await self._listener.run()
         finally:
+            monitor.cancel()
             if self._timer:
                 self._timer.cancel()
 
@@ -86,15 +90,25 @@ class DecisionService:
         served_model = await asyncio.to_thread(
             ServedModel, manifest.number, manifest.feature_count, manifest.gates, model, for_hub=False
         )
+        health = await asyncio.to_thread(ModelHealth, served_model)
 
         def activate_generation() -> None:
             if not self._is_draining:
-                self.active = served_model
+                self.active, self._health = served_model, health
             self._context.metrics.update(
                 generation=manifest.number, generation_decisions=0, generation_low_confidence=0
             )
 
         return activate_generation
+
+    def get_unready_reason(self, decision_type: int | None = None) -> str | None:
+        """Return why the tower cannot answer rows of `decision_type`, or of some type if that is None."""
+        if self.active is None:
+            return ErrorCode.NOT_READY.format_message(0)
+        if len(self._queued_rows) >= MAX_QUEUED_ROWS:
+            return ErrorCode.OVERLOADED.format_message(0)
+        failures = self._health.describe_failures(self._get_time_ns())
+        return next((text for key, text in failures.items() if decision_type in (None, key)), None)
 
     async def request_decisions(self, decision_types: ArrayLike, features: Floats, age_ns: int = 0) -> Records:
         """Return one decision record per row of `features`, in order, for a request that was issued `age_ns` ago.
@@ -116,42 +130,17 @@ class DecisionService:
 
         if len(features):
             requests = build_requests(call.request_ids, issued_ns, decision_types, features)
-            self._queue_requests(features.shape[1], requests.tobytes(), store_records, PROTOCOL_VERSION)
+            self.queue_requests(features.shape[1], requests.tobytes(), store_records, PROTOCOL_VERSION)
             self._schedule_timer()
             await finished.wait()
         return call.build_result(join_records, self._get_time_ns)
 
     def add_outcomes(self, rows: LabelledRows) -> None:
-        """Pass `rows` on for training, or raise InputError."""
-        if self.active is None:
-            raise InputError(ErrorCode.NOT_READY.format_message(0))
-        if rows.features.shape[1] != self.active.feature_count:
-            raise InputError(ErrorCode.WRONG_FEATURE_COUNT.format_message(self.active.feature_count))
-        self._on_outcomes(rows)
+        """Pass `rows`, which have the active generation's schema, on for training, or raise InputError."""
+        if len(rows):
+            self._on_outcomes(rows)
 
-    def _handle_frames(self, connection: ClientConnection, runs: list[FrameRun]) -> None:
-        for kind, width, payloads in runs:
-            if kind == FrameKind.REQUESTS:
-                _check_payload_size(payloads[0], get_request_struct(width).size)
-                self._queue_requests(width, b"".join(payloads), connection.write_decisions, connection.protocol_version)
-            elif kind == FrameKind.OUTCOMES:
-                for payload in payloads:
-                    code, message = self._accept_outcomes(width, payload)
-                    connection.write_frame(FrameKind.OUTCOME_STATUS, code, message.encode())
-            else:
-                raise InputError(f"frame has kind {kind}; expected REQUESTS or OUTCOMES")
-
-    def _accept_outcomes(self, feature_count: int, payload: bytes) -> tuple[ErrorCode, str]:
-        dtype = get_outcome_dtype(feature_count)
-        _check_payload_size(payload, dtype.itemsize)
-        records = np.frombuffer(payload, dtype)
-        try:
-            self.add_outcomes(LabelledRows(records["decision_type"], records["features"], records["label"]))
-        except InputError as error:
-            return ErrorCode.INVALID_OUTCOME if self.active else ErrorCode.NOT_READY, str(error)
-        return ErrorCode.NONE, ""
-
-    def _queue_requests(self, feature_count: int, payload: bytes, sink: DecisionSink, version: int) -> None:
+    def queue_requests(self, feature_count: int, payload: bytes, sink: DecisionSink, version: int) -> None:
         layout = get_request_struct(feature_count)
         model, queued_rows = self.active, self._queued_rows
         if model is None:
@@ -168,13 +157,24 @@ class DecisionService:
                     DecisionRow(sink, model, request_id, issued_ns, decision_type, features, protocol_version=version)
                 )
             return
-        request_ids = [request[0] for request in layout.iter_unpack(payload)]
-        for start in range(0, len(request_ids), MAX_QUEUED_ROWS):
-            self._reject_requests(sink, request_ids[start : start + MAX_QUEUED_ROWS], code)
+        self.reject_requests(sink, [request[0] for request in layout.iter_unpack(payload)], code)
 
-    def _reject_requests(self, sink: DecisionSink, request_ids: list[int], code: ErrorCode) -> None:
-        self._context.metrics[f"client_errors_total:{code.name.lower()}"] += len(request_ids)
-        deliver_errors(sink, request_ids, code, self.active.feature_count if self.active else 0)
+    def reject_requests(self, sink: DecisionSink, request_ids: list[int], code: ErrorCode) -> None:
+        self.count_errors(code, len(request_ids))
+        feature_count = self.active.feature_count if self.active else 0
+        for start in range(0, len(request_ids), MAX_QUEUED_ROWS):
+            deliver_errors(sink, request_ids[start : start + MAX_QUEUED_ROWS], code, feature_count)
+
+    def count_errors(self, code: ErrorCode, count: int = 1) -> None:
+        self._context.metrics[f"client_errors_total:{code.name.lower()}"] += count
+
+    async def _report_model_failures(self) -> None:
+        while True:
+            if self.active and (failures := self._health.describe_failures(self._get_time_ns())):
+                self._context.conditions["model_failing"] = "; ".join(failures.values())
+            else:
+                self._context.conditions.pop("model_failing", None)
+            await asyncio.sleep(_CONDITION_INTERVAL_S)
 
     def _process_batch(self) -> None:
         uncertain_rows = []
@@ -193,22 +193,33 @@ class DecisionService:
 
     def _decide_rows(self, model: ServedModel, rows: list[DecisionRow]) -> list[DecisionRow]:
         """Answer the confident rows, and return those that must be escalated."""
+        type_bytes = bytes([row.decision_type for row in rows])
+        if not model.class_counts.keys() >= set(type_bytes):
+            return self._reject_unknown_types(model, rows)
+        decision_types = np.frombuffer(type_bytes, np.uint8)
         features: Floats = np.ndarray(
             (len(rows), model.feature_count), np.float32, b"".join([row.features for row in rows])
         )
         start_ns = self._get_time_ns()
-        all_logits = model.compute_logits(features).tolist()
+        logits = model.compute_logits(features)
         self._poll_policy.record_model_call(self._get_time_ns() - start_ns)
+        with np.errstate(invalid="ignore"):
+            probabilities, confidences, is_low_confidence = model.gate.evaluate_tower(logits, decision_types, features)
+        actions = model.gate.choose_actions(probabilities, decision_types)
         confident_rows, uncertain_rows = [], []
-        for row, logits in zip(rows, all_logits, strict=True):
-            if row.decision_type not in model.class_counts:
-                self._reject_requests(row.sink, [row.request_id], ErrorCode.UNKNOWN_DECISION_TYPE)
-                continue
-            row.probabilities, row.confidence, is_low = model.gate.evaluate_tower_row(logits, row.decision_type)
+        for row, values, confidence, action, is_low in zip(
+            rows,
+            probabilities.tolist(),
+            confidences.tolist(),
+            actions.tolist(),
+            is_low_confidence.tolist(),
+            strict=True,
+        ):
+            row.probabilities, row.confidence, row.action = values, confidence, action
             if is_low:
                 uncertain_rows.append(row)
-            elif math.isnan(row.confidence):
-                self._reject_requests(row.sink, [row.request_id], ErrorCode.NON_FINITE)
+            elif math.isnan(confidence):
+                self._reject_failed_row(row)
             else:
                 confident_rows.append(row)
         self._deliver_local_answers(model, confident_rows, uncertain_rows)
@@ -216,9 +227,25 @@ class DecisionService:
         metrics["decisions_total"] += decision_count
         metrics["low_confidence_total"] += len(uncertain_rows)
         if model is self.active:
+            self._health.record_successes(row.decision_type for row in rows if not math.isnan(row.confidence))
             metrics["generation_decisions"] += decision_count
             metrics["generation_low_confidence"] += len(uncertain_rows)
         return uncertain_rows
+
+    def _reject_unknown_types(self, model: ServedModel, rows: list[DecisionRow]) -> list[DecisionRow]:
+        """Return `_decide_rows` of the remaining rows."""
+        known_rows = []
+        for row in rows:
+            if row.decision_type in model.class_counts:
+                known_rows.append(row)
+            else:
+                self.reject_requests(row.sink, [row.request_id], ErrorCode.UNKNOWN_DECISION_TYPE)
+        return self._decide_rows(model, known_rows) if known_rows else []
+
+    def _reject_failed_row(self, row: DecisionRow) -> None:
+        self.reject_requests(row.sink, [row.request_id], ErrorCode.NON_FINITE)
+        if row.model is self.active and np.abs(np.frombuffer(row.features, np.float32)).max() <= MAX_FEATURE_MAGNITUDE:
+            self._health.record_failure(row.decision_type, self._get_time_ns())
 
     def _deliver_local_answers(
         self, model: ServedModel, confident_rows: list[DecisionRow], uncertain_rows: list[DecisionRow]
@@ -256,8 +283,3 @@ class DecisionService:
             # uvloop rounds to milliseconds; without the addition, an early timer would spin until `timer_ns`.
             delay_s = (timer_ns - now_ns) / 1e9 + 0.001
             self._timer = asyncio.get_running_loop().call_later(max(delay_s, 0), self._handle_timer)
-
-
-def _check_payload_size(payload: bytes, record_bytes: int) -> None:
-    if len(payload) % record_bytes:
-        raise InputError(f"frame payload has {len(payload)} bytes; expected a multiple of {record_bytes}")

@@ -7,11 +7,13 @@ from operator import attrgetter
 from struct import iter_unpack
 from typing import NamedTuple, Protocol
 
+import numpy as np
+
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.node.context import NodeContext
 from cellcascade.protocol.client import ESCALATED_DEADLINE_NS, FallbackReason, Source
 from cellcascade.protocol.escalation import FORMAT_VERSION, REQUEST_HEADER, RESPONSE_HEADER
-from cellcascade.tower.decisions.row import DecisionRow, deliver_decisions
+from cellcascade.tower.decisions.row import DecisionRow, deliver_decisions, deliver_hub_answers
 from cellcascade.tower.escalation.hedge_policy import HedgePolicy
 from cellcascade.tower.escalation.worker_selector import HubWorker, WorkerSelector
 
@@ -266,13 +268,13 @@ class Escalator:
         width = rows[0].model.gate.class_count
         if len(body) % (4 * width):
             return
-        answered_rows = []
+        answered_rows, answers = [], []
         for row, probabilities in zip(rows, iter_unpack(f"<{width}f", body), strict=False):
             if not row.is_delivered and math.isfinite(sum(probabilities)):
-                row.probabilities = probabilities
+                answers.append(probabilities)
                 answered_rows.append(row)
         if answered_rows:
-            deliver_decisions(answered_rows, Source.ESCALATED, FallbackReason.NONE)
+            deliver_hub_answers(answered_rows, np.array(answers, np.float32))
             self._context.metrics["escalated_total"] += len(answered_rows)
 
     def _expire_rows(self, batch: _Batch, now_ns: int) -> None:

@@ -1,0 +1,149 @@
+"""Maps the inputs and classes of a client to those of a generation, whose schema may be older or newer."""
+
+import math
+from collections.abc import Mapping
+from functools import cached_property
+from typing import Annotated, Any
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from cellcascade.errors import InputError
+from cellcascade.model.schema import IMPLICIT_INPUT_NAME, InputSpec, Schema
+from cellcascade.model.spec import DecisionType, Floats, LabelledRows
+
+Inputs = Mapping[str, NDArray[Any]]
+"""Arrays by input name. Their first axis is the row."""
+
+
+class ClientSchema(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True, dict=True):
+    """What a client's records contain. The default describes those of protocol version 1."""
+
+    inputs: tuple[InputSpec, ...] = ()
+    """If empty, a record has one unnamed float32 input."""
+    class_names: Annotated[tuple[str, ...], msgspec.Meta(max_length=256)] = ()
+    """What the label of an outcome indexes. If empty, it indexes the generation's classes."""
+    ignore_unknown: bool = False
+    """Discard the inputs, trailing values and outcomes of classes that the generation lacks, instead of failing."""
+
+    def __post_init__(self) -> None:
+        if self.inputs:
+            Schema(self.inputs, ())  # Checks the names and the size.
+
+    @cached_property
+    def values_dtype(self) -> np.dtype[np.void]:
+        return np.dtype([(item.name, item.dtype, item.shape) for item in self.inputs]).newbyteorder("<")
+
+    def pack_inputs(self, inputs: Inputs) -> Floats:
+        """Return the `features` field of the records that carry `inputs`: their bytes, viewed as float32."""
+        values = np.empty(count_rows(inputs), self.values_dtype)
+        with np.errstate(over="ignore"):  # The tower rejects the resulting infinity.
+            for name, array in inputs.items():
+                values[name] = array
+        return values.view("<f4").reshape(len(values), values.itemsize // 4)
+
+    def unpack_inputs(self, features: Floats) -> Inputs:
+        if not self.inputs:
+            return {IMPLICIT_INPUT_NAME: features}
+        if features.shape[1] != (width := self.values_dtype.itemsize // 4):
+            raise InputError(f"frame has width {features.shape[1]}; the declared inputs need {width}")
+        values = np.frombuffer(features.tobytes(), self.values_dtype)
+        return {item.name: values[item.name] for item in self.inputs}
+
+    def assemble_rows(self, schema: Schema, inputs: Inputs) -> Floats:
+        """Return the rows of `schema` that hold `inputs` and the defaults of the other values, or raise InputError."""
+        rows = np.empty((count_rows(inputs), schema.column_count), np.float32)
+        rows[:] = schema.default_row
+        inputs = _split_unnamed_input(schema, inputs, self.ignore_unknown)
+        if not self.ignore_unknown and (unknown := inputs.keys() - schema.column_slices.keys()):
+            raise InputError(f"unknown input {min(unknown)[:128]!r}; expected {list(schema.column_slices)[:16]}")
+        for item in schema.inputs:
+            columns = schema.column_slices[item.name]
+            stop = columns.start
+            if item.name in inputs:
+                values = item.pack_values(_flatten_values(item, inputs[item.name], self.ignore_unknown))
+                stop += values.shape[1]
+                rows[:, columns.start : stop] = values
+            if stop < columns.stop and math.isnan(schema.default_row[stop]):
+                raise _build_shape_error(item, inputs.get(item.name))
+        return rows
+
+    def assemble_outcomes(
+        self, schema: Schema, decision_types: NDArray[np.uint8], inputs: Inputs, labels: NDArray[np.uint8]
+    ) -> LabelledRows:
+        features = self.assemble_rows(schema, inputs)
+        if len(labels) != len(features):
+            raise InputError(f"labels has {len(labels)} values; expected {len(features)}")
+        if not self.class_names and not self.ignore_unknown:
+            return LabelledRows(decision_types, features, labels)
+        pairs = list(zip(decision_types.tolist(), labels.tolist(), strict=True))
+        indices_by_pair = {pair: self._find_class_index(schema, *pair) for pair in set(pairs)}
+        indices = np.array([indices_by_pair[pair] for pair in pairs])
+        is_known = indices >= 0
+        return LabelledRows(decision_types[is_known], features[is_known], indices[is_known].astype(np.uint8))
+
+    def _find_class_index(self, schema: Schema, decision_type: int, label: int) -> int:
+        """Return -1 for a class that is ignored."""
+        names = map_class_names(schema).get(decision_type, ())
+        if not self.class_names:
+            return label if label < len(names) else -1
+        if label >= len(self.class_names):
+            raise InputError(f"an outcome has label {label}; the client declared {len(self.class_names)} class_names")
+        if (name := self.class_names[label]) not in names and not self.ignore_unknown:
+            raise InputError(f"unknown class {name[:128]!r}; decision type {decision_type} has {list(names)}")
+        return names.index(name) if name in names else -1
+
+
+class SchemaAnnouncement(msgspec.Struct, frozen=True):
+    """Tells a client the schema of `generation`, and of later generations up to the next announcement."""
+
+    generation: int
+    schema: Schema
+
+
+def map_class_names(schema: Schema) -> dict[int, tuple[str, ...]]:
+    """Return the class names by decision type."""
+    return {DecisionType[output.name.upper()]: output.class_names for output in schema.outputs}
+
+
+def count_rows(inputs: Inputs) -> int:
+    row_counts = {len(array) for array in inputs.values()}
+    if len(row_counts) != 1:
+        raise InputError(f"the inputs have {sorted(row_counts)} rows; expected one row count")
+    return row_counts.pop()
+
+
+def _split_unnamed_input(schema: Schema, inputs: Inputs, ignore_surplus: bool) -> Inputs:
+    """A matrix named `features` that comes alone holds the values of the leading float32 inputs, in order."""
+    features = inputs.get(IMPLICIT_INPUT_NAME)
+    if features is None or features.ndim != 2 or len(inputs) > 1:
+        return inputs
+    parts: dict[str, NDArray[Any]] = {}
+    start = 0
+    for item in schema.inputs:
+        if item.dtype != "float32" or (parts and start >= features.shape[1]):
+            break
+        parts[item.name] = features[:, start : start + item.value_count]
+        start += item.value_count
+    if not parts or schema.column_slices.get(IMPLICIT_INPUT_NAME, slice(0, 0)).start:
+        return inputs
+    if start < features.shape[1] and not ignore_surplus:
+        raise InputError(f"a row has {features.shape[1]} values; expected {start} features, or ignore_unknown")
+    return parts
+
+
+def _flatten_values(item: InputSpec, array: NDArray[Any], ignore_surplus: bool) -> NDArray[Any]:
+    """Only a flat row may be shorter or longer than `item`, because other values would change their positions."""
+    values = array.reshape(len(array), math.prod(array.shape[1:]))
+    is_too_long = values.shape[1] > item.value_count and not ignore_surplus
+    if is_too_long or (array.ndim > 2 and array.shape[1:] != item.shape):
+        raise _build_shape_error(item, array)
+    return values[:, : item.value_count]
+
+
+def _build_shape_error(item: InputSpec, array: NDArray[Any] | None) -> InputError:
+    actual = "is missing" if array is None else f"has shape {list(array.shape)}"
+    expected = ", ".join(["N", *map(str, item.shape)])
+    optional = f", of which the last {len(item.defaults)} are optional" if item.defaults else ""
+    return InputError(f"input {item.name!r} {actual}; expected [{expected}]: {item.value_count} features{optional}")

@@ -1,0 +1,131 @@
+"""A node's plain HTTP port: `/metrics`, and the routes of its role."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Awaitable, Callable, Iterable
+from http import HTTPStatus
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from cellcascade.errors import InputError
+from cellcascade.node.context import NodeContext
+from cellcascade.telemetry.metrics import CONTENT_TYPE, Sample, format_samples, list_node_samples
+
+MAX_REQUEST_BYTES = 1 << 20
+MAX_CONNECTION_COUNT = 1024
+"""A further connection replaces the one that has been idle the longest."""
+IDLE_TIMEOUT_S = 120.0
+BIND_RETRY_INTERVAL_S = 10.0
+_SHUTDOWN_TIMEOUT_S = 0.1
+_DISABLED_LOGGER = logging.Logger(__name__, logging.CRITICAL)
+"""aiohttp would log a traceback for each malformed request."""
+
+
+class HttpError(Exception):
+    def __init__(self, status: HTTPStatus, message: str) -> None:
+        super().__init__(message)
+        self.status = status
+
+
+def build_json_response(value: object, status: int = HTTPStatus.OK) -> web.Response:
+    return web.Response(body=msgspec.json.encode(value), status=status, content_type="application/json")
+
+
+class HttpEndpoints:
+    """Serves on the node's `http_host` and `http_port`. A handler's InputError becomes status 400."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        routes: Iterable[web.RouteDef] = (),
+        list_extra_samples: Callable[[], Awaitable[list[Sample]]] | None = None,
+    ) -> None:
+        self._context = context
+        self._routes = [*routes, web.get("/metrics", self._export_metrics)]
+        self._list_extra_samples = list_extra_samples
+        self._last_active_s: dict[web.RequestHandler, float] = {}
+
+    async def run(self) -> None:
+        """Serve until cancelled. A port that is in use is retried, because it must not stop the node's other work."""
+        node = self._context.fleet.get_node(self._context.node_id)
+        while node.http_port:
+            try:
+                await self._serve_port(node.http_host, node.http_port)
+            except OSError as error:
+                self._context.log.emit_event("http_listen_failed", "error", error=str(error))
+                self._context.conditions["http_listen_failed"] = str(error)
+            await asyncio.sleep(BIND_RETRY_INTERVAL_S)
+        await asyncio.Future()
+
+    async def _serve_port(self, host: str, port: int) -> None:
+        @web.middleware
+        async def handle_request(request: web.Request, handler: Handler) -> web.StreamResponse:
+            self._last_active_s[request.protocol] = loop.time()
+            return await self._call_handler(request, handler)
+
+        def accept_connection() -> web.RequestHandler:
+            assert runner.server is not None
+            if len(self._last_active_s) >= MAX_CONNECTION_COUNT:
+                self._close_idle_connections(loop.time())
+            self._last_active_s[connection := runner.server()] = loop.time()
+            return connection
+
+        loop = asyncio.get_running_loop()
+        application = web.Application(middlewares=[handle_request], client_max_size=MAX_REQUEST_BYTES)
+        application.add_routes(self._routes)
+        runner = web.AppRunner(
+            application, access_log=None, logger=_DISABLED_LOGGER, shutdown_timeout=_SHUTDOWN_TIMEOUT_S
+        )
+        await runner.setup()
+        try:
+            server = await loop.create_server(accept_connection, host, port, backlog=MAX_CONNECTION_COUNT)
+            self._context.conditions.pop("http_listen_failed", None)
+            with contextlib.closing(server):
+                while True:
+                    await asyncio.sleep(IDLE_TIMEOUT_S / 8)
+                    self._close_idle_connections(loop.time())
+        finally:
+            await runner.cleanup()
+
+    def _close_idle_connections(self, now_s: float) -> None:
+        """Close the connections that have timed out, and leave room for one more."""
+        for connection, active_s in list(self._last_active_s.items()):
+            is_closed = connection.transport is None and active_s < now_s  # A new connection has no transport yet.
+            if is_closed or active_s < now_s - IDLE_TIMEOUT_S:
+                self._close_connection(connection)
+        if len(self._last_active_s) >= MAX_CONNECTION_COUNT:
+            self._close_connection(min(self._last_active_s, key=self._last_active_s.__getitem__))
+
+    def _close_connection(self, connection: web.RequestHandler) -> None:
+        del self._last_active_s[connection]
+        if connection.transport is not None:
+            connection.transport.abort()
+
+    async def _call_handler(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        status: int
+        try:
+            if request.method not in ("GET", "HEAD") and "Origin" in request.headers:
+                raise HttpError(HTTPStatus.FORBIDDEN, f"a web page may not send {request.method} requests")
+            return await handler(request)
+        except (InputError, web.RequestPayloadError, ConnectionError) as error:
+            status, message = HTTPStatus.BAD_REQUEST, str(error)
+        except HttpError as error:
+            status, message = error.status, str(error)
+        except web.HTTPRequestEntityTooLarge as error:
+            status, message = error.status, f"the request exceeds {MAX_REQUEST_BYTES} bytes"
+        except web.HTTPException as error:
+            status, message = error.status, f"no endpoint for {request.method} {request.raw_path[:200]!a}"
+        except Exception as error:
+            self._context.log.emit_event("http_handler_failed", "error", error=repr(error))
+            status, message = HTTPStatus.INTERNAL_SERVER_ERROR, "the handler failed; see the node's log"
+        return build_json_response({"error": message}, status)
+
+    async def _export_metrics(self, request: web.Request) -> web.Response:
+        samples = list_node_samples(self._context)
+        if self._list_extra_samples:
+            samples += await self._list_extra_samples()
+        prefix = f"cellcascade_{self._context.fleet.get_role(self._context.node_id)}_"
+        return web.Response(body=format_samples(prefix, samples), headers={"Content-Type": CONTENT_TYPE})

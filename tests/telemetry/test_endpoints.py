@@ -1,0 +1,111 @@
+import asyncio
+import contextlib
+import gzip
+import re
+import socket
+
+import pytest
+from aiohttp import web
+from prometheus_client.parser import text_string_to_metric_families
+
+from cellcascade.telemetry import endpoints
+from cellcascade.telemetry.endpoints import MAX_REQUEST_BYTES, HttpEndpoints
+from tests.telemetry.support import (
+    build_fleet,
+    create_context,
+    find_free_port,
+    is_listening,
+    run_components,
+    run_listener,
+)
+from tests.waiting import wait_until
+
+HEAD = b"POST /echo HTTP/1.1\r\nHost: tower\r\nConnection: close\r\n"
+ECHO_REQUEST = HEAD + b"Content-Length: 5\r\n\r\nfirst"
+COMPRESSED = gzip.compress(bytes(2 * MAX_REQUEST_BYTES))
+
+
+async def echo_body(request):
+    return web.Response(body=await request.read())
+
+
+@pytest.fixture
+async def port():
+    port = find_free_port()
+    context = create_context(build_fleet(http_port=port), "tower-0-0")
+    context.metrics.update({"generation": 3, "fallbacks_total:timeout": 2, 'fallbacks_total:a"\\\n': 1})
+    context.conditions["disk_full"] = "no space"
+    async with run_listener(HttpEndpoints(context, [web.post("/echo", echo_body)]), port):
+        yield port
+
+
+async def exchange_bytes(port, data):
+    reader, writer = await asyncio.open_connection("127.0.0.1", port)
+    with contextlib.closing(writer):
+        writer.write(data)
+        head = await reader.readuntil(b"\r\n\r\n")
+        return head + await reader.readexactly(int(re.search(rb"Content-Length: (\d+)", head)[1]))
+
+
+async def test_offer_to_upgrade_to_http2_is_ignored(port):
+    request = ECHO_REQUEST.replace(b"close", b"Upgrade\r\nUpgrade: h2c")
+    assert (await exchange_bytes(port, request)).endswith(b"\r\n\r\nfirst")
+
+
+async def test_idle_connections_do_not_lock_out_clients(port, monkeypatch):
+    monkeypatch.setattr(endpoints, "MAX_CONNECTION_COUNT", 4)
+    connections = [await asyncio.open_connection("127.0.0.1", port) for _ in range(10)]
+    assert (await exchange_bytes(port, ECHO_REQUEST)).endswith(b"first")
+    assert await asyncio.wait_for(connections[0][0].read(), 20) == b""
+    for _, writer in connections:
+        writer.close()
+
+
+@pytest.mark.parametrize(
+    ("data", "status"),
+    [
+        (b"\x16\x03\x01", 400),
+        (HEAD + b"Origin: http://localhost\r\n\r\n", 403),
+        (b"GET /%ff%00 HTTP/1.1\r\nHost: tower\r\n\r\n", 404),
+        (HEAD + b"Content-Length: 99999999\r\n\r\n" + bytes(2 * MAX_REQUEST_BYTES), 413),
+        (HEAD + b"Content-Encoding: gzip\r\nContent-Length: %d\r\n\r\n%s" % (len(COMPRESSED), COMPRESSED), 413),
+        (HEAD + b"Content-Encoding: gzip\r\nContent-Length: 5\r\n\r\nfirst", 400),
+        (HEAD + b"Name: " + b"a" * 20_000, 400),
+    ],
+    ids=["tls", "origin", "path", "body", "expanded_body", "corrupt_body", "header"],
+)
+async def test_invalid_request_gets_an_error_and_the_listener_continues(port, data, status):
+    assert (await exchange_bytes(port, data)).split()[1] == b"%d" % status
+    assert (await exchange_bytes(port, ECHO_REQUEST)).endswith(b"first")
+
+
+async def test_incomplete_request_is_closed_after_the_idle_timeout(port, monkeypatch):
+    monkeypatch.setattr(endpoints, "IDLE_TIMEOUT_S", 0.05)
+    reader, writer = await asyncio.open_connection("127.0.0.1", port)
+    with contextlib.closing(writer), contextlib.suppress(ConnectionResetError):
+        writer.write(ECHO_REQUEST[:-1])
+        assert await asyncio.wait_for(reader.read(), 20) == b""
+
+
+async def test_port_in_use_is_logged_and_retried(monkeypatch):
+    monkeypatch.setattr(endpoints, "BIND_RETRY_INTERVAL_S", 0.01)
+    events, other_server = [], socket.create_server(("127.0.0.1", 0))
+    port = other_server.getsockname()[1]
+    async with run_components(HttpEndpoints(create_context(build_fleet(http_port=port), "core-a", events.append))):
+        await wait_until(lambda: events)
+        other_server.close()
+        await wait_until(lambda: is_listening(port))
+    assert events[0]["event"] == "http_listen_failed"
+
+
+async def test_prometheus_parser_reads_the_metrics(port):
+    body = (await exchange_bytes(port, b"GET /metrics HTTP/1.0\r\n\r\n")).partition(b"\r\n\r\n")[2]
+    samples = [
+        (family.type, *sample[:3])
+        for family in text_string_to_metric_families(body.decode())
+        for sample in family.samples
+    ]
+    assert ("gauge", "cellcascade_tower_generation", {}, 3) in samples
+    assert ("counter", "cellcascade_tower_fallbacks_total", {"reason": "timeout"}, 2) in samples
+    assert ("counter", "cellcascade_tower_fallbacks_total", {"reason": 'a"\\\n'}, 1) in samples
+    assert ("gauge", "cellcascade_tower_condition", {"condition": "disk_full"}, 1) in samples

@@ -2,20 +2,31 @@
 
 from cellcascade.delta.codec import encode_update, parse_update
 from cellcascade.delta.records import DeltaContent
+from cellcascade.delta.sample import (
+    MAX_SAMPLE_BYTES,
+    UNKNOWN_ORIGIN,
+    Sample,
+    SampleOrigin,
+    decode_sample,
+    encode_sample,
+)
 from cellcascade.errors import InputError
-from cellcascade.model.format.rows import check_rows, compute_encoded_rows_bytes, decode_rows, encode_rows, select_rows
+from cellcascade.model.format.rows import check_rows
+from cellcascade.model.schema import Schema
 from cellcascade.model.spec import Floats, LabelledRows, ModelSpec
-
-MAX_SAMPLE_BYTES = 256 << 10
 
 
 def build_delta_content(
-    base_generation: int, lineage: int, update: Floats, row_count: int, sample: LabelledRows
+    base_generation: int,
+    lineage: int,
+    update: Floats,
+    row_count: int,
+    sample_rows: LabelledRows,
+    origin: SampleOrigin = UNKNOWN_ORIGIN,
+    schema: Schema | None = None,
 ) -> DeltaContent:
-    """Compress `update`, and attach the leading rows of `sample` that fit in MAX_SAMPLE_BYTES."""
-    max_rows = MAX_SAMPLE_BYTES // compute_encoded_rows_bytes(1, sample.features.shape[1])
-    encoded_sample = encode_rows(select_rows(sample, slice(max_rows)))
-    return DeltaContent(base_generation, lineage, row_count, encode_update(update), encoded_sample)
+    sample = encode_sample(Sample(origin, sample_rows), schema)
+    return DeltaContent(base_generation, lineage, row_count, encode_update(update), sample)
 
 
 def validate_delta(content: DeltaContent, spec: ModelSpec) -> None:
@@ -25,4 +36,4 @@ def validate_delta(content: DeltaContent, spec: ModelSpec) -> None:
     if len(content.sample) > MAX_SAMPLE_BYTES:
         raise InputError(f"sample has {len(content.sample)} bytes; the limit is {MAX_SAMPLE_BYTES}")
     parse_update(content.update, spec.parameter_count)
-    check_rows(decode_rows(content.sample), spec)
+    check_rows(decode_sample(content.sample).rows, spec)

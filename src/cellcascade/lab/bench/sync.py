@@ -22,13 +22,15 @@ from cellcascade.delta.merge import BatchBuilder, BatchSum
 from cellcascade.delta.patch import apply_patch
 from cellcascade.delta.records import Delta, DeltaId
 from cellcascade.lab.bench.reference_codecs import Codec, compress_low_rank, compress_signs, compress_top_k
-from cellcascade.model.format.rows import allocate_rows, concatenate_rows, select_rows, split_rows
+from cellcascade.model.format.rows import allocate_rows, concatenate_rows, select_rows
 from cellcascade.model.format.tensors import get_trainable_vector, replace_trainable_vector
 from cellcascade.model.serving.heads import HeadSoftmax, compute_row_losses
-from cellcascade.model.serving.mlp import create_mlp, train_mlp
+from cellcascade.model.serving.mlp import create_mlp
 from cellcascade.model.serving.runtime import compute_all_logits
 from cellcascade.model.spec import Floats, LabelledRows, Model
-from cellcascade.model.training.pair import fit_mlp
+from cellcascade.model.training.evaluation import mark_held_out_rows
+from cellcascade.model.training.fitting import fit_mlp
+from cellcascade.model.training.mlp import train_mlp
 from cellcascade.model.training.update import compute_update, draw_batches, run_to_completion
 
 REPORTED_GENERATIONS = (1, 4, 12)
@@ -121,9 +123,9 @@ def _create_task(workload: Workload, drift: float, tower_count: int, seed: int) 
     tower_rows, test_rows = [], []
     for tower_index in range(tower_count):
         rows = workload.draw_evaluation_rows(_ROWS_PER_DELTA * (REPORTED_GENERATIONS[-1] + 3), seed, tower_index, drift)
-        training_part, test_part = split_rows(rows, _TEST_ROW_INTERVAL)
-        tower_rows.append(training_part)
-        test_rows.append(test_part)
+        is_held_out = mark_held_out_rows(rows, _TEST_ROW_INTERVAL)
+        tower_rows.append(select_rows(rows, ~is_held_out))
+        test_rows.append(select_rows(rows, is_held_out))
     return _Task(model, tower_rows, concatenate_rows(test_rows))
 
 

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from onnx import TensorProto, helper
 
 from cellcascade.model.onnx.graph import FEATURES_NAME, LOGITS_NAME, describe_matrix
-from cellcascade.model.serving.mlp import LookupTables, list_layers
+from cellcascade.model.serving.mlp import INPUT_OFFSET_NAME, INPUT_SCALE_NAME, LookupTables, list_layers
 from cellcascade.model.spec import Floats, Model
 from cellcascade.pacing import iterate_paced
 
@@ -57,10 +57,14 @@ def build_mlp_graph(
 ) -> tuple[onnx.ModelProto, dict[str, NDArray[Any]]]:
     """Return the graph of `model` and the tensors that it refers to."""
     builder, layers = GraphBuilder(), list_layers(model.tensors)
+    values = FEATURES_NAME
+    for operator, name in (("Sub", INPUT_OFFSET_NAME), ("Mul", INPUT_SCALE_NAME)):
+        if name in model.tensors:
+            values = builder.add_node(operator, values, builder.add_tensor(name, model.tensors[name]))
     if for_large_batches and not quantized_layers and _has_fast_convolutions(layers):
-        values = _add_convolutions(builder, layers)
+        values = _add_convolutions(builder, values, layers)
     else:
-        values = _add_matrix_products(builder, layers, quantized_layers)
+        values = _add_matrix_products(builder, values, layers, quantized_layers)
     lookup = LookupTables(model.tensors, model.spec.feature_count)
     if lookup.tables:
         is_positive = builder.add_node("Greater", FEATURES_NAME, np.zeros((), np.float32))
@@ -73,8 +77,7 @@ def build_mlp_graph(
     return builder.build_graph("mlp", model.spec.feature_count, model.spec.logit_count), builder.tensors
 
 
-def _add_matrix_products(builder: GraphBuilder, layers: _Layers, quantized_layers: Collection[int]) -> str:
-    values = FEATURES_NAME
+def _add_matrix_products(builder: GraphBuilder, values: str, layers: _Layers, quantized_layers: Collection[int]) -> str:
     for index, (weight, bias) in enumerate(layers):
         if index > 0:
             values = builder.add_node("Relu", values)
@@ -97,12 +100,12 @@ def _has_fast_convolutions(layers: _Layers) -> bool:
     )
 
 
-def _add_convolutions(builder: GraphBuilder, layers: _Layers) -> str:
+def _add_convolutions(builder: GraphBuilder, values: str, layers: _Layers) -> str:
     """Treat rows as pixels and `layers` as 1 by 1 convolutions, whose kernel includes the bias and the ReLU.
 
     Compared with Gemm, 256 rows take about 5% less time, and one row takes 2 µs more (journal/hub-datagram-cost.md).
     """
-    pixels = builder.add_node("Unsqueeze", FEATURES_NAME, np.array([0, 1], np.int64))
+    pixels = builder.add_node("Unsqueeze", values, np.array([0, 1], np.int64))
     values = builder.add_node("Transpose", pixels, perm=[0, 3, 1, 2])
     for index, (weight, bias) in enumerate(layers):
         if index > 0:

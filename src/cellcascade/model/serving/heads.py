@@ -22,7 +22,7 @@ class HeadSoftmax:
         start = 0
         for head in heads:
             stop = start + head.class_count
-            scale = 1.0 if temperatures is None else 1 / temperatures[head.decision_type]
+            scale = 1 / (temperatures or {}).get(head.decision_type, 1.0)
             self._columns[: head.class_count, head.decision_type] = range(start, stop)
             self._padding[: head.class_count, head.decision_type] = 0
             self._scales[head.decision_type] = scale

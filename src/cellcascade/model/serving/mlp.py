@@ -7,21 +7,20 @@ a model the size of a production model without its arithmetic cost.
 
 import itertools
 import math
-from collections.abc import Generator, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
 
 from cellcascade.model.format.tensors import build_model
-from cellcascade.model.serving.heads import HeadSoftmax
-from cellcascade.model.spec import Floats, Head, LabelledRows, Model
+from cellcascade.model.spec import Floats, Head, Model
 
 TABLE_PREFIX = "table"
+INPUT_OFFSET_NAME, INPUT_SCALE_NAME = "input.offset", "input.scale"
+"""Optional frozen tensors. With them, the first layer reads `(features - offset) * scale`."""
 
 _MAX_TABLE_TENSOR_BYTES = 256 << 20
 _TABLE_MAGNITUDE = 0.01
-_MAX_RATE_TIMES_CURVATURE = 4.0  # The stability limit of a softmax layer.
-_SLICE_WEIGHT_COUNT = 1 << 18
 _MAX_TILED_ROWS = 32
 
 
@@ -76,6 +75,10 @@ class MlpRuntime:
     def __init__(self, model: Model) -> None:
         self._feature_count = model.spec.feature_count
         self._layers = list_layers(model.tensors)
+        self._offset = model.tensors.get(INPUT_OFFSET_NAME)
+        if self._offset is not None:  # Moving the offset into the bias too would amplify rounding errors.
+            weight, bias = self._layers[0]
+            self._layers[0] = weight * model.tensors[INPUT_SCALE_NAME][:, np.newaxis], bias
         tiled_layers = [(weight, np.tile(bias, (_MAX_TILED_ROWS, 1))) for weight, bias in self._layers]
         self._layers_by_row_count = {
             row_count: [(weight, biases[:row_count]) for weight, biases in tiled_layers]
@@ -87,6 +90,8 @@ class MlpRuntime:
 
     def compute_logits(self, rows: Floats) -> Floats:
         features = values = rows[:, : self._feature_count]
+        if self._offset is not None:
+            values = values - self._offset
         layers = self._layers_by_row_count.get(len(rows), self._layers)
         for weight, bias in layers[:-1]:
             values = values.dot(weight)
@@ -97,58 +102,3 @@ class MlpRuntime:
         logits += bias
         self._lookup.add_offsets(logits, features)
         return logits
-
-
-def train_mlp(
-    model: Model, parameters: dict[str, Floats], batches: Iterable[LabelledRows], learning_rate: float
-) -> Iterator[None]:
-    """The Trainer of the built-in model: stochastic gradient descent on every layer."""
-    tensors = model.tensors | parameters
-    layers = list_layers(tensors)
-    lookup = LookupTables(tensors, model.spec.feature_count)
-    softmax = HeadSoftmax(model.spec.heads)
-    for batch in batches:
-        inputs = [batch.features[:, : model.spec.feature_count]]
-        for weight, bias in layers[:-1]:
-            product = yield from _multiply_in_slices(inputs[-1], weight)
-            inputs.append(np.maximum(product + bias, 0))
-        logits = inputs[-1] @ layers[-1][0] + layers[-1][1]
-        lookup.add_offsets(logits, inputs[0])
-        gradient = softmax.compute_logit_gradient(logits, batch)
-        for name, table in lookup.tables.items():
-            if name in parameters:
-                np.subtract.at(table, lookup.compute_hashes(inputs[0]) % len(table), learning_rate * gradient)
-        for index in reversed(range(len(layers))):
-            weight, bias = layers[index]
-            output_gradient = gradient
-            if index > 0:
-                gradient = (yield from _multiply_in_slices(output_gradient, weight.T)) * (inputs[index] > 0)
-            yield from update_layer(weight, bias, inputs[index], output_gradient, learning_rate)
-
-
-def update_layer(
-    weight: Floats, bias: Floats, inputs: Floats, output_gradient: Floats, learning_rate: float
-) -> Iterator[None]:
-    """Take one gradient step in place, in slices, so that no temporary is as large as `weight`.
-
-    The curvature of the loss grows with the largest eigenvalue of the Gram matrix of `inputs`, which the Frobenius
-    norm bounds. Limiting the rate by it keeps wide layers and features that are not normalized stable. A read-only
-    `bias` is not updated.
-    """
-    curvature = float(np.linalg.norm((inputs @ inputs.T).astype(np.float64))) / len(inputs)
-    step = output_gradient * np.float32(min(learning_rate, _MAX_RATE_TIMES_CURVATURE / (1 + curvature)))
-    if bias.flags.writeable:
-        bias -= step.sum(axis=0)
-    slice_rows = max(1, _SLICE_WEIGHT_COUNT // weight.shape[1])
-    for start in range(0, len(weight), slice_rows):
-        weight[start : start + slice_rows] -= inputs[:, start : start + slice_rows].T @ step
-        yield
-
-
-def _multiply_in_slices(values: Floats, weight: Floats) -> Generator[None, None, Floats]:
-    product = np.empty((len(values), weight.shape[1]), np.float32)
-    slice_columns = max(1, _SLICE_WEIGHT_COUNT // len(weight))
-    for start in range(0, weight.shape[1], slice_columns):
-        product[:, start : start + slice_columns] = values @ weight[:, start : start + slice_columns]
-        yield
-    return product

@@ -1,45 +1,144 @@
-"""Fits a model pair's temperatures and thresholds to labelled rows."""
+"""Fits a model pair's gates to labelled rows (journal/learned-gate.md)."""
+
+from collections.abc import Sequence
 
 import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from cellcascade.model.format.rows import select_rows
+from cellcascade.model.serving.gate import ConfidenceGate
 from cellcascade.model.serving.heads import HeadSoftmax, compute_row_losses
 from cellcascade.model.serving.runtime import compute_all_logits
 from cellcascade.model.spec import Floats, Gate, LabelledRows, Model
+from cellcascade.model.training.evaluation import compare_losses
+from cellcascade.model.training.mlp import compute_input_scaling
 
 MIN_CALIBRATION_ROWS = 400
 """For each decision type. With 400 rows, a 5% escalation share has a standard error of 1.1 points."""
+HUB_WEIGHTS = (1 / 32, 1 / 8, 1 / 4, 1 / 2, 3 / 4, 7 / 8, 1.0)
+"""At the lowest, no hub model can add more than 0.0016 to the log loss while 5% of the rows escalate."""
 
-_TEMPERATURES: list[float] = np.geomspace(0.25, 8, 41).tolist()
+_TEMPERATURES: list[float] = np.geomspace(0.25, 8, 81).tolist()
+_MIN_BLEND_ROWS = 128
+_MAX_SCORER_FEATURE_COUNT = 256  # The scorer is part of every manifest.
+_MIN_SCORER_GAIN_RATIO = 1.1
+_SCORER_RIDGE = 30.0
+_SCORER_ITERATION_COUNT = 10
 
 
-def calibrate_gates(tower: Model, hub: Model, rows: LabelledRows, escalation_share: float) -> tuple[Gate, ...]:
-    """Return gates that minimize log loss and escalate `escalation_share` of each decision type's rows.
+def calibrate_gates(
+    tower: Model,
+    hub: Model,
+    rows: LabelledRows,
+    escalation_share: float,
+    weights: Floats | None = None,
+    previous_gates: Sequence[Gate] = (),
+) -> tuple[Gate, ...]:
+    """Return gates that minimize log loss and escalate `escalation_share` of each decision type's weighted rows.
 
-    A decision type without rows gets a gate that never escalates.
+    With fewer than MIN_CALIBRATION_ROWS rows, only the hub weight of a previous gate changes. A decision type with
+    neither rows nor a previous gate never escalates.
     """
-    softmax = HeadSoftmax(tower.spec.heads)
     tower_logits = compute_all_logits(tower, rows.features)
     hub_logits = compute_all_logits(hub, rows.features, for_hub=True)
     is_finite = np.isfinite(tower_logits).all(axis=1) & np.isfinite(hub_logits).all(axis=1)
+    weights = np.ones(len(rows), np.float32) if weights is None else weights
     gates = []
-    for head in tower.spec.heads:
-        mask = is_finite & (rows.decision_types == head.decision_type)
-        if not mask.any():
-            gates.append(Gate(head.decision_type, threshold=0.0, tower_temperature=1.0, hub_temperature=1.0))
-            continue
-        head_rows = select_rows(rows, mask)
-        tower_temperature = _fit_temperature(softmax, tower_logits[mask], head_rows)
-        hub_temperature = _fit_temperature(softmax, hub_logits[mask], head_rows)
-        probabilities = softmax.compute_probabilities(tower_logits[mask] / tower_temperature, head_rows.decision_types)
-        threshold = float(np.quantile(np.diff(np.sort(probabilities))[:, -1], escalation_share))
-        gates.append(Gate(head.decision_type, threshold, tower_temperature, hub_temperature))
+    for gate in previous_gates or [Gate(head.decision_type, 0.0, 1.0, 1.0) for head in tower.spec.heads]:
+        if (mask := is_finite & (rows.decision_types == gate.decision_type)).any():
+            fitter = _GateFitter(hub, select_rows(rows, mask), weights[mask], tower_logits[mask], hub_logits[mask])
+            if not previous_gates or mask.sum() >= MIN_CALIBRATION_ROWS:
+                gate = fitter.fit_selection(fitter.fit_temperatures(gate), escalation_share)
+            gate = fitter.fit_hub_weight(gate)
+        gates.append(gate)
     return tuple(gates)
 
 
-def _fit_temperature(softmax: HeadSoftmax, logits: Floats, rows: LabelledRows) -> float:
-    def compute_loss(temperature: float) -> float:
-        probabilities = softmax.compute_probabilities(logits / np.float32(temperature), rows.decision_types)
-        return float(compute_row_losses(probabilities, rows.labels).mean())
+class _GateFitter:
+    """Holds both models' logits for the rows of one decision type."""
 
-    return min(_TEMPERATURES, key=compute_loss)
+    def __init__(
+        self, hub: Model, rows: LabelledRows, weights: Floats, tower_logits: Floats, hub_logits: Floats
+    ) -> None:
+        self._heads = hub.spec.heads
+        self._is_integer_column = hub.resolve_schema(rows.features.shape[1]).is_integer_column
+        self._rows = rows
+        self._weights = weights / weights.mean()
+        self._tower_logits = tower_logits
+        self._hub_logits = hub_logits
+
+    def fit_temperatures(self, gate: Gate) -> Gate:
+        return replace(
+            gate,
+            tower_temperature=self._fit_temperature(self._tower_logits),
+            hub_temperature=self._fit_temperature(self._hub_logits),
+        )
+
+    def fit_selection(self, gate: Gate, escalation_share: float) -> Gate:
+        """Set the scorer and the threshold to escalate the rows on which the hub's answer differs most.
+
+        The Kullback-Leibler divergence is the expected gain if the hub is right, and is far less noisy than the gain
+        on the labels. A scorer costs the tower CPU time, and a new one changes which rows escalate, so each must
+        be clearly better on rows that it was not fitted to.
+        """
+        tower, hub, margins = self._evaluate_gate(replace(gate, scorer=b""))
+        divergences = np.maximum((hub * np.log((hub + 1e-6) / (tower + 1e-6))).sum(axis=1), 1e-9) * self._weights
+        scorers = [b"", gate.scorer]
+        is_held_out = np.arange(len(margins)) % 3 == 0
+        if len(margins) >= MIN_CALIBRATION_ROWS and len(self._is_integer_column) <= _MAX_SCORER_FEATURE_COUNT:
+            arrays = self._rows.features * ~self._is_integer_column, divergences, (1.001 - margins) * self._weights
+            scorers.append(_fit_scorer(*(array[~is_held_out] for array in arrays)))
+        highest_gain = -1.0
+        for scorer in dict.fromkeys(scorers):
+            confidence = self._evaluate_gate(replace(gate, scorer=scorer))[2]
+            threshold = float(np.quantile(confidence, escalation_share, weights=self._weights, method="inverted_cdf"))
+            gain = float(divergences[is_held_out & (confidence < threshold)].sum())
+            if gain > highest_gain * _MIN_SCORER_GAIN_RATIO:
+                gate, highest_gain = replace(gate, scorer=scorer, threshold=threshold), gain
+        return gate
+
+    def fit_hub_weight(self, gate: Gate) -> Gate:
+        """Set the weight with the lowest pessimistic estimate of the loss on the least confident rows."""
+        tower, hub, confidence = self._evaluate_gate(gate)
+        indices = confidence.argsort(kind="stable")[: max(int((confidence < gate.threshold).sum()), _MIN_BLEND_ROWS)]
+        rows, tower, hub = select_rows(self._rows, indices), tower[indices], hub[indices]
+
+        def estimate_increase(candidate: Gate) -> float:
+            blend = ConfidenceGate(self._heads, [candidate]).blend_probabilities(tower, hub, rows.decision_types)
+            losses = (compute_row_losses(probabilities, rows.labels) for probabilities in (blend, tower))
+            comparison = compare_losses(next(losses), next(losses), self._weights[indices])
+            return comparison.increase + comparison.standard_error
+
+        return min([gate, *(replace(gate, hub_weight=weight) for weight in HUB_WEIGHTS)], key=estimate_increase)
+
+    def _fit_temperature(self, logits: Floats) -> float:
+        softmax = HeadSoftmax(self._heads)
+
+        def compute_loss(temperature: float) -> float:
+            probabilities = softmax.compute_probabilities(logits / np.float32(temperature), self._rows.decision_types)
+            return float(compute_row_losses(probabilities, self._rows.labels) @ self._weights)
+
+        return min(_TEMPERATURES, key=compute_loss)
+
+    def _evaluate_gate(self, gate: Gate) -> tuple[Floats, Floats, Floats]:
+        """Return the tower's probabilities, the hub's probabilities and the confidence."""
+        applied_gate, decision_types = ConfidenceGate(self._heads, [gate]), self._rows.decision_types
+        tower, confidence, _ = applied_gate.evaluate_tower(self._tower_logits, decision_types, self._rows.features)
+        return tower, applied_gate.compute_hub_probabilities(self._hub_logits, decision_types), confidence
+
+
+def _fit_scorer(features: Floats, targets: Floats, exposures: Floats) -> bytes:
+    """Fit `targets = exposures * exp(score)`, up to a factor, as a ridge Poisson regression with Newton's method."""
+    offset, scale = compute_input_scaling(features)
+    inputs = ((features - offset) * scale).astype(np.float64)
+    coefficients: NDArray[np.float64] = np.zeros(inputs.shape[1])
+    for _ in range(_SCORER_ITERATION_COUNT):
+        predictions = exposures * np.exp(inputs @ coefficients)
+        predictions /= predictions.mean()
+        gradient = inputs.T @ (targets / targets.mean() - predictions) - _SCORER_RIDGE * coefficients
+        step = np.linalg.solve((inputs.T * predictions) @ inputs + _SCORER_RIDGE * np.eye(len(gradient)), gradient)
+        coefficients += step / max(1.0, float(np.abs(inputs @ step).max()) / 2)
+    weights = coefficients * scale
+    bias = -(inputs @ coefficients).max() - weights @ offset  # The gate clips positive scores.
+    return np.append(weights, bias).astype("<f4").tobytes()

@@ -1,14 +1,20 @@
 """Measures the quality of models on labelled rows."""
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from cellcascade.model.serving.gate import ConfidenceGate
 from cellcascade.model.serving.heads import compute_row_losses
 from cellcascade.model.serving.runtime import compute_all_logits
 from cellcascade.model.spec import Floats, Gate, LabelledRows, Model, ModelPair
+from cellcascade.model.training.scores import Scores, score_answers
+
+MIN_COMPARISON_ROWS = 32
 
 
 @dataclass(frozen=True)
@@ -19,23 +25,63 @@ class PairQuality:
     escalation_share: float
 
 
-def compute_model_losses(model: Model, gates: Sequence[Gate], rows: LabelledRows, for_hub: bool) -> Floats:
-    """Return the calibrated log loss of each row, with `model` as the tower model or as the hub model."""
-    gate = ConfidenceGate(model.spec.heads, gates)
-    logits = compute_all_logits(model, rows.features, for_hub)
-    if for_hub:
-        return compute_row_losses(gate.compute_hub_probabilities(logits, rows.decision_types), rows.labels)
-    return compute_row_losses(gate.evaluate_tower(logits, rows.decision_types)[0], rows.labels)
+class LossComparison(NamedTuple):
+    increase: float
+    standard_error: float
+    """Infinite for fewer than MIN_COMPARISON_ROWS rows."""
+
+    @property
+    def is_significant(self) -> bool:
+        return self.increase > 2 * self.standard_error
+
+
+class PairAnswers:
+    """What the tower model, the hub model and the cascade of a pair answer on `rows`."""
+
+    def __init__(self, pair: ModelPair, rows: LabelledRows) -> None:
+        self._rows = rows
+        self._heads = pair.tower.spec.heads
+        self._gate = gate = ConfidenceGate(self._heads, pair.gates, pair.schema)
+        features, decision_types = rows.features, rows.decision_types
+        with np.errstate(invalid="ignore", over="ignore"):
+            tower, _, is_low = gate.evaluate_tower(compute_all_logits(pair.tower, features), decision_types, features)
+            hub = gate.compute_hub_probabilities(compute_all_logits(pair.hub, features, for_hub=True), decision_types)
+        cascade = np.where(is_low[:, np.newaxis], gate.blend_probabilities(tower, hub, decision_types), tower)
+        self.is_escalated: NDArray[np.bool_] = is_low
+        self.probabilities: dict[str, Floats] = {"tower": tower, "hub": hub, "cascade": cascade}
+        self.losses = {name: compute_row_losses(values, rows.labels) for name, values in self.probabilities.items()}
+
+    def compute_scores(self, name: str) -> Scores:
+        actions = self._gate.choose_actions(self.probabilities[name], self._rows.decision_types)
+        return score_answers(self._heads, self._rows, self.probabilities[name], actions)
 
 
 def evaluate_pair(pair: ModelPair, rows: LabelledRows) -> PairQuality:
-    gate = ConfidenceGate(pair.tower.spec.heads, pair.gates)
-    probabilities, _, is_low = gate.evaluate_tower(compute_all_logits(pair.tower, rows.features), rows.decision_types)
-    tower_losses = compute_row_losses(probabilities, rows.labels)
-    hub_losses = compute_model_losses(pair.hub, pair.gates, rows, for_hub=True)
-    return PairQuality(
-        tower_log_loss=float(tower_losses.mean()),
-        hub_log_loss=float(hub_losses.mean()),
-        cascade_log_loss=float(np.where(is_low, hub_losses, tower_losses).mean()),
-        escalation_share=float(is_low.mean()),
-    )
+    answers = PairAnswers(pair, rows)
+    losses = {f"{name}_log_loss": float(values.mean()) for name, values in answers.losses.items()}
+    return PairQuality(**losses, escalation_share=float(answers.is_escalated.mean()))
+
+
+def compute_model_probabilities(model: Model, gates: Sequence[Gate], rows: LabelledRows, for_hub: bool) -> Floats:
+    """Return the calibrated probabilities of `rows`, with `model` as the tower model or as the hub model."""
+    gate = ConfidenceGate(model.spec.heads, gates)
+    with np.errstate(invalid="ignore", over="ignore"):
+        logits = compute_all_logits(model, rows.features, for_hub)
+        if for_hub:
+            return gate.compute_hub_probabilities(logits, rows.decision_types)
+        return gate.evaluate_tower(logits, rows.decision_types, rows.features)[0]
+
+
+def mark_held_out_rows(rows: LabelledRows, holdout_interval: int) -> NDArray[np.bool_]:
+    """Return a mask of one in `holdout_interval` rows. Rows with equal features get equal values."""
+    checksums = np.ascontiguousarray(rows.features).view(np.uint32).sum(axis=1, dtype=np.uint64) % 65521
+    return np.equal(checksums % holdout_interval, 0)
+
+
+def compare_losses(losses: Floats, reference_losses: Floats, weights: Floats) -> LossComparison:
+    """Return how much the weighted mean of `losses` exceeds that of `reference_losses`, which are of the same rows."""
+    if len(losses) < MIN_COMPARISON_ROWS:
+        return LossComparison(0.0, math.inf)
+    differences, shares = losses - reference_losses, weights / weights.sum()
+    increase = float(differences @ shares)
+    return LossComparison(increase, float(np.linalg.norm((differences - increase) * shares)))

@@ -1,25 +1,18 @@
 """Trains a first model pair, and checks that a pair can be served."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 
 from cellcascade.errors import InputError
 from cellcascade.model.format.rows import check_rows, select_rows
-from cellcascade.model.format.tensors import get_trainable_vector, replace_trainable_vector, split_trainable_vector
-from cellcascade.model.serving.mlp import create_mlp, train_mlp
+from cellcascade.model.serving.mlp import create_mlp
 from cellcascade.model.serving.runtime import load_runtime
 from cellcascade.model.spec import Head, LabelledRows, Model, ModelPair
 from cellcascade.model.training.calibration import calibrate_gates
-from cellcascade.model.training.update import draw_batches
+from cellcascade.model.training.fitting import fit_mlp
 
-HUB_WEIGHT_DECAY = 1e-3
-"""Without it, the hub model overfits and loses to the tower model (journal/hub-model-training.md)."""
-
-_BATCH_ROWS = 64
-_LEARNING_RATES = (0.1, 0.1, 0.05, 0.01)
 _MAX_CALIBRATION_ROWS = 16384
-_DECAY_INTERVAL_STEPS = 25
 
 
 def train_model_pair(
@@ -46,34 +39,9 @@ def train_model_pair(
     calibration_count = min(len(rows) // 5 + 1, _MAX_CALIBRATION_ROWS)
     training_rows = select_rows(rows, order[calibration_count:])
     tower = fit_mlp(tower, training_rows, step_count, seed, on_step=on_step)
-    hub = fit_mlp(hub, training_rows, step_count, seed, HUB_WEIGHT_DECAY, on_step)
+    hub = fit_mlp(hub, training_rows, step_count, seed, for_hub=True, on_step=on_step)
     gates = calibrate_gates(tower, hub, select_rows(rows, order[:calibration_count]), escalation_share)
     return ModelPair(tower, hub, gates)
-
-
-def fit_mlp(
-    model: Model,
-    rows: LabelledRows,
-    step_count: int,
-    seed: int,
-    weight_decay: float = 0.0,
-    on_step: Callable[[], None] = lambda: None,
-) -> Model:
-    """Return `model` after `step_count` gradient steps with a decreasing learning rate."""
-    vector = get_trainable_vector(model)
-
-    def iterate_batches(stage: int) -> Iterator[LabelledRows]:
-        batches = draw_batches(rows, _BATCH_ROWS, step_count // len(_LEARNING_RATES), seed + stage)
-        for index, batch in enumerate(batches):
-            if index % _DECAY_INTERVAL_STEPS == 0:
-                vector[:] *= 1 - _DECAY_INTERVAL_STEPS * _LEARNING_RATES[stage] * weight_decay
-            yield batch
-            on_step()
-
-    for stage, learning_rate in enumerate(_LEARNING_RATES):
-        for _ in train_mlp(model, split_trainable_vector(model.spec, vector), iterate_batches(stage), learning_rate):
-            pass
-    return replace_trainable_vector(model, vector)
 
 
 def check_model_pair(pair: ModelPair) -> None:

@@ -12,8 +12,8 @@ from numpy.typing import NDArray
 from cellcascade.model.format.allocation import allocate_bytes
 from cellcascade.model.format.rows import select_rows
 from cellcascade.model.format.tensors import pair_trainable_slices, split_trainable_vector
-from cellcascade.model.serving.mlp import train_mlp
 from cellcascade.model.spec import Floats, LabelledRows, Model
+from cellcascade.model.training.mlp import train_mlp
 
 ResultT = TypeVar("ResultT")
 

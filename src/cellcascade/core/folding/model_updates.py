@@ -1,0 +1,101 @@
+"""Chooses a round's step for the tower model, and trains the hub model (journal/hub-model-training.md)."""
+
+import math
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+
+from cellcascade.config.learning import LearningSettings
+from cellcascade.core.folding.recent_rows import WeightedRows
+from cellcascade.delta.codec import encode_update
+from cellcascade.delta.patch import apply_patch
+from cellcascade.model.format.rows import select_rows
+from cellcascade.model.format.tensors import get_trainable_vector
+from cellcascade.model.onnx.graph import parse_graph
+from cellcascade.model.serving.heads import compute_row_losses
+from cellcascade.model.spec import Floats, Gate, Model
+from cellcascade.model.training.evaluation import MIN_COMPARISON_ROWS, compare_losses, compute_model_probabilities
+from cellcascade.model.training.update import compute_update, run_to_completion, select_trainer
+
+STEPS = (1.0, 0.5, 0.25, 1 / 16, 1 / 256)
+
+_HUB_WEIGHT_DECAY = 1e-3
+_HUB_DRAWS_PER_NEW_ROW = 8
+_HUB_STEP_LIMIT_RANGE = (16, 1024)
+_MAX_HUB_STEPS_TIMES_WEIGHTS = 10**8  # About one second of training.
+_MAX_ROWS_TIMES_WEIGHTS = 10**10  # About a quarter of a second of inference.
+_MIN_ROW_LIMIT = 256
+
+
+class ModelUpdate(NamedTuple):
+    model: Model
+    patch: bytes
+    step: float
+    is_harmful: bool
+
+
+def compute_row_limit(model: Model) -> int:
+    """Return the number of rows on which the core can evaluate `model` without delaying a generation."""
+    return max(_MAX_ROWS_TIMES_WEIGHTS // _count_dense_weights(model), _MIN_ROW_LIMIT)
+
+
+def search_step(
+    parent: Model,
+    gates: tuple[Gate, ...],
+    build_patch: Callable[[float], bytes],
+    validation: WeightedRows,
+    for_hub: bool,
+    steps: tuple[float, ...] = STEPS,
+) -> ModelUpdate:
+    """Shrink the step for as long as that lowers the loss on `validation`, or the loss is above that of `parent`."""
+
+    def compute_losses(model: Model) -> Floats:
+        if len(validation) < MIN_COMPARISON_ROWS:
+            return np.zeros(len(validation), np.float32)
+        probabilities = compute_model_probabilities(model, gates, validation.rows, for_hub)
+        return compute_row_losses(probabilities, validation.rows.labels)
+
+    parent_losses, lowest_increase = compute_losses(parent), math.inf
+    for step in steps:
+        patch = build_patch(step)
+        model = apply_patch(parent, patch)
+        comparison = compare_losses(compute_losses(model), parent_losses, validation.weights)
+        if comparison.increase >= lowest_increase:
+            break
+        update = ModelUpdate(model, patch, step, comparison.is_significant)
+        if len(validation) < MIN_COMPARISON_ROWS:
+            break
+        if not update.is_harmful:
+            lowest_increase = comparison.increase
+    return update
+
+
+def train_hub_model(
+    hub: Model, training: WeightedRows, new_row_count: int, settings: LearningSettings, seed: int
+) -> Callable[[float], bytes]:
+    """Return the function from a step to the patch of `hub`. `training` is ordered newest first.
+
+    The work is proportional to `new_row_count`, which limits how often a row is reused. The ages of the drawn rows are
+    log-uniform, so the model follows drift quickly and still sees old rows.
+    """
+    step_limit = int(np.clip(_MAX_HUB_STEPS_TIMES_WEIGHTS // _count_dense_weights(hub), *_HUB_STEP_LIMIT_RANGE))
+    step_count = min(math.ceil(_HUB_DRAWS_PER_NEW_ROW * new_row_count / settings.batch_rows), step_limit)
+    weights = training.weights / (new_row_count + np.arange(len(training)))
+    draws = np.random.default_rng(seed).choice(
+        len(training), (step_count, settings.batch_rows), p=weights / weights.sum()
+    )
+    batches = (select_rows(training.rows, indices) for indices in draws)
+    trainer = select_trainer(hub, settings.hub_trainer)
+    update = run_to_completion(compute_update(hub, trainer, batches, settings.learning_rate))
+    if hub.spec.kind == "mlp":
+        update += math.expm1(-_HUB_WEIGHT_DECAY * settings.learning_rate * step_count) * get_trainable_vector(hub)
+    update *= settings.clip_norm / max(float(np.linalg.norm(update)), settings.clip_norm)
+    return lambda step: encode_update(update * np.float32(step))
+
+
+def _count_dense_weights(model: Model) -> int:
+    """A row reads only a few entries of an embedding table."""
+    nodes = parse_graph(model).graph.node if model.graph else []
+    table_names = {node.input[0] for node in nodes if node.op_type == "Gather"}
+    return max(sum(array.size for name, array in model.tensors.items() if name not in table_names), 1)

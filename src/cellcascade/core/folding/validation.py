@@ -1,0 +1,150 @@
+"""Decides whether a published or a learned pair may be released. Each check raises InputError with the reason."""
+
+import numpy as np
+
+from cellcascade.config.learning import LearningSettings
+from cellcascade.core.folding.model_updates import compute_row_limit
+from cellcascade.core.folding.recent_rows import LearningState, WeightedRows, decode_state
+from cellcascade.errors import InputError
+from cellcascade.model.format.rows import allocate_rows, check_rows, decode_rows
+from cellcascade.model.format.tensors import compute_spec_ref
+from cellcascade.model.spec import LabelledRows, ModelPair
+from cellcascade.model.training.calibration import MIN_CALIBRATION_ROWS
+from cellcascade.model.training.evaluation import MIN_COMPARISON_ROWS, PairAnswers, compare_losses
+from cellcascade.model.training.pair import check_model_pair, draw_probe_features
+from cellcascade.storage.blob_ref import compute_blob_ref
+
+_MAX_IMPORT_ROWS = 8192
+_MAX_LEARNED_ROWS = 256
+_PROBE_ROW_COUNT = 512
+_MIN_PERMUTED_CORRELATION = 0.6
+
+
+def validate_import(
+    pair: ModelPair,
+    current: ModelPair | None,
+    state: bytes | None,
+    settings: LearningSettings,
+    trusted_rows: bytes | None = None,
+) -> None:
+    """Check that `pair` can replace `current`, on the trusted rows and on the recent rows of its schema."""
+    check_model_pair(pair)
+    for head in current.tower.spec.heads if current else ():
+        if head.decision_type not in [gate.decision_type for gate in pair.gates]:
+            raise InputError(f"the pair has no {head.decision_type.label} output, so those requests would fail")
+    if trusted_rows is not None:
+        rows = check_trusted_rows(trusted_rows, pair)
+        trusted = WeightedRows(rows, np.ones(len(rows), np.float32))
+        _compare_with_current(pair, current, trusted, "trusted", settings)
+    row_limit = min(max(compute_row_limit(pair.hub), MIN_CALIBRATION_ROWS), _MAX_IMPORT_ROWS)
+    recent = decode_state(state).get_rows(pair)[:row_limit]
+    if len(recent) >= MIN_CALIBRATION_ROWS:
+        _compare_with_current(pair, current, recent, "recent", settings)
+    elif trusted_rows is None:
+        rows = allocate_rows(_PROBE_ROW_COUNT, pair.hub.spec.feature_count)
+        rows.features[:] = draw_probe_features(pair, len(rows))
+        rows.features[: len(recent)] = recent.rows.features
+        rows.decision_types[:] = np.resize([gate.decision_type for gate in pair.gates], len(rows))
+        _check_class_order(pair, rows, PairAnswers(pair, rows))
+
+
+def validate_learned_pair(pair: ModelPair, parent: ModelPair, recent: WeightedRows) -> None:
+    """Check that `pair` answers probe rows, and every recent row that `parent` answers."""
+    check_model_pair(pair)
+    rows = recent[:_MAX_LEARNED_ROWS].rows
+    for name, probabilities in PairAnswers(pair, rows).probabilities.items():
+        if (is_nan := np.isnan(probabilities).any(axis=1)).any():
+            is_nan &= np.isfinite(PairAnswers(parent, rows).probabilities[name]).all(axis=1)
+            if name != "cascade" and is_nan.any():
+                raise InputError(f"the {name} model has NaN outputs for {is_nan.sum()} of {len(rows)} recent rows")
+
+
+def validate_on_trusted_rows(
+    pair: ModelPair, parent: ModelPair, trusted_rows: bytes, state: LearningState, settings: LearningSettings
+) -> None:
+    """Compare the learned `pair` with its best ancestor, so that small steps cannot add up. Update `state`."""
+
+    def record_losses(version: ModelPair, lowest_losses: dict[str, float]) -> None:
+        losses = {name: float(values.mean()) for name, values in PairAnswers(version, rows).losses.items()}
+        for name, lowest_loss in lowest_losses.items():
+            if losses[name] > lowest_loss * (1 + settings.max_trusted_loss_increase):
+                raise InputError(
+                    f"the {name} log loss on {len(rows)} trusted rows rose from {lowest_loss:.3f} to "
+                    f"{losses[name]:.3f}; learning.max_trusted_loss_increase is {settings.max_trusted_loss_increase:.0%}"
+                )
+            losses[name] = min(losses[name], lowest_loss)
+        state.lowest_trusted_losses, state.trusted_losses_key = losses, compute_key(version)
+
+    def compute_key(version: ModelPair) -> str:
+        refs = compute_blob_ref(trusted_rows), compute_spec_ref(version.tower.spec), compute_spec_ref(version.hub.spec)
+        return "".join(ref.sha256 for ref in refs)
+
+    rows = check_trusted_rows(trusted_rows, pair)
+    if state.trusted_losses_key != compute_key(parent):
+        record_losses(parent, {})
+    record_losses(pair, state.lowest_trusted_losses)
+
+
+def check_trusted_rows(data: bytes, pair: ModelPair) -> LabelledRows:
+    """Return the decoded trusted rows, if they are enough and fit `pair`."""
+    try:
+        rows = decode_rows(data)
+        if rows.features.shape[1] != pair.hub.spec.feature_count:
+            raise InputError(f"they have {rows.features.shape[1]} features; expected {pair.hub.spec.feature_count}")
+        check_rows(rows, pair.hub.spec)
+    except InputError as error:
+        raise InputError(f"the trusted validation rows do not fit the pair: {error}; clear or replace them") from error
+    if len(rows) < MIN_CALIBRATION_ROWS:
+        raise InputError(f"a trusted validation set needs {MIN_CALIBRATION_ROWS} rows; got {len(rows)}")
+    return rows
+
+
+def _compare_with_current(
+    pair: ModelPair, current: ModelPair | None, validation: WeightedRows, source: str, settings: LearningSettings
+) -> None:
+    rows, weights, description = validation.rows, validation.weights, f"{len(validation)} {source} rows"
+    answers = PairAnswers(pair, rows)
+    _check_class_order(pair, rows, answers)
+    if (share := np.average(answers.is_escalated, weights=weights)) > settings.max_import_escalation_share:
+        raise InputError(
+            f"the pair escalates {share:.1%} of {description}; "
+            f"learning.max_import_escalation_share is {settings.max_import_escalation_share:.1%}"
+        )
+    for gate in pair.gates:
+        if (mask := rows.decision_types == gate.decision_type).sum() >= MIN_COMPARISON_ROWS:
+            hub_losses, tower_losses = answers.losses["hub"][mask], answers.losses["tower"][mask]
+            loss_limits = tower_losses * (1 + settings.max_import_loss_increase)
+            if compare_losses(hub_losses, loss_limits, weights[mask]).is_significant:
+                raise InputError(
+                    f"the hub model has {gate.decision_type.label} log loss {hub_losses.mean():.3f} on {description}, "
+                    f"and the tower model {tower_losses.mean():.3f}, so escalation would make decisions worse"
+                )
+    if current is not None and (current.hub.spec.feature_count, current.hub.spec.heads) == (
+        pair.hub.spec.feature_count,
+        pair.hub.spec.heads,
+    ):
+        setting_name = "max_trusted_loss_increase" if source == "trusted" else "max_import_loss_increase"
+        loss, current_loss = (
+            np.average(item.losses["cascade"], weights=weights) for item in (answers, PairAnswers(current, rows))
+        )
+        if loss > current_loss * (1 + getattr(settings, setting_name)):
+            raise InputError(
+                f"the pair has log loss {loss:.3f} on {description} and the current pair {current_loss:.3f}; "
+                f"learning.{setting_name} is {getattr(settings, setting_name):.0%}"
+            )
+
+
+def _check_class_order(pair: ModelPair, rows: LabelledRows, answers: PairAnswers) -> None:
+    """Check, without labels, that the two models do not agree only after their classes are permuted."""
+    for head in pair.tower.spec.heads:
+        if (mask := rows.decision_types == head.decision_type).sum() < MIN_COMPARISON_ROWS:
+            continue
+        tower, hub = (answers.probabilities[name][mask, : head.class_count] for name in ("tower", "hub"))
+        with np.errstate(invalid="ignore", divide="ignore"):
+            correlations = np.nan_to_num(np.corrcoef(tower.T, hub.T))[: head.class_count, head.class_count :]
+        index = int(correlations.diagonal().argmin())
+        if correlations[index, index] < 0 and correlations.max(axis=1).min() > _MIN_PERMUTED_CORRELATION:
+            raise InputError(
+                f"{head.decision_type.label} class {index} of the tower model matches class "
+                f"{correlations[index].argmax()} of the hub model; the two models must order their classes alike"
+            )

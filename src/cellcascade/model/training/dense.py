@@ -1,0 +1,39 @@
+"""Products and gradient steps of dense layers, in slices between which a tower can pause."""
+
+from collections.abc import Generator, Iterator
+
+import numpy as np
+
+from cellcascade.model.spec import Floats
+
+_MAX_RATE_TIMES_CURVATURE = 4.0  # The stability limit of a softmax layer.
+_SLICE_WEIGHT_COUNT = 1 << 18
+
+
+def multiply_in_slices(values: Floats, weight: Floats) -> Generator[None, None, Floats]:
+    product = np.empty((len(values), weight.shape[1]), np.float32)
+    slice_columns = max(1, _SLICE_WEIGHT_COUNT // len(weight))
+    for start in range(0, weight.shape[1], slice_columns):
+        product[:, start : start + slice_columns] = values @ weight[:, start : start + slice_columns]
+        yield
+    return product
+
+
+def limit_learning_rate(inputs: Floats, learning_rate: float) -> np.float32:
+    """Return a rate that keeps a wide layer, or one whose `inputs` are not normalized, stable.
+
+    The curvature of the loss grows with the largest eigenvalue of the Gram matrix, which the Frobenius norm bounds.
+    """
+    gram = inputs @ inputs.T if len(inputs) <= inputs.shape[1] else inputs.T @ inputs
+    curvature = float(np.linalg.norm(gram.astype(np.float64))) / len(inputs)
+    return np.float32(min(learning_rate, _MAX_RATE_TIMES_CURVATURE / (1 + curvature)))
+
+
+def update_weight(weight: Floats, inputs: Floats, output_step: Floats) -> Iterator[None]:
+    """Subtract `inputs.T @ output_step` in place, without a temporary as large as `weight`."""
+    if not weight.flags.c_contiguous:
+        weight, inputs, output_step = weight.T, output_step, inputs
+    slice_rows = max(1, _SLICE_WEIGHT_COUNT // weight.shape[1])
+    for start in range(0, len(weight), slice_rows):
+        weight[start : start + slice_rows] -= inputs[:, start : start + slice_rows].T @ output_step
+        yield

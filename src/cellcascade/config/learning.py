@@ -25,7 +25,7 @@ class LearningSettings(Section, frozen=True):
     learning_rate: Positive = 0.05
     """Step size of gradient descent."""
     tower_trainer: TrainerName | None = None
-    """Trainer plug-in for imported tower models, as `module:function`. The default trains their heads."""
+    """Trainer plug-in for imported tower models, as `module:function`. The default trains dense layers."""
     hub_trainer: TrainerName | None = None
     """Trainer plug-in with which the core trains imported hub models."""
     # Off, so that towers with small built-in models stay under 60 MB. Turn it on if memory is plentiful: loading on

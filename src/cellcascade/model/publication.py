@@ -10,7 +10,7 @@ from cellcascade.config.learning import LearningSettings
 from cellcascade.errors import InputError
 from cellcascade.model.format.files import LoadedModel
 from cellcascade.model.format.rows import check_rows
-from cellcascade.model.onnx.training import find_trainable_layers
+from cellcascade.model.onnx.training import check_trainable_tensors
 from cellcascade.model.serving.runtime import load_runtime
 from cellcascade.model.spec import DecisionType, Gate, LabelledRows, Model, ModelPair
 from cellcascade.model.training.calibration import MIN_CALIBRATION_ROWS, calibrate_gates
@@ -47,7 +47,7 @@ def prepare_model_pair(
         raise InputError(f"{error} (tower: {tower.description}; hub: {hub.description})") from error
     for model, plugin_name in ((pair.tower, settings.tower_trainer), (pair.hub, settings.hub_trainer)):
         if model.spec.kind == "onnx" and plugin_name is None:
-            find_trainable_layers(model)
+            check_trainable_tensors(model)
     if calibration_rows is None:
         return pair
     _check_calibration_rows(calibration_rows, pair)

@@ -44,7 +44,8 @@ async def run_tower(context: NodeContext, credentials: Credentials, run_director
 
         def switch_generation() -> None:
             switch_decisions()
-            trainer.set_generation(manifest, model)
+            if service.active is not None:
+                trainer.set_generation(manifest, model, service.active)
 
         return switch_generation
 

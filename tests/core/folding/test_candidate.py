@@ -4,6 +4,7 @@ import pytest
 
 from cellcascade.config.learning import LearningSettings
 from cellcascade.core.folding.candidate import build_candidate, validate_import
+from cellcascade.core.folding.recent_rows import decode_state
 from cellcascade.delta.content import build_delta_content
 from cellcascade.delta.fold import recompute_tower_patch
 from cellcascade.delta.merge import BatchBuilder, BatchSum
@@ -11,7 +12,7 @@ from cellcascade.delta.patch import apply_patch
 from cellcascade.delta.records import Delta
 from cellcascade.errors import InputError
 from cellcascade.model.format.files import read_model, write_model_pair
-from cellcascade.model.format.rows import allocate_rows, decode_rows, encode_rows
+from cellcascade.model.format.rows import allocate_rows, encode_rows
 from cellcascade.model.format.tensors import get_trainable_vector
 from cellcascade.model.training.calibration import calibrate_gates
 from cellcascade.model.training.evaluation import evaluate_pair
@@ -41,7 +42,7 @@ def test_both_models_recover_from_drift_through_reproducible_patches():
     before = evaluate_pair(pair, test_rows)
     for generation in range(1, 7):
         contents = train_contents(pair, generation)
-        candidate = build_candidate(pair, sum_contents(pair, contents), state, SETTINGS, seed=generation)
+        candidate = build_candidate(pair, sum_contents(pair, contents), state, SETTINGS, generation=generation)
         deltas = [Delta(entry.id, contents[entry.id.sequence]) for entry in candidate.receipt.entries]
         assert recompute_tower_patch(pair.tower.spec, candidate.receipt, deltas) == candidate.tower_patch
         assert apply_patch(pair.tower, candidate.tower_patch).spec == candidate.pair.tower.spec != pair.tower.spec
@@ -51,13 +52,13 @@ def test_both_models_recover_from_drift_through_reproducible_patches():
     assert after.tower_log_loss < 0.8 * before.tower_log_loss
     assert after.hub_log_loss < 0.5 * before.hub_log_loss
     assert after.escalation_share == pytest.approx(SETTINGS.escalation_share, abs=0.015)
-    assert len(decode_rows(state)) == SETTINGS.recent_sample_rows
+    assert len(decode_state(state).get_rows(pair)) == SETTINGS.recent_sample_rows
 
 
 def test_harmful_delta_is_folded_with_a_smaller_step():
     pair, settings = get_trained_pair(), LearningSettings(clip_norm=100)
     content = build_delta_content(1, 1, -get_trainable_vector(pair.tower), 1000, draw_rows(500, seed=1))
-    candidate = build_candidate(pair, sum_contents(pair, [content], settings), None, settings, seed=0)
+    candidate = build_candidate(pair, sum_contents(pair, [content], settings), None, settings, generation=0)
     assert 0 < candidate.receipt.step < 0.25
     assert len(candidate.receipt.entries) == 1
 
@@ -66,7 +67,7 @@ def test_harmful_delta_is_folded_with_a_smaller_step():
 def test_round_without_usable_samples_keeps_the_hub_model_and_the_gates(state):
     pair = get_trained_pair()
     content = build_delta_content(1, 1, get_trainable_vector(pair.tower) / 100, 1000, allocate_rows(50, 7))
-    candidate = build_candidate(pair, sum_contents(pair, [content]), state, SETTINGS, seed=0)
+    candidate = build_candidate(pair, sum_contents(pair, [content]), state, SETTINGS, generation=0)
     assert (candidate.hub_patch, candidate.hub_error, candidate.pair.gates) == (None, None, pair.gates)
     assert candidate.pair.tower.spec != pair.tower.spec
 
@@ -76,7 +77,7 @@ def test_imported_pair_learns_and_a_broken_hub_trainer_does_not_stop_the_fold(tm
     tower, hub = (read_model([str(path)]).model for path in write_model_pair(get_trained_pair(), tmp_path, "onnx"))
     pair = dataclasses.replace(get_trained_pair(), tower=tower, hub=hub)
     batch_sum = sum_contents(pair, train_contents(pair, 1))
-    candidate = build_candidate(pair, batch_sum, None, LearningSettings(hub_trainer=hub_trainer), seed=0)
+    candidate = build_candidate(pair, batch_sum, None, LearningSettings(hub_trainer=hub_trainer), generation=0)
     before, after = (evaluate_pair(version, draw_rows(3000, drift=1)) for version in (pair, candidate.pair))
     assert after.tower_log_loss < before.tower_log_loss
     assert (candidate.hub_patch is None) == ("missing_module" in str(candidate.hub_error)) == (hub_trainer is not None)

@@ -5,8 +5,9 @@ import pytest
 
 from cellcascade.model.format.tensors import get_trainable_vector, replace_trainable_vector
 from cellcascade.model.serving.heads import HeadSoftmax, compute_row_losses
-from cellcascade.model.serving.mlp import create_mlp, train_mlp
+from cellcascade.model.serving.mlp import create_mlp
 from cellcascade.model.serving.runtime import compute_all_logits
+from cellcascade.model.training.mlp import train_mlp
 from cellcascade.model.training.update import compute_update, draw_batches, run_to_completion
 from tests.model.synthetic import HEADS, draw_rows
 
@@ -30,7 +31,7 @@ def assert_step_follows_gradient(model, trainer, rows):
 
 
 def test_mlp_step_follows_the_numerical_gradient():
-    assert_step_follows_gradient(create_mlp((6, 16, 16), HEADS, seed=0, table_bytes=400), train_mlp, draw_rows(64))
+    assert_step_follows_gradient(create_mlp((6, 16, 16), HEADS, seed=0), train_mlp, draw_rows(64))
 
 
 def test_training_is_stable_on_features_that_are_not_normalized():

@@ -10,14 +10,26 @@ import pytest
 from cellcascade.config.learning import LearningSettings
 from cellcascade.delta.content import validate_delta
 from cellcascade.delta.patch import apply_patch
+from cellcascade.delta.sample import decode_sample
 from cellcascade.errors import InputError
-from cellcascade.model.format.rows import allocate_rows, decode_rows, select_rows
+from cellcascade.model.format.rows import allocate_rows, select_rows
 from cellcascade.model.format.tensors import get_trainable_vector, replace_trainable_vector
+from cellcascade.model.serving.served_model import ServedModel
+from cellcascade.model.spec import Gate
+from cellcascade.model.training.scores import summarize_scores
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import EventLog
-from cellcascade.tower.deltas.training import OutcomeReservoir, TowerTrainer
+from cellcascade.tower.deltas.reservoir import OutcomeReservoir
+from cellcascade.tower.deltas.training import TowerTrainer
 from tests.model.synthetic import draw_rows, get_trained_pair
 from tests.model.training.test_training import compute_loss
+
+
+def activate_model(trainer, model, number, lineage):
+    gates = [Gate(head.decision_type, 0.1, 1.0, 1.0) for head in model.spec.heads]
+    with np.errstate(all="ignore"):
+        served_model = ServedModel(number, 8, gates, model, for_hub=False)
+    trainer.set_generation(SimpleNamespace(number=number, lineage=lineage), model, served_model)
 
 
 @contextlib.asynccontextmanager
@@ -27,7 +39,7 @@ async def run_trainer():
     fleet = SimpleNamespace(learning=LearningSettings(delta_period_s=0.01, training_cpu_share=0.5))
     context = NodeContext("tower-1", fleet, None, EventLog("tower-1", results.put_nowait), Random(0))
     trainer = TowerTrainer(context, results.put)
-    trainer.set_generation(SimpleNamespace(number=5, lineage=1), get_trained_pair().tower)
+    activate_model(trainer, get_trained_pair().tower, number=5, lineage=1)
     async with asyncio.timeout(60), asyncio.TaskGroup() as tasks:
         task = tasks.create_task(trainer.run())
         yield trainer, results
@@ -41,7 +53,7 @@ async def test_delta_improves_the_model_and_leaves_the_served_weights_unchanged(
         trainer.add_outcomes(draw_rows(1000, seed=1, drift=1))
         content = await results.get()
     validate_delta(content, model.spec)
-    assert (content.base_generation, content.row_count, len(decode_rows(content.sample))) == (5, 968, 32)
+    assert (content.base_generation, content.row_count, len(decode_sample(content.sample).rows)) == (5, 968, 32)
     assert compute_loss(apply_patch(model, content.update), test_rows) < 0.9 * loss_before
     assert compute_loss(model, test_rows) == loss_before
 
@@ -50,16 +62,16 @@ async def test_too_few_outcomes_carry_over_to_the_next_period_and_generation():
     async with run_trainer() as (trainer, results):
         trainer.add_outcomes(draw_rows(10))
         await asyncio.sleep(0.05)
-        trainer.set_generation(SimpleNamespace(number=6, lineage=1), get_trained_pair().tower)
+        activate_model(trainer, get_trained_pair().tower, number=6, lineage=1)
         trainer.add_outcomes(draw_rows(10))
         content = await results.get()
-    assert (content.base_generation, content.row_count + len(decode_rows(content.sample))) == (6, 20)
+    assert (content.base_generation, content.row_count + len(decode_sample(content.sample).rows)) == (6, 20)
 
 
 async def test_import_discards_the_outcomes_of_the_previous_lineage():
     async with run_trainer() as (trainer, results):
         trainer.add_outcomes(draw_rows(500))
-        trainer.set_generation(SimpleNamespace(number=6, lineage=6), get_trained_pair().tower)
+        activate_model(trainer, get_trained_pair().tower, number=6, lineage=6)
         trainer.add_outcomes(allocate_rows(132, feature_count=12))
         content = await results.get()
     assert (content.lineage, content.row_count) == (6, 100)
@@ -69,10 +81,10 @@ async def test_diverged_training_is_logged_and_the_next_period_succeeds():
     model = get_trained_pair().tower
     async with run_trainer() as (trainer, results):
         overflowing = replace_trainable_vector(model, get_trainable_vector(model) * 1e30)
-        trainer.set_generation(SimpleNamespace(number=6, lineage=1), overflowing)
+        activate_model(trainer, overflowing, number=6, lineage=1)
         trainer.add_outcomes(draw_rows(100))
         assert (await results.get())["event"] == "training_failed"
-        trainer.set_generation(SimpleNamespace(number=7, lineage=1), model)
+        activate_model(trainer, model, number=7, lineage=1)
         trainer.add_outcomes(draw_rows(100))
         assert (await results.get()).base_generation == 7
 
@@ -90,6 +102,30 @@ async def test_invalid_outcomes_are_refused_and_valid_ones_are_kept():
             with pytest.raises(InputError):
                 trainer.add_outcomes(dataclasses.replace(rows, **change))
         assert (await results.get()).row_count == 100
+
+
+async def test_outcomes_are_scored_with_the_served_generation():
+    model, rows = get_trained_pair().tower, draw_rows(200, seed=1)
+    async with run_trainer() as (trainer, _):
+        trainer.add_outcomes(rows)
+        while not trainer.get_scores():
+            await asyncio.sleep(0.05)
+        quality = summarize_scores(trainer.get_scores())
+        activate_model(trainer, model, number=6, lineage=1)
+        assert trainer.get_scores() == ()
+    assert (quality.row_count, quality.log_loss) == (200, pytest.approx(compute_loss(model, rows), rel=1e-4))
+    assert quality.accuracy > 0.7 and [len(values) for values in quality.recall.values()] == [3, 2]
+
+
+async def test_sample_states_its_traffic_and_whether_the_labels_contradict_the_model():
+    rows = draw_rows(6000, seed=1)
+    async with run_trainer() as (trainer, results):
+        trainer.add_outcomes(rows)
+        healthy = decode_sample((await results.get()).sample).origin
+        trainer.add_outcomes(dataclasses.replace(rows, labels=(rows.labels == 0).astype(np.uint8)))
+        flipped = decode_sample((await results.get()).sample).origin
+    assert (healthy.tower_id, healthy.outcome_count, healthy.first_generation) == ("tower-1", 6000, 5)
+    assert healthy.excess_loss < 0.05 < 1 < flipped.excess_loss
 
 
 def test_reservoir_is_a_bounded_uniform_sample():

@@ -30,13 +30,6 @@ def concatenate_rows(parts: Sequence[LabelledRows]) -> LabelledRows:
     )
 
 
-def split_rows(rows: LabelledRows, holdout_interval: int) -> tuple[LabelledRows, LabelledRows]:
-    """Return the training rows and the held-out rows, one in `holdout_interval`. Equal features get the same side."""
-    checksums = np.ascontiguousarray(rows.features).view(np.uint32).sum(axis=1, dtype=np.uint64) % 65521
-    is_held_out = checksums % holdout_interval == 0
-    return select_rows(rows, ~is_held_out), select_rows(rows, is_held_out)
-
-
 def allocate_rows(row_count: int, feature_count: int) -> LabelledRows:
     """Return `row_count` rows of zeros."""
     features = np.zeros((row_count, feature_count), np.float32)

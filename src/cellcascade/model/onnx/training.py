@@ -1,124 +1,183 @@
-"""The built-in Trainer of imported models: gradient descent on narrow linear layers, such as classification heads.
+"""The built-in Trainer of imported models: backpropagation through the graph, one node at a time.
 
-ONNX Runtime has no gradients. The graph is therefore cut at the outputs of the trainable layers, and the part after
-the cut (typically a softmax, a split or nothing) is differentiated numerically, one column at a time.
+The part of the graph that no trainable tensor affects runs as one ONNX Runtime session. After it, dense layers run in
+NumPy, in slices between which a tower can pause, and every other node has a session of its own.
 """
 
-from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from collections.abc import Generator, Iterable, Iterator, Mapping
+from typing import Any
 
 import numpy as np
 import onnx
 from onnx import helper
 
 from cellcascade.errors import InputError
-from cellcascade.model.onnx.graph import (
-    FEATURES_NAME,
-    LOGITS_NAME,
-    describe_matrix,
-    parse_graph,
-    select_outputs,
-)
-from cellcascade.model.onnx.session import OnnxSession
+from cellcascade.model.format.rows import allocate_rows
+from cellcascade.model.format.tensors import get_trainable_vector, split_trainable_vector
+from cellcascade.model.onnx.gradients import GRADIENT_RULES, Array, NodeCall, compute_input_gradient
+from cellcascade.model.onnx.graph import FEATURES_NAME, LOGITS_NAME, parse_graph, select_outputs
+from cellcascade.model.onnx.session import OnnxRuntimeError, OnnxSession
 from cellcascade.model.serving.heads import HeadSoftmax
-from cellcascade.model.serving.mlp import update_layer
-from cellcascade.model.spec import MAX_CLASS_COUNT, Floats, LabelledRows, Model
+from cellcascade.model.spec import Floats, LabelledRows, Model
+from cellcascade.model.training.dense import limit_learning_rate, multiply_in_slices, update_weight
 
-_DIFFERENCE_STEP = np.float32(1 / 32)
-
-
-@dataclass(frozen=True)
-class LinearLayer:
-    """The names of the values in `output = input @ weight + bias`."""
-
-    input_name: str
-    output_name: str
-    weight_name: str
-    bias_name: str | None
-    is_transposed: bool
+_OMITTED_INPUT = np.zeros(0, np.int64)
 
 
-def find_trainable_layers(model: Model) -> list[LinearLayer]:
-    """Return the layers of the trainable tensors. Raise InputError if `train_heads` cannot train one of them."""
-    graph = parse_graph(model).graph
-    trainable_names = [tensor.name for tensor in model.spec.tensors if tensor.trainable]
-    layers = [layer for name in trainable_names if (layer := _match_layer(graph, model, name))]
-    layer_names = {name for layer in layers for name in (layer.weight_name, layer.bias_name)}
-    upstream_names = select_outputs(graph, [describe_matrix(layer.input_name, None) for layer in layers])
-    for name in trainable_names:
-        if name not in layer_names or name in upstream_names:
-            raise InputError(
-                f"trainable tensor {name!r} is not part of a head (a Gemm or MatMul layer with at most "
-                f"{MAX_CLASS_COUNT} outputs that feeds no other trainable layer), so it needs a trainer plug-in"
-            )
-    return layers
+def list_dense_tensors(graph: onnx.GraphProto, tensors: Mapping[str, Array]) -> set[str]:
+    """Return the weights and biases of the dense and LayerNormalization layers that `train_graph` can train."""
+    names: set[str] = set()
+    blocked_names: set[str] = set()  # The values that feed an operator without a gradient.
+    products = {node.output[0] for node in graph.node if _is_dense(node, tensors)}
+    for node in reversed(graph.node):
+        is_dense = _is_dense(node, tensors)
+        if node.op_type == "Shape":
+            continue
+        if blocked_names.intersection(node.output) or not (is_dense or node.op_type in GRADIENT_RULES):
+            blocked_names.update(filter(None, node.input))
+        elif is_dense or node.op_type == "LayerNormalization" or (node.op_type == "Add" and products & {*node.input}):
+            names.update(name for name in node.input if name in tensors and tensors[name].dtype == np.float32)
+    return names - blocked_names
 
 
-def train_heads(
+def check_trainable_tensors(model: Model) -> None:
+    """Raise InputError unless `train_graph` can train `model`."""
+    rows = allocate_rows(2, model.spec.feature_count)
+    rows.decision_types[:] = model.spec.heads[0].decision_type
+    try:
+        with np.errstate(all="ignore"):
+            for _ in train_graph(model, split_trainable_vector(model.spec, get_trainable_vector(model)), [rows], 0):
+                pass
+    except (InputError, OnnxRuntimeError) as error:
+        raise InputError(f"{error}; choose other trainable tensors, or set a trainer plug-in") from error
+
+
+def train_graph(
     model: Model, parameters: dict[str, Floats], batches: Iterable[LabelledRows], learning_rate: float
 ) -> Iterator[None]:
-    layers = find_trainable_layers(model)
-    input_names = list(dict.fromkeys(layer.input_name for layer in layers))
-    body = _open_subgraph(model, [], input_names)
-    tail = _open_subgraph(model, [layer.output_name for layer in layers], [LOGITS_NAME])
+    if not parameters:
+        return
+    proto, tensors = parse_graph(model), model.tensors | parameters
+    nodes, variable_names = [], set(parameters)
+    for node in proto.graph.node:
+        if variable_names.intersection(node.input):
+            nodes.append(_select_node_class(node, tensors, parameters)(node, proto))
+            variable_names.update(filter(None, node.output))
+    body_names = sorted(
+        {name for node in nodes for name in node.inputs} - {*variable_names, *tensors, FEATURES_NAME, ""}
+    )
+    needed_names = select_outputs(proto.graph, [onnx.ValueInfoProto(name=name) for name in body_names])
+    body = OnnxSession(proto, {name: tensors[name] for name in needed_names & tensors.keys()}) if body_names else None
     softmax = HeadSoftmax(model.spec.heads)
-    arrays = {layer: _get_layer_arrays(layer, model, parameters) for layer in layers}
     for batch in batches:
+        values: dict[str, Array] = {FEATURES_NAME: batch.features[:, : model.spec.feature_count]}
+        values.update(zip(body_names, body.compute_outputs(values) if body else (), strict=True))
+        values |= tensors | {"": _OMITTED_INPUT}
+        for item in nodes:
+            values.update(zip(item.outputs, (yield from item.run_forward(values)), strict=True))
+        gradients: dict[str, Array] = {LOGITS_NAME: softmax.compute_logit_gradient(values[LOGITS_NAME], batch)}
+        for item in reversed(nodes):
+            if gradients.keys().isdisjoint(item.outputs):
+                continue
+            output_gradients = [gradients.pop(name, np.zeros(values[name].shape, np.float32)) for name in item.outputs]
+            indices = [
+                index
+                for index, name in enumerate(item.inputs)
+                if name in variable_names and values[name].dtype.kind == "f"
+            ]
+            for name, gradient in (yield from item.run_backward(values, indices, output_gradients, learning_rate)):
+                gradients[name] = gradients[name] + gradient if name in gradients else gradient
+        for name, gradient in gradients.items():
+            parameters[name] -= learning_rate * gradient
+
+
+class _Node:
+    def __init__(self, node: onnx.NodeProto, proto: onnx.ModelProto) -> None:
+        self.inputs, self.outputs = list(node.input), list(filter(None, node.output))
+        self._operator = node.op_type
+        self._attributes: dict[str, Any] = {item.name: helper.get_attribute_value(item) for item in node.attribute}
+        graph = helper.make_graph([node], "node", [], [onnx.ValueInfoProto(name=name) for name in self.outputs])
+        self._proto = helper.make_model(
+            graph, opset_imports=proto.opset_import, ir_version=proto.ir_version, functions=proto.functions
+        )
+        # A rule changes one input at a time, also where the node reads one value twice.
+        self._input_names = [name and f"input{index}" for index, name in enumerate(self.inputs)]
+        self._proto.graph.node[0].input[:] = self._input_names
+        self._session: OnnxSession | None = None
+
+    def run_forward(self, values: dict[str, Array]) -> Generator[None, None, list[Array]]:
         yield
-        values = {FEATURES_NAME: batch.features[:, : model.spec.feature_count]}
-        inputs = dict(zip(input_names, body.compute_outputs(values), strict=True))
-        for layer, (weight, bias) in arrays.items():
-            values[layer.output_name] = inputs[layer.input_name] @ weight + bias
-        logits = tail.compute_outputs(values)[0]
-        logit_gradient = softmax.compute_logit_gradient(logits, batch)
-        for layer, (weight, bias) in arrays.items():
-            gradient = np.empty_like(values[layer.output_name])
-            for column in range(gradient.shape[1]):
-                shifted = values[layer.output_name].copy()
-                shifted[:, column] += _DIFFERENCE_STEP
-                change = tail.compute_outputs(values | {layer.output_name: shifted})[0] - logits
-                gradient[:, column] = (change * logit_gradient).sum(axis=1) / _DIFFERENCE_STEP
-                yield
-            yield from update_layer(weight, bias, inputs[layer.input_name], gradient, learning_rate)
+        return self._compute_outputs([values[name] for name in self.inputs])
+
+    def run_backward(
+        self, values: dict[str, Array], indices: list[int], gradients: list[Array], learning_rate: float
+    ) -> Generator[None, None, list[tuple[str, Array]]]:
+        """Return the gradients of the inputs at `indices`, except for large tensors, which are updated in place."""
+        yield
+        inputs, outputs = ([values[name] for name in names] for names in (self.inputs, self.outputs))
+        call = NodeCall(self._operator, self._attributes, inputs, outputs, self._compute_outputs)
+        return [(self.inputs[index], compute_input_gradient(call, index, gradients)) for index in indices]
+
+    def _compute_outputs(self, inputs: list[Array]) -> list[Array]:
+        arrays = {name: array for name, array in zip(self._input_names, inputs, strict=True) if name}
+        if self._session is None:
+            for name, array in arrays.items():
+                data_type = helper.np_dtype_to_tensor_dtype(array.dtype)
+                self._proto.graph.input.append(helper.make_tensor_value_info(name, data_type, None))
+            self._session = OnnxSession(self._proto, {})
+        return self._session.compute_outputs(arrays)
 
 
-def _match_layer(graph: onnx.GraphProto, model: Model, weight_name: str) -> LinearLayer | None:
-    node = _find_only_consumer(graph, weight_name)
-    weight = model.tensors[weight_name]
-    if node is None or node.op_type not in ("Gemm", "MatMul") or node.input[1] != weight_name or weight.ndim != 2:
-        return None
+class _EmbeddingNode(_Node):
+    """A Gather of rows from a trainable table."""
+
+    def run_backward(
+        self, values: dict[str, Array], indices: list[int], gradients: list[Array], learning_rate: float
+    ) -> Generator[None, None, list[tuple[str, Array]]]:
+        yield
+        np.subtract.at(values[self.inputs[0]], values[self.inputs[1]], learning_rate * gradients[0])
+        return []
+
+
+class _DenseNode(_Node):
+    """A Gemm or MatMul whose second input is a weight matrix."""
+
+    def run_forward(self, values: dict[str, Array]) -> Generator[None, None, list[Array]]:
+        inputs, weight = values[self.inputs[0]], self._get_weight(values)
+        product = yield from multiply_in_slices(inputs.reshape(-1, len(weight)), weight)
+        for name in filter(None, self.inputs[2:]):
+            product += values[name]
+        return [product.reshape(*inputs.shape[:-1], -1)]
+
+    def run_backward(
+        self, values: dict[str, Array], indices: list[int], gradients: list[Array], learning_rate: float
+    ) -> Generator[None, None, list[tuple[str, Array]]]:
+        inputs, weight, results = values[self.inputs[0]], self._get_weight(values), []
+        rows, gradient = inputs.reshape(-1, len(weight)), gradients[0].reshape(-1, weight.shape[1])
+        if 0 in indices:
+            results.append((self.inputs[0], (yield from multiply_in_slices(gradient, weight.T)).reshape(inputs.shape)))
+        if 1 in indices:
+            yield from update_weight(weight, rows, gradient * limit_learning_rate(rows, learning_rate))
+        if 2 in indices:
+            bias = values[self.inputs[2]]
+            results.append((self.inputs[2], gradient.reshape(-1, bias.size).sum(axis=0).reshape(bias.shape)))
+        return results
+
+    def _get_weight(self, values: dict[str, Array]) -> Floats:
+        return values[self.inputs[1]].T if self._attributes.get("transB") else values[self.inputs[1]]
+
+
+def _select_node_class(
+    node: onnx.NodeProto, tensors: Mapping[str, Array], parameters: Mapping[str, Array]
+) -> type[_Node]:
+    if node.op_type == "Gather" and node.input[0] in parameters and not any(axis.i for axis in node.attribute):
+        return _EmbeddingNode
+    return _DenseNode if _is_dense(node, tensors) else _Node
+
+
+def _is_dense(node: onnx.NodeProto, tensors: Mapping[str, Array]) -> bool:
+    if node.op_type not in ("Gemm", "MatMul") or (weight := tensors.get(node.input[1])) is None:
+        return False
     attributes = {attribute.name: helper.get_attribute_value(attribute) for attribute in node.attribute}
-    is_transposed = bool(attributes.get("transB"))
     is_plain = (attributes.get("alpha", 1), attributes.get("beta", 1), attributes.get("transA", 0)) == (1, 1, 0)
-    output_name, bias_name = node.output[0], next(filter(None, node.input[2:]), None)
-    addition = _find_only_consumer(graph, output_name)
-    if bias_name is None and addition is not None and addition.op_type == "Add":
-        bias_name = next((name for name in addition.input if name in model.tensors), None)
-        output_name = addition.output[0] if bias_name else output_name
-    output_count = weight.shape[0 if is_transposed else 1]
-    if not is_plain or output_count > MAX_CLASS_COUNT:
-        return None
-    if bias_name is not None and (bias_name not in model.tensors or model.tensors[bias_name].size != output_count):
-        return None
-    return LinearLayer(node.input[0], output_name, weight_name, bias_name, is_transposed)
-
-
-def _find_only_consumer(graph: onnx.GraphProto, name: str) -> onnx.NodeProto | None:
-    consumers = [node for node in graph.node if name in node.input]
-    return consumers[0] if len(consumers) == 1 else None
-
-
-def _get_layer_arrays(layer: LinearLayer, model: Model, parameters: dict[str, Floats]) -> tuple[Floats, Floats]:
-    """Return views of the weight and the bias. A frozen or absent bias is read-only."""
-    weight = parameters[layer.weight_name].T if layer.is_transposed else parameters[layer.weight_name]
-    if layer.bias_name in parameters:
-        return weight, parameters[layer.bias_name].reshape(-1)
-    bias = model.tensors[layer.bias_name].reshape(-1) if layer.bias_name else np.zeros(1, np.float32)
-    return weight, np.broadcast_to(bias, weight.shape[1])
-
-
-def _open_subgraph(model: Model, extra_input_names: list[str], output_names: list[str]) -> OnnxSession:
-    graph = parse_graph(model)
-    graph.graph.input.extend(describe_matrix(name, None) for name in extra_input_names)
-    needed_names = select_outputs(graph.graph, [describe_matrix(name, None) for name in output_names])
-    return OnnxSession(graph, {name: array for name, array in model.tensors.items() if name in needed_names})
+    return is_plain and weight.ndim == 2 and weight.dtype == np.float32

@@ -75,7 +75,7 @@ def compute_model_probabilities(model: Model, gates: Sequence[Gate], rows: Label
 def mark_held_out_rows(rows: LabelledRows, holdout_interval: int) -> NDArray[np.bool_]:
     """Return a mask of one in `holdout_interval` rows. Rows with equal features get equal values."""
     checksums = np.ascontiguousarray(rows.features).view(np.uint32).sum(axis=1, dtype=np.uint64) % 65521
-    return np.equal(checksums % holdout_interval, 0)
+    return np.asarray(checksums % holdout_interval == 0)
 
 
 def compare_losses(losses: Floats, reference_losses: Floats, weights: Floats) -> LossComparison:

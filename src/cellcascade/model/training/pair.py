@@ -6,9 +6,9 @@ import numpy as np
 
 from cellcascade.errors import InputError
 from cellcascade.model.format.rows import check_rows, select_rows
-from cellcascade.model.serving.mlp import create_mlp
+from cellcascade.model.serving.mlp import INPUT_OFFSET_NAME, INPUT_SCALE_NAME, create_mlp
 from cellcascade.model.serving.runtime import load_runtime
-from cellcascade.model.spec import Head, LabelledRows, Model, ModelPair
+from cellcascade.model.spec import Floats, Head, LabelledRows, Model, ModelPair
 from cellcascade.model.training.calibration import calibrate_gates
 from cellcascade.model.training.fitting import fit_mlp
 
@@ -61,13 +61,28 @@ def check_model_pair(pair: ModelPair) -> None:
         temperatures = (gate.tower_temperature, gate.hub_temperature)
         if not (gate.threshold >= 0 and all(1e-3 <= temperature <= 1e3 for temperature in temperatures)):
             raise InputError(f"{gate} needs a threshold of at least 0 and temperatures from 0.001 to 1000")
-    _check_output(pair.tower, for_hub=False)
-    _check_output(pair.hub, for_hub=True)
+        scorer = np.frombuffer(gate.scorer, "<f4", len(gate.scorer) // 4)
+        if len(gate.scorer) not in (0, 4 * (hub.feature_count + 1)) or not np.isfinite(scorer).all():
+            raise InputError(
+                f"the {gate.decision_type.label} gate's scorer needs {hub.feature_count + 1} finite values"
+            )
+        if not 0 < gate.hub_weight <= 1:
+            raise InputError(f"the {gate.decision_type.label} gate's hub_weight is {gate.hub_weight}; expected (0, 1]")
+    rows = draw_probe_features(pair, 3)
+    _check_output(pair.tower, rows, for_hub=False)
+    _check_output(pair.hub, rows, for_hub=True)
 
 
-def _check_output(model: Model, for_hub: bool) -> None:
+def draw_probe_features(pair: ModelPair, row_count: int) -> Floats:
+    """Return random rows, on the scale of the training rows if the hub model states it. Integer inputs are 0."""
+    rows = np.random.default_rng(0).standard_normal((row_count, pair.hub.spec.feature_count), np.float32)
+    if pair.hub.spec.kind == "mlp":
+        rows = rows / pair.hub.tensors.get(INPUT_SCALE_NAME, 1) + pair.hub.tensors.get(INPUT_OFFSET_NAME, 0)
+    return np.where(pair.schema.is_integer_column, np.float32(0), rows)
+
+
+def _check_output(model: Model, rows: Floats, for_hub: bool) -> None:
     role = "hub" if for_hub else "tower"
-    rows = np.random.default_rng(0).standard_normal((3, model.spec.feature_count), np.float32)
     try:
         logits = load_runtime(model, for_hub).compute_logits(rows)
     except Exception as error:  # The errors of ONNX Runtime have no narrower common base.

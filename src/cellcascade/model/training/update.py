@@ -24,7 +24,7 @@ It updates `parameters`, which are copies of the model's trainable tensors, in p
 milliseconds of work.
 """
 
-DEFAULT_ONNX_TRAINER = "cellcascade.model.onnx.training:train_heads"
+DEFAULT_ONNX_TRAINER = "cellcascade.model.onnx.training:train_graph"
 _WEIGHT_DECAY = 1e-4
 
 

@@ -1,0 +1,50 @@
+"""A bounded, uniform sample of a tower's outcomes."""
+
+from random import Random
+
+import numpy as np
+
+from cellcascade.model.format.rows import allocate_rows, concatenate_rows, select_rows
+from cellcascade.model.spec import LabelledRows
+from cellcascade.model.training.update import draw_permutation, draw_random_integers
+
+_MAX_PENDING_ROWS = 512
+
+
+class OutcomeReservoir:
+    """A uniform sample of at most `capacity` of the rows that were added."""
+
+    def __init__(self, capacity: int, feature_count: int, random: Random) -> None:
+        self.feature_count = feature_count
+        self.added_count = 0
+        self._rows = allocate_rows(capacity, feature_count)
+        self._random = random
+        self._pending: list[LabelledRows] = []
+        self._sampled_count = 0
+
+    def add_rows(self, rows: LabelledRows) -> None:
+        """Take ownership of `rows`. They are sampled in batches, because the cost is per call rather than per row."""
+        if row_count := len(rows):
+            self._pending.append(rows)
+            self.added_count += row_count
+        if self.added_count - self._sampled_count >= _MAX_PENDING_ROWS:
+            self._sample_pending_rows()
+
+    def get_shuffled_rows(self) -> LabelledRows:
+        if self._pending:
+            self._sample_pending_rows()
+        row_count = min(self.added_count, len(self._rows))
+        return select_rows(self._rows, draw_permutation(self._random, row_count))
+
+    def _sample_pending_rows(self) -> None:
+        rows, capacity = concatenate_rows(self._pending), len(self._rows)
+        indexes = np.arange(self._sampled_count, self.added_count)
+        self._pending, self._sampled_count = [], self.added_count
+        if self.added_count > capacity:
+            drawn = draw_random_integers(self._random, len(rows)) % (indexes + 1)
+            indexes = np.where(indexes < capacity, indexes, drawn)
+            is_kept = indexes < capacity
+            rows, indexes = select_rows(rows, is_kept), indexes[is_kept]
+        self._rows.decision_types[indexes] = rows.decision_types
+        self._rows.features[indexes] = rows.features
+        self._rows.labels[indexes] = rows.labels

@@ -1,0 +1,72 @@
+"""Scores reported outcomes with the generation that the tower serves."""
+
+import asyncio
+import math
+from collections.abc import Generator
+
+import numpy as np
+
+from cellcascade.model.format.rows import select_rows
+from cellcascade.model.serving.heads import compute_row_losses
+from cellcascade.model.serving.served_model import ServedModel
+from cellcascade.model.spec import Floats, LabelledRows
+from cellcascade.model.training.scores import Scores, merge_scores, score_answers
+from cellcascade.node.context import NodeContext
+from cellcascade.tower.deltas.paced_work import run_paced_work
+from cellcascade.tower.deltas.reservoir import OutcomeReservoir
+
+_INTERVAL_S = 1.0
+_MAX_ROWS = 256
+_CALL_ROWS = 32
+_CPU_SHARE = 0.02
+
+
+class OutcomeScorer:
+    """Scores a uniform sample of each interval's outcomes. A costly model lengthens the interval."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self.scores: Scores = ()
+        self._context = context
+        self._model: ServedModel | None = None
+        self._reservoir: OutcomeReservoir | None = None
+
+    def set_model(self, model: ServedModel) -> None:
+        self._model, self._reservoir, self.scores = model, None, ()
+
+    def add_outcomes(self, rows: LabelledRows) -> None:
+        if self._reservoir is None:
+            self._reservoir = OutcomeReservoir(_MAX_ROWS, rows.features.shape[1], self._context.random)
+        self._reservoir.add_rows(rows)
+
+    async def run(self) -> None:
+        while True:
+            await asyncio.sleep(_INTERVAL_S)
+            await self._score_outcomes()
+
+    async def _score_outcomes(self) -> None:
+        if self._model is None or self._reservoir is None:
+            return
+        model, rows, self._reservoir = self._model, self._reservoir.get_shuffled_rows(), None
+        probabilities = await run_paced_work(_compute_probabilities(model, rows), _CPU_SHARE)
+        if model is self._model:
+            actions = model.gate.choose_actions(probabilities, rows.decision_types)
+            self.scores = merge_scores([self.scores, score_answers(model.heads, rows, probabilities, actions)])
+
+
+def measure_excess_loss(model: ServedModel, rows: LabelledRows) -> Generator[None, None, float]:
+    """Return `SampleOrigin.excess_loss` of the shuffled `rows`. Unlike the loss, it is not high in a difficult cell."""
+    rows = select_rows(rows, slice(_MAX_ROWS))
+    probabilities = yield from _compute_probabilities(model, rows)
+    entropies = -np.nansum(probabilities * np.log(np.fmax(probabilities, 1e-7)), axis=1)
+    excess = compute_row_losses(probabilities, rows.labels) - entropies
+    return float(excess.mean() - 2 * excess.std() / math.sqrt(len(rows)))
+
+
+def _compute_probabilities(model: ServedModel, rows: LabelledRows) -> Generator[None, None, Floats]:
+    logits = np.empty((len(rows), sum(head.class_count for head in model.heads)), np.float32)
+    for start in range(0, len(rows), _CALL_ROWS):
+        with np.errstate(all="ignore"):  # A row without an answer gets the highest loss.
+            logits[start : start + _CALL_ROWS] = model.compute_logits(rows.features[start : start + _CALL_ROWS])
+        yield
+    with np.errstate(all="ignore"):
+        return model.gate.evaluate_tower(logits, rows.decision_types, rows.features)[0]

@@ -78,7 +78,7 @@ def test_invalid_delta_is_refused_with_the_cause():
         "format version 2": {"update": b"\x02" + content.update[1:]},
         "magnitude is NaN": {"update": content.update[:8] + b"\xc0\x7f" + content.update[10:]},
         "the limit is": {"sample": bytes(MAX_SAMPLE_BYTES + 1)},
-        "header": {"sample": b""},
+        "malformed sample": {"sample": b""},
         "bytes; expected": {"sample": content.sample[:-1]},
         "feature is NaN": {
             "sample": encode_rows(LabelledRows(rows.decision_types, rows.features * np.nan, rows.labels))

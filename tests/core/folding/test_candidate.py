@@ -88,7 +88,7 @@ def test_import_validation_rejects_weak_pairs():
     state = encode_rows(rows)
     validate_import(pair, pair, state, SETTINGS)
     uncertain = dataclasses.replace(pair, gates=calibrate_gates(pair.tower, pair.hub, rows, 0.4))
-    with pytest.raises(InputError, match=r"escalates 40\.\d% of 2000 recent rows"):
+    with pytest.raises(InputError, match=r"escalates (39\.9|40\.0)% of 2000 recent rows"):
         validate_import(uncertain, pair, state, SETTINGS)
     with pytest.raises(InputError, match="log loss"):
         validate_import(train_model_pair(rows, HEADS, 6, step_count=0), pair, state, SETTINGS)

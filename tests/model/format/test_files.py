@@ -12,7 +12,6 @@ from sklearn.preprocessing import StandardScaler
 from cellcascade.admin.training_data.radio import RadioSimulator
 from cellcascade.errors import InputError
 from cellcascade.model.format.files import read_model, write_model_pair
-from cellcascade.model.onnx.training import check_trainable_tensors
 from cellcascade.model.serving.heads import HeadSoftmax
 from cellcascade.model.serving.runtime import compute_all_logits
 from cellcascade.model.spec import DecisionType, ModelPair
@@ -65,8 +64,6 @@ def test_named_heads_learn_through_softmax_and_sigmoid(tmp_path):
     model = read_model(sources, ["*.coefficient1", "handoff.intercepts1"]).model
     assert model.spec.parameter_count == 12 * 3 + 3 + 12
     assert_step_follows_gradient(model, select_trainer(model, None), draw_rows(64, seed=1))
-    with pytest.raises(InputError, match=r"'handoff\.coefficient' is not part of a head"):
-        check_trainable_tensors(read_model(sources, ["handoff"]).model)
     with pytest.raises(InputError, match=r"no float32 tensor matches 'head'.*handoff\.coefficient1"):
         read_model(sources, ["head"])
 

@@ -56,7 +56,9 @@ def test_calibrated_thresholds_escalate_the_requested_share_of_new_rows(share):
 
 def test_temperature_corrects_an_overconfident_model():
     pair, rows = get_trained_pair(), draw_rows(4000, seed=1)
-    tensors = {name: array * (1 if name.startswith("layer0") else 4) for name, array in pair.tower.tensors.items()}
+    tensors = {
+        name: array * (1 if name.startswith(("input", "layer0")) else 4) for name, array in pair.tower.tensors.items()
+    }
     scaled = build_model("mlp", pair.tower.spec.feature_count, HEADS, tensors, ())
     original_gate, scaled_gate = (calibrate_gates(model, pair.hub, rows, 0.05)[0] for model in (pair.tower, scaled))
     assert scaled_gate.tower_temperature == pytest.approx(4 * original_gate.tower_temperature)

@@ -67,10 +67,10 @@ def validate_on_trusted_rows(
     def record_losses(version: ModelPair, lowest_losses: dict[str, float]) -> None:
         losses = {name: float(values.mean()) for name, values in PairAnswers(version, rows).losses.items()}
         for name, lowest_loss in lowest_losses.items():
-            if losses[name] > lowest_loss * (1 + settings.max_trusted_loss_increase):
+            if losses[name] > lowest_loss * (1 + max_increase):
                 raise InputError(
                     f"the {name} log loss on {len(rows)} trusted rows rose from {lowest_loss:.3f} to "
-                    f"{losses[name]:.3f}; learning.max_trusted_loss_increase is {settings.max_trusted_loss_increase:.0%}"
+                    f"{losses[name]:.3f}; learning.max_trusted_loss_increase is {max_increase:.0%}"
                 )
             losses[name] = min(losses[name], lowest_loss)
         state.lowest_trusted_losses, state.trusted_losses_key = losses, compute_key(version)
@@ -79,7 +79,7 @@ def validate_on_trusted_rows(
         refs = compute_blob_ref(trusted_rows), compute_spec_ref(version.tower.spec), compute_spec_ref(version.hub.spec)
         return "".join(ref.sha256 for ref in refs)
 
-    rows = check_trusted_rows(trusted_rows, pair)
+    rows, max_increase = check_trusted_rows(trusted_rows, pair), settings.max_trusted_loss_increase
     if state.trusted_losses_key != compute_key(parent):
         record_losses(parent, {})
     record_losses(pair, state.lowest_trusted_losses)

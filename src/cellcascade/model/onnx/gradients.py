@@ -15,6 +15,8 @@ from cellcascade.errors import InputError
 from cellcascade.model.spec import MAX_CLASS_COUNT
 
 Array = NDArray[Any]
+_Rule = Callable[..., Any]
+"""`rule(call, index, *output_gradients)` returns the gradient of input `index`, possibly broadcast."""
 
 _RELATIVE_STEP = 1 / 128
 
@@ -39,10 +41,8 @@ class NodeCall:
 
 def compute_input_gradient(call: NodeCall, index: int, output_gradients: list[Array]) -> Array:
     """Return the gradient with respect to input `index`. Raise InputError if no rule applies."""
-    gradient, values = (
-        GRADIENT_RULES.get(call.operator, _differentiate_columns)(call, index, *output_gradients),
-        call.inputs[index],
-    )
+    rule: _Rule = GRADIENT_RULES.get(call.operator, _differentiate_columns)
+    gradient, values = np.asarray(rule(call, index, *output_gradients)), call.inputs[index]
     extra_count = gradient.ndim - values.ndim  # Undo broadcasting.
     axes = [axis for axis in range(gradient.ndim) if axis < extra_count or values.shape[axis - extra_count] == 1]
     return np.asarray(gradient.sum(tuple(axes)) if axes else gradient, np.float32).reshape(values.shape)
@@ -116,7 +116,7 @@ def _differentiate_batch_normalization(call: NodeCall, index: int, gradient: Arr
     return _differentiate_elementwise(1, call, index, gradient)
 
 
-_RULES_BY_OPERATORS: dict[str, Callable[..., Any]] = {
+_RULES_BY_OPERATORS: dict[str, _Rule] = {
     "Add Sum": lambda call, index, gradient: gradient,
     "Sub": lambda call, index, gradient: -gradient if index else gradient,
     "Mul": lambda call, index, gradient: gradient * call.inputs[1 - index],
@@ -136,4 +136,4 @@ _RULES_BY_OPERATORS: dict[str, Callable[..., Any]] = {
     "LayerNormalization": _differentiate_layer_normalization,
     "BatchNormalization": _differentiate_batch_normalization,
 }
-GRADIENT_RULES = {name: rule for names, rule in _RULES_BY_OPERATORS.items() for name in names.split()}
+GRADIENT_RULES: dict[str, _Rule] = {name: rule for names, rule in _RULES_BY_OPERATORS.items() for name in names.split()}

@@ -7,10 +7,10 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from cellcascade.delta.codec import encode_update, parse_update
-from cellcascade.delta.content import MAX_SAMPLE_BYTES, build_delta_content, validate_delta
+from cellcascade.delta.content import build_delta_content, validate_delta
 from cellcascade.delta.patch import apply_patch
+from cellcascade.delta.sample import MAX_SAMPLE_BYTES, UNKNOWN_ORIGIN, Sample, encode_sample
 from cellcascade.errors import InputError
-from cellcascade.model.format.rows import encode_rows
 from cellcascade.model.format.tensors import get_trainable_vector
 from cellcascade.model.spec import LabelledRows
 from tests.model.synthetic import draw_rows, get_trained_pair
@@ -67,6 +67,10 @@ def test_patch_changes_only_the_trainable_tensors_of_a_copy():
         assert (old.blob != new.blob) == old.trainable
 
 
+def encode_sample_rows(rows):
+    return encode_sample(Sample(UNKNOWN_ORIGIN, rows), None)
+
+
 def test_invalid_delta_is_refused_with_the_cause():
     spec, rows = get_trained_pair().tower.spec, draw_rows(4)
     content = build_delta_content(1, 1, np.ones(spec.parameter_count, np.float32), 10, draw_rows(9000))
@@ -79,12 +83,14 @@ def test_invalid_delta_is_refused_with_the_cause():
         "magnitude is NaN": {"update": content.update[:8] + b"\xc0\x7f" + content.update[10:]},
         "the limit is": {"sample": bytes(MAX_SAMPLE_BYTES + 1)},
         "malformed sample": {"sample": b""},
-        "bytes; expected": {"sample": content.sample[:-1]},
+        "truncated": {"sample": content.sample[:-1]},
         "feature is NaN": {
-            "sample": encode_rows(LabelledRows(rows.decision_types, rows.features * np.nan, rows.labels))
+            "sample": encode_sample_rows(LabelledRows(rows.decision_types, rows.features * np.nan, rows.labels))
         },
-        "2 features": {"sample": encode_rows(LabelledRows(rows.decision_types, rows.features[:, :2], rows.labels))},
-        "has label": {"sample": encode_rows(LabelledRows(rows.decision_types, rows.features, rows.labels + 3))},
+        "2 features": {
+            "sample": encode_sample_rows(LabelledRows(rows.decision_types, rows.features[:, :2], rows.labels))
+        },
+        "has label": {"sample": encode_sample_rows(LabelledRows(rows.decision_types, rows.features, rows.labels + 3))},
     }
     for message, change in changes.items():
         with pytest.raises(InputError, match=message):

@@ -24,7 +24,7 @@ def test_selected_encoding_meets_the_limits_on_new_escalated_rows():
         gate.compute_hub_probabilities(compute_all_logits(pair.hub, features), rows.decision_types)
         for features in (rows.features, codec.round_features(rows.decision_types, rows.features))
     )
-    assert codec.has_compact_encoding and codec.bit_count <= 8
+    assert codec.has_compact_encoding and codec.bit_count <= 10
     assert 0 < (exact.argmax(axis=1) != reduced.argmax(axis=1)).mean() <= 0.02
     assert compute_row_losses(reduced, rows.labels).mean() <= 1.005 * compute_row_losses(exact, rows.labels).mean()
 

@@ -10,9 +10,10 @@ from cellcascade.model.format.rows import select_rows
 from cellcascade.model.serving.gate import ConfidenceGate
 from cellcascade.model.serving.heads import HeadSoftmax, compute_row_losses
 from cellcascade.model.serving.runtime import compute_all_logits
-from cellcascade.model.spec import Floats, Gate, LabelledRows, Model
+from cellcascade.model.spec import Floats, Gate, LabelledRows, Model, ModelPair
 from cellcascade.model.training.evaluation import compare_losses
 from cellcascade.model.training.mlp import compute_input_scaling
+from cellcascade.model.training.precision import fit_row_encodings
 
 MIN_CALIBRATION_ROWS = 400
 """For each decision type. With 400 rows, a 5% escalation share has a standard error of 1.1 points."""
@@ -21,7 +22,7 @@ HUB_WEIGHTS = (1 / 32, 1 / 8, 1 / 4, 1 / 2, 3 / 4, 7 / 8, 1.0)
 
 _TEMPERATURES: list[float] = np.geomspace(0.25, 8, 81).tolist()
 _MIN_BLEND_ROWS = 128
-_MAX_SCORER_FEATURE_COUNT = 256  # The scorer is part of every manifest.
+_MAX_SCORER_FEATURE_COUNT = 0  # The scorer is part of every manifest.
 _MIN_SCORER_GAIN_RATIO = 1.1
 _SCORER_RIDGE = 30.0
 _SCORER_ITERATION_COUNT = 10
@@ -37,8 +38,8 @@ def calibrate_gates(
 ) -> tuple[Gate, ...]:
     """Return gates that minimize log loss and escalate `escalation_share` of each decision type's weighted rows.
 
-    With fewer than MIN_CALIBRATION_ROWS rows, only the hub weight of a previous gate changes. A decision type with
-    neither rows nor a previous gate never escalates.
+    With fewer than MIN_CALIBRATION_ROWS rows, a previous gate keeps its temperatures and selection. A decision type
+    with neither rows nor a previous gate never escalates.
     """
     tower_logits = compute_all_logits(tower, rows.features)
     hub_logits = compute_all_logits(hub, rows.features, for_hub=True)
@@ -52,7 +53,7 @@ def calibrate_gates(
                 gate = fitter.fit_selection(fitter.fit_temperatures(gate), escalation_share)
             gate = fitter.fit_hub_weight(gate)
         gates.append(gate)
-    return tuple(gates)
+    return fit_row_encodings(ModelPair(tower, hub, tuple(gates)), rows)
 
 
 class _GateFitter:

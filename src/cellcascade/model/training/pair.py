@@ -68,7 +68,7 @@ def check_model_pair(pair: ModelPair) -> None:
             )
         if not 0 < gate.hub_weight <= 1:
             raise InputError(f"the {gate.decision_type.label} gate's hub_weight is {gate.hub_weight}; expected (0, 1]")
-    rows = draw_probe_features(pair, 3)
+    rows = np.random.default_rng(0).random((3, hub.feature_count), np.float32)  # Valid as indices too.
     _check_output(pair.tower, rows, for_hub=False)
     _check_output(pair.hub, rows, for_hub=True)
 

@@ -1,5 +1,8 @@
 """The `status` command."""
 
+import asyncio
+import contextlib
+from collections.abc import Mapping
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -12,95 +15,190 @@ from cellcascade.cli.options import (
     call_core,
     print_result,
 )
-from cellcascade.cli.tables import format_fields, format_share, format_table
-from cellcascade.config.fleet import check_node_id
+from cellcascade.cli.tables import format_fields, format_share, format_table, remove_control_characters
 from cellcascade.generation.operator_messages import CoreStatus
-from cellcascade.link.rpc import Empty
+from cellcascade.link.rpc import CallError, Empty, UnreachableError
+from cellcascade.model.training.scores import Quality, summarize_scores
+from cellcascade.telemetry.problems import build_status_document, list_problems
 from cellcascade.telemetry.summary import (
     GET_FLEET_SUMMARY,
     LIST_TOWERS,
+    VOLATILE_WATERMARK_QUERY,
     FleetSummary,
     HubSummary,
     NodeSummary,
     TowerGroup,
+    TowerList,
     TowerQuery,
-    Traffic,
-    build_status_document,
 )
 
 if TYPE_CHECKING:
     from cellcascade.admin.core_client import CoreClient
 
+LEADER_TIMEOUT_S = 8.0
+"""The text form then shows what a site knows without a leader. The JSON form waits as long as other commands do."""
+UNKNOWN = "?"
+
 
 def show_status(
-    hub_or_tower_id: Annotated[str | None, typer.Argument(help="List this hub's towers, or this tower.")] = None,
+    query: Annotated[
+        str | None,
+        typer.Argument(help="List a hub's nodes, one node, or the nodes whose ID, host, condition or version matches."),
+    ] = None,
     fleet: FleetOption = DEFAULT_FLEET_PATH,
     credentials: CredentialsOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Show the release state and the health of each hub."""
+    """Show the fleet's problems, the release state and the health of each hub."""
 
-    async def fetch_status(client: "CoreClient") -> tuple[CoreStatus, FleetSummary]:
-        return await client.get_status(), await client.call_leader(GET_FLEET_SUMMARY, Empty())
-
-    if hub_or_tower_id is None:
-        core, summary = call_core(fleet, credentials, fetch_status)
+    def print_status(core: CoreStatus | None, summary: FleetSummary) -> None:
         print_result(as_json, build_status_document(core, summary), _format_status(core, summary))
+
+    async def report_status(client: "CoreClient") -> None:
+        try:
+            async with asyncio.timeout(None if as_json else LEADER_TIMEOUT_S):
+                core = await client.get_status()
+        except (CallError, TimeoutError) as error:
+            with contextlib.suppress(CallError, TimeoutError):
+                async with asyncio.timeout(LEADER_TIMEOUT_S):
+                    print_status(None, await client.call_leader(GET_FLEET_SUMMARY, Empty()))  # Any site answers it.
+            if isinstance(error, CallError):
+                raise
+            raise UnreachableError(f"no core site has answered as the leader for {LEADER_TIMEOUT_S:g} s") from error
+        print_status(core, await client.call_leader(GET_FLEET_SUMMARY, Empty()))
+
+    if query is None:
+        call_core(fleet, credentials, report_status)
     else:
-        check_node_id(hub_or_tower_id)
-        towers = call_core(
-            fleet, credentials, lambda client: client.call_leader(LIST_TOWERS, TowerQuery(hub_or_tower_id))
-        )
-        print_result(as_json, towers, format_table([_describe_tower(tower) for tower in towers.towers]))
+        request = TowerQuery(query)
+        nodes = call_core(fleet, credentials, lambda client: client.call_leader(LIST_TOWERS, request))
+        print_result(as_json, nodes, _format_nodes(nodes))
 
 
-def _format_status(core: CoreStatus, summary: FleetSummary) -> str:
-    towers, traffic = summary.towers, summary.towers.traffic
-    release = "none; run `cellcascade publish`"
-    if core.release:
-        release = (
-            f"generation {core.release.released}, head {core.release.head}, canary {core.release.canary or 'none'}"
-        )
+def _format_status(core: CoreStatus | None, summary: FleetSummary) -> str:
+    towers, traffic, nodes = summary.towers, summary.towers.traffic, summary.nodes
+    on_time = format_share(traffic.on_time_share, 2)
     facts = {
-        "Leader": core.leader_id,
-        "Release": release + (" (paused)" if core.paused else ""),
         "Towers": f"{towers.connected_count:,} of {towers.tower_count:,} connected"
         + (f"; {_format_generations(towers)}" if towers.generation_counts else ""),
         "Decisions": f"{traffic.decisions_per_s:,.0f}/s",
         "Low confidence": format_share(traffic.low_confidence_share, 1),
-        "On time": format_share(traffic.on_time_share, 2),
-        "Fallbacks": _format_fallbacks(traffic),
-        "Deltas": f"{core.queued_delta_count:,} queued at the core, {towers.outbox_deltas:,} unsent on towers",
+        "On time": f"unknown; {on_time} on the connected towers" if summary.has_outage else on_time,
+        "Fallbacks": _format_rates(traffic.fallbacks_per_s),
+        "Errors": _format_rates(traffic.errors_per_s),
+        "Unsent deltas": f"{towers.outbox_deltas:,}",
+        "Software": _format_versions(nodes.software_versions),
+        "Settings": _format_versions(nodes.settings_versions),
     }
-    if core.suspension:
-        facts["Commits suspended"] = core.suspension
-    return f"{format_fields(facts)}\n\n{format_table([_describe_hub(hub) for hub in summary.hubs])}"
+    if count := nodes.volatile_watermark_count:
+        facts["Watermarks"] = f"not persistent on {count:,} nodes; `status {VOLATILE_WATERMARK_QUERY}` lists them"
+    problems = [f"{problem.severity.upper()}: {problem.text}" for problem in list_problems(core, summary)]
+    return _join_sections(
+        "\n".join(map(remove_control_characters, problems)),
+        format_fields((_describe_core(core) if core else {}) | facts),
+        format_table([_describe_hub(hub) for hub in summary.hubs]),
+    )
+
+
+def _describe_core(core: CoreStatus) -> dict[str, object]:
+    release = "none"
+    if core.release:
+        release = (
+            f"generation {core.release.released}, head {core.release.head}, canary {core.release.canary or 'none'}"
+        )
+    facts: dict[str, object] = {"Leader": core.leader_id, "Release": release + (" (paused)" if core.paused else "")}
+    if trial := core.trial:
+        facts["Trial"] = (
+            f"generation {trial.generation}, stage {trial.stage}, {trial.elapsed_s:.0f} s: {trial.passed_count} of "
+            f"{trial.node_count} nodes passed, {trial.failed_count} failed; awaiting {trial.awaited}"
+        )
+    if failed := next(
+        (item for item in core.history if item.verdict in ("rejected", "unhealthy", "rolled_back")), None
+    ):
+        facts["Last failure"] = f"generation {failed.generation} {failed.verdict.replace('_', ' ')}: {failed.reason}"
+    for record in core.history:
+        for name, scores in (("Tower model", record.tower_scores), ("Hub model", record.hub_scores)):
+            if name not in facts and (quality := summarize_scores(scores)):
+                facts[name] = f"generation {record.generation}: {_format_quality(quality)}"
+    return facts | {"Queued deltas": f"{core.queued_delta_count:,}"}
 
 
 def _describe_hub(hub: HubSummary) -> dict[str, object]:
+    measurements = {
+        "decisions/s": f"{hub.towers.traffic.decisions_per_s:,.0f}",
+        "on time": format_share(hub.towers.traffic.on_time_share, 2),
+        **_describe_quality(hub.towers.quality),
+        "access link": format_share(hub.access_budget_ratio),
+        "core link": format_share(hub.core_budget_ratio),
+        "software": ",".join(hub.nodes.software_versions),
+        "settings": ",".join(map(str, hub.nodes.settings_versions)),
+    }
     return {
         "hub": hub.id,
         "towers": f"{hub.towers.connected_count}/{hub.towers.tower_count}",
-        "decisions/s": f"{hub.towers.traffic.decisions_per_s:,.0f}",
-        "on time": format_share(hub.towers.traffic.on_time_share, 2),
-        "access link": format_share(hub.access_budget_ratio),
-        "core link": format_share(hub.core_budget_ratio),
+        **(dict.fromkeys(measurements, UNKNOWN) if hub.is_unreachable else measurements),
         "machines down": ",".join(machine.id for machine in hub.machines if machine.generation is None),
         "generations": _format_generations(hub.towers),
     }
 
 
-def _describe_tower(tower: NodeSummary) -> dict[str, object]:
-    return {
-        "tower": tower.id,
-        "generation": "disconnected" if tower.generation is None else tower.generation or "not ready",
-        "decisions/s": f"{tower.traffic.decisions_per_s:,.0f}",
-        "on time": format_share(tower.traffic.on_time_share, 2),
-        "link": format_share(tower.budget_ratio),
-        "download": format_share(tower.transfer_share),
-        "unsent deltas": tower.outbox_deltas,
-        "fallbacks": _format_fallbacks(tower.traffic),
+def _format_nodes(nodes: TowerList) -> str:
+    groups = {"core": nodes.cores, "machine": nodes.machines, "tower": nodes.towers}
+    listed = [node for group in groups.values() for node in group]
+    conditions = [
+        {"node": node.id, "condition": name, "explanation": explanation}
+        for node in listed
+        for name, explanation in node.conditions.items()
+    ]
+    quality = listed[0].quality if len(listed) == 1 else None
+    return _join_sections(
+        *(format_table([_describe_node(role, node) for node in group]) for role, group in groups.items() if group),
+        f"{nodes.omitted_count:,} more towers match." if nodes.omitted_count else "",
+        f"Tower model: {_format_quality(quality)}" if quality else "",
+        format_table(conditions) if conditions else "",
+    )
+
+
+def _describe_node(role: str, node: NodeSummary) -> dict[str, object]:
+    fields: dict[str, object] = {"state": "connected"}
+    if role != "core":
+        fields = {
+            "generation": node.generation or "not ready",
+            "link": format_share(node.budget_ratio),
+            "download": format_share(node.transfer_share),
+        }
+    fields |= {
+        "software": node.software_version,
+        "settings": node.settings_version,
+        "watermark": "persistent" if node.has_persistent_watermark else "volatile",
     }
+    if role == "tower":
+        fields |= {
+            "decisions/s": f"{node.traffic.decisions_per_s:,.0f}",
+            "on time": format_share(node.traffic.on_time_share, 2),
+            **_describe_quality(node.quality),
+            "unsent deltas": node.outbox_deltas,
+            "errors": _format_rates(node.traffic.errors_per_s),
+            "fallbacks": _format_rates(node.traffic.fallbacks_per_s),
+        }
+    if node.generation is None:
+        fields = {name: UNKNOWN if index else "disconnected" for index, name in enumerate(fields)}
+    return {role: node.id, **fields}
+
+
+def _describe_quality(quality: Quality | None) -> dict[str, object]:
+    return {
+        "log loss": quality and f"{quality.log_loss:.3f}",
+        "accuracy": quality and format_share(quality.accuracy, 1),
+    }
+
+
+def _format_quality(quality: Quality) -> str:
+    recall = ", ".join(f"{name} {'/'.join(map(format_share, shares))}" for name, shares in quality.recall.items())
+    return (
+        f"log loss {quality.log_loss:.3f}, accuracy {quality.accuracy:.1%} on {quality.row_count:,} outcomes; "
+        f"recall by class: {recall}"
+    )
 
 
 def _format_generations(towers: TowerGroup) -> str:
@@ -108,5 +206,13 @@ def _format_generations(towers: TowerGroup) -> str:
     return ", ".join(f"{count:,} on {number}" if number else f"{count:,} not ready" for number, count in counts)
 
 
-def _format_fallbacks(traffic: Traffic) -> str:
-    return ", ".join(f"{reason} {rate:,.1f}/s" for reason, rate in traffic.fallbacks_per_s.items())
+def _format_versions(counts: Mapping[str, int] | Mapping[int, int]) -> str:
+    return ", ".join(f"{count:,} on version {version}" for version, count in counts.items())
+
+
+def _format_rates(rates: Mapping[str, float]) -> str:
+    return ", ".join(f"{name} {rate:,.1f}/s" for name, rate in rates.items())
+
+
+def _join_sections(*sections: str) -> str:
+    return "\n\n".join(filter(None, sections))

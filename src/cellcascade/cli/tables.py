@@ -20,8 +20,13 @@ def format_share(share: float | None, digit_count: int = 0) -> str:
     return "-" if share is None else f"{share:.{digit_count}%}"
 
 
+def remove_control_characters(text: str) -> str:
+    """Text from other nodes must not break a line or send escape sequences to the terminal."""
+    return text if text.isprintable() else "".join(item if item.isprintable() else " " for item in text)
+
+
 def _format_value(value: object) -> str:
-    return "-" if value in (None, "") else str(value)
+    return "-" if value in (None, "") else remove_control_characters(str(value))
 
 
 def _align_columns(lines: list[list[str]]) -> str:

@@ -1,12 +1,13 @@
 """Converts a node's metrics and conditions to Prometheus metric families."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from typing import NamedTuple
 
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, Metric, generate_latest
 
 from cellcascade import __version__
+from cellcascade.model.training.scores import Quality
 from cellcascade.node.context import NodeContext
 
 CONTENT_TYPE = CONTENT_TYPE_PLAIN_0_0_4
@@ -32,9 +33,23 @@ class _Collector:
 def list_node_samples(context: NodeContext) -> list[Sample]:
     return [
         Sample("build_info", 1, {"version": __version__}),
+        Sample("settings_version", context.settings_version),
         *(Sample(key, value) for key, value in context.metrics.copy().items()),
         *(Sample("condition", 1, {"condition": name}) for name in context.conditions.copy()),
     ]
+
+
+def list_quality_samples(prefix: str, quality: Quality | None, labels: dict[str, str]) -> Iterator[Sample]:
+    if quality:
+        yield Sample(f"{prefix}scored_rows", quality.row_count, labels)
+        yield Sample(f"{prefix}log_loss", quality.log_loss, labels)
+        yield Sample(f"{prefix}accuracy", quality.accuracy, labels)
+        for decision_type, shares in quality.recall.items():
+            for index, share in enumerate(shares):
+                if share is not None:
+                    yield Sample(
+                        f"{prefix}recall", share, labels | {"decision_type": decision_type, "class": str(index)}
+                    )
 
 
 def format_samples(prefix: str, samples: Iterable[Sample]) -> bytes:

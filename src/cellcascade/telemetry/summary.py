@@ -1,17 +1,29 @@
 """The view of the fleet that the dashboard, the core's metrics and `cellcascade status` show."""
 
+import math
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
+from operator import itemgetter
 
 import msgspec
 
-from cellcascade.config.fleet import Fleet, Hub, NodeId, Role
+from cellcascade.config.fleet import Fleet, Hub, Role
 from cellcascade.errors import InputError
-from cellcascade.generation.operator_messages import CoreStatus
 from cellcascade.link.rpc import Empty, Method
-from cellcascade.telemetry.messages import COUNTER_NAMES, FALLBACK_REASONS, LINK_COUNTERS, NodeReport
+from cellcascade.model.training.scores import Quality, merge_scores, summarize_scores
+from cellcascade.telemetry.messages import CLIENT_ERRORS, COUNTER_NAMES, FALLBACK_REASONS, LINK_COUNTERS, NodeReport
+
+MAX_MATCHED_TOWERS = 500
+MAX_QUERY_LENGTH = 253
+VOLATILE_WATERMARK_QUERY = "volatile_watermark"
+_MAX_DEGRADED_SHARE = 0.05
+"""Of a tower's escalations or requests. One interval has few escalations, so a single miss exceeds a hub's limit."""
+_EXAMPLE_NODE_COUNT = 3
+_get_failure_rates = itemgetter(
+    *(index for index, name in enumerate(COUNTER_NAMES) if name.startswith(("fallbacks_", "client_errors_")))
+)
 
 
 class NodeState(msgspec.Struct, frozen=True, dict=True):
@@ -34,6 +46,12 @@ class Traffic(msgspec.Struct, frozen=True):
     fallbacks_per_s: dict[str, float]
     link_mbps: float
     """The rate that counts against the budget: both directions, or the busier one with `budget_per_direction`."""
+    errors_per_s: dict[str, float]
+
+    @property
+    def error_share(self) -> float:
+        errors_per_s = sum(self.errors_per_s.values())
+        return errors_per_s and errors_per_s / (errors_per_s + self.decisions_per_s)
 
 
 class NodeSummary(msgspec.Struct, frozen=True):
@@ -46,6 +64,29 @@ class NodeSummary(msgspec.Struct, frozen=True):
     transfer_share: float | None
     """Progress of the generation that the node is fetching."""
     outbox_deltas: int
+    quality: Quality | None = None
+    """Of the tower model, on the outcomes that were reported since the tower activated `generation`."""
+    conditions: dict[str, str] = {}
+    is_degraded: bool = False
+    software_version: str | None = None
+    settings_version: int | None = None
+    has_persistent_watermark: bool | None = None
+
+
+class NodeCounts(msgspec.Struct, frozen=True):
+    """Numbers of connected nodes."""
+
+    software_versions: dict[str, int]
+    settings_versions: dict[int, int]
+    volatile_watermark_count: int
+
+
+class ConditionSummary(msgspec.Struct, frozen=True):
+    node_count: int
+    node_ids: list[str]
+    """The first few."""
+    explanation: str
+    """Of the first node."""
 
 
 class TowerGroup(msgspec.Struct, frozen=True):
@@ -56,6 +97,7 @@ class TowerGroup(msgspec.Struct, frozen=True):
     max_budget_ratio: float
     transfer_share: float | None
     outbox_deltas: int
+    quality: Quality | None
 
 
 class HubSummary(msgspec.Struct, frozen=True):
@@ -68,25 +110,44 @@ class HubSummary(msgspec.Struct, frozen=True):
     core_budget_ratio: float
     certificate_expiry_timestamp_seconds: int | None
     """The earliest among the connected towers and machines."""
+    degraded_tower_indices: list[int]
+    is_unreachable: bool
+    """No machine reports, so the figures of the towers are unknown rather than 0."""
+    nodes: NodeCounts
+    condition_counts: dict[str, int]
 
 
 class FleetSummary(msgspec.Struct, frozen=True):
     towers: TowerGroup
     hubs: list[HubSummary]
+    cores: list[NodeSummary]
+    nodes: NodeCounts
+    conditions: dict[str, ConditionSummary]
+    has_outage: bool
+    """A hub is unreachable. Its towers probably fall back, which the figures of the connected towers do not show."""
 
 
 class TowerQuery(msgspec.Struct, frozen=True):
-    id: NodeId
-    """A hub, for all of its towers, or one tower."""
+    id: str
+    """The argument of `FleetSummarizer.list_towers`."""
+
+    def __post_init__(self) -> None:
+        if len(self.id) > MAX_QUERY_LENGTH or not self.id.isprintable():
+            raise InputError(f"the query must have at most {MAX_QUERY_LENGTH} printable characters")
 
 
 class TowerList(msgspec.Struct, frozen=True):
-    hub_id: str
+    hub_id: str | None
+    """The hub of all listed nodes, if they have one in common."""
     towers: list[NodeSummary]
+    machines: list[NodeSummary]
+    cores: list[NodeSummary]
+    omitted_count: int
+    """Matching towers beyond MAX_MATCHED_TOWERS."""
 
 
-GET_FLEET_SUMMARY = Method("operator.fleet.v1", Empty, FleetSummary, (Role.OPERATOR,))
-LIST_TOWERS = Method("operator.towers.v1", TowerQuery, TowerList, (Role.OPERATOR,))
+GET_FLEET_SUMMARY = Method("operator.fleet.v2", Empty, FleetSummary, (Role.OPERATOR,))
+LIST_TOWERS = Method("operator.towers.v2", TowerQuery, TowerList, (Role.OPERATOR,))
 
 
 @dataclass(frozen=True)
@@ -97,26 +158,85 @@ class FleetSummarizer:
 
     def summarize_fleet(self) -> FleetSummary:
         towers = self._summarize_group([tower.id for tower in self.fleet.towers])
-        return FleetSummary(towers, [self._summarize_hub(hub) for hub in self.fleet.hubs])
+        hubs = [self._summarize_hub(hub) for hub in self.fleet.hubs]
+        cores = [self._summarize_node(core.id) for core in self.fleet.cores]
+        conditions = {
+            name: ConditionSummary(len(ids), ids[:_EXAMPLE_NODE_COUNT], self.states[ids[0]].report.conditions[name])
+            for name, ids in self._group_by_condition(self.states).items()
+        }
+        has_outage = any(hub.is_unreachable and hub.towers.tower_count for hub in hubs)
+        return FleetSummary(towers, hubs, cores, self._count_nodes(self.states), conditions, has_outage)
 
-    def list_towers(self, hub_or_tower_id: str) -> TowerList:
-        if hub_or_tower_id in self.fleet.hubs_by_id:
-            hub_id, towers = hub_or_tower_id, self.fleet.towers_by_hub_id[hub_or_tower_id]
-        elif tower := self.fleet.towers_by_id.get(hub_or_tower_id):
-            hub_id, towers = tower.hub, [tower]
-        else:
-            raise InputError(f"{hub_or_tower_id!r} is neither a hub nor a tower in the fleet file")
+    def list_towers(self, query: str) -> TowerList:
+        """Return a hub's nodes, one node, or else the nodes whose ID, host, condition or version contains `query`."""
+        fleet, node_ids = self.fleet, self._find_nodes(query.strip().lower())
+        if not node_ids:
+            raise InputError(f"no hub, node, host, condition or version matches {query!r}")
+        tower_ids = [node_id for node_id in node_ids if node_id in fleet.towers_by_id]
+        hub_ids = {None if node_id in fleet.cores_by_id else fleet.get_hub(node_id).id for node_id in node_ids}
+        hub_id = hub_ids.pop() if len(hub_ids) == 1 else None
+        listed_ids = tower_ids if hub_id else tower_ids[:MAX_MATCHED_TOWERS]
         return TowerList(
-            hub_id, [self._summarize_node(tower.id, self.fleet.get_tower_budget_mbps(tower.id)) for tower in towers]
+            hub_id,
+            [self._summarize_node(node_id) for node_id in listed_ids],
+            [self._summarize_node(node_id) for node_id in node_ids if node_id in fleet.machines_by_id],
+            [self._summarize_node(node_id) for node_id in node_ids if node_id in fleet.cores_by_id],
+            omitted_count=len(tower_ids) - len(listed_ids),
         )
+
+    def _find_nodes(self, query: str) -> list[str]:
+        fleet = self.fleet
+        if hub := fleet.hubs_by_id.get(query):
+            return [node.id for node in (*hub.machines, *fleet.towers_by_hub_id[query])]
+        hosts = {node.id: node.host for node in fleet.cores} | dict.fromkeys(fleet.towers_by_id, "")
+        hosts |= {node.id: node.host for node in fleet.machines_by_id.values()}
+        if query in hosts:
+            return [query]
+        return [
+            key
+            for key, host in hosts.items()
+            if query in key or query in host.lower() or self._matches_report(key, query)
+        ]
+
+    def _matches_report(self, node_id: str, query: str) -> bool:
+        if node_id not in self.states:
+            return False
+        report = self.states[node_id].report
+        if query == VOLATILE_WATERMARK_QUERY:
+            return not report.has_persistent_watermark
+        return query == report.software_version or any(query in name for name in report.conditions)
+
+    def _count_nodes(self, connected_ids: Iterable[str]) -> NodeCounts:
+        reports = [self.states[node_id].report for node_id in connected_ids]
+        return NodeCounts(
+            dict(sorted(Counter([report.software_version for report in reports]).items())),
+            dict(sorted(Counter([report.settings_version for report in reports]).items())),
+            sum([not report.has_persistent_watermark for report in reports]),
+        )
+
+    def _group_by_condition(self, connected_ids: Iterable[str]) -> dict[str, list[str]]:
+        groups: dict[str, list[str]] = {}
+        for name, node_id in sorted(
+            (name, key) for key in connected_ids for name in self.states[key].report.conditions
+        ):
+            groups.setdefault(name, []).append(node_id)
+        return groups
+
+    def _is_degraded(self, node_id: str) -> bool:
+        if (state := self.states.get(node_id)) is None:
+            return False
+        if state.report.conditions or not any(_get_failure_rates(state.rates)):
+            return bool(state.report.conditions)
+        traffic = self._sum_traffic([state])
+        miss_share = 0.0 if traffic.on_time_share is None else 1 - traffic.on_time_share
+        return max(miss_share, traffic.error_share) > _MAX_DEGRADED_SHARE
 
     def _summarize_hub(self, hub: Hub) -> HubSummary:
         tower_ids = [tower.id for tower in self.fleet.towers_by_hub_id[hub.id]]
         towers = self._summarize_group(tower_ids)
-        core_budget_mbps = self.fleet.get_core_budget_mbps(hub.id)
-        machines = [self._summarize_node(machine.id, core_budget_mbps) for machine in hub.machines]
-        node_ids = [*tower_ids, *(machine.id for machine in hub.machines)]
-        reports = (self.states[node_id].report for node_id in node_ids if node_id in self.states)
+        machines = [self._summarize_node(machine.id) for machine in hub.machines]
+        node_ids = [key for key in (*tower_ids, *(machine.id for machine in hub.machines)) if key in self.states]
+        reports = (self.states[node_id].report for node_id in node_ids)
         expiry_times = filter(None, (report.certificate_expiry_timestamp_seconds for report in reports))
         return HubSummary(
             id=hub.id,
@@ -126,6 +246,10 @@ class FleetSummarizer:
             access_budget_ratio=towers.traffic.link_mbps / self.fleet.get_access_budget_mbps(hub.id),
             core_budget_ratio=sum(machine.budget_ratio for machine in machines),
             certificate_expiry_timestamp_seconds=min(expiry_times, default=None),
+            degraded_tower_indices=[index for index, key in enumerate(tower_ids) if self._is_degraded(key)],
+            is_unreachable=all(machine.generation is None for machine in machines),
+            nodes=self._count_nodes(node_ids),
+            condition_counts={name: len(ids) for name, ids in self._group_by_condition(node_ids).items()},
         )
 
     def _summarize_group(self, tower_ids: list[str]) -> TowerGroup:
@@ -143,19 +267,34 @@ class FleetSummarizer:
             max_budget_ratio=max(budget_ratios, default=0.0),
             transfer_share=_compute_transfer_share(states),
             outbox_deltas=sum(state.report.outbox_deltas for state in states),
+            quality=summarize_scores(merge_scores(state.report.scores for state in states)),
         )
 
-    def _summarize_node(self, node_id: str, budget_mbps: float) -> NodeSummary:
-        states = [self.states[node_id]] if node_id in self.states else []
-        traffic = self._sum_traffic(states)
+    def _summarize_node(self, node_id: str) -> NodeSummary:
+        if (state := self.states.get(node_id)) is None:
+            return NodeSummary(node_id, None, self._sum_traffic([]), 0.0, None, 0)
+        report, traffic = state.report, self._sum_traffic([state])
         return NodeSummary(
             id=node_id,
-            generation=self._get_generation(node_id),
+            generation=report.generation,
             traffic=traffic,
-            budget_ratio=traffic.link_mbps / budget_mbps,
-            transfer_share=_compute_transfer_share(states),
-            outbox_deltas=sum(state.report.outbox_deltas for state in states),
+            budget_ratio=traffic.link_mbps / self._get_budget_mbps(node_id),
+            transfer_share=_compute_transfer_share([state]),
+            outbox_deltas=report.outbox_deltas,
+            quality=summarize_scores(report.scores),
+            conditions=report.conditions,
+            is_degraded=self._is_degraded(node_id),
+            software_version=report.software_version,
+            settings_version=report.settings_version,
+            has_persistent_watermark=report.has_persistent_watermark,
         )
+
+    def _get_budget_mbps(self, node_id: str) -> float:
+        if node_id in self.fleet.towers_by_id:
+            return self.fleet.get_tower_budget_mbps(node_id)
+        if node_id in self.fleet.machines_by_id:
+            return self.fleet.get_core_budget_mbps(self.fleet.get_hub(node_id).id)
+        return math.inf
 
     def _get_generation(self, node_id: str) -> int | None:
         return self.states[node_id].report.generation if node_id in self.states else None

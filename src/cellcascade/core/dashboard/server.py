@@ -2,26 +2,40 @@
 
 import asyncio
 import math
-from collections.abc import Callable, Iterator
+import time
+from collections import deque
+from collections.abc import Callable
 from importlib.resources import files
 
+import msgspec
 from aiohttp import web
 
+from cellcascade.core.dashboard.fleet_metrics import list_core_samples, list_hub_samples
 from cellcascade.core.dashboard.fleet_status import FleetStatus
 from cellcascade.generation.operator_messages import CoreStatus
 from cellcascade.node.context import NodeContext
 from cellcascade.telemetry.endpoints import HttpEndpoints, build_json_response
 from cellcascade.telemetry.metrics import Sample
-from cellcascade.telemetry.summary import FleetSummary, HubSummary, build_status_document
+from cellcascade.telemetry.problems import build_status_document
+from cellcascade.telemetry.summary import FleetSummary
 
-ASSETS = {
-    "/": ("index.html", "text/html"),
-    "/dashboard.css": ("dashboard.css", "text/css"),
-    "/dashboard.js": ("dashboard.js", "text/javascript"),
-}
+ASSET_DIRECTORY = files(__package__) / "assets"
+MEDIA_TYPES = {"html": "text/html", "css": "text/css", "js": "text/javascript"}
 ASSET_HEADERS = {"Content-Security-Policy": "default-src 'self'; img-src data:", "Cache-Control": "no-cache"}
 SUMMARY_CACHE_S = 1.0
 """A summary visits every tower, so all viewers share one."""
+TREND_INTERVAL_S = 10.0
+TREND_POINT_COUNT = 360
+
+
+class TrendPoint(msgspec.Struct):
+    """The figures of the dashboard's tiles. None stands for an unknown value."""
+
+    timestamp_seconds: float
+    on_time_share: float | None
+    decisions_per_s: float
+    connected_count: int
+    rollout_share: float | None
 
 
 class Dashboard:
@@ -34,21 +48,29 @@ class Dashboard:
         self._summary: FleetSummary | None = None
         self._summary_expiry_s = -math.inf
         self._summary_lock = asyncio.Lock()
+        self._trend: deque[TrendPoint] = deque(maxlen=TREND_POINT_COUNT)
 
     async def run(self) -> None:
         routes = [
-            *(web.get(path, _get_asset) for path in ASSETS),
+            web.get("/", _get_asset),
+            *(web.get(f"/{asset.name}", _get_asset) for asset in ASSET_DIRECTORY.iterdir()),
             web.get("/api/v1/status", self._get_status),
-            web.get("/api/v1/towers/{id}", self._list_towers),
+            web.get("/api/v1/towers/{query:.*}", self._list_towers),
         ]
-        await HttpEndpoints(self._context, routes, self._list_samples).run()
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(HttpEndpoints(self._context, routes, self._list_samples).run())
+            while self._context.fleet.get_node(self._context.node_id).http_port:
+                await asyncio.sleep(TREND_INTERVAL_S)
+                self._trend.append(_create_trend_point(await self._get_summary(), self._get_overview()))
 
     async def _get_status(self, request: web.Request) -> web.Response:
-        status = build_status_document(self._get_overview(), await self._get_summary())
-        return build_json_response({"site_id": self._context.node_id, **status})
+        summary, core = await self._get_summary(), self._get_overview()
+        site = {"site_id": self._context.node_id, "trend": [*self._trend, _create_trend_point(summary, core)]}
+        return build_json_response(build_status_document(core, summary) | site)
 
     async def _list_towers(self, request: web.Request) -> web.Response:
-        return build_json_response(self._fleet_status.create_summarizer().list_towers(request.match_info["id"]))
+        summarizer = self._fleet_status.create_summarizer()
+        return build_json_response(await asyncio.to_thread(summarizer.list_towers, request.match_info["query"]))
 
     async def _get_summary(self) -> FleetSummary:
         loop = asyncio.get_running_loop()
@@ -59,42 +81,26 @@ class Dashboard:
             return self._summary
 
     async def _list_samples(self) -> list[Sample]:
-        return list(self._generate_samples(await self._get_summary()))
-
-    def _generate_samples(self, summary: FleetSummary) -> Iterator[Sample]:
-        overview = self._get_overview()
-        yield Sample("is_leader", int(overview is not None and overview.leader_id == self._context.node_id))
-        if overview:
-            yield Sample("releases_paused", int(overview.paused))
-            yield Sample("queued_deltas", overview.queued_delta_count)
-        release = overview.release if overview else None
-        if release:
-            yield Sample("head_generation", release.head)
-            yield Sample("released_generation", release.released)
-            yield Sample("canary_generation", release.canary or 0)
+        summary, core = await self._get_summary(), self._get_overview()
+        samples = [Sample("is_leader", int(core is not None and core.leader_id == self._context.node_id))]
+        if core:
+            samples += list_core_samples(core)
+        released = core.release.released if core and core.release else 0
         for hub in summary.hubs:
-            totals = self._fleet_status.compute_hub_totals(hub.id)
-            for key, value in (_compute_hub_gauges(hub, release.released if release else 0) | totals).items():
-                yield Sample(f"fleet_{key}", value, {"hub": hub.id})
+            samples += list_hub_samples(hub, self._fleet_status.compute_hub_totals(hub.id), released)
+        return samples
 
 
 async def _get_asset(request: web.Request) -> web.Response:
-    name, media_type = ASSETS[request.path]
-    body = (files(__package__) / "assets" / name).read_bytes()
+    name = request.path.removeprefix("/") or "index.html"
+    body, media_type = (ASSET_DIRECTORY / name).read_bytes(), MEDIA_TYPES[name.rpartition(".")[2]]
     return web.Response(body=body, content_type=media_type, charset="utf-8", headers=ASSET_HEADERS)
 
 
-def _compute_hub_gauges(hub: HubSummary, released: int) -> dict[str, float]:
-    """No label holds a tower ID or a generation number, so the number of series depends only on the hub count."""
-    generation_counts = hub.towers.generation_counts
-    return {
-        "towers": hub.towers.tower_count,
-        "connected_towers": hub.towers.connected_count,
-        "outdated_towers": sum(count for generation, count in generation_counts.items() if generation < released),
-        "connected_machines": sum(machine.generation is not None for machine in hub.machines),
-        "outbox_deltas": hub.towers.outbox_deltas,
-        "max_tower_budget_ratio": hub.towers.max_budget_ratio,
-        "access_budget_ratio": hub.access_budget_ratio,
-        "core_budget_ratio": hub.core_budget_ratio,
-        "certificate_expiry_timestamp_seconds": hub.certificate_expiry_timestamp_seconds or math.nan,
-    }
+def _create_trend_point(summary: FleetSummary, core: CoreStatus | None) -> TrendPoint:
+    towers, rollout_share = summary.towers, None
+    if core and core.release and towers.connected_count:
+        counts = (count for number, count in towers.generation_counts.items() if number >= core.release.released)
+        rollout_share = sum(counts) / towers.connected_count
+    on_time_share = None if summary.has_outage else towers.traffic.on_time_share
+    return TrendPoint(time.time(), on_time_share, towers.traffic.decisions_per_s, towers.connected_count, rollout_share)

@@ -1,100 +1,48 @@
-// Polls the core site's JSON API and renders it. All server text enters the page as text nodes.
+// Polls the core site's JSON API and renders the overview.
+
+import { createChart } from "./chart.js";
+import { renderDetail, renderDetailMessage } from "./detail.js";
+import { createElement, createLink, getElement, updateChildren } from "./dom.js";
+import { classifyNode, formatCount, formatShare, formatTime, sumValues } from "./format.js";
+import { describeRollout, renderReleases } from "./releases.js";
 
 const POLL_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 5000;
-const HISTORY_LENGTH = 150;
 const MAX_GENERATION_ROWS = 4;
-const HEALTHY_ON_TIME_SHARE = 0.99;
-const HEALTHY_CONNECTED_SHARE = 0.95;
 const GRID_COLUMN_COUNT = 25;
 const GRID_CELL_PX = 12;
 
-const TABLE_COLUMNS = [
-  ["Node", (node) => node.id, String],
-  ["Generation", (node) => node.generation, formatGeneration],
-  ["Decisions/s", (node) => node.traffic.decisions_per_s, formatCount],
-  ["Low confidence", (node) => node.traffic.low_confidence_share, formatShare],
-  ["On time", (node) => node.traffic.on_time_share, formatShare],
-  ["Fallbacks/s", (node) => sumValues(Object.values(node.traffic.fallbacks_per_s)), formatCount],
-  ["Budget use", (node) => node.budget_ratio, formatShare],
-  ["Download", (node) => node.transfer_share, formatShare],
-  ["Unsent deltas", (node) => node.outbox_deltas, formatCount],
-];
-const MACHINE_COLUMN_TITLES = ["Node", "Generation", "Budget use", "Download"];
-
-const historyByTitle = new Map();
 const cardsByHubId = new Map();
 let status = null;
-let towerList = null;
-let sortColumnIndex = 0;
+let statusReceivedMs = 0;
+let renderedQuery = null;
 
-function getElement(id) {
-  return document.getElementById(id);
+class RejectedError extends Error {}
+
+function classifyGeneration(generation, isDegraded = false) {
+  return classifyNode(generation, isDegraded, status.core?.release);
 }
 
-function createElement(tag, className, ...children) {
-  const element = Object.assign(document.createElement(tag), { className });
-  element.append(...children);
-  return element;
-}
-
-function sumValues(values) {
-  return values.reduce((total, value) => total + value, 0);
-}
-
-function formatCount(value) {
-  return value.toLocaleString("en-US", { maximumFractionDigits: value < 10 ? 1 : 0 });
-}
-
-// Rounds down, so that a share below 1 is never shown as 100%.
-function formatShare(share, digitCount = 1) {
-  const scale = 10 ** digitCount;
-  return share === null ? "–" : `${(Math.floor(share * 100 * scale + 1e-9) / scale).toFixed(digitCount)}%`;
-}
-
-function formatGeneration(generation) {
-  return generation === null ? "disconnected" : generation === 0 ? "not ready" : String(generation);
-}
-
-function classifyGeneration(generation) {
-  if (!generation) return generation === null ? "disconnected" : "not-ready";
-  const released = status.core?.release?.released ?? generation;
-  return generation < released ? "outdated" : generation > released ? "canary" : "released";
-}
-
-function createSparkline(title, value) {
-  const values = [...(historyByTitle.get(title) ?? []), ...(value === null ? [] : [value])].slice(-HISTORY_LENGTH);
-  historyByTitle.set(title, values);
-  const maximum = Math.max(...values) || 1;
-  const [svg, line] = ["svg", "polyline"].map((tag) => document.createElementNS("http://www.w3.org/2000/svg", tag));
-  svg.setAttribute("viewBox", `0 0 ${Math.max(values.length - 1, 1)} 1`);
-  svg.setAttribute("preserveAspectRatio", "none");
-  line.setAttribute("points", values.map((sample, index) => `${index},${1 - sample / maximum}`).join(" "));
-  svg.append(line);
-  return svg;
-}
-
-function createTile(title, value, text, caption) {
-  const labels = [createElement("h2", "", title), createElement("strong", "", text), createElement("small", "", caption)];
-  return createElement("article", "", ...labels, createSparkline(title, value));
-}
-
-function renderTiles({ towers, hubs }, release) {
-  const { traffic, connected_count: connectedCount } = towers;
-  const current = Object.entries(towers.generation_counts).filter(([generation]) => generation >= release?.released);
-  const rolloutShare = release && connectedCount ? sumValues(current.map(([, count]) => count)) / connectedCount : null;
+function renderTiles({ core, fleet: { towers, hubs, has_outage: hasOutage }, trend }) {
+  const { traffic } = towers;
   const machines = hubs.flatMap((hub) => hub.machines);
-  const machineText = `${machines.filter((machine) => machine.generation !== null).length} / ${machines.length}`;
-  const towerText = `${formatCount(connectedCount)} / ${formatCount(towers.tower_count)}`;
-  const fallbackText = formatCount(sumValues(Object.values(traffic.fallbacks_per_s)));
-  const lowConfidenceText = `${formatShare(traffic.low_confidence_share)} low confidence`;
-  const transferText = towers.transfer_share === null ? "of connected towers" : `downloads at ${formatShare(towers.transfer_share, 0)}`;
-  getElement("tiles").replaceChildren(
-    createTile("On-time escalations", traffic.on_time_share, formatShare(traffic.on_time_share, 2), `${fallbackText} fallbacks/s`),
-    createTile("Decisions per second", traffic.decisions_per_s, formatCount(traffic.decisions_per_s), lowConfidenceText),
-    createTile("Connected towers", connectedCount, towerText, `${machineText} hub machines`),
-    createTile("Rollout", rolloutShare, formatShare(rolloutShare), transferText),
-  );
+  const machineText = `${machines.filter((machine) => machine.generation !== null).length} / ${machines.length} hub machines`;
+  const towerText = `${formatCount(towers.connected_count)} / ${formatCount(towers.tower_count)}`;
+  const scope = towers.connected_count < towers.tower_count ? " on connected towers" : "";
+  const onTimeText = formatShare(traffic.on_time_share, 2);
+  const onTime = hasOutage ? ["Unknown", onTimeText + scope, true] : [onTimeText, `${formatCount(sumValues(traffic.fallbacks_per_s))} fallbacks/s${scope}`];
+  const decisions = [formatCount(traffic.decisions_per_s), `${formatShare(traffic.low_confidence_share)} low confidence${scope}`];
+  const times = trend.map((point) => point.timestamp_seconds);
+  const tiles = [
+    ["On-time escalations", onTime, "on_time_share", [0.99, 1], formatShare],
+    ["Decisions per second", decisions, "decisions_per_s", [0, 1], formatCount],
+    ["Connected towers", [towerText, machineText, hasOutage], "connected_count", [0, towers.tower_count], formatCount],
+    ["Rollout", describeRollout(core, trend.at(-1).rollout_share), "rollout_share", [0, 1], (share) => formatShare(share, 0)],
+  ].map(([title, [text, caption, isAlarm], name, limits, formatValue]) => {
+    const chart = createChart(times, { accent: trend.map((point) => point[name]) }, limits, formatTime, formatValue);
+    return createElement("article", "", createElement("h2", "", title), createElement("strong", isAlarm ? "alarm" : "", text), createElement("small", "", caption), chart);
+  });
+  updateChildren(getElement("tiles"), tiles);
 }
 
 // Each row is [label, share of the bar, colour class, value text].
@@ -120,9 +68,9 @@ function renderGenerations(towers) {
   renderBars("generations", shownRows.map(([label, count, className]) => [label, count / towers.tower_count, className, formatCount(count)]));
 }
 
-function renderFallbacks(fallbacksPerSecond) {
-  const rates = Object.entries(fallbacksPerSecond).sort((first, second) => second[1] - first[1]);
-  renderBars("fallbacks", rates.map(([reason, rate]) => [reason, rate / rates[0][1], "accent", `${formatCount(rate)}/s`]));
+function renderRates(id, ratesByName) {
+  const rates = Object.entries(ratesByName).sort((first, second) => second[1] - first[1]);
+  renderBars(id, rates.map(([name, rate]) => [name, rate / rates[0][1], "accent", `${formatCount(rate)}/s`]));
 }
 
 function renderBudgets(hubs) {
@@ -138,26 +86,26 @@ function renderBudgets(hubs) {
   renderBars("budgets", rows);
 }
 
+function renderVersions(nodes) {
+  const rows = ["software", "settings"].flatMap((kind) => {
+    const counts = nodes[`${kind}_versions`];
+    return Object.entries(counts).map(([version, count]) => [`${kind} ${version}`, count / sumValues(counts), "accent", formatCount(count)]);
+  });
+  renderBars("versions", rows);
+}
+
 // One canvas per hub instead of one element per tower keeps a fleet of thousands cheap to draw.
-function drawTowerGrid(generations, colours) {
+function drawTowerGrid({ tower_generations: generations, degraded_tower_indices: degradedIndices }, colours) {
   const canvas = createElement("canvas", "");
   canvas.width = GRID_COLUMN_COUNT * GRID_CELL_PX;
   canvas.height = Math.ceil(generations.length / GRID_COLUMN_COUNT) * GRID_CELL_PX;
   const context = canvas.getContext("2d");
   generations.forEach((generation, index) => {
     const [column, row] = [index % GRID_COLUMN_COUNT, Math.floor(index / GRID_COLUMN_COUNT)];
-    context.fillStyle = colours[classifyGeneration(generation)];
+    context.fillStyle = colours[classifyGeneration(generation, degradedIndices.includes(index))];
     context.fillRect(column * GRID_CELL_PX, row * GRID_CELL_PX, GRID_CELL_PX - 2, GRID_CELL_PX - 2);
   });
   return canvas;
-}
-
-function isHubHealthy({ machines, towers }) {
-  return (
-    machines.every((machine) => machine.generation !== null) &&
-    (towers.traffic.on_time_share ?? 1) >= HEALTHY_ON_TIME_SHARE &&
-    towers.connected_count >= HEALTHY_CONNECTED_SHARE * towers.tower_count
-  );
 }
 
 // Cards persist between polls, so that a refresh does not take away the keyboard focus.
@@ -170,109 +118,106 @@ function renderHubs(hubs) {
     getElement("hubs").replaceChildren(...cardsByHubId.values());
   }
   const style = getComputedStyle(document.documentElement);
-  const states = ["released", "canary", "outdated", "not-ready", "disconnected"];
+  const states = ["released", "canary", "outdated", "not-ready", "degraded", "disconnected"];
   const colours = Object.fromEntries(states.map((state) => [state, style.getPropertyValue(`--${state}`)]));
   for (const hub of hubs) {
     const card = cardsByHubId.get(hub.id);
-    const machines = hub.machines.map((machine) => createElement("i", classifyGeneration(machine.generation)));
-    card.classList.toggle("unhealthy", !isHubHealthy(hub));
+    const machines = hub.machines.map((machine) => createElement("i", classifyGeneration(machine.generation, machine.is_degraded)));
+    card.classList.toggle("unhealthy", status.unhealthy_hub_ids.includes(hub.id));
+    const caption = `${formatShare(hub.towers.traffic.on_time_share)} on time · link ${formatShare(hub.access_budget_ratio, 0)}`;
     card.replaceChildren(
       createElement("div", "", createElement("b", "", hub.id), ...machines),
-      createElement("small", "", `${formatShare(hub.towers.traffic.on_time_share)} on time · link ${formatShare(hub.access_budget_ratio, 0)}`),
-      drawTowerGrid(hub.tower_generations, colours),
+      createElement("small", "", hub.is_unreachable ? "outage · values unknown" : caption),
+      drawTowerGrid(hub, colours),
     );
   }
 }
 
-function showNotice(text) {
-  Object.assign(getElement("notice"), { textContent: text, hidden: !text });
+function renderProblems(problems) {
+  const items = problems.map(({ severity, text, query }) => createElement("li", severity, text, " ", query ? createLink(query, "Details") : ""));
+  updateChildren(getElement("problems"), items);
 }
 
-function describeCoreProblem(core) {
-  if (core?.suspension) return `Commits are suspended: ${core.suspension}`;
-  if (!core?.leader_id) return "This site knows no leader. Publishing waits for a quorum; decisions continue.";
-  if (!core.release) return "No generation exists yet. Run cellcascade publish.";
-  return core.paused ? "Releases are paused. Run cellcascade resume to continue." : "";
+// The dialog covers the page, so it has its own copy of the warning.
+function renderStaleWarning(error) {
+  const ageSeconds = Math.round((Date.now() - statusReceivedMs) / 1000);
+  const age = status ? ` The data is ${formatCount(ageSeconds)} s old, from ${formatTime(statusReceivedMs / 1000)}.` : "";
+  document.body.classList.toggle("stale", Boolean(error));
+  for (const element of document.querySelectorAll(".stale-warning")) {
+    element.textContent = error ? `The core site does not respond (${error.message}).${age}` : "";
+  }
 }
 
 function renderStatus() {
   const { site_id: siteId, core, fleet } = status;
-  const facts = { site: siteId, leader: core?.leader_id, "released generation": core?.release?.released, canary: core?.release?.canary };
+  const facts = {
+    site: siteId,
+    leader: core?.leader_id,
+    "released generation": core?.release?.released,
+    canary: core?.release?.canary,
+  };
   getElement("site").textContent = Object.entries(facts).filter(([, value]) => value).map((fact) => fact.join(" ")).join(" · ");
-  showNotice(describeCoreProblem(core));
-  renderTiles(fleet, core?.release);
+  renderProblems(status.problems);
+  renderTiles(status);
   renderGenerations(fleet.towers);
-  renderFallbacks(fleet.towers.traffic.fallbacks_per_s);
+  renderRates("fallbacks", fleet.towers.traffic.fallbacks_per_s);
+  renderRates("errors", fleet.towers.traffic.errors_per_s);
   renderBudgets(fleet.hubs);
+  renderVersions(fleet.nodes);
+  renderReleases(core);
   renderHubs(fleet.hubs);
-}
-
-function renderNodeTable() {
-  const getValue = TABLE_COLUMNS[sortColumnIndex][1];
-  const towers = towerList.towers.toSorted((first, second) => (sortColumnIndex ? (getValue(second) ?? -1) - (getValue(first) ?? -1) : 0));
-  const machines = status.fleet.hubs.find((hub) => hub.id === towerList.hub_id)?.machines ?? [];
-  const rows = [...machines, ...towers].map((node) => {
-    const cells = TABLE_COLUMNS.map(([title, getCellValue, formatValue]) => {
-      const isApplicable = !machines.includes(node) || MACHINE_COLUMN_TITLES.includes(title);
-      return createElement("td", "", isApplicable ? formatValue(getCellValue(node)) : "");
-    });
-    cells[0].prepend(createElement("i", classifyGeneration(node.generation)));
-    return createElement("tr", `#${node.id}` === location.hash ? "selected" : "", ...cells);
-  });
-  getElement("detail-title").textContent = `${towerList.hub_id}: ${machines.length} machines, ${towers.length} towers`;
-  getElement("nodes").replaceChildren(...rows);
 }
 
 async function fetchJson(path) {
   const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
   const body = await response.json();
-  if (!response.ok) throw new Error(body.error);
+  if (!response.ok) throw new RejectedError(body.error);
   return body;
 }
 
-// The URL fragment holds the ID of the hub or tower that the dialog shows.
+// The URL fragment holds the query whose result the dialog shows.
+function getQuery() {
+  return new URLSearchParams(`query=${location.hash.slice(1)}`).get("query");
+}
+
 async function refreshDetail() {
-  const [dialog, fragment] = [getElement("detail"), location.hash];
-  if (!fragment) return dialog.close();
+  const [dialog, query] = [getElement("detail"), getQuery()];
+  if (!query) return dialog.close();
+  if (query !== renderedQuery || !dialog.open) renderDetailMessage(query);
+  renderedQuery = query;
+  if (!dialog.open) dialog.showModal();
   try {
-    towerList = await fetchJson(`api/v1/towers/${encodeURIComponent(decodeURIComponent(fragment.slice(1)))}`);
-    renderNodeTable();
+    const result = await fetchJson(`api/v1/towers/${encodeURIComponent(query)}`);
+    if (query === getQuery() && status) renderDetail(query, result, status);
   } catch (error) {
-    towerList = null;
-    getElement("detail-title").textContent = error.message;
-    getElement("nodes").replaceChildren();
-  }
-  if (!dialog.open && fragment === location.hash) {
-    dialog.showModal();
-    dialog.querySelector(".selected")?.scrollIntoView({ block: "center" });
+    if (!(error instanceof RejectedError)) throw error;
+    if (query === getQuery()) renderDetailMessage(error.message);
   }
 }
 
 async function pollStatus() {
   try {
     status = await fetchJson("api/v1/status");
-    document.body.classList.remove("stale");
+    statusReceivedMs = Date.now();
     renderStatus();
     await refreshDetail();
+    renderStaleWarning(null);
   } catch (error) {
-    document.body.classList.add("stale");
-    showNotice(`The core site does not respond (${error.message}). The figures below are out of date.`);
+    renderStaleWarning(error);
   }
   setTimeout(pollStatus, POLL_INTERVAL_MS);
 }
 
-TABLE_COLUMNS.forEach(([title], index) => {
-  const button = createElement("button", "", title);
-  button.onclick = () => {
-    sortColumnIndex = index;
-    if (towerList) renderNodeTable();
-  };
-  getElement("columns").append(createElement("th", "", button));
-});
+function closeDetail(event) {
+  event.preventDefault();
+  history.pushState(null, "", location.pathname);
+  getElement("detail").close();
+}
+
 getElement("search").onsubmit = (event) => {
   event.preventDefault();
-  location.hash = encodeURIComponent(event.target.query.value.trim().toLowerCase());
+  location.hash = encodeURIComponent(event.target.query.value.trim());
 };
-getElement("detail").onclose = () => history.replaceState(null, "", location.pathname);
-window.onhashchange = refreshDetail;
+getElement("close").onclick = getElement("detail").oncancel = closeDetail;
+window.onhashchange = () => refreshDetail().catch(renderStaleWarning);
 pollStatus();

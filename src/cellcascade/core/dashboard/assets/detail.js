@@ -1,0 +1,93 @@
+// The dialog that shows a hub, one node or the result of a search.
+
+import { createElement, createLink, getElement, updateChildren } from "./dom.js";
+import { classifyNode, formatCount, formatLoss, formatRates, formatRecall, formatShare, sumValues } from "./format.js";
+import { SortableTable } from "./table.js";
+
+// The value of such a column is unknown for a node that does not report.
+function defineReportedColumn(title, getValue, formatValue = (share) => formatShare(share), className = "") {
+  return [title, (node) => (node.generation === null ? null : getValue(node)), formatValue, className];
+}
+
+const NAME_COLUMNS = [
+  ["Node", (node) => node.id, (id) => createLink(id), "label"],
+  ["State", (node) => node.state, (state) => createElement("span", "", createElement("i", state), state === "released" ? "healthy" : state.replace("-", " ")), "label"],
+];
+const SYNC_COLUMNS = [
+  defineReportedColumn("Generation", (node) => node.generation || null, String),
+  defineReportedColumn("Download", (node) => node.transfer_share),
+  defineReportedColumn("Budget use", (node) => node.budget_ratio),
+];
+const TOWER_COLUMNS = [
+  defineReportedColumn("Decisions/s", (node) => node.traffic.decisions_per_s, formatCount),
+  defineReportedColumn("Low confidence", (node) => node.traffic.low_confidence_share),
+  defineReportedColumn("On time", (node) => node.traffic.on_time_share),
+  defineReportedColumn("Fallbacks", (node) => sumValues(node.traffic.fallbacks_per_s), (_, node) => formatRates(node.traffic.fallbacks_per_s)),
+  defineReportedColumn("Errors", (node) => sumValues(node.traffic.errors_per_s), (_, node) => formatRates(node.traffic.errors_per_s)),
+  defineReportedColumn("Log loss", (node) => node.quality?.log_loss, formatLoss),
+  defineReportedColumn("Accuracy", (node) => node.quality?.accuracy),
+  defineReportedColumn("Unsent deltas", (node) => node.outbox_deltas, formatCount),
+];
+const VERSION_COLUMNS = [
+  defineReportedColumn("Software", (node) => node.software_version, String),
+  defineReportedColumn("Settings", (node) => node.settings_version, String),
+  defineReportedColumn("Watermark", (node) => (node.has_persistent_watermark ? "persistent" : "volatile"), String),
+];
+const COLUMNS_BY_GROUP = {
+  cores: [...NAME_COLUMNS, ...VERSION_COLUMNS],
+  machines: [...NAME_COLUMNS, ...SYNC_COLUMNS, ...VERSION_COLUMNS],
+  towers: [...NAME_COLUMNS, ...TOWER_COLUMNS, ...SYNC_COLUMNS, ...VERSION_COLUMNS],
+};
+const GROUPS = Object.keys(COLUMNS_BY_GROUP);
+const tables = Object.fromEntries(GROUPS.map((group) => [group, new SortableTable(getElement(group), COLUMNS_BY_GROUP[group])]));
+const conditionTable = new SortableTable(getElement("conditions"), [
+  NAME_COLUMNS[0],
+  ["Condition", (row) => row.name, String, "label"],
+  ["Explanation", (row) => row.explanation, String, "text"],
+]);
+
+function addState(node, group, release) {
+  // A core node serves no generation.
+  const generation = group === "cores" && node.generation !== null ? (release?.released ?? 1) : node.generation;
+  return { ...node, group, state: classifyNode(generation, node.is_degraded, release), placeholder: generation === null ? "unknown" : "–" };
+}
+
+function listNodeFacts(node, hubId) {
+  const facts = COLUMNS_BY_GROUP[node.group].slice(1).map(([title, getValue, formatValue]) => {
+    const value = getValue(node) ?? null;
+    return [title, value === null ? node.placeholder : formatValue(value, node)];
+  });
+  if (hubId) facts.unshift(["Hub", createLink(hubId)]);
+  return node.quality ? [...facts, ["Recall by class", formatRecall(node.quality)]] : facts;
+}
+
+function listHubFacts({ towers: { traffic, quality }, is_unreachable: isUnreachable }) {
+  if (isUnreachable) return [["State", "outage: no machine reports"]];
+  const facts = [["On time", formatShare(traffic.on_time_share, 2)], ["Fallbacks", formatRates(traffic.fallbacks_per_s)], ["Errors", formatRates(traffic.errors_per_s)]];
+  if (quality) facts.push(["Log loss", formatLoss(quality.log_loss)], ["Accuracy", formatShare(quality.accuracy)], ["Recall by class", formatRecall(quality)]);
+  return facts;
+}
+
+function renderContent(title, facts, listedNodes, nodes) {
+  getElement("detail-title").textContent = title;
+  updateChildren(getElement("facts"), facts.map(([name, value]) => createElement("div", "", createElement("dt", "", name), createElement("dd", "", value))));
+  GROUPS.forEach((group) => tables[group].setRows(listedNodes.filter((node) => node.group === group)));
+  conditionTable.setRows(nodes.flatMap(({ id, conditions }) => Object.entries(conditions).map(([name, explanation]) => ({ id, name, explanation }))));
+}
+
+export function renderDetailMessage(message) {
+  renderContent(message, [], [], []);
+}
+
+export function renderDetail(query, result, { core, fleet }) {
+  const nodes = GROUPS.flatMap((group) => result[group].map((node) => addState(node, group, core?.release)));
+  const hub = fleet.hubs.find(({ id }) => id === query.toLowerCase());
+  if (hub) {
+    renderContent(`${hub.id}: ${result.machines.length} machines, ${result.towers.length} towers`, listHubFacts(hub), nodes, nodes);
+  } else if (nodes.length === 1) {
+    renderContent(nodes[0].id, listNodeFacts(nodes[0], result.hub_id), [], nodes);
+  } else {
+    const omission = result.omitted_count ? ` (${formatCount(result.omitted_count)} are not shown)` : "";
+    renderContent(`${formatCount(nodes.length + result.omitted_count)} nodes match “${query}”${omission}`, [], nodes, nodes);
+  }
+}

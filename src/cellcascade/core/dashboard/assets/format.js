@@ -1,0 +1,39 @@
+// Converts the API's values to text and to colour classes.
+
+export function sumValues(values) {
+  return Object.values(values).reduce((total, value) => total + value, 0);
+}
+
+export function formatCount(value) {
+  return value.toLocaleString("en-US", { maximumFractionDigits: value < 10 ? 1 : 0 });
+}
+
+// Rounds down, so that a share below 1 is never shown as 100%.
+export function formatShare(share, digitCount = 1) {
+  const scale = 10 ** digitCount;
+  return share === null ? "–" : `${(Math.floor(share * 100 * scale + 1e-9) / scale).toFixed(digitCount)}%`;
+}
+
+export function formatLoss(loss) {
+  return loss.toFixed(3);
+}
+
+export function formatRates(rates) {
+  return Object.entries(rates).map(([name, rate]) => `${name} ${formatCount(rate)}/s`).join(", ") || "none";
+}
+
+export function formatRecall(quality) {
+  return Object.entries(quality.recall).map(([type, shares]) => `${type} ${shares.map((share) => formatShare(share, 0)).join(" / ")}`).join("; ");
+}
+
+export function formatTime(timestampSeconds, options = { timeStyle: "medium" }) {
+  return new Date(timestampSeconds * 1000).toLocaleString("en-GB", options);
+}
+
+export function classifyNode(generation, isDegraded, release) {
+  if (generation === null) return "disconnected";
+  if (isDegraded) return "degraded";
+  if (generation === 0) return "not-ready";
+  const released = release?.released ?? generation;
+  return generation < released ? "outdated" : generation > released ? "canary" : "released";
+}

@@ -1,0 +1,53 @@
+"""The metrics that a core site exports for the whole fleet. No label holds a tower ID."""
+
+import math
+from collections.abc import Iterator, Mapping
+
+from cellcascade.generation.operator_messages import CoreStatus
+from cellcascade.model.training.scores import summarize_scores
+from cellcascade.telemetry.metrics import Sample, list_quality_samples
+from cellcascade.telemetry.summary import HubSummary
+
+_SCORED_GENERATION_COUNT = 4
+
+
+def list_core_samples(core: CoreStatus) -> Iterator[Sample]:
+    yield Sample("releases_paused", int(core.paused))
+    yield Sample("queued_deltas", core.queued_delta_count)
+    if core.release:
+        yield Sample("head_generation", core.release.head)
+        yield Sample("released_generation", core.release.released)
+        yield Sample("canary_generation", core.release.canary or 0)
+    scored = [record for record in core.history if record.tower_scores or record.hub_scores]
+    for record in scored[:_SCORED_GENERATION_COUNT]:
+        for model, scores in (("tower", record.tower_scores), ("hub", record.hub_scores)):
+            labels = {"generation": str(record.generation), "model": model}
+            yield from list_quality_samples("generation_", summarize_scores(scores), labels)
+    if failed := next((record for record in core.history if record.verdict in ("rejected", "unhealthy")), None):
+        labels = {"generation": str(failed.generation), "verdict": failed.verdict, "reason": failed.reason}
+        yield Sample("failed_generation_timestamp_seconds", failed.timestamp_seconds, labels)
+
+
+def list_hub_samples(hub: HubSummary, totals: Mapping[str, int], released: int) -> Iterator[Sample]:
+    labels, generation_counts = {"hub": hub.id}, hub.towers.generation_counts
+    gauges = {
+        "towers": hub.towers.tower_count,
+        "connected_towers": hub.towers.connected_count,
+        "outdated_towers": sum(count for generation, count in generation_counts.items() if generation < released),
+        "connected_machines": sum(machine.generation is not None for machine in hub.machines),
+        "outbox_deltas": hub.towers.outbox_deltas,
+        "max_tower_budget_ratio": hub.towers.max_budget_ratio,
+        "access_budget_ratio": hub.access_budget_ratio,
+        "core_budget_ratio": hub.core_budget_ratio,
+        "certificate_expiry_timestamp_seconds": hub.certificate_expiry_timestamp_seconds or math.nan,
+        "volatile_watermark_nodes": hub.nodes.volatile_watermark_count,
+    }
+    for key, value in {**gauges, **totals}.items():
+        yield Sample(f"fleet_{key}", value, labels)
+    for name, count in hub.condition_counts.items():
+        yield Sample("fleet_condition_nodes", count, labels | {"condition": name})
+    for software_version, count in hub.nodes.software_versions.items():
+        yield Sample("fleet_software_nodes", count, labels | {"version": software_version})
+    for settings_version, count in hub.nodes.settings_versions.items():
+        yield Sample("fleet_settings_nodes", count, labels | {"version": str(settings_version)})
+    yield from list_quality_samples("fleet_", hub.towers.quality, labels)

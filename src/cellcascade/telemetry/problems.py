@@ -1,0 +1,100 @@
+"""The problems that `cellcascade status` and the dashboard list first, and the status document that contains them."""
+
+from collections.abc import Iterator, Sequence
+from typing import Literal
+
+import msgspec
+
+from cellcascade.generation.history import ReleaseRecord
+from cellcascade.generation.operator_messages import CoreStatus
+from cellcascade.model.training.scores import summarize_scores
+from cellcascade.telemetry.summary import FleetSummary, HubSummary
+
+MIN_ON_TIME_SHARE = 0.99
+MIN_CONNECTED_SHARE = 0.95
+MAX_ERROR_SHARE = 0.001
+_MAX_LISTED_COUNT = 3
+
+
+class Problem(msgspec.Struct, frozen=True):
+    severity: Literal["critical", "warning"]
+    text: str
+    query: str | None = None
+    """The argument of `cellcascade status` that shows the details."""
+
+
+def build_status_document(core: CoreStatus | None, fleet: FleetSummary) -> dict[str, object]:
+    """Return the public JSON form of the status. A Release would otherwise be encoded as an array."""
+    core_fields = None
+    if core:
+        release = msgspec.structs.asdict(core.release) if core.release else None
+        history = [_describe_record(record) for record in core.history]
+        core_fields = msgspec.structs.asdict(core) | {"release": release, "history": history}
+    return {
+        "problems": list_problems(core, fleet),
+        "unhealthy_hub_ids": [hub.id for hub in fleet.hubs if hub.condition_counts or any(_list_hub_problems(hub))],
+        "core": core_fields,
+        "fleet": fleet,
+    }
+
+
+def list_problems(core: CoreStatus | None, fleet: FleetSummary) -> list[Problem]:
+    """Return the critical problems first. Their number does not grow with the fleet."""
+    problems = list(_list_core_problems(core, fleet))
+    details: dict[Problem, dict[str, str]] = {}
+    for hub in sorted(fleet.hubs, key=lambda hub: not hub.is_unreachable):
+        for problem, detail in _list_hub_problems(hub):
+            details.setdefault(problem, {})[hub.id] = detail
+    for problem, texts in details.items():
+        text = f"{problem.text}: {_join_examples(list(texts.values()), len(texts))}"
+        problems.append(Problem(problem.severity, text, next(iter(texts))))
+    for name, condition in fleet.conditions.items():
+        text = f"{name} on {_join_examples(condition.node_ids, condition.node_count)}: {condition.explanation}"
+        problems.append(Problem("warning", text, name))
+    return sorted(problems, key=lambda problem: problem.severity != "critical")
+
+
+def _list_core_problems(core: CoreStatus | None, fleet: FleetSummary) -> Iterator[Problem]:
+    if core and core.suspension:
+        yield Problem("critical", f"Commits are suspended: {core.suspension}")
+    elif not core or not core.leader_id:
+        yield Problem("critical", "This site knows no leader. Publishing waits for a quorum; decisions continue.")
+    elif not core.release:
+        yield Problem("warning", "No generation exists yet. Run `cellcascade publish`.")
+    if core and core.paused:
+        yield Problem("warning", "Releases are paused. Run `cellcascade resume` to continue.")
+    for node in fleet.cores:
+        if node.generation is None:
+            yield Problem("warning", f"Core node {node.id} does not report", node.id)
+
+
+def _list_hub_problems(hub: HubSummary) -> Iterator[tuple[Problem, str]]:
+    """Yield each kind of problem, and the text that describes the hub's part in it."""
+    towers, traffic = hub.towers, hub.towers.traffic
+    if hub.is_unreachable:
+        detail = f"{hub.id} (no machine reports, so the state of its {towers.tower_count:,} towers is unknown)"
+        yield Problem("critical", "Hub outage"), detail
+        return
+    if traffic.on_time_share is not None and traffic.on_time_share < MIN_ON_TIME_SHARE:
+        reason = max(traffic.fallbacks_per_s, key=traffic.fallbacks_per_s.__getitem__)
+        yield Problem("critical", "Late escalations"), f"{hub.id} ({traffic.on_time_share:.1%} on time, {reason})"
+    if traffic.error_share > MAX_ERROR_SHARE:
+        code = max(traffic.errors_per_s, key=traffic.errors_per_s.__getitem__)
+        yield Problem("critical", "Failed requests"), f"{hub.id} ({traffic.error_share:.1%}, {code})"
+    if machine_ids := [machine.id for machine in hub.machines if machine.generation is None]:
+        yield Problem("critical" if len(machine_ids) > 1 else "warning", "Hub machines down"), ", ".join(machine_ids)
+    if towers.connected_count < MIN_CONNECTED_SHARE * towers.tower_count:
+        detail = f"{hub.id} ({towers.tower_count - towers.connected_count:,} of {towers.tower_count:,})"
+        yield Problem("warning", "Towers disconnected"), detail
+
+
+def _join_examples(examples: Sequence[str], total_count: int) -> str:
+    listed = examples[:_MAX_LISTED_COUNT]
+    return ", ".join(listed) + (f" and {total_count - len(listed):,} more" if total_count > len(listed) else "")
+
+
+def _describe_record(record: ReleaseRecord) -> dict[str, object]:
+    fields = msgspec.structs.asdict(record)
+    for model in ("tower", "hub"):
+        fields[f"{model}_quality"] = summarize_scores(fields.pop(f"{model}_scores"))
+    return fields

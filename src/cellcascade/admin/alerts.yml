@@ -99,15 +99,42 @@ groups:
           summary: "No core site leads, so publishing and rollback are unavailable."
 
       - alert: CellcascadeCanaryRolledBack
-        # The series does not exist before the first rollback, so increase() would miss that one.
-        expr: |
-          sum(
-            cellcascade_core_canary_verdicts_total{kind="roll_back"}
-            unless cellcascade_core_canary_verdicts_total == cellcascade_core_canary_verdicts_total offset 1h
-          ) > 0
+        expr: time() - max by (generation, verdict, reason) (cellcascade_core_failed_generation_timestamp_seconds) < 3600
         labels: { severity: warning }
         annotations:
-          summary: "The core rolled back a canary in the last hour."
+          summary: "Generation {{ $labels.generation }} is {{ $labels.verdict }}: {{ $labels.reason }}"
+
+      - alert: CellcascadeClientErrors
+        expr: |
+          max by (hub) (
+            sum without (kind) (rate(cellcascade_core_fleet_client_errors_total[2m]))
+            / rate(cellcascade_core_fleet_decisions_total[2m])
+          ) > 0.001
+        for: 3m
+        labels: { severity: critical }
+        annotations:
+          summary: "More than 0.1% of the requests to the towers of hub {{ $labels.hub }} fail."
+
+      - alert: CellcascadeQualityDrop
+        # Scores restart with each generation, so the medians ignore its first few outcomes.
+        expr: |
+          max by (hub) (
+            quantile_over_time(0.5, cellcascade_core_fleet_log_loss[10m])
+            / quantile_over_time(0.5, cellcascade_core_fleet_log_loss[1d])
+            and max_over_time(cellcascade_core_fleet_scored_rows[10m]) >= 1000
+          ) > 1.25
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The log loss of the towers of hub {{ $labels.hub }} is {{ $value | humanize }} times its daily median."
+
+      - alert: CellcascadeNodeCondition
+        expr: max by (hub, condition) (cellcascade_core_fleet_condition_nodes) or cellcascade_core_condition
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.condition }} on {{ $value }} nodes of {{ $labels.hub }}{{ $labels.instance }}."
+          description: "`cellcascade status {{ $labels.condition }}` prints each node's explanation."
 
       - alert: CellcascadeLearningStalled
         expr: max(changes(cellcascade_core_head_generation[1h])) == 0 unless max(cellcascade_core_releases_paused) == 1

@@ -13,7 +13,7 @@ from cellcascade.config.fleet import Fleet, Hub, Role
 from cellcascade.errors import InputError
 from cellcascade.link.rpc import Empty, Method
 from cellcascade.model.training.scores import Quality, merge_scores, summarize_scores
-from cellcascade.telemetry.messages import CLIENT_ERRORS, COUNTER_NAMES, FALLBACK_REASONS, LINK_COUNTERS, NodeReport
+from cellcascade.telemetry.messages import COUNTER_NAMES, FALLBACK_REASONS, LINK_COUNTERS, NodeReport
 
 MAX_MATCHED_TOWERS = 500
 MAX_QUERY_LENGTH = 253
@@ -311,17 +311,12 @@ class FleetSummarizer:
             on_time_share=_compute_on_time_share(rates, sum(fallbacks_per_s.values())),
             fallbacks_per_s=fallbacks_per_s,
             link_mbps=self._compute_link_mbps(sums),
+            errors_per_s={code: rate for code in CLIENT_ERRORS if (rate := rates[f"client_errors_total:{code}"])},
         )
 
     def _compute_link_mbps(self, rates: Sequence[float]) -> float:
         bytes_per_s = rates[: len(LINK_COUNTERS)]
         return (max(bytes_per_s) if self.fleet.links.budget_per_direction else sum(bytes_per_s)) * 8 / 1e6
-
-
-def build_status_document(core: CoreStatus | None, fleet: FleetSummary) -> dict[str, object]:
-    """Return the public JSON form of the status. A Release would otherwise be encoded as an array."""
-    release = msgspec.structs.asdict(core.release) if core and core.release else None
-    return {"core": msgspec.structs.asdict(core) | {"release": release} if core else None, "fleet": fleet}
 
 
 def _compute_on_time_share(rates: Mapping[str, float], fallbacks_per_s: float) -> float | None:

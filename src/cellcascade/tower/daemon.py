@@ -11,11 +11,13 @@ from cellcascade.generation.manifest import Manifest
 from cellcascade.link.datagram.tower_link import TowerLink
 from cellcascade.link.identity.credentials import Credentials
 from cellcascade.model.spec import Model
+from cellcascade.model.training.scores import summarize_scores
 from cellcascade.model.training.update import DEFAULT_ONNX_TRAINER
 from cellcascade.node.context import NodeContext
 from cellcascade.node.process import run_components
 from cellcascade.telemetry.certificate_monitor import CertificateMonitor
 from cellcascade.telemetry.endpoints import HttpEndpoints
+from cellcascade.telemetry.metrics import Sample, list_quality_samples
 from cellcascade.telemetry.reporting import TowerTelemetry
 from cellcascade.tower.api.inference_api import InferenceApi
 from cellcascade.tower.decisions.service import DecisionService
@@ -49,6 +51,9 @@ async def run_tower(context: NodeContext, credentials: Credentials, run_director
 
         return switch_generation
 
+    async def list_samples() -> list[Sample]:
+        return list(list_quality_samples("", summarize_scores(trainer.get_scores()), {}))
+
     sync = TowerGenerationSync(context, link, credentials.verify_key, prepare_generation)
     components = asyncio.create_task(
         run_components(
@@ -58,9 +63,9 @@ async def run_tower(context: NodeContext, credentials: Credentials, run_director
             trainer,
             service,
             sync,
-            TowerTelemetry(context, link),
+            TowerTelemetry(context, link, trainer.get_scores),
             CertificateMonitor(context, credentials),
-            HttpEndpoints(context, InferenceApi(service).list_routes()),
+            HttpEndpoints(context, InferenceApi(service).list_routes(), list_samples),
         )
     )
     try:

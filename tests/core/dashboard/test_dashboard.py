@@ -8,17 +8,22 @@ import subprocess
 from types import SimpleNamespace
 
 import aiohttp
+import msgspec
 import pytest
 from playwright.async_api import async_playwright, expect
 
 from cellcascade.admin.monitoring import ALERT_RULES_PATH, render_prometheus_files
 from cellcascade.config.fleet import Role
 from cellcascade.config.telemetry import TelemetrySettings
+from cellcascade.core.dashboard import server
 from cellcascade.core.dashboard.fleet_status import FleetStatus
 from cellcascade.core.dashboard.server import Dashboard
+from cellcascade.generation.history import ReleaseRecord, TrialProgress
 from cellcascade.generation.manifest import Release
 from cellcascade.generation.operator_messages import CoreStatus
 from cellcascade.link.rpc import Peer, Router
+from cellcascade.model.spec import DecisionType
+from cellcascade.model.training.scores import HeadScore
 from cellcascade.telemetry.messages import REPORT_HUB, HubReport
 from tests.telemetry.support import (
     DirectTransport,
@@ -28,33 +33,60 @@ from tests.telemetry.support import (
     find_free_port,
     run_listener,
 )
+from tests.waiting import wait_until
 
 expect.set_options(timeout=30_000)
 requires_prometheus = pytest.mark.skipif(
     not (shutil.which("prometheus") and shutil.which("promtool")), reason="Prometheus is not installed"
 )
+SCORES = (HeadScore(DecisionType.HANDOFF, 25.0, (90, 10), (85, 5)),)
+HISTORY = [
+    ReleaseRecord(generation=5, timestamp_seconds=3, kind="rollback", cause="automatic", restores=3),
+    ReleaseRecord(generation=4, timestamp_seconds=2, kind="import", cause="publish", verdict="rejected", reason="<i>"),
+    ReleaseRecord(generation=3, timestamp_seconds=1, kind="learned", cause="", verdict="healthy", tower_scores=SCORES),
+]
 
 
 @pytest.fixture
 async def site():
-    """Every tower reports 100 decisions/s on generation 5. In hub-7, half of the escalations time out."""
+    """Every tower reports 100 decisions/s on generation 5. In hub-7, half of the escalations time out.
+
+    hub-59 has never reported.
+    """
     port, router = find_free_port(), Router()
     fleet = build_fleet([150] * 60, http_port=port, telemetry=TelemetrySettings(report_interval_s=600))
     context = create_context(fleet, "core-a")
     context.metrics.update({"store_has_quorum": 1, "canary_verdicts_total:release": 1})
     context.metrics["certificate_expiry_timestamp_seconds"] = 2e9
-    overview = CoreStatus("core-a", Release(sequence=1, head=5, released=5), paused=False, queued_delta_count=0)
+    overview = CoreStatus(
+        "core-a",
+        Release(sequence=1, head=5, released=5),
+        False,
+        0,
+        None,
+        HISTORY,
+        TrialProgress(5, "fleet", 1, 9, 4, 0, "evidence"),
+    )
+    context.conditions["disk_full"] = "no space"
     dashboard = Dashboard(context, FleetStatus(context, router), lambda: overview)
 
     async def send_reports(hub, uptime_s, generation):
         rates = {"decisions_total": 100, "escalated_total": 5, "fallbacks_total:timeout": 5 * (hub.id == "hub-7")}
-        report = build_report(uptime_s, {name: rate * uptime_s for name, rate in rates.items()}, generation=generation)
+        report = build_report(
+            uptime_s,
+            {name: rate * uptime_s for name, rate in rates.items()},
+            generation=generation,
+            scores=SCORES,
+            software_version="1.0",
+        )
         towers = {tower.id: report for tower in fleet.towers_by_hub_id[hub.id]}
+        if hub.id == "hub-7":
+            towers["tower-7-3"] = msgspec.structs.replace(report, conditions={"disk_full": "<b>no space</b>"})
         for machine in hub.machines:
             transport = DirectTransport(Peer(machine.id, Role.HUB), {"core-a": router})
             await transport.call_method("core-a", REPORT_HUB, HubReport(report, towers))
 
-    for hub in fleet.hubs:
+    for hub in fleet.hubs[:-1]:
         await send_reports(hub, 1, 5)
         await send_reports(hub, 2, 5)
     async with contextlib.AsyncExitStack() as stack:
@@ -74,27 +106,53 @@ async def test_dashboard_shows_and_follows_the_fleet(site):
         page.on("request", lambda request: urls.append(request.url))
         page.on("pageerror", lambda error: errors.append(error))
         await page.goto(site.url)
-        await expect(page.locator("#tiles strong")).to_have_text(["98.36%", "900,000", "9,000 / 9,000", "100.0%"])
+        tiles, title = page.locator("#tiles strong"), page.locator("#detail-title")
+        await expect(tiles).to_have_text(["Unknown", "885,000", "8,850 / 9,000", "Generation 4 rejected"])
+        await expect(page.locator("#problems li").first).to_contain_text("Hub outage: hub-59")
+        await expect(page.locator("#problems")).to_contain_text("disk_full on tower-7-3: <b>no space</b>")
+        await expect(page.locator("#history tbody tr")).to_contain_text(["4 of 9 nodes passed", "rejected<i>", "0.250"])
         await expect(page.locator("#fallbacks")).to_have_text("timeout750/s")
         await expect(page.locator(".hub:visible")).to_have_count(60)
 
         await page.get_by_label("Unhealthy hubs only").check()
-        await page.locator(".hub:visible").click()
-        await expect(page.locator("#detail-title")).to_have_text("hub-7: 3 machines, 150 towers")
+        await expect(page.locator(".hub:visible b")).to_have_text(["hub-7", "hub-59"])
+        await page.locator(".hub:visible").last.click()
+        await expect(title).to_have_text("hub-59: 3 machines, 150 towers")
+        for expected_id in ("tower-59-149", "tower-59-0"):
+            await page.locator("#towers").get_by_role("button", name="Node").click()
+            await expect(page.locator("#towers tbody tr").first).to_contain_text(f"{expected_id}disconnectedunknown")
         for query, selector, expected_text in [
-            ("tower-42-149", ".selected", "tower-42-149"),
-            ("<b>x</b>", "#detail-title", "'<b>x</b>' is neither"),
+            ("WER-42-14", "#detail-title", "11 nodes match"),
+            ("Hub-3-B", "#detail-title", "hub-3-b"),
+            ("<b>x</b>", "#detail-title", "matches '<b>x</b>'"),
+            ("tower-7-9", "#facts", re.compile("Statedegraded.*On time50.0%Fallbackstimeout 5/s")),
         ]:
             await page.get_by_role("button", name="Close").click()
             await page.get_by_role("searchbox").fill(query)
             await page.keyboard.press("Enter")
             await expect(page.locator(selector)).to_contain_text(expected_text)
+        await page.get_by_role("button", name="Close").click()
+        await page.go_back()
+        await expect(title).to_be_visible()
+        await expect(title).to_have_text("tower-7-9")
 
-        await site.send_reports(site.fleet.hubs[0], 3, generation=6)
+        for uptime_s in (1, 2):
+            await site.send_reports(site.fleet.hubs[-1], uptime_s, generation=6)
         await expect(page.locator("#generations")).to_have_text("generation 6150generation 58,850")
+        await expect(tiles.first).to_have_text("98.36%")
         await site.stop_listener()
-        await expect(page.locator("#notice")).to_contain_text("does not respond")
+        await expect(page.locator("dialog .stale-warning")).to_contain_text(re.compile(r"not respond.* \d+ s old"))
     assert not errors and all(url.startswith(site.url) for url in urls)
+
+
+async def test_site_keeps_the_trend_without_a_viewer(monkeypatch):
+    monkeypatch.setattr(server, "TREND_INTERVAL_S", 0.01)
+    port, calls = find_free_port(), []
+    context = create_context(build_fleet(http_port=port), "core-a")
+    async with run_listener(Dashboard(context, FleetStatus(context, Router()), lambda: calls.append(1)), port):
+        await wait_until(lambda: len(calls) >= 3)
+        async with aiohttp.request("GET", f"http://127.0.0.1:{port}/api/v1/status") as response:
+            assert len((await response.json())["trend"]) > 3
 
 
 @requires_prometheus

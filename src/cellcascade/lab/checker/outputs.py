@@ -9,6 +9,7 @@ from cellcascade.errors import InputError
 from cellcascade.lab.checker.decisions import Sample
 from cellcascade.lab.checker.history import History
 from cellcascade.lab.report.fields import LogLoss, Quality
+from cellcascade.model.format.row_encoding import RowCodec
 from cellcascade.model.serving.gate import ConfidenceGate
 from cellcascade.model.serving.heads import compute_row_losses
 from cellcascade.model.serving.runtime import compute_all_logits
@@ -73,22 +74,28 @@ def _recompute_generation(history: History, number: int, samples: list[Sample]) 
     if (manifest := history.archive.manifests.get(number)) is None:
         raise InputError("decisions carry its tag, but the core never committed it")
     tower, hub = history.archive.load_model(manifest.tower.spec), history.archive.load_model(manifest.hub.spec)
-    gate = ConfidenceGate(tower.spec.heads, manifest.gates)
+    gate = ConfidenceGate(tower.spec.heads, manifest.gates, tower.resolve_schema(manifest.feature_count))
     features = np.frombuffer(b"".join(sample.features for sample in samples), np.float32).reshape(len(samples), -1)
     columns = [(sample.decision_type, sample.label, sample.action, sample.is_escalated) for sample in samples]
     types, labels, actions, is_escalated = np.array(columns, np.uint8).T
     escalated = np.flatnonzero(is_escalated)
-    tower_only, confidence, _ = gate.evaluate_tower(compute_all_logits(tower, features), types)
+    tower_only, confidence, _ = gate.evaluate_tower(compute_all_logits(tower, features), types, features)
     expected, actual = tower_only.copy(), np.zeros_like(tower_only)
-    hub_logits = compute_all_logits(hub, features[escalated], for_hub=True)
-    expected[escalated] = gate.compute_hub_probabilities(hub_logits, types[escalated])
+    hub_features = features.copy()
+    if reduced := [index for index, sample in enumerate(samples) if sample.is_reduced_precision]:
+        if not (codec := RowCodec(manifest.gates, manifest.feature_count)).has_compact_encoding:
+            raise InputError("decisions have reduced precision, but the core validated no such encoding")
+        hub_features[reduced] = codec.round_features(types[reduced], features[reduced])
+    hub_logits = compute_all_logits(hub, hub_features[escalated], for_hub=True)
+    hub_only = gate.compute_hub_probabilities(hub_logits, types[escalated])
+    expected[escalated] = gate.blend_probabilities(tower_only[escalated], hub_only, types[escalated])
     for row, sample in zip(actual, samples, strict=True):
         row[: len(sample.probabilities)] = sample.probabilities
     errors = np.maximum.reduce(
         [
             np.abs(actual - expected).max(axis=1),
             np.abs(confidence - [sample.tower_confidence for sample in samples]),
-            expected.max(axis=1) - expected[np.arange(len(samples)), actions],
+            actions != gate.choose_actions(actual, types),
         ]
     )
     if len(wrong := np.flatnonzero(~(errors <= PROBABILITY_TOLERANCE))):

@@ -99,11 +99,14 @@ class InferenceApi:
         except InputError:
             self._service.count_errors(ErrorCode.WRONG_FEATURE_COUNT, row_count)
             raise
+
+        def encode_decisions(decisions: Records) -> web.Response:
+            _check_errors(decisions)
+            outputs = _list_outputs(decisions, model.schema.get_output(decision_type.label).class_names)
+            return encode_response(header, decision_type.label, model.generation, outputs)
+
         age_ns = _measure_receive_delay_ns(request) + _EXTRA_MARGIN_NS
-        decisions = await self._service.request_decisions(decision_type, features, age_ns)
-        _check_errors(decisions)
-        outputs = _list_outputs(decisions, model.schema.get_output(decision_type.label).class_names)
-        return encode_response(header, decision_type.label, model.generation, outputs)
+        return await self._service.build_response(decision_type, features, age_ns, encode_decisions)
 
     async def _add_outcomes(self, request: web.Request) -> web.Response:
         body = await request.read()

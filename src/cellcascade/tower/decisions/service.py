@@ -26,7 +26,7 @@ from cellcascade.protocol.client import (
     get_decision_dtype,
     get_request_struct,
 )
-from cellcascade.protocol.labelling import PendingCall, split_records
+from cellcascade.protocol.labelling import PendingCall, ResultT, split_records
 from cellcascade.tower.api.client_listener import ClientListener
 from cellcascade.tower.api.native_api import NativeApi
 from cellcascade.tower.decisions.model_health import ModelHealth
@@ -111,10 +111,13 @@ class DecisionService:
         return next((text for key, text in failures.items() if decision_type in (None, key)), None)
 
     async def request_decisions(self, decision_types: ArrayLike, features: Floats, age_ns: int = 0) -> Records:
-        """Return one decision record per row of `features`, in order, for a request that was issued `age_ns` ago.
+        """Return one decision record per row of `features`, in order, for a request that was issued `age_ns` ago."""
+        return await self.build_response(decision_types, features, age_ns, lambda records: records)
 
-        All records come from one generation, and their labels are true at the time of the return.
-        """
+    async def build_response(
+        self, decision_types: ArrayLike, features: Floats, age_ns: int, encode: Callable[[Records], ResultT]
+    ) -> ResultT:
+        """Return `encode` of the records. They come from one generation, and their labels are true after encoding."""
         dtype = get_decision_dtype(self.active.gate.class_count if self.active else 0)
         issued_ns = self._get_time_ns() - age_ns
         call, finished = PendingCall(range(len(features)), issued_ns), asyncio.Event()
@@ -125,15 +128,15 @@ class DecisionService:
             if call.return_at_ns == -math.inf:
                 finished.set()
 
-        def join_records(records: list[bytes]) -> Records:
-            return np.frombuffer(b"".join([record.ljust(dtype.itemsize, b"\0") for record in records]), dtype)
+        def encode_records(records: list[bytes]) -> ResultT:
+            return encode(np.frombuffer(b"".join([record.ljust(dtype.itemsize, b"\0") for record in records]), dtype))
 
         if len(features):
             requests = build_requests(call.request_ids, issued_ns, decision_types, features)
             self.queue_requests(features.shape[1], requests.tobytes(), store_records, PROTOCOL_VERSION)
             self._schedule_timer()
             await finished.wait()
-        return call.build_result(join_records, self._get_time_ns)
+        return call.build_result(encode_records, self._get_time_ns)
 
     def add_outcomes(self, rows: LabelledRows) -> None:
         """Pass `rows`, which have the active generation's schema, on for training, or raise InputError."""

@@ -13,7 +13,7 @@ from cellcascade.config.fleet import Fleet, Hub, Role
 from cellcascade.errors import InputError
 from cellcascade.link.rpc import Empty, Method
 from cellcascade.model.training.scores import Quality, merge_scores, summarize_scores
-from cellcascade.telemetry.messages import COUNTER_NAMES, FALLBACK_REASONS, LINK_COUNTERS, NodeReport
+from cellcascade.telemetry.messages import CLIENT_ERRORS, COUNTER_NAMES, FALLBACK_REASONS, LINK_COUNTERS, NodeReport
 
 MAX_MATCHED_TOWERS = 500
 MAX_QUERY_LENGTH = 253

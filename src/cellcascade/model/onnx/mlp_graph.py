@@ -1,7 +1,7 @@
-"""The built-in MLP as an ONNX graph, optionally with 8-bit arithmetic in its large layers."""
+"""The built-in MLP as an ONNX graph."""
 
 import platform
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -12,12 +12,9 @@ from onnx import TensorProto, helper
 from cellcascade.model.onnx.graph import FEATURES_NAME, LOGITS_NAME, describe_matrix
 from cellcascade.model.serving.mlp import INPUT_OFFSET_NAME, INPUT_SCALE_NAME, LookupTables, list_layers
 from cellcascade.model.spec import Floats, Model
-from cellcascade.pacing import iterate_paced
 
 _OPSET_VERSION = 17
 _IR_VERSION = 8
-_QUANTIZED_LIMIT = 127  # With 7-bit activations, the 16-bit pair sums of AVX2 cannot saturate.
-_QUANTIZATION_SLICE_ROWS = 64
 _CHANNEL_BLOCK_SIZE = 16
 _MAX_CONVOLUTION_BYTES = 2 << 20
 """Convolutions need a transposed copy of the weights, which processes cannot share."""
@@ -52,19 +49,17 @@ class GraphBuilder:
         return helper.make_model(graph, opset_imports=[helper.make_opsetid("", _OPSET_VERSION)], ir_version=_IR_VERSION)
 
 
-def build_mlp_graph(
-    model: Model, quantized_layers: Collection[int] = (), for_large_batches: bool = False
-) -> tuple[onnx.ModelProto, dict[str, NDArray[Any]]]:
+def build_mlp_graph(model: Model, for_large_batches: bool = False) -> tuple[onnx.ModelProto, dict[str, NDArray[Any]]]:
     """Return the graph of `model` and the tensors that it refers to."""
     builder, layers = GraphBuilder(), list_layers(model.tensors)
     values = FEATURES_NAME
     for operator, name in (("Sub", INPUT_OFFSET_NAME), ("Mul", INPUT_SCALE_NAME)):
         if name in model.tensors:
             values = builder.add_node(operator, values, builder.add_tensor(name, model.tensors[name]))
-    if for_large_batches and not quantized_layers and _has_fast_convolutions(layers):
+    if for_large_batches and _has_fast_convolutions(layers):
         values = _add_convolutions(builder, values, layers)
     else:
-        values = _add_matrix_products(builder, values, layers, quantized_layers)
+        values = _add_matrix_products(builder, values, layers)
     lookup = LookupTables(model.tensors, model.spec.feature_count)
     if lookup.tables:
         is_positive = builder.add_node("Greater", FEATURES_NAME, np.zeros((), np.float32))
@@ -77,17 +72,12 @@ def build_mlp_graph(
     return builder.build_graph("mlp", model.spec.feature_count, model.spec.logit_count), builder.tensors
 
 
-def _add_matrix_products(builder: GraphBuilder, values: str, layers: _Layers, quantized_layers: Collection[int]) -> str:
+def _add_matrix_products(builder: GraphBuilder, values: str, layers: _Layers) -> str:
     for index, (weight, bias) in enumerate(layers):
         if index > 0:
             values = builder.add_node("Relu", values)
         bias_name = builder.add_tensor(f"layer{index}.bias", bias)
-        if index in quantized_layers:
-            values = builder.add_node("Add", _add_quantized_product(builder, values, weight), bias_name)
-        elif index < max(quantized_layers, default=0):
-            values = builder.add_node("Add", _add_float64_product(builder, values, weight), bias_name)
-        else:
-            values = builder.add_node("Gemm", values, builder.add_tensor(f"layer{index}.weight", weight), bias_name)
+        values = builder.add_node("Gemm", values, builder.add_tensor(f"layer{index}.weight", weight), bias_name)
     return values
 
 
@@ -112,33 +102,3 @@ def _add_convolutions(builder: GraphBuilder, values: str, layers: _Layers) -> st
             values = builder.add_node("Relu", values)
         values = builder.add_node("Conv", values, weight.T[:, :, np.newaxis, np.newaxis], bias)
     return builder.add_node("Flatten", builder.add_node("Transpose", values, perm=[0, 2, 3, 1]), axis=3)
-
-
-def _add_quantized_product(builder: GraphBuilder, values: str, weight: Floats) -> str:
-    """Multiply non-negative `values` by `weight`. Each row has its own scale, so it is independent of its batch."""
-    quantized_weight, column_scales = _quantize_weight(weight)
-    maxima = builder.add_node("Max", builder.add_node("ReduceMax", values, axes=[1]), np.array(1e-20, np.float32))
-    row_scales = builder.add_node("Div", maxima, np.array(_QUANTIZED_LIMIT, np.float32))
-    scaled = builder.add_node("Div", values, row_scales)
-    quantized = builder.add_node("QuantizeLinear", scaled, np.ones((), np.float32))
-    product = builder.add_node("MatMulInteger", quantized, quantized_weight)
-    product = builder.add_node("Cast", product, to=TensorProto.FLOAT)
-    return builder.add_node("Mul", builder.add_node("Mul", product, row_scales), column_scales)
-
-
-def _add_float64_product(builder: GraphBuilder, values: str, weight: Floats) -> str:
-    """Float32 rounding depends on the batch size, and a later quantized layer would amplify the difference."""
-    values = builder.add_node("Cast", values, to=TensorProto.DOUBLE)
-    return builder.add_node("Cast", builder.add_node("MatMul", values, weight.astype(np.float64)), to=TensorProto.FLOAT)
-
-
-def _quantize_weight(weight: Floats) -> tuple[NDArray[np.int8], Floats]:
-    slices = [
-        slice(start, start + _QUANTIZATION_SLICE_ROWS) for start in range(0, len(weight), _QUANTIZATION_SLICE_ROWS)
-    ]
-    maxima = np.array([np.abs(weight[rows]).max(axis=0) for rows in iterate_paced(slices)])
-    column_scales = maxima.max(axis=0, initial=1e-20) / _QUANTIZED_LIMIT
-    quantized = np.empty(weight.shape, np.int8)
-    for rows in iterate_paced(slices):
-        quantized[rows] = np.rint(weight[rows] / column_scales)
-    return quantized, column_scales

@@ -55,4 +55,4 @@ def measure_cost(
     while (batch_s := time_call(row_count)) < single_s + HUB_CALL_S / 4 and row_count < _MAX_MEASURED_ROWS:
         row_count *= 4
     row_s = max((batch_s - single_s) / (row_count - 1), _MIN_ROW_S)
-    return ModelCost(max(single_s - row_s, 0), row_s)
+    return ModelCost(max(single_s - row_s, single_s / 2), row_s)

@@ -1,11 +1,14 @@
 """Selects the inference implementation for a model."""
 
+import importlib.util
 from typing import NamedTuple, Protocol
 
 import numpy as np
 
+from cellcascade.errors import InputError
 from cellcascade.model.onnx.graph import parse_graph
 from cellcascade.model.onnx.mlp_graph import build_mlp_graph
+from cellcascade.model.onnx.quantization import quantize_graph
 from cellcascade.model.onnx.session import OnnxRuntime
 from cellcascade.model.serving.mlp import MlpRuntime, list_layers
 from cellcascade.model.spec import Floats, Model
@@ -35,15 +38,26 @@ DEFAULT_OPTIONS = RuntimeOptions()
 
 def load_runtime(model: Model, for_hub: bool = False, options: RuntimeOptions = DEFAULT_OPTIONS) -> Runtime:
     """Return the runtime with which a tower, or a hub if `for_hub` is set, serves `model`."""
+    if model.spec.device == "gpu" and options.gpu_device:
+        return _load_gpu_runtime(model, options.gpu_device)
     layers = list_layers(model.tensors) if model.spec.kind == "mlp" else []
-    large_layers = [index for index in range(1, len(layers)) if layers[index][0].size >= _MIN_QUANTIZED_WEIGHT_COUNT]
-    if layers and not large_layers and not for_hub:
+    is_large_mlp = any(weight.size >= _MIN_QUANTIZED_WEIGHT_COUNT for weight, _ in layers[1:])
+    is_quantized = is_large_mlp or model.spec.precision == "int8"
+    if layers and not is_quantized and not for_hub:
         return MlpRuntime(model)
-    if layers:
-        graph, tensors = build_mlp_graph(model, quantized_layers=large_layers, for_large_batches=for_hub)
-    else:
-        graph, tensors = parse_graph(model), model.tensors
+    graph, tensors = build_mlp_graph(model, for_hub) if layers else (parse_graph(model), model.tensors)
+    if is_quantized:
+        graph, tensors = quantize_graph(graph, tensors)
     return OnnxRuntime(model.spec, graph, tensors, options.thread_count)
+
+
+def _load_gpu_runtime(model: Model, device: str) -> Runtime:
+    if importlib.util.find_spec("torch") is None:
+        raise InputError("a model for GPU hubs needs PyTorch: install cellcascade with the `gpu` extra")
+    from cellcascade.model.gpu.runtime import GpuRuntime
+
+    graph, tensors = build_mlp_graph(model) if model.spec.kind == "mlp" else (parse_graph(model), model.tensors)
+    return GpuRuntime(model.spec, graph, tensors, device)
 
 
 def compute_all_logits(model: Model, rows: Floats, for_hub: bool = False) -> Floats:

@@ -6,14 +6,22 @@ import numpy as np
 
 from cellcascade.model.format.rows import MAX_FEATURE_MAGNITUDE, has_bounded_norm
 from cellcascade.model.serving.gate import ConfidenceGate
-from cellcascade.model.serving.runtime import load_runtime
+from cellcascade.model.serving.runtime import DEFAULT_OPTIONS, RuntimeOptions, load_runtime
 from cellcascade.model.spec import Floats, Gate, Model
 
 
 class ServedModel:
     """The tower or hub model of one generation, with its gates. The constructor blocks."""
 
-    def __init__(self, generation: int, feature_count: int, gates: Sequence[Gate], model: Model, for_hub: bool) -> None:
+    def __init__(
+        self,
+        generation: int,
+        feature_count: int,
+        gates: Sequence[Gate],
+        model: Model,
+        for_hub: bool,
+        options: RuntimeOptions = DEFAULT_OPTIONS,
+    ) -> None:
         self.generation = generation
         self.feature_count = feature_count
         self.heads = model.spec.heads
@@ -21,7 +29,7 @@ class ServedModel:
         self.schema = model.resolve_schema(feature_count)
         self.gate = ConfidenceGate(self.heads, gates, self.schema)
         self._logit_count = model.spec.logit_count
-        self._runtime = load_runtime(model, for_hub)
+        self._runtime = load_runtime(model, for_hub, options)
         self._runtime.compute_logits(np.zeros((8, feature_count), np.float32))  # The first call is slow.
 
     def compute_logits(self, features: Floats) -> Floats:

@@ -1,0 +1,1 @@
+"""Serves ONNX graphs on a GPU through PyTorch, which the `gpu` extra installs."""

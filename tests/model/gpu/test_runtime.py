@@ -1,0 +1,138 @@
+"""Runs on the CPU device, and also on CUDA where there is a GPU."""
+
+import numpy as np
+import pytest
+from onnx import TensorProto
+
+from cellcascade.errors import InputError
+from cellcascade.model.format.files import read_model
+from cellcascade.model.format.tensors import build_model, replace_spec
+from cellcascade.model.gpu.device import open_gpu_device
+from cellcascade.model.onnx.graph import FEATURES_NAME
+from cellcascade.model.onnx.mlp_graph import GraphBuilder
+from cellcascade.model.serving.runtime import RuntimeOptions, load_runtime
+from cellcascade.model.spec import DecisionType, Head
+
+torch = pytest.importorskip("torch")
+nn = torch.nn
+
+FEATURES = np.random.default_rng(0).standard_normal((150, 32), np.float32)
+
+
+@pytest.fixture(params=["cpu", "cuda"])
+def device(request):
+    return open_gpu_device(request.param) or pytest.skip("this machine has no CUDA GPU")
+
+
+def load_on_gpu(model, device, precision="float32"):
+    return load_runtime(replace_spec(model, device="gpu", precision=precision), True, RuntimeOptions(gpu_device=device))
+
+
+def finish_model(builder, logit_count=32):
+    graph = builder.build_graph("test", 32, logit_count).SerializeToString()
+    return build_model("onnx", 32, [Head(DecisionType.HANDOFF, logit_count)], builder.tensors, [], graph)
+
+
+class Tokens(nn.Module):
+    def forward(self, features):
+        return features.reshape(-1, 4, 8)
+
+
+def create_layers(architecture):
+    return {
+        "dense": [
+            nn.Linear(32, 128),
+            nn.BatchNorm1d(128),
+            nn.SiLU(),
+            nn.LayerNorm(128),
+            nn.Linear(128, 512),
+            nn.GELU(),
+        ],
+        "transformer": [
+            Tokens(),
+            nn.Linear(8, 128),
+            nn.TransformerEncoderLayer(128, 4, 256, batch_first=True),
+        ],
+        "convolution": [
+            Tokens(),
+            nn.Conv1d(4, 32, 3, stride=2, padding=1),
+            nn.LeakyReLU(),
+            nn.Flatten(),
+            nn.Linear(128, 512),
+        ],
+    }[architecture]
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize(
+    ("architecture", "dynamo"),
+    [("dense", False), ("convolution", False), ("transformer", False), ("transformer", True)],
+)
+def test_exported_network_gives_the_logits_of_pytorch(tmp_path, device, architecture, dynamo):
+    torch.manual_seed(0)
+    network = nn.Sequential(*create_layers(architecture), nn.Flatten(), nn.Linear(512, 3)).eval()
+    path, rows = tmp_path / "model.onnx", torch.tensor(FEATURES)
+    names = {"input_names": ["features"], "output_names": ["handoff"], "dynamic_axes": {"features": {0: "rows"}}}
+    torch.onnx.export(network, (rows,), path, dynamo=dynamo, verbose=False, **names)
+    model, expected = read_model([str(path)]).model, network(rows).detach().numpy()
+    for precision, min_error, max_error in [("float32", 0, 1e-5), ("float16", 1e-5, 2e-3)]:
+        runtime = load_on_gpu(model, device, precision)
+        logits = np.concatenate([runtime.compute_logits(part) for part in np.split(FEATURES, [1, 8, 8])])
+        assert min_error <= np.abs(logits - expected).max() < max_error
+
+
+def test_float16_neither_overflows_nor_lets_one_row_affect_another(device):
+    builder, generator = GraphBuilder(), np.random.default_rng(0)
+    values = FEATURES_NAME
+    for shape, scale in [((32, 128), 1), ((128, 128), 1e6), ((128, 32), 1e-6)]:
+        values = builder.add_node("MatMul", values, scale * generator.standard_normal(shape, np.float32))
+    model, features = finish_model(builder), FEATURES[:5] * np.float32([[1e9], [1e-9], [0], [1], [np.nan]])
+    logits = load_on_gpu(model, device, "float16").compute_logits(features)
+    expected = load_runtime(model).compute_logits(features[:4])
+    assert (np.abs(logits[:4] - expected).max(axis=1) <= 1e-3 * np.abs(expected).max(axis=1)).all()
+
+
+def test_index_out_of_range_fails_only_its_row(device):
+    builder = GraphBuilder()
+    indices = builder.add_node("Cast", FEATURES_NAME, to=TensorProto.INT64)
+    builder.add_node("Gather", np.arange(10, dtype=np.float32), indices)
+    model, features = finish_model(builder), FEATURES[:3] + np.float32([[0], [100], [-100]])
+    expected = load_runtime(model).compute_logits(features)
+    assert np.isnan(expected).all(axis=1).tolist() == [False, True, True]
+    np.testing.assert_array_equal(load_on_gpu(model, device).compute_logits(features), expected)
+
+
+@pytest.mark.parametrize(
+    ("operator", "inputs", "attributes"),
+    [
+        *[(name, [], {}) for name in ("Ceil", "Erf", "LogSoftmax", "Reciprocal", "Sign", "Softplus")],
+        *[(name, [FEATURES[0]], {}) for name in ("Div", "Max", "Min", "Sub", "Sum")],
+        ("Elu", [], {"alpha": 0.5}),
+        ("Mod", [FEATURES[0]], {"fmod": 1}),
+        ("Pow", [np.array([3])], {}),
+        ("Expand", [np.array([1, 1])], {}),
+        ("Reshape", [np.array([0, -1])], {}),
+        ("Einsum", [FEATURES[:32]], {"equation": "ij,kj->ik"}),
+        ("Gemm", [FEATURES[:32], FEATURES[0]], {"alpha": 0.5, "beta": 2.0, "transB": 1}),
+    ],
+)
+def test_operator_agrees_with_onnx_runtime(device, operator, inputs, attributes):
+    builder = GraphBuilder()
+    builder.add_node(operator, FEATURES_NAME, *inputs, **attributes)
+    model = finish_model(builder)
+    logits = load_on_gpu(model, device).compute_logits(FEATURES)
+    np.testing.assert_allclose(logits, load_runtime(model).compute_logits(FEATURES), rtol=1e-5, atol=1e-5)
+
+
+@pytest.mark.parametrize(
+    ("operator", "inputs", "message"),
+    [
+        ("Hardmax", [], "do not support these operators: Hardmax"),
+        ("Slice", list(np.array([[-1], [-33], [1], [-1]])), "cannot compute the Slice node"),
+    ],
+)
+def test_unsupported_operator_is_refused_by_name(operator, inputs, message):
+    builder = GraphBuilder()
+    builder.add_node(operator, FEATURES_NAME, *inputs)
+    with pytest.raises(InputError, match=message):
+        load_on_gpu(finish_model(builder), "cpu")

@@ -2,13 +2,14 @@
 
 from functools import cache
 from random import Random
+from types import SimpleNamespace
 
 import numpy as np
 
 from cellcascade.config.cascade import CascadeSettings
 from cellcascade.config.fleet import CoreNode, Fleet, Hub, HubMachine, Tower
 from cellcascade.generation.manifest import Manifest, ModelRef
-from cellcascade.hub.escalation.engine import EscalationEngine
+from cellcascade.hub.escalation.request_batch import answer_payload
 from cellcascade.model.format.tensors import compute_spec_ref
 from cellcascade.model.serving.mlp import create_mlp, list_layers
 from cellcascade.model.serving.served_model import ServedModel
@@ -62,9 +63,8 @@ def load_served_model(generation, for_hub):
 
 
 def create_engine(*generations):
-    engine = EscalationEngine(CascadeSettings(), lambda: 0.0)
-    engine.set_models(load_served_model(generation, for_hub=True) for generation in generations)
-    return engine
+    models = {generation: load_served_model(generation, for_hub=True) for generation in generations}
+    return SimpleNamespace(answer_requests=lambda payloads, _: [answer_payload(models, item) for item in payloads])
 
 
 def draw_features(row_count, seed=0):

@@ -19,6 +19,7 @@ from cellcascade.config.migration import Table, find_obsolete_settings
 from cellcascade.config.release import ReleaseSettings
 from cellcascade.config.section import NonNegative, Positive, Section, load_toml
 from cellcascade.config.telemetry import TelemetrySettings
+from cellcascade.config.workers import WorkerSettings
 from cellcascade.errors import InputError
 
 FLEET_FORMAT_VERSION = 1
@@ -135,6 +136,7 @@ class Fleet(Section, frozen=True, kw_only=True, dict=True):
     release: ReleaseSettings = ReleaseSettings()
     distribution: DistributionSettings = DistributionSettings()
     telemetry: TelemetrySettings = TelemetrySettings()
+    workers: WorkerSettings = WorkerSettings()
 
     def __post_init__(self) -> None:
         if self.format_version != FLEET_FORMAT_VERSION:

@@ -22,7 +22,10 @@ def test_replies_reach_their_senders_across_chunks_and_batches(monkeypatch):
             datagrams = [datagram for chunk in batch_socket.receive_batch() for datagram in chunk]
             assert batch_socket.batch_fill_ratio == len(datagrams) / 128
             indices = list(reversed(range(len(datagrams))))
-            batch_socket.send_replies(indices, [b"reply " + datagrams[index] for index in indices])
+            batch_socket.send_replies(
+                [batch_socket.first_index + index for index in indices],
+                [b"reply " + datagrams[index] for index in indices],
+            )
             received_count += len(datagrams)
         assert [sender.recv(100) for sender in senders] == [b"reply %d" % index for index in range(SENDER_COUNT)]
         assert list(batch_socket.receive_batch()) == []

@@ -5,7 +5,9 @@ import contextlib
 import os
 import signal
 import socket
+import sys
 import time
+from dataclasses import replace
 
 import numpy as np
 import psutil
@@ -14,10 +16,13 @@ import pytest
 from cellcascade.generation.model_store import save_model
 from cellcascade.hub.escalation.worker_pool import WorkerPool
 from cellcascade.link.datagram.envelope import FIRST_WORKER_CHANNEL, HEADER, SessionUpdate, derive_ciphers
+from cellcascade.model.serving.mlp import create_mlp
 from cellcascade.protocol.client import FallbackReason
 from cellcascade.storage.blob_store import BlobStore
 from cellcascade.storage.file_disk import FileDisk
 from tests.cascade import (
+    FEATURE_COUNT,
+    HEADS,
     compute_expected,
     create_context,
     create_manifest,
@@ -26,9 +31,26 @@ from tests.cascade import (
     draw_features,
     encode_request,
 )
+from tests.waiting import wait_until
 
 FEATURES = draw_features(3)
 PORT = 17400
+FAULTY_WORKER = """
+import os, signal
+from cellcascade.hub.escalation import worker
+
+load_model = worker.ModelLoader.load_model
+
+def load_faulty_model(self, manifest):
+    if manifest.number == 13:
+        os.kill(os.getpid(), signal.SIGKILL)
+    if manifest.number == 14:
+        signal.pause()
+    return load_model(self, manifest)
+
+worker.ModelLoader.load_model = load_faulty_model
+worker.main()
+"""
 
 
 class HubUnderTest:
@@ -39,7 +61,9 @@ class HubUnderTest:
         self._blobs = BlobStore(FileDisk(data_directory))
         self._session = SessionUpdate(1 << 24, "tower", b"s" * 32, time.monotonic())
         self._counter = 0
-        self.pool = WorkerPool(create_context("a", PORT, 2, self._host, self.events), self, data_directory)
+        self.context = create_context("a", PORT, 2, self._host, self.events)
+        self.context.disk = FileDisk(data_directory)
+        self.pool = WorkerPool(self.context, self, data_directory)
 
     def subscribe_sessions(self, callback):
         pass
@@ -47,9 +71,10 @@ class HubUnderTest:
     def list_sessions(self):
         return [self._session]
 
-    def save_generation(self, generation):
-        save_model(self._blobs, create_pair(generation).hub)
-        return create_manifest(generation, create_pair(generation))
+    def save_generation(self, generation, hub_model=None):
+        pair = replace(create_pair(generation), hub=hub_model or create_pair(generation).hub)
+        save_model(self._blobs, pair.hub)
+        return create_manifest(generation, pair)
 
     def list_worker_pids(self):
         return [event["pid"] for event in self.events if event["event"] == "worker_started"]
@@ -70,7 +95,9 @@ class HubUnderTest:
 
 
 @pytest.fixture
-async def hub(tmp_path):
+async def hub(tmp_path, monkeypatch):
+    command = (sys.executable, "-c", FAULTY_WORKER)
+    monkeypatch.setattr("cellcascade.hub.escalation.worker_process._WORKER_COMMAND", command)
     with socket.socket(type=socket.SOCK_DGRAM) as udp_socket:
         udp_socket.setblocking(False)
         hub = HubUnderTest(tmp_path, udp_socket)
@@ -84,10 +111,11 @@ async def hub(tmp_path):
 
 async def test_workers_serve_exactly_the_generations_that_they_could_load(hub):
     first, second = hub.save_generation(1), hub.save_generation(2)
-    await hub.pool.set_generations([first, second])
+    for report in (await hub.pool.set_generations([first, second])).values():
+        assert report.error is None and report.min_latency_ms > 0 and report.rows_per_s > 0
     assert all([await hub.is_serving(index, generation) for index in (0, 1) for generation in (1, 2)])
-    with pytest.raises(OSError, match="generation 3"):
-        await hub.pool.set_generations([second, create_manifest(3, create_pair(3))])
+    reports = await hub.pool.set_generations([create_manifest(3, create_pair(3)), second])
+    assert reports[2].error is None and "missing or corrupt" in reports[3].error
     assert [await hub.is_serving(1, generation) for generation in (1, 2, 3)] == [False, True, False]
 
 
@@ -99,3 +127,37 @@ async def test_killed_worker_is_restarted_with_its_sessions_and_generations(hub)
         while len(hub.list_worker_pids()) < 4 or not await hub.is_serving(0, 1):
             await asyncio.sleep(0.05)
     assert [event["exit_code"] for event in hub.events if event["event"] == "worker_exited"] == [-9, -9]
+
+
+async def test_new_model_that_ends_its_process_interrupts_no_worker(hub):
+    first, fatal = hub.save_generation(1), hub.save_generation(13, create_mlp((FEATURE_COUNT, 32), HEADS, 0))
+    await hub.pool.set_generations([first])
+    assert "signal 9" in (await hub.pool.set_generations([fatal, first]))[13].error
+    assert "generation 13" in hub.context.conditions["generation_load_failed"]
+    assert len(hub.list_worker_pids()) == 2 and await hub.is_serving(0, 1)
+    await hub.pool.set_generations([first])
+    assert not hub.context.conditions
+
+
+async def test_other_generations_are_served_after_a_start_with_a_model_that_ends_the_workers(hub):
+    reports = await hub.pool.set_generations([hub.save_generation(13), hub.save_generation(1)])
+    assert "signal 9" in reports[13].error and reports[1].error is None
+    assert await hub.is_serving(0, 1) and await hub.is_serving(1, 1)
+    assert len(hub.list_worker_pids()) <= 4
+
+
+async def test_load_that_never_ends_fails_after_its_timeout(hub, monkeypatch):
+    first, endless = hub.save_generation(1), hub.save_generation(14, create_mlp((FEATURE_COUNT, 32), HEADS, 0))
+    await hub.pool.set_generations([first])
+    monkeypatch.setattr("cellcascade.hub.escalation.worker_pool._MIN_LOAD_TIMEOUT_S", 1)
+    assert "more than 1 s" in (await hub.pool.set_generations([endless, first]))[14].error
+    assert await hub.is_serving(0, 1)
+
+
+async def test_stopped_worker_is_reported_and_replaced(hub):
+    await hub.pool.set_generations([hub.save_generation(1)])
+    os.kill(hub.list_worker_pids()[0], signal.SIGSTOP)
+    await wait_until(lambda: "does not respond" in hub.context.conditions.get("worker_unavailable", ""), 20)
+    await wait_until(lambda: not hub.context.conditions, 20)
+    assert len(hub.list_worker_pids()) == 3
+    assert await hub.is_serving(0, 1) and await hub.is_serving(1, 1)

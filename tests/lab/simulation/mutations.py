@@ -3,7 +3,7 @@
 from cellcascade.delta.id_set import DeltaIdSet
 from cellcascade.hub.deltas.replica import DeltaReplica
 from cellcascade.hub.deltas.store import COPY_DIRECTORY, DeltaStore
-from cellcascade.hub.escalation.engine import EscalationEngine
+from cellcascade.hub.escalation.request_batch import answer_payload
 
 
 def remove_deduplication(monkeypatch):
@@ -37,13 +37,11 @@ def remove_catch_up(monkeypatch):
 
 def remove_generation_pin(monkeypatch):
     """A hub answers every escalation with its newest generation."""
-    set_models = EscalationEngine.set_models
 
-    def serve_newest_model(self, models):
-        set_models(self, models)
-        self._models = dict.fromkeys(self._models, max(models, key=lambda model: model.generation, default=None))
+    def answer_with_newest_model(models, payload):
+        return answer_payload({number: models[max(models)] for number in models}, payload)
 
-    monkeypatch.setattr(EscalationEngine, "set_models", serve_newest_model)
+    monkeypatch.setattr("cellcascade.lab.simulation.daemons.answer_payload", answer_with_newest_model)
 
 
 VIOLATED_PROMISES = {

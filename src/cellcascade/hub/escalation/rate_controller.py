@@ -1,69 +1,63 @@
-"""Computes the rate limit that an overloaded worker advertises to towers. This module performs no I/O."""
+"""Measures a worker's load, and computes the rate limit that it advertises to towers. This module performs no I/O."""
 
 import math
 
 from cellcascade.protocol.escalation import MAX_RATE_LIMIT
 
-_ACTIVATION_DELAY_S = 0.1
-_ACTIVATION_BATCH_COUNT = 6
-"""The backlog after a stall is cleared in fewer batches, or in less than _ACTIVATION_DELAY_S."""
-_DEACTIVATION_LOAD = 0.9
-"""Below this mean load, bursts still overflow single batches, but towers do better to hedge the refused rows."""
-_LOAD_TIME_CONSTANT_S = 0.4
-_EXCESS_DEVIATIONS = 1.3
-"""The target load exceeds 1 by this many standard deviations of a batch's arrivals, which keeps most batches full."""
-_MIN_EXCESS_LOAD, _MAX_EXCESS_LOAD = 0.15, 0.35
-_GAIN_PER_BATCH = 0.04
-_MAX_LOAD_ERROR = 0.5
-_INITIAL_LIMIT_FACTOR = 2
-"""A new limit starts high and falls slowly, because an undershoot would deactivate it."""
+_INTERVAL_S = 0.1
+_TARGET_LOAD = 1.2
+"""Arrivals are random, so model calls are full only if more rows arrive than fit."""
 
 
 class RateController:
-    """One limit applies to every tower, so the allocation is max-min fair, as in the Rate Control Protocol."""
+    """One limit applies to every tower, so the allocation is max-min fair, as in the Rate Control Protocol.
 
-    def __init__(self) -> None:
+    Load is the time that the offered requests need, divided by the elapsed time. It excludes the fixed cost of model
+    calls, which fills any idle time.
+    """
+
+    def __init__(self, now_s: float) -> None:
+        self.is_overloaded = False
+        self.tower_ids: set[str] = set()
+        """The caller adds the senders of requests while `is_overloaded` is set."""
         self._rows_per_s = 0.0
-        self._overloaded_batch_count = 0
-        self._overload_start_s = self._adjusted_s = 0.0
-        self._mean_load = 0.0
+        self._load = 0.0
+        self._start_s = now_s
+        self._work_s = 0.0
+        self._row_count = self._request_count = self._expired_count = 0
 
     def get_rate_limit(self) -> int:
         """Return the rows per second that each tower may send, or 0 for no limit."""
         return math.ceil(self._rows_per_s)
 
-    def record_batch(self, load: float, request_count: int, now_s: float) -> bool:
-        """Return whether the caller must call `activate_limit`.
+    def is_busy(self) -> bool:
+        """Return whether the load of the previous or of the current interval exceeds one half."""
+        return max(self._load, self._work_s / _INTERVAL_S) > 0.5
 
-        `load` is the share of its time limit that the batch used, times its offered rows per answered row.
-        """
-        if self._rows_per_s:
-            self._adjust_limit(load, request_count, now_s)
-            return False
-        if load < _DEACTIVATION_LOAD:
-            self._overloaded_batch_count = 0
-        if load <= 1:
-            return False
-        if not self._overloaded_batch_count:
-            self._overload_start_s = now_s
-        self._overloaded_batch_count += 1
-        return (
-            self._overloaded_batch_count >= _ACTIVATION_BATCH_COUNT
-            and now_s - self._overload_start_s >= _ACTIVATION_DELAY_S
-        )
+    def record_work(self, work_s: float, row_count: int = 0, request_count: int = 0, expired_count: int = 0) -> None:
+        """`expired_count` further requests were dropped unread."""
+        self._work_s += work_s
+        self._row_count += row_count
+        self._request_count += request_count
+        self._expired_count += expired_count
 
-    def activate_limit(self, mean_tower_rows_per_s: float, now_s: float) -> None:
-        """`mean_tower_rows_per_s` is the worker's rate divided by the towers of its latest batch."""
-        self._rows_per_s = min(_INITIAL_LIMIT_FACTOR * mean_tower_rows_per_s, MAX_RATE_LIMIT)
-        self._mean_load, self._adjusted_s = 1 + _MIN_EXCESS_LOAD, now_s
-        self._overloaded_batch_count = 0
-
-    def _adjust_limit(self, load: float, request_count: int, now_s: float) -> None:
-        self._mean_load = load + (self._mean_load - load) * math.exp((self._adjusted_s - now_s) / _LOAD_TIME_CONSTANT_S)
-        self._adjusted_s = now_s
-        if self._mean_load < _DEACTIVATION_LOAD:
-            self._rows_per_s = 0.0
+    def update_limit(self, now_s: float) -> None:
+        if (elapsed_s := now_s - self._start_s) < _INTERVAL_S:
             return
-        excess = min(max(_EXCESS_DEVIATIONS / math.sqrt(request_count or 1), _MIN_EXCESS_LOAD), _MAX_EXCESS_LOAD)
-        load_error = min(load - 1 - excess, _MAX_LOAD_ERROR)
-        self._rows_per_s = min(max(self._rows_per_s * (1 - _GAIN_PER_BATCH * load_error), 1), MAX_RATE_LIMIT)
+        previous_load, self._load = self._load, self._work_s / elapsed_s
+        if self.is_busy():
+            self._load *= 1 + self._expired_count / max(self._request_count, 1)
+        if not self._row_count:
+            self._rows_per_s = 0.0
+        elif self._rows_per_s or min(previous_load, self._load) > _TARGET_LOAD:  # A stall affects only one interval.
+            self._adjust_limit(total_rows_per_s=_TARGET_LOAD * self._row_count / self._work_s)
+        self.is_overloaded = self._load > 1
+        if not self.is_overloaded and not self._rows_per_s:
+            self.tower_ids.clear()
+        self._start_s, self._work_s = now_s, 0.0
+        self._row_count = self._request_count = self._expired_count = 0
+
+    def _adjust_limit(self, total_rows_per_s: float) -> None:
+        """The fair rate lies between an equal share of `total_rows_per_s` and all of it, where no limit is needed."""
+        limit = max(self._rows_per_s * _TARGET_LOAD / self._load, total_rows_per_s / max(len(self.tower_ids), 1))
+        self._rows_per_s = 0.0 if limit > total_rows_per_s else min(limit, MAX_RATE_LIMIT)

@@ -4,32 +4,43 @@ import struct
 
 import msgspec
 
-from cellcascade.config.cascade import CascadeSettings
+from cellcascade.generation.load_report import LoadReport
 from cellcascade.generation.manifest import Manifest
 from cellcascade.link.datagram.envelope import SessionUpdate
 
 SIZE_PREFIX = struct.Struct("<I")
 
 
+class WorkerArguments(msgspec.Struct):
+    """Passed as JSON on the command line."""
+
+    index: int
+    socket_descriptor: int | None
+    """None starts a trial process, which loads models but serves nothing."""
+    worker_count: int
+    max_datagram_bytes: int
+    data_directory: str
+    gpu_device: str
+
+
 class UpdateSessions(msgspec.Struct, tag=True):
     updates: list[SessionUpdate]
 
 
-class LoadGenerations(msgspec.Struct, tag=True):
-    sequence: int
-    manifests: list[Manifest]
+class LoadGeneration(msgspec.Struct, tag=True):
+    manifest: Manifest
+
+
+class UnloadGeneration(msgspec.Struct, tag=True):
+    number: int
 
 
 class ReportCounters(msgspec.Struct, tag=True):
-    """Sent periodically. It also carries the current settings."""
-
-    settings: CascadeSettings
+    """Also the heartbeat: a worker whose serving loop is blocked does not reply."""
 
 
 class LoadResult(msgspec.Struct, tag=True):
-    sequence: int
-    error: str | None
-    """If set, the worker serves only the generations that it could load."""
+    report: LoadReport
 
 
 class Counters(msgspec.Struct, tag=True):
@@ -38,7 +49,7 @@ class Counters(msgspec.Struct, tag=True):
     totals: dict[str, float]
 
 
-Command = UpdateSessions | LoadGenerations | ReportCounters
+Command = UpdateSessions | LoadGeneration | UnloadGeneration | ReportCounters
 Reply = LoadResult | Counters
 
 

@@ -1,40 +1,30 @@
-"""Starts and supervises the escalation workers of one hub machine."""
+"""Supervises the escalation workers of one hub machine, and gives them the generations that are safe to load."""
 
 import asyncio
 import contextlib
-import os
 import socket
-import sys
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Hashable, Iterable
+from contextlib import AbstractAsyncContextManager
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Protocol
 
-import msgspec
-
+from cellcascade.errors import InputError
+from cellcascade.generation.load_report import LoadReport
 from cellcascade.generation.manifest import Manifest
-from cellcascade.hub.escalation.worker_messages import (
-    SIZE_PREFIX,
-    Command,
-    LoadGenerations,
-    LoadResult,
-    Reply,
-    ReportCounters,
-    UpdateSessions,
-    encode_message,
-)
+from cellcascade.generation.model_store import load_spec
+from cellcascade.hub.escalation.model_loader import get_structure
+from cellcascade.hub.escalation.worker_messages import UnloadGeneration, UpdateSessions, WorkerArguments
+from cellcascade.hub.escalation.worker_process import HEARTBEAT_INTERVAL_S, WorkerProcess, start_worker
 from cellcascade.link.datagram.envelope import IP_UDP_HEADER_BYTES, SessionUpdate
 from cellcascade.link.sockets import bind_socket
 from cellcascade.node.context import NodeContext
+from cellcascade.storage.blob_store import BlobStore
 
-_REPORT_INTERVAL_S = 1.0
-_MAX_MISSED_REPORTS = 60
-_RESTART_DELAY_S = 0.5
-_WORKER_ENVIRONMENT = {
-    "OPENBLAS_NUM_THREADS": "1",
-    # Otherwise glibc returns the arrays of a large batch to the kernel, and the next batch takes their page faults.
-    "MALLOC_MMAP_THRESHOLD_": str(4 << 20),
-    "MALLOC_TRIM_THRESHOLD_": str(16 << 20),
-}
+_RESTART_DELAY_S = 0.2
+_MAX_RETRY_DELAY_S = 900
+_MIN_LOAD_TIMEOUT_S = 60.0
+_MIN_LOAD_BYTES_PER_S = 10e6
 
 
 class SessionSource(Protocol):
@@ -43,22 +33,37 @@ class SessionSource(Protocol):
     def list_sessions(self) -> list[SessionUpdate]: ...
 
 
+@dataclass
+class _Generation:
+    manifest: Manifest
+    admission: asyncio.Task[None] | None = None
+    is_admitted: bool = False
+    """Whether serving workers may load it."""
+    structure: Hashable = None
+    load_timeout_s: float = _MIN_LOAD_TIMEOUT_S
+    failure_count: int = 0
+    error: str | None = None
+
+
 class WorkerPool:
+    """A model of a new structure, or one that has failed, is first loaded by a trial process that serves nothing."""
+
     def __init__(self, context: NodeContext, hub_link: SessionSource, data_directory: Path) -> None:
         """`data_directory` is the root of `context.disk`."""
         self._context = context
         self._hub_link = hub_link
         self._data_directory = data_directory
         self._machine = context.fleet.machines_by_id[context.node_id]
-        self._processes: dict[int, asyncio.subprocess.Process] = {}
-        self._missed_report_counts = [0] * self._machine.worker_count
-        self._load_command = LoadGenerations(0, [])
-        self._load_results = [LoadResult(0, None)] * self._machine.worker_count
-        self._load_result_received = asyncio.Event()
-        hub_link.subscribe_sessions(lambda update: self._broadcast_command(UpdateSessions([update])))
+        self._workers: dict[int, WorkerProcess] = {}
+        self._worker_problems: dict[int, str] = {}
+        """By worker index, until that worker or its replacement serves again."""
+        self._generations: dict[int, _Generation] = {}
+        self._changed = asyncio.Event()
+        hub_link.subscribe_sessions(self._broadcast_session)
 
     async def run(self) -> None:
         with contextlib.ExitStack() as stack:
+            stack.callback(self._replace_generations, [])
             sockets = [
                 stack.enter_context(bind_socket(socket.SOCK_DGRAM, self._machine.host, port))
                 for port in self._machine.udp_ports[1:]
@@ -67,93 +72,150 @@ class WorkerPool:
                 for index, udp_socket in enumerate(sockets):
                     tasks.create_task(self._supervise_worker(index, udp_socket))
                 while True:
-                    await asyncio.sleep(_REPORT_INTERVAL_S)
-                    self._request_reports()
+                    await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+                    self._update_conditions()
+                    for generation in self._generations.values():
+                        if generation.admission and generation.admission.done():
+                            generation.admission.result()  # An unexpected exception ends the daemon.
 
-    async def set_generations(self, manifests: Iterable[Manifest]) -> None:
-        """Return when every worker serves exactly `manifests`, whose blobs the caller has verified.
+    async def set_generations(self, manifests: Iterable[Manifest]) -> dict[int, LoadReport]:
+        """Serve exactly those of `manifests` that can be loaded, in that order, and return a report on each."""
+        self._replace_generations(manifests)
+        while True:
+            reports = {number: report for number in self._generations if (report := self._get_report(number))}
+            if len(reports) == len(self._generations):
+                return reports
+            await self._changed.wait()
 
-        If a model cannot be loaded, raise OSError; the workers then serve the other generations.
-        """
-        command = self._load_command = LoadGenerations(self._load_command.sequence + 1, list(manifests))
-        self._broadcast_command(command)
-        while any(result.sequence < command.sequence for result in self._load_results):
-            self._load_result_received.clear()
-            await self._load_result_received.wait()
-        for result in self._load_results:
-            if result.error:
-                raise OSError(result.error)
+    def _replace_generations(self, manifests: Iterable[Manifest]) -> None:
+        previous, self._generations = self._generations, {}
+        for manifest in manifests:
+            generation = self._generations[manifest.number] = previous.pop(manifest.number, _Generation(manifest))
+            generation.admission = generation.admission or asyncio.create_task(self._admit_generation(generation))
+        for generation in previous.values():
+            generation.is_admitted = False
+            if generation.admission:
+                generation.admission.cancel()
+        self._notify_change()
+
+    def _get_report(self, number: int) -> LoadReport | None:
+        """Return None while a worker has yet to load generation `number`. Interference only lowers a measured rate."""
+        reports = [worker.reports[number] for worker in self._workers.values() if number in worker.reports]
+        if len(reports) == self._machine.worker_count:
+            return max(reports, key=lambda report: report.rows_per_s)
+        return LoadReport(error) if (error := self._generations[number].error) else None
+
+    async def _admit_generation(self, generation: _Generation) -> None:
+        while not generation.is_admitted:
+            if generation.error:
+                await asyncio.sleep(min(2**generation.failure_count, _MAX_RETRY_DELAY_S))
+            try:
+                generation.is_admitted = await self._check_generation(generation)
+            except (OSError, InputError) as error:
+                self._record_failure(generation, str(error))
+            self._notify_change()
+
+    async def _check_generation(self, generation: _Generation) -> bool:
+        spec = await asyncio.to_thread(load_spec, BlobStore(self._context.disk), generation.manifest.hub.spec)
+        size_bytes = sum(ref.size_bytes for ref in spec.list_blobs())
+        generation.structure = get_structure(spec)
+        generation.load_timeout_s = _MIN_LOAD_TIMEOUT_S + size_bytes / _MIN_LOAD_BYTES_PER_S
+        structures = {other.structure for other in self._generations.values() if other.is_admitted}
+        if not generation.failure_count and (not structures or generation.structure in structures):
+            return True
+        async with self._start_worker(0, None) as trial_process:
+            return await self._load_generation(trial_process, generation)
+
+    async def _load_generation(self, worker: WorkerProcess, generation: _Generation) -> bool:
+        failure_count = generation.failure_count
+        report = await worker.load_generation(generation.manifest, generation.load_timeout_s)
+        if report and not report.error:
+            return True
+        if generation.failure_count == failure_count:  # Workers that fail together count once.
+            # The first exit may have another cause, so it is no evidence against the model.
+            exit_error = f"loading the hub model ends the process ({worker.describe_exit()})" if not report else None
+            self._record_failure(generation, report.error if report else exit_error if failure_count else None)
+        return False
+
+    def _record_failure(self, generation: _Generation, error: str | None) -> None:
+        generation.failure_count += 1
+        generation.error = error
+        if error:
+            number = generation.manifest.number
+            self._context.log.emit_event("generation_load_failed", "error", generation=number, error=error)
 
     async def _supervise_worker(self, index: int, udp_socket: socket.socket) -> None:
+        log = self._context.log
         while True:
             try:
-                exit_code = await self._run_worker(index, udp_socket)
-                self._context.log.emit_event("worker_exited", "error", worker_index=index, exit_code=exit_code)
+                async with self._start_worker(index, udp_socket.fileno()) as worker:
+                    log.emit_event("worker_started", worker_index=index, pid=worker.pid)
+                    worker.send_command(UpdateSessions(self._hub_link.list_sessions()))
+                    worker.exit_code.add_done_callback(lambda _: self._notify_change())
+                    self._workers[index] = worker
+                    await self._update_worker(worker)
+                log.emit_event("worker_exited", "error", worker_index=index, exit_code=worker.exit_code.result())
+                self._worker_problems[index] = f"ended ({worker.describe_exit()}) and is being replaced"
             except OSError as error:
-                self._context.log.emit_event("worker_start_failed", "error", worker_index=index, error=str(error))
+                log.emit_event("worker_start_failed", "error", worker_index=index, error=str(error))
+                self._worker_problems[index] = f"cannot start: {error}"
+            self._workers.pop(index, None)
             self._context.metrics["worker_restarts_total"] += 1
+            self._notify_change()
             await asyncio.sleep(_RESTART_DELAY_S)
 
-    async def _run_worker(self, index: int, udp_socket: socket.socket) -> int | None:
-        max_datagram_bytes = self._context.fleet.links.max_ip_packet_bytes - IP_UDP_HEADER_BYTES
-        arguments = (index, udp_socket.fileno(), max_datagram_bytes, self._data_directory)
-        process = self._processes[index] = await asyncio.create_subprocess_exec(
-            *(sys.executable, "-P", "-m", "cellcascade.hub.escalation.worker", *map(str, arguments)),
-            stdin=asyncio.subprocess.PIPE,
-            stdout=asyncio.subprocess.PIPE,
-            pass_fds=[udp_socket.fileno()],
-            env=os.environ | _WORKER_ENVIRONMENT,
-        )
-        self._missed_report_counts[index] = 0
-        self._context.log.emit_event("worker_started", worker_index=index, pid=process.pid)
-        try:
-            _send_command(process, ReportCounters(self._context.fleet.cascade))
-            _send_command(process, UpdateSessions(self._hub_link.list_sessions()))
-            _send_command(process, self._load_command)
-            assert process.stdout is not None
-            with contextlib.suppress(asyncio.IncompleteReadError, ConnectionError):
-                await self._read_replies(index, process.stdout)
-            await process.wait()
-        finally:
-            del self._processes[index]
-            _kill_process(process)
-            await process.wait()
-        return process.returncode
-
-    async def _read_replies(self, index: int, reader: asyncio.StreamReader) -> None:
-        decoder = msgspec.msgpack.Decoder(Reply)
-        previous_totals: dict[str, float] = {}
-        while True:
-            (size_bytes,) = SIZE_PREFIX.unpack(await reader.readexactly(SIZE_PREFIX.size))
-            reply = decoder.decode(await reader.readexactly(size_bytes))
-            if isinstance(reply, LoadResult):
-                self._load_results[index] = reply
-                self._load_result_received.set()
+    async def _update_worker(self, worker: WorkerProcess) -> None:
+        """Keep the generations of `worker` equal to the admitted ones, until it ends."""
+        while not worker.exit_code.done():
+            for number in worker.reports.keys() - self._generations.keys():
+                del worker.reports[number]
+                worker.send_command(UnloadGeneration(number))
+            missing = [item for number, item in self._generations.items() if number not in worker.reports]
+            if (generation := next((item for item in missing if item.is_admitted), None)) is None:
+                await self._changed.wait()
                 continue
-            for name, total in reply.totals.items():
-                self._context.metrics[name] += total - previous_totals.get(name, 0)
-            previous_totals = reply.totals
-            self._missed_report_counts[index] = 0
+            if not await self._load_generation(worker, generation) and generation.is_admitted:
+                generation.is_admitted = False
+                generation.admission = asyncio.create_task(self._admit_generation(generation))
+            self._notify_change()
 
-    def _request_reports(self) -> None:
-        """Also restart a worker that has stopped reading, which bounds the commands that are buffered for it."""
-        for index, process in self._processes.items():
-            self._missed_report_counts[index] += 1
-            if self._missed_report_counts[index] > _MAX_MISSED_REPORTS:
-                _kill_process(process)
-        self._broadcast_command(ReportCounters(self._context.fleet.cascade))
+    def _start_worker(self, index: int, socket_descriptor: int | None) -> AbstractAsyncContextManager[WorkerProcess]:
+        arguments = WorkerArguments(
+            index,
+            socket_descriptor,
+            self._machine.worker_count,
+            self._context.fleet.links.max_ip_packet_bytes - IP_UDP_HEADER_BYTES,
+            str(self._data_directory),
+            self._context.fleet.workers.gpu_device,
+        )
+        return start_worker(arguments, self._context.metrics)
 
-    def _broadcast_command(self, command: Command) -> None:
-        for process in self._processes.values():
-            _send_command(process, command)
+    def _broadcast_session(self, update: SessionUpdate) -> None:
+        for worker in self._workers.values():
+            worker.send_command(UpdateSessions([update]))
 
+    def _notify_change(self) -> None:
+        for number, generation in self._generations.items():
+            if (report := self._get_report(number)) and not report.error:
+                generation.failure_count, generation.error = 0, None
+        self._update_conditions()
+        self._changed.set()
+        self._changed.clear()
 
-def _send_command(process: asyncio.subprocess.Process, command: Command) -> None:
-    assert process.stdin is not None
-    if not process.stdin.is_closing():
-        process.stdin.write(encode_message(command))
-
-
-def _kill_process(process: asyncio.subprocess.Process) -> None:
-    with contextlib.suppress(ProcessLookupError):
-        process.kill()
+    def _update_conditions(self) -> None:
+        for index, worker in self._workers.items():
+            if worker.is_responsive() and (worker.reports or not self._generations):
+                self._worker_problems.pop(index, None)
+            elif worker.reports:
+                self._worker_problems.setdefault(index, "does not respond")
+        problems = {
+            "worker_unavailable": [f"worker {index} {cause}" for index, cause in sorted(self._worker_problems.items())],
+            "generation_load_failed": [
+                f"generation {number}: {item.error}" for number, item in self._generations.items() if item.error
+            ],
+        }
+        for name, explanations in problems.items():
+            if explanations:
+                self._context.conditions[name] = "; ".join(explanations)
+            else:
+                self._context.conditions.pop(name, None)

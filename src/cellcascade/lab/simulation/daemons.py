@@ -15,7 +15,7 @@ from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.model_store import load_model
 from cellcascade.generation.waiting import consume_event
 from cellcascade.hub.deltas.service import DeltaService
-from cellcascade.hub.escalation.engine import EscalationEngine
+from cellcascade.hub.escalation.request_batch import answer_payload
 from cellcascade.hub.generations.sync import HubGenerationSync
 from cellcascade.lab.simulation.checker import SimulationChecker
 from cellcascade.lab.simulation.loop import is_caller_alive
@@ -139,7 +139,6 @@ class SimulatedTower:
 
 async def run_simulated_hub(node: VirtualNode) -> None:
     context, router = node.context, node.router
-    engine = EscalationEngine(context.fleet.cascade, node.network.loop.time)
     served_models: dict[int, ServedModel] = {}
 
     def load_served_model(manifest: Manifest) -> ServedModel:
@@ -152,11 +151,10 @@ async def run_simulated_hub(node: VirtualNode) -> None:
             manifest.number: served_models.get(manifest.number) or await asyncio.to_thread(load_served_model, manifest)
             for manifest in manifests
         }
-        engine.set_models(served_models.values())
         return dict.fromkeys(served_models, LoadReport(rows_per_s=1e6))
 
     async def answer_escalation(peer: Peer, payload: bytes) -> bytes:
-        return engine.answer_requests([payload], lambda index: peer.node_id)[0]
+        return answer_payload(served_models, payload)
 
     router.add_handler(ESCALATE, answer_escalation)
     sync = HubGenerationSync(context, node, router, SIGNING_KEY.public_key(), set_generations)

@@ -105,7 +105,7 @@ class SessionTable:
             self._sessions[update.session_id] = HubSession(update, self._channel)
 
     def open_requests(
-        self, datagrams: Sequence[bytes], now_s: float, first_index: int = 0
+        self, datagrams: Sequence[bytes], now_s: float, first_index: int = 0, deadlines_ms: list[int] | None = None
     ) -> tuple[list[bytes], list[ReplyState]]:
         """Return the payload and reply state of each datagram that is authentic, new and not expired."""
         payloads, states = [], []
@@ -122,6 +122,8 @@ class SessionTable:
                 continue
             session.replay_window[slot] = counter
             states.append((session, counter, index))
+            if deadlines_ms is not None:
+                deadlines_ms.append(session.created_ms + expiry_ms)
         return payloads, states
 
     def seal_response(self, state: ReplyState, payload: bytes) -> bytes:

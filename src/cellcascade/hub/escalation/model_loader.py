@@ -1,0 +1,81 @@
+"""Loads and measures the hub models of one worker process."""
+
+import math
+import os
+import time
+from collections.abc import Hashable
+from pathlib import Path
+from typing import NamedTuple
+from weakref import WeakValueDictionary
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cellcascade.errors import InputError
+from cellcascade.generation.manifest import Manifest
+from cellcascade.generation.model_store import load_spec
+from cellcascade.model.format.tensors import assemble_model
+from cellcascade.model.serving.cost import HUB_CALL_S, ModelCost, measure_cost
+from cellcascade.model.serving.runtime import RuntimeOptions
+from cellcascade.model.serving.served_model import ServedModel
+from cellcascade.model.spec import Model, ModelSpec
+from cellcascade.storage.blob_ref import BlobRef
+from cellcascade.storage.blob_store import BlobStore
+from cellcascade.storage.file_disk import FileDisk
+
+_MAX_FIXED_COST_S = HUB_CALL_S / 8
+"""Threads divide the time in which a call reads the weights. A model gets as many as bring it below this."""
+
+
+class LoadedModel(NamedTuple):
+    model: ServedModel
+    cost: ModelCost
+    rows_per_s: float
+    """The rate of all workers of the machine together."""
+
+
+def get_structure(spec: ModelSpec) -> Hashable:
+    """Return what determines the memory and time that a model needs: everything but the values of its weights."""
+    return spec.graph, spec.precision, spec.device, tuple((tensor.name, tensor.shape) for tensor in spec.tensors)
+
+
+class ModelLoader:
+    """Hashes each blob after copying it into private memory, so no damage to a file can change an answer."""
+
+    def __init__(self, data_directory: Path, worker_count: int, gpu_device: str | None) -> None:
+        self._blobs = BlobStore(FileDisk(data_directory))
+        self._worker_count = worker_count
+        self._gpu_device = gpu_device
+        self._copies: WeakValueDictionary[BlobRef, NDArray[np.uint8]] = WeakValueDictionary()
+        """Generations share the tensors that their runtimes read in place."""
+        self._thread_counts: dict[Hashable, int] = {}
+
+    def load_model(self, manifest: Manifest) -> LoadedModel:
+        spec = load_spec(self._blobs, manifest.hub.spec)
+        if spec.device == "gpu" and self._gpu_device is None:
+            raise InputError("the hub model needs a CUDA GPU and the `gpu` extra, and this machine lacks one of them")
+        model = assemble_model(spec, {ref: self._copy_blob(ref) for ref in spec.list_blobs()})
+        structure = get_structure(spec)
+        loaded = self._measure_model(manifest, model, self._thread_counts.get(structure, 1))
+        if structure not in self._thread_counts and spec.device == "cpu":
+            self._thread_counts[structure] = 1
+            thread_count = min(math.ceil(loaded.cost.fixed_s / _MAX_FIXED_COST_S), len(os.sched_getaffinity(0)))
+            if thread_count > 1:
+                threaded = self._measure_model(manifest, model, thread_count)
+                if threaded.rows_per_s > loaded.rows_per_s:
+                    self._thread_counts[structure], loaded = thread_count, threaded
+        return loaded
+
+    def _measure_model(self, manifest: Manifest, model: Model, thread_count: int) -> LoadedModel:
+        options = RuntimeOptions(thread_count, self._gpu_device)
+        served = ServedModel(manifest.number, manifest.feature_count, manifest.gates, model, True, options)
+        is_on_gpu = model.spec.device == "gpu"
+        get_time_s = time.perf_counter if is_on_gpu or thread_count > 1 else time.thread_time
+        cost = measure_cost(served.compute_logits, served.feature_count, get_time_s)
+        concurrency = 1 if is_on_gpu else min(self._worker_count, len(os.sched_getaffinity(0)) / thread_count)
+        return LoadedModel(served, cost, concurrency * cost.compute_hub_rows_per_s())
+
+    def _copy_blob(self, ref: BlobRef) -> memoryview:
+        if (copy := self._copies.get(ref)) is None:
+            copy = self._copies[ref] = np.frombuffer(self._blobs.read_blob(ref), np.uint8)
+        return copy.data

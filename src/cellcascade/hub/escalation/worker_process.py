@@ -1,0 +1,126 @@
+"""The control process's handle of one worker process."""
+
+import asyncio
+import contextlib
+import os
+import signal
+import sys
+from collections import defaultdict
+from collections.abc import AsyncIterator
+
+import msgspec
+
+from cellcascade.generation.load_report import LoadReport
+from cellcascade.generation.manifest import Manifest
+from cellcascade.hub.escalation.worker_messages import (
+    SIZE_PREFIX,
+    Command,
+    LoadGeneration,
+    LoadResult,
+    Reply,
+    ReportCounters,
+    WorkerArguments,
+    encode_message,
+)
+
+HEARTBEAT_INTERVAL_S = 0.5
+_MAX_MISSED_HEARTBEATS = 6
+"""Heartbeats are counted instead of timed, so that a pause of the whole machine kills no worker."""
+_STARTUP_HEARTBEATS = 60
+"""The further heartbeats that a new process may miss, while it imports its libraries and opens its GPU."""
+_WORKER_COMMAND = (sys.executable, "-P", "-m", "cellcascade.hub.escalation.worker")
+_WORKER_ENVIRONMENT = {
+    "OMP_NUM_THREADS": "1",
+    "OPENBLAS_NUM_THREADS": "1",
+    # Otherwise glibc returns the arrays of a large batch to the kernel, and the next batch takes their page faults.
+    "MALLOC_MMAP_THRESHOLD_": str(4 << 20),
+    "MALLOC_TRIM_THRESHOLD_": str(16 << 20),
+}
+
+
+class WorkerProcess:
+    def __init__(self, process: asyncio.subprocess.Process, metrics: defaultdict[str, float]) -> None:
+        self.pid = process.pid
+        self.reports: dict[int, LoadReport] = {}
+        """The generations that the process serves."""
+        self._process = process
+        self._metrics = metrics
+        self._missed_heartbeat_count = -_STARTUP_HEARTBEATS
+        self._load_reports = asyncio.Queue[LoadReport | None]()
+        self.exit_code = asyncio.create_task(self._read_replies())
+
+    def is_responsive(self) -> bool:
+        return 0 <= self._missed_heartbeat_count <= 2 and not self.exit_code.done()
+
+    def describe_exit(self) -> str:
+        code = self.exit_code.result()
+        return f"signal {-code}, {signal.strsignal(-code)}" if code < 0 else f"exit status {code}"
+
+    def send_command(self, command: Command) -> None:
+        assert self._process.stdin is not None
+        if not self._process.stdin.is_closing():
+            self._process.stdin.write(encode_message(command))
+
+    async def load_generation(self, manifest: Manifest, timeout_s: float) -> LoadReport | None:
+        """Return None if the process ends first. Only one load may be in progress."""
+        self.send_command(LoadGeneration(manifest))
+        try:
+            report = await asyncio.wait_for(self._load_reports.get(), timeout_s)
+        except TimeoutError:
+            self.kill_process()
+            await asyncio.wait([self.exit_code])
+            return LoadReport(f"loading the hub model took more than {timeout_s:.0f} s")
+        if report and not report.error:
+            self.reports[manifest.number] = report
+        return report
+
+    def kill_process(self) -> None:
+        with contextlib.suppress(ProcessLookupError):
+            self._process.kill()
+
+    async def send_heartbeats(self) -> None:
+        """Kill a process that does not reply, which also bounds the commands that are buffered for it."""
+        while self._missed_heartbeat_count < _MAX_MISSED_HEARTBEATS:
+            self._missed_heartbeat_count += 1
+            self.send_command(ReportCounters())
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+        self.kill_process()
+
+    async def _read_replies(self) -> int:
+        reader, decoder = self._process.stdout, msgspec.msgpack.Decoder(Reply)
+        assert reader is not None
+        previous_totals: dict[str, float] = {}
+        with contextlib.suppress(asyncio.IncompleteReadError, ConnectionError):
+            while True:
+                (size_bytes,) = SIZE_PREFIX.unpack(await reader.readexactly(SIZE_PREFIX.size))
+                reply = decoder.decode(await reader.readexactly(size_bytes))
+                if isinstance(reply, LoadResult):
+                    self._load_reports.put_nowait(reply.report)
+                    continue
+                for name, total in reply.totals.items():
+                    self._metrics[name] += total - previous_totals.get(name, 0)
+                previous_totals, self._missed_heartbeat_count = reply.totals, 0
+        exit_code = await self._process.wait()
+        self._load_reports.put_nowait(None)
+        return exit_code
+
+
+@contextlib.asynccontextmanager
+async def start_worker(arguments: WorkerArguments, metrics: defaultdict[str, float]) -> AsyncIterator[WorkerProcess]:
+    """Yield a new process whose counters are added to `metrics`, and kill it on exit."""
+    process = await asyncio.create_subprocess_exec(
+        *_WORKER_COMMAND,
+        msgspec.json.encode(arguments),
+        stdin=asyncio.subprocess.PIPE,
+        stdout=asyncio.subprocess.PIPE,
+        pass_fds=[] if arguments.socket_descriptor is None else [arguments.socket_descriptor],
+        env=os.environ | _WORKER_ENVIRONMENT,
+    )
+    worker = WorkerProcess(process, metrics)
+    heartbeats = asyncio.create_task(worker.send_heartbeats())
+    try:
+        yield worker
+    finally:
+        heartbeats.cancel()
+        worker.kill_process()
+        await worker.exit_code

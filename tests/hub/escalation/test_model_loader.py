@@ -1,0 +1,44 @@
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from onnx import TensorProto
+
+from cellcascade.errors import InputError
+from cellcascade.generation.model_store import save_model
+from cellcascade.hub.escalation.model_loader import ModelLoader
+from cellcascade.model.format.tensors import build_model, replace_spec
+from cellcascade.model.onnx.graph import FEATURES_NAME
+from cellcascade.model.onnx.mlp_graph import GraphBuilder
+from cellcascade.storage.blob_store import BlobStore, MissingBlobError
+from cellcascade.storage.file_disk import FileDisk
+from tests.cascade import FEATURE_COUNT, HEADS, create_manifest, create_pair, draw_features
+
+
+def save_generation(directory, model):
+    save_model(BlobStore(FileDisk(directory)), model)
+    return create_manifest(1, replace(create_pair(1), hub=model))
+
+
+@pytest.mark.parametrize("is_truncated", [False, True])
+def test_damaged_file_changes_no_answer_and_is_not_loaded_again(tmp_path, is_truncated):
+    builder, features = GraphBuilder(), 1000 * draw_features(20)
+    table = np.random.default_rng(0).standard_normal((100_000, 5), np.float32)
+    first_column = builder.add_node("Gather", FEATURES_NAME, np.array([0]), axis=1)
+    indices = builder.add_node("Cast", first_column, to=TensorProto.INT64)
+    builder.add_node("Flatten", builder.add_node("Gather", table, indices))
+    graph = builder.build_graph("embedding", FEATURE_COUNT, 5).SerializeToString()
+    manifest = save_generation(tmp_path, build_model("onnx", FEATURE_COUNT, HEADS, builder.tensors, [], graph))
+    model = ModelLoader(tmp_path, 1, None).load_model(manifest).model
+
+    with max((tmp_path / "blobs").iterdir(), key=lambda path: path.stat().st_size).open("r+b") as file:
+        file.truncate() if is_truncated else file.write(bytes(table.nbytes))
+    np.testing.assert_array_equal(model.compute_logits(features), table[features[:, 0].astype(int)])
+    with pytest.raises(MissingBlobError):
+        ModelLoader(tmp_path, 1, None).load_model(manifest)
+
+
+def test_model_for_a_gpu_is_refused_without_one(tmp_path):
+    manifest = save_generation(tmp_path, replace_spec(create_pair(1).hub, device="gpu"))
+    with pytest.raises(InputError, match="needs a CUDA GPU"):
+        ModelLoader(tmp_path, 1, None).load_model(manifest)

@@ -7,6 +7,7 @@ split into 24-bit limbs, least significant first, because float32 represents tho
 import hashlib
 import itertools
 import math
+import textwrap
 from collections.abc import Mapping, Sequence
 from functools import cached_property
 from typing import Annotated, Literal
@@ -57,6 +58,18 @@ class InputSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     def column_count(self) -> int:
         return self.value_count * COLUMNS_PER_VALUE[self.dtype]
 
+    def __str__(self) -> str:
+        names = f" ({textwrap.shorten(', '.join(self.value_names), 100)})" if self.value_names else ""
+        return f"{self.dtype}{list(self.shape)}{names}"
+
+    def has_element_type_of(self, other: "InputSpec") -> bool:
+        """Whether the two inputs differ at most in the length of their first axis."""
+        return (self.dtype, self.shape[1:]) == (other.dtype, other.shape[1:])
+
+    def is_prefix_of(self, other: "InputSpec") -> bool:
+        has_same_names = all(left == right for left, right in zip(self.value_names, other.value_names, strict=False))
+        return self.has_element_type_of(other) and self.value_count <= other.value_count and has_same_names
+
     def pack_values(self, values: ArrayLike) -> NDArray[np.float32]:
         """Return the columns of `values`, whose first axis is the row. They may be the input's leading values only."""
         array = np.asarray(values)
@@ -87,6 +100,10 @@ class OutputSpec(msgspec.Struct, frozen=True, omit_defaults=True):
             or not (np.abs(self.action_costs) <= MAX_FEATURE_MAGNITUDE).all()
         ):
             raise InputError(f"the action costs of {self.name} must be {class_count} rows of {class_count} numbers")
+
+    @property
+    def has_class_names(self) -> bool:
+        return self.class_names != create_output(self.name, len(self.class_names)).class_names
 
 
 class Schema(msgspec.Struct, frozen=True, dict=True):
@@ -142,9 +159,23 @@ class Schema(msgspec.Struct, frozen=True, dict=True):
         return next(output for output in self.outputs if output.name == name)
 
 
+def find_source_input(inputs: Sequence[InputSpec], item: InputSpec, model_input_count: int) -> InputSpec | None:
+    """Return which of `inputs` feeds a model's input `item`. The name of a model's only input need not match."""
+    matches = [other for other in inputs if other.name == item.name]
+    if model_input_count == 1 and not any(map(item.has_element_type_of, matches)):
+        matches = [other for other in inputs if item.has_element_type_of(other)] or matches
+    if len(matches) > 1:
+        raise InputError(f"input {item.name!r} could be any of {[other.name for other in matches]}; rename it")
+    return matches[0] if matches else None
+
+
+def create_output(name: str, class_count: int) -> OutputSpec:
+    return OutputSpec(name, tuple(map(str, range(class_count))))
+
+
 def create_implicit_schema(feature_count: int, class_counts: Mapping[str, int]) -> Schema:
     """Return the schema of a generation that declares none: one float32 input, and classes named by their indices."""
-    outputs = tuple(OutputSpec(name, tuple(map(str, range(count)))) for name, count in class_counts.items())
+    outputs = tuple(itertools.starmap(create_output, class_counts.items()))
     return Schema((InputSpec(IMPLICIT_INPUT_NAME, "float32", (feature_count,)),), outputs)
 
 

@@ -10,11 +10,13 @@ import safetensors
 import safetensors.numpy
 
 from cellcascade.errors import InputError
+from cellcascade.model.format.schema_file import SchemaFile, merge_schemas, read_schema_file
 from cellcascade.model.format.tensors import attach_schema, build_model
 from cellcascade.model.onnx.exporter import write_onnx_file
-from cellcascade.model.onnx.file import read_onnx_file
+from cellcascade.model.onnx.file import OnnxFile, read_onnx_file
 from cellcascade.model.onnx.importer import import_onnx_model
-from cellcascade.model.schema import Schema
+from cellcascade.model.schema import InputSpec, Schema
+from cellcascade.model.schema_change import inherit_declarations
 from cellcascade.model.spec import DecisionType, Gate, Model, ModelPair, ModelSpec
 
 _METADATA_KEY = "cellcascade"
@@ -38,25 +40,75 @@ class LoadedModel:
     """The gates with which the model was exported, if any."""
 
 
+class ModelSource:
+    """One model, from a single `FILE`, or from one ONNX file for each decision type, given as `TYPE=FILE`."""
+
+    def __init__(self, sources: Sequence[str], schema_file: SchemaFile, for_hub: bool) -> None:
+        paths = dict(_parse_source(source) for source in sources)
+        if len(paths) != len(sources) or (None in paths and len(paths) > 1):
+            raise InputError(f"expected one FILE, or one TYPE=FILE for each decision type; got {', '.join(sources)}")
+        self._for_hub = for_hub
+        self._files: list[OnnxFile] = []
+        self._stored_model: Model | None = None
+        self._metadata: _Metadata | None = None
+        if None in paths and paths[None].suffix.lower() == ".safetensors":
+            self._stored_model, self._metadata = _read_safetensors_file(paths[None])
+            schema = self._stored_model.resolve_schema(self._stored_model.spec.feature_count)
+            self.schemas = {f"the input of {paths[None]}": schema}
+            return
+        kinds = schema_file.get_output_kinds(for_hub)
+        self._files = [read_onnx_file(path, decision_type, kinds) for decision_type, path in paths.items()]
+        self.schemas = {file.describe_inputs(): file.create_schema() for file in self._files}
+        properties = {entry.key: entry.value for entry in self._files[0].proto.metadata_props}
+        if None in paths and _METADATA_KEY in properties:
+            self._metadata = _decode_metadata(properties, paths[None])
+            if self._metadata.schema is not None:
+                self.schemas = dict.fromkeys(self.schemas, self._metadata.schema)
+        if (
+            all(len(file.inputs) == 1 for file in self._files)
+            and len({str(file.inputs[0]) for file in self._files}) > 1
+        ):
+            shapes = (f"{file.describe_inputs()} is {file.inputs[0]}" for file in self._files)
+            raise InputError(f"the files of one model must read the same features, but {' and '.join(shapes)}")
+
+    def load_model(self, schema: Schema, trainable_patterns: Sequence[str] = ()) -> LoadedModel:
+        """Return the model that reads rows of `schema`, which includes the inputs of `self.schemas`."""
+        description, model = ", ".join(self.schemas), self._stored_model
+        if model is None:
+            patterns = trainable_patterns or _list_trainable_names(self._metadata)
+            model = import_onnx_model(self._files, patterns, schema, self._for_hub)
+        elif trainable_patterns:
+            raise InputError("a safetensors file defines its trainable tensors; they can be chosen for ONNX files only")
+        else:
+            own = self.schemas[description]
+            is_prefix = all(map(InputSpec.is_prefix_of, own.inputs, schema.inputs))
+            if not is_prefix or ((self._for_hub or len(own.inputs) > 1) and own.column_slices != schema.column_slices):
+                raise InputError(f"{description} does not match the other model's, {list(schema.column_slices)}")
+        if schema != model.resolve_schema(schema.inputs[0].value_count):
+            model = attach_schema(model, schema)
+        return LoadedModel(model, description, self._metadata.gates if self._metadata else ())
+
+
 def read_model(sources: Sequence[str], trainable_patterns: Sequence[str] = ()) -> LoadedModel:
-    """Read one model from a single `FILE`, or from one ONNX file for each decision type, given as `TYPE=FILE`."""
-    paths = dict(_parse_source(source) for source in sources)
-    if len(paths) != len(sources) or (None in paths and len(paths) > 1):
-        raise InputError(f"expected one FILE, or one TYPE=FILE for each decision type; got {', '.join(sources)}")
-    if None in paths and paths[None].suffix.lower() == ".safetensors":
-        if trainable_patterns:
-            raise InputError(f"{paths[None]} defines its trainable tensors; they can be chosen for ONNX files only")
-        return _read_safetensors_file(paths[None])
-    files = [read_onnx_file(path, decision_type) for decision_type, path in paths.items()]
-    description = ", ".join(file.describe_input() for file in files)
-    properties = {entry.key: entry.value for entry in files[0].proto.metadata_props}
-    if None not in paths or _METADATA_KEY not in properties:
-        return LoadedModel(import_onnx_model(files, trainable_patterns), description)
-    metadata = _decode_metadata(properties, paths[None])
-    exported_names = [tensor.name for tensor in metadata.spec.tensors if tensor.trainable]
-    if metadata.spec.kind == "mlp":  # As an ONNX graph, it trains only its last layer without a plug-in.
-        exported_names = [name for name in exported_names if name.startswith("layer")][-2:]
-    return LoadedModel(import_onnx_model(files, trainable_patterns or exported_names), description, metadata.gates)
+    """Read a model with the schema of its own files."""
+    source = ModelSource(sources, SchemaFile(), for_hub=False)
+    return source.load_model(merge_schemas(source.schemas), trainable_patterns)
+
+
+def read_model_pair(
+    tower_sources: Sequence[str],
+    hub_sources: Sequence[str],
+    tower_patterns: Sequence[str] = (),
+    hub_patterns: Sequence[str] = (),
+    schema_path: Path | None = None,
+    current_schema: Schema | None = None,
+) -> tuple[LoadedModel, LoadedModel]:
+    """Return the tower model and the hub model, which share the schema of their files, `current_schema` and the file."""
+    schema_file = read_schema_file(schema_path)
+    tower, hub = ModelSource(tower_sources, schema_file, False), ModelSource(hub_sources, schema_file, True)
+    schema = merge_schemas(hub.schemas | tower.schemas)
+    schema = schema_file.apply_to(inherit_declarations(schema, current_schema) if current_schema else schema)
+    return tower.load_model(schema, tower_patterns), hub.load_model(schema, hub_patterns)
 
 
 def get_output_paths(directory: Path, file_format: str) -> list[Path]:
@@ -89,6 +141,15 @@ def _parse_source(source: str) -> tuple[DecisionType | None, Path]:
     return None, Path(source)
 
 
+def _list_trainable_names(metadata: _Metadata | None) -> list[str]:
+    if metadata is None:
+        return []
+    names = [tensor.name for tensor in metadata.spec.tensors if tensor.trainable]
+    if metadata.spec.kind == "mlp":  # As an ONNX graph, it trains only its last layer without a plug-in.
+        names = [name for name in names if name.startswith("layer")][-2:]
+    return names
+
+
 def _decode_metadata(properties: dict[str, str], path: Path) -> _Metadata:
     if _METADATA_KEY not in properties:
         raise InputError(f"{path} does not describe its architecture; only `train` and `export` write such files")
@@ -103,7 +164,7 @@ def _write_safetensors_file(model: Model, path: Path, metadata: dict[str, str]) 
     safetensors.numpy.save_file(model.tensors | graph, path, metadata)
 
 
-def _read_safetensors_file(path: Path) -> LoadedModel:
+def _read_safetensors_file(path: Path) -> tuple[Model, _Metadata]:
     try:
         with safetensors.safe_open(path, "numpy") as file:
             metadata = _decode_metadata(file.metadata() or {}, path)
@@ -116,4 +177,4 @@ def _read_safetensors_file(path: Path) -> LoadedModel:
     model = build_model(spec.kind, spec.feature_count, spec.heads, arrays, trainable_names, graph)
     if (model.spec.tensors, model.spec.graph) != (spec.tensors, spec.graph):
         raise InputError(f"{path} is corrupt: its tensors do not match the hashes in its metadata")
-    return LoadedModel(attach_schema(model, metadata.schema) if metadata.schema else model, str(path), metadata.gates)
+    return attach_schema(model, metadata.schema) if metadata.schema else model, metadata

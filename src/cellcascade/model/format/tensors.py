@@ -131,13 +131,16 @@ def split_trainable_vector(spec: ModelSpec, vector: Floats) -> dict[str, Floats]
 
 def replace_trainable_vector(model: Model, vector: Floats) -> Model:
     """Return a model that takes ownership of `vector` and shares the frozen tensors of `model`."""
-    views = split_trainable_vector(model.spec, vector)
+    return replace_tensors(model, split_trainable_vector(model.spec, vector))
+
+
+def replace_tensors(model: Model, arrays: dict[str, Floats]) -> Model:
     tensors = tuple(
-        _describe_tensor(tensor.name, views[tensor.name], trainable=True) if tensor.trainable else tensor
+        _describe_tensor(tensor.name, arrays[tensor.name], tensor.trainable) if tensor.name in arrays else tensor
         for tensor in model.spec.tensors
     )
     spec = msgspec.structs.replace(model.spec, tensors=tensors)
-    return dataclasses.replace(model, spec=spec, tensors=model.tensors | views)
+    return dataclasses.replace(model, spec=spec, tensors=model.tensors | arrays)
 
 
 def _describe_tensor(name: str, array: NDArray[Any], trainable: bool) -> TensorSpec:

@@ -1,85 +1,134 @@
-"""Reads a user's ONNX file and checks its input and outputs."""
+"""Reads a user's ONNX file, and determines its inputs and the meaning of its outputs."""
 
 import copy
+from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import onnx
+import onnx.inliner
 from numpy.typing import NDArray
-from onnx import TensorProto, helper
+from onnx import TensorProto, numpy_helper
 
 from cellcascade.errors import InputError
-from cellcascade.model.onnx.graph import extract_tensors, select_outputs
-from cellcascade.model.onnx.session import OnnxSession
-from cellcascade.model.spec import MAX_CLASS_COUNT, MAX_FEATURE_COUNT, DecisionType, Floats, Head
+from cellcascade.model.onnx.graph import extract_tensors, get_attributes, select_outputs
+from cellcascade.model.onnx.output_kind import OutputAnalyzer, OutputKind
+from cellcascade.model.onnx.probe import Probe, run_probe
+from cellcascade.model.schema import MAX_CLASS_COUNT, InputSpec, InputType, OutputSpec, Schema, create_output
+from cellcascade.model.spec import DecisionType, Head
 
 _FLOAT_TYPES = (TensorProto.FLOAT, TensorProto.DOUBLE, TensorProto.FLOAT16)
-_PROBE_ROW_COUNT = 16
+_INPUT_TYPES: dict[int, InputType] = {TensorProto.INT32: "int32", TensorProto.INT64: "int64"}
+_INPUT_TYPES |= dict.fromkeys(_FLOAT_TYPES, "float32")
+_LABEL_TYPES = (TensorProto.INT32, TensorProto.INT64, TensorProto.BOOL, TensorProto.STRING)
+_PROBABILITY_TOLERANCE = 2e-3
 
 
 @dataclass(frozen=True)
 class OnnxOutput:
     name: str
     head: Head
-    is_probability: bool
-    """Whether the output holds probabilities rather than logits."""
+    kind: OutputKind
+    positive_column: int | None
+    """If set, this column alone is the logit or the probability of class 1 of two."""
+    label_name: str | None
+    """The output with the file's own predicted class, which the served action must equal."""
+    class_names: tuple[str, ...]
+    """Empty unless the file predicts strings."""
+    has_label_tie_break: bool
+    """Whether the label resolves ties otherwise than by the lowest class index."""
+
+    def create_spec(self) -> OutputSpec:
+        name = self.head.decision_type.label
+        return OutputSpec(name, self.class_names) if self.class_names else create_output(name, self.head.class_count)
 
 
 @dataclass(frozen=True)
 class OnnxFile:
     path: Path
     proto: onnx.ModelProto
-    """The graph, with one input and without `tensors`."""
+    """The graph without `tensors`."""
     tensors: dict[str, NDArray[Any]]
-    feature_count: int
+    inputs: tuple[InputSpec, ...]
     outputs: list[OnnxOutput]
+    probe: Probe
 
-    def describe_input(self) -> str:
-        return f"input {self.proto.graph.input[0].name!r} of {self.path}"
+    def describe_inputs(self) -> str:
+        labels = " and ".join(output.head.decision_type.label for output in self.outputs)
+        return f"{labels} input {', '.join(repr(item.name) for item in self.inputs)} of {self.path}"
+
+    def create_schema(self) -> Schema:
+        return Schema(self.inputs, tuple(output.create_spec() for output in self.outputs))
 
 
-def read_onnx_file(path: Path, decision_type: DecisionType | None) -> OnnxFile:
+def read_onnx_file(
+    path: Path, decision_type: DecisionType | None, declared_kinds: Mapping[str, OutputKind | None]
+) -> OnnxFile:
     """Read a model for `decision_type`, or, if that is None, a model whose outputs are named after decision types."""
     try:
-        proto = onnx.load(path, format="protobuf")
-        tensors = extract_tensors(proto.graph)
-        feature_count = _check_input(proto.graph)
-        _check_class_labels(proto.graph)
-        outputs = _probe_outputs(proto, tensors, feature_count, _find_outputs(proto.graph, decision_type))
+        proto, tensors = _load_file(path)
+        inputs = Schema(tuple(map(_describe_input, proto.graph.input)), outputs=()).inputs
+        score_names = _find_outputs(proto.graph, decision_type)
+        label_name, class_names = _find_label_output(proto.graph), _find_class_names(proto.graph)
+        output_names = [*score_names.values(), *filter(None, [label_name])]
+        needed_names = select_outputs(proto.graph, [onnx.ValueInfoProto(name=name) for name in output_names])
+        tensors = {name: array for name, array in tensors.items() if name in needed_names}
+        probe = run_probe(proto, tensors, inputs)
+        outputs = [
+            _describe_output(proto.graph, probe, name, item, declared_kinds.get(item.label), label_name, class_names)
+            for item, name in score_names.items()
+        ]
     except InputError as error:
         raise InputError(f"{path}: {error}") from error
     except OSError as error:
-        raise InputError(f"cannot read {path}: {error.strerror}") from error
-    except Exception as error:  # The errors of Protocol Buffers, ONNX and ONNX Runtime have no narrower common base.
+        raise InputError(f"cannot read {error.filename or path}: {error.strerror}") from error
+    except Exception as error:  # The errors of Protocol Buffers and ONNX have no narrower common base.
         raise InputError(f"{path} is not a model that ONNX Runtime can run: {error}") from error
-    return OnnxFile(path, proto, tensors, feature_count, outputs)
+    return OnnxFile(path, proto, tensors, inputs, outputs, probe)
 
 
-def _check_input(graph: onnx.GraphProto) -> int:
-    """Return the feature count."""
-    if len(graph.input) != 1:
-        raise InputError(f"expected one input, found {[value.name for value in graph.input]}")
-    name, tensor_type = graph.input[0].name, graph.input[0].type.tensor_type
-    shape = [dimension.dim_value if dimension.dim_value > 0 else None for dimension in tensor_type.shape.dim]
-    if tensor_type.elem_type not in _FLOAT_TYPES:
-        raise InputError(f"input {name!r} has type {TensorProto.DataType.Name(tensor_type.elem_type)}; expected FLOAT")
-    if len(shape) != 2 or shape[0] is not None or not 1 <= (shape[1] or 0) <= MAX_FEATURE_COUNT:
+def _load_file(path: Path) -> tuple[onnx.ModelProto, dict[str, NDArray[Any]]]:
+    proto = onnx.load(path, format="protobuf", load_external_data=False)
+    tensors = extract_tensors(proto.graph, path.parent)
+    onnx.load_external_data_for_model(proto, str(path.parent))
+    # Only a copy releases the memory of the extracted tensors.
+    return onnx.inliner.inline_local_functions(proto) if proto.functions else copy.deepcopy(proto), tensors
+
+
+def _describe_input(value: onnx.ValueInfoProto) -> InputSpec:
+    tensor_type = value.type.tensor_type
+    shape = [max(dimension.dim_value, 0) for dimension in tensor_type.shape.dim]
+    if tensor_type.elem_type not in _INPUT_TYPES:
+        type_name = TensorProto.DataType.Name(tensor_type.elem_type)
+        raise InputError(f"input {value.name!r} has type {type_name}; expected a floating-point type, INT32 or INT64")
+    if not shape or shape[0] or not all(shape[1:]):
         raise InputError(
-            f"input {name!r} has shape {shape}; expected a dynamic batch axis and 1 to {MAX_FEATURE_COUNT} features"
+            f"input {value.name!r} has shape {[size or None for size in shape]}; "
+            "expected a dynamic first axis for the rows, and fixed other axes"
         )
-    return int(shape[1] or 0)
+    return InputSpec(value.name, _INPUT_TYPES[tensor_type.elem_type], tuple(shape[1:]))
 
 
-def _check_class_labels(graph: onnx.GraphProto) -> None:
-    """Actions and outcome labels are column indexes, so other integer labels would be mistaken for them."""
+def _find_class_names(graph: onnx.GraphProto) -> tuple[str, ...]:
+    """Return the last list of strings in the graph, from which a classifier with string labels takes its label."""
+    names: list[str] = []
     for node in graph.node:
-        for attribute in node.attribute:
-            if attribute.name.startswith("classlabels_int") and attribute.ints != list(range(len(attribute.ints))):
-                raise InputError(
-                    f"the class labels are {list(attribute.ints)}; expected 0 to {len(attribute.ints) - 1}"
-                )
+        for name, value in get_attributes(node).items():
+            # Actions and outcome labels are column indices, so other integer labels would be mistaken for them.
+            if name.startswith("classlabels_int") and value != list(range(len(value))):
+                raise InputError(f"the class labels are {value}; expected 0 to {len(value) - 1}")
+            if name == "classlabels_strings":
+                names = [label.decode() for label in value]
+            elif isinstance(value, TensorProto) and value.data_type == TensorProto.STRING:
+                names = numpy_helper.to_array(value).ravel().tolist()
+    return tuple(names)
+
+
+def _find_label_output(graph: onnx.GraphProto) -> str | None:
+    names = [str(output.name) for output in graph.output if output.type.tensor_type.elem_type in _LABEL_TYPES]
+    return names[0] if names and len(graph.output) - len(names) == 1 else None
 
 
 def _find_outputs(graph: onnx.GraphProto, decision_type: DecisionType | None) -> dict[DecisionType, str]:
@@ -109,34 +158,69 @@ def _find_outputs(graph: onnx.GraphProto, decision_type: DecisionType | None) ->
     return {decision_type: score_names.popitem()[1]}
 
 
-def _probe_outputs(
-    proto: onnx.ModelProto, tensors: dict[str, NDArray[Any]], feature_count: int, names: dict[DecisionType, str]
-) -> list[OnnxOutput]:
-    """Run the model, because declared output shapes are optional and do not tell logits from probabilities."""
-    probe = copy.deepcopy(proto)
-    needed_names = select_outputs(probe.graph, [onnx.ValueInfoProto(name=name) for name in names.values()])
-    session = OnnxSession(probe, {name: array for name, array in tensors.items() if name in needed_names})
-    features = proto.graph.input[0]
-    dtype = helper.tensor_dtype_to_np_dtype(features.type.tensor_type.elem_type)
-    rows = np.random.default_rng(0).standard_normal((_PROBE_ROW_COUNT, feature_count)).astype(dtype)
-    batch_results = session.compute_outputs({features.name: rows})
-    row_results = session.compute_outputs({features.name: rows[:1]})
-    return [
-        _describe_output(name, decision_type, scores, row_scores)
-        for (decision_type, name), scores, row_scores in zip(names.items(), batch_results, row_results, strict=True)
-    ]
+def _describe_output(
+    graph: onnx.GraphProto,
+    probe: Probe,
+    name: str,
+    decision_type: DecisionType,
+    declared_kind: OutputKind | None,
+    label_name: str | None,
+    class_names: tuple[str, ...],
+) -> OnnxOutput:
+    scores, analyzer = probe.outputs[name], OutputAnalyzer(graph)
+    column_count = scores[0].size
+    if not 1 <= column_count <= MAX_CLASS_COUNT or column_count != max(scores.shape[1:], default=1):
+        raise InputError(
+            f"output {name!r} has shape {[None, *scores.shape[1:]]}; "
+            f"expected one column for each of 2 to {MAX_CLASS_COUNT} classes, or one column for class 1 of two"
+        )
+    kind = _select_kind(name, scores.reshape(len(scores), -1), analyzer.infer_kind(name), declared_kind, decision_type)
+    head, classifier = Head(decision_type, max(column_count, 2)), analyzer.find_classifier(name)
+    is_svm = classifier is not None and classifier.op_type == "SVMClassifier"
+    positive_column = 0 if column_count == 1 else None
+    if classifier is not None and kind == "logits" and column_count == 2:
+        positive_column = 0 if is_svm else 1  # The columns are the decision function and its negation.
+    elif is_svm and kind == "logits":
+        raise InputError(f"output {name!r} has one score for each pair of classes; use decision_function_shape='ovr'")
+    elif declared_kind == "probabilities" and is_svm:
+        label_name = None
+    elif is_svm:
+        raise InputError(
+            "an SVC with probability=True can predict another class than its most probable one; export "
+            "CalibratedClassifierCV(SVC(), ensemble=False), or, to serve the most probable class, set "
+            f'kind = "probabilities" in [outputs.{decision_type.label}] of the --schema file'
+        )
+    has_label_tie_break = False
+    if label_name is not None:
+        labels = probe.get_class_indices(label_name, class_names)
+        # The label of an SVC with more classes resolves tied votes by class order, and its scores by confidence.
+        has_votes = column_count > 2 and any(node.op_type == "SVMClassifier" for node in graph.node)
+        has_ties = kind == "probabilities" and column_count > 1 and (labels != scores.argmax(axis=-1).ravel()).any()
+        has_label_tie_break = bool(has_ties or (has_votes and kind == "logits"))
+    class_names = class_names if len(class_names) == head.class_count else ()
+    return OnnxOutput(name, head, kind, positive_column, label_name, class_names, has_label_tie_break)
 
 
-def _describe_output(name: str, decision_type: DecisionType, scores: Floats, first_row_scores: Floats) -> OnnxOutput:
-    if scores.ndim != 2 or len(scores) != _PROBE_ROW_COUNT or not 2 <= scores.shape[1] <= MAX_CLASS_COUNT:
+def _select_kind(
+    name: str,
+    scores: NDArray[Any],
+    inferred: OutputKind | None,
+    declared: OutputKind | None,
+    decision_type: DecisionType,
+) -> OutputKind:
+    """The declaration or else the operators decide. The values in `scores` can only contradict them."""
+    is_distribution = (np.abs(scores - 0.5) <= 0.5 + _PROBABILITY_TOLERANCE).all() and (
+        scores.shape[1] == 1 or np.allclose(scores.sum(axis=1), 1, atol=_PROBABILITY_TOLERANCE)
+    )
+    kind = declared or inferred
+    if kind is None or (declared is None and kind == "logits" and is_distribution):
         raise InputError(
-            f"output {name!r} has shape {list(scores.shape)} for {_PROBE_ROW_COUNT} rows; "
-            f"expected one column for each of 2 to {MAX_CLASS_COUNT} classes"
+            f"the operators do not show whether output {name!r} holds logits or probabilities; set "
+            f'kind = "logits" or "probabilities" in [outputs.{decision_type.label}] of the --schema file'
         )
-    if not np.allclose(scores[:1], first_row_scores, rtol=1e-3, atol=1e-4, equal_nan=True):
+    if kind == "probabilities" and not is_distribution:
         raise InputError(
-            f"output {name!r} is random or depends on the other rows of a batch; "
-            "export the model in evaluation mode and without dynamic quantization"
+            f"output {name!r} holds probabilities that are negative or do not sum to 1, as those of a multi-label "
+            "model; export the logits or their softmax"
         )
-    is_probability = bool((scores >= 0).all() and np.allclose(scores.sum(axis=1), 1, atol=1e-2))
-    return OnnxOutput(name, Head(decision_type, scores.shape[1]), is_probability)
+    return kind

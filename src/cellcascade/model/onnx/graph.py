@@ -3,7 +3,9 @@
 A stored graph has the input FEATURES_NAME and the output LOGITS_NAME, and refers to its model's tensors by name.
 """
 
+import copy
 from collections.abc import Callable, Iterable, Iterator
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -68,11 +70,11 @@ def make_constant(name: str, array: NDArray[Any]) -> onnx.NodeProto:
     return helper.make_node("Constant", [], [name], value=numpy_helper.from_array(array))
 
 
-def extract_tensors(graph: onnx.GraphProto) -> dict[str, NDArray[Any]]:
+def extract_tensors(graph: onnx.GraphProto, data_directory: Path) -> dict[str, NDArray[Any]]:
     """Remove all initializers from `graph` and return the weights. Scalars and shapes become Constant nodes."""
     tensors, constants = {}, []
     for initializer in graph.initializer:
-        array = numpy_helper.to_array(initializer)
+        array = numpy_helper.to_array(copy.deepcopy(initializer), str(data_directory))  # It fills its argument.
         is_weight = array.ndim > 0 and array.size > (0 if array.dtype.kind == "f" else _MAX_EMBEDDED_INTEGER_COUNT)
         if is_weight and array.dtype.name in TENSOR_DTYPES:
             tensors[initializer.name] = array

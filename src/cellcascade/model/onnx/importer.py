@@ -8,39 +8,49 @@ from typing import Any
 import numpy as np
 import onnx
 from numpy.typing import NDArray
-from onnx import TensorProto, helper
+from onnx import TensorProto, helper, version_converter
 
 from cellcascade.errors import InputError
 from cellcascade.model.format.tensors import build_model
+from cellcascade.model.onnx.adapter import append_adapter
 from cellcascade.model.onnx.file import OnnxFile, OnnxOutput
 from cellcascade.model.onnx.graph import (
     FEATURES_NAME,
     LOGITS_NAME,
+    NodeList,
     describe_matrix,
+    get_opset_version,
     make_constant,
     rename_values,
     select_outputs,
 )
-from cellcascade.model.spec import Floats, Head, Model
+from cellcascade.model.onnx.session import OnnxRuntimeError
+from cellcascade.model.onnx.verification import verify_answers
+from cellcascade.model.schema import COLUMNS_PER_VALUE, LIMB_BITS, InputSpec, Schema, find_source_input
+from cellcascade.model.serving.runtime import load_runtime
+from cellcascade.model.spec import Head, Model
 
-_MIN_PROBABILITY = 1e-6
+_MIN_PROBABILITY = np.array(1e-6, np.float32)
+_TIE_BREAK_LOGIT = np.array(2e-5, np.float32)
+_MIN_OPSET_VERSION = 13
 
 
-def import_onnx_model(files: Sequence[OnnxFile], trainable_patterns: Sequence[str]) -> Model:
-    """Combine `files`, which read the same features and answer different decision types.
+def import_onnx_model(
+    files: Sequence[OnnxFile], trainable_patterns: Sequence[str], schema: Schema, for_hub: bool
+) -> Model:
+    """Combine `files`, which read inputs of `schema` and answer different decision types, and verify the result.
 
     A pattern is a tensor name, a glob or a module name (`head` for `head.weight` and `head.bias`). Without patterns,
-    the model gets a trainable adapter: a linear layer from the features that is added to the logits, initially zero.
+    the model gets a trainable adapter.
     """
-    feature_count = files[0].feature_count
-    if any(file.feature_count != feature_count for file in files):
-        widths = (f"{file.describe_input()} has {file.feature_count}" for file in files)
-        raise InputError(f"the files of one model must read the same features, but {' and '.join(widths)}")
+    stops = [_find_columns(schema, file, item).stop for file in files for item in file.inputs]
+    feature_count = schema.column_count if for_hub else max(stops)
+    opset_version = max(_MIN_OPSET_VERSION, *(get_opset_version(file.proto) for file in files))
     nodes: list[onnx.NodeProto] = []
     tensors: dict[str, NDArray[Any]] = {}
     for file in files:
         scope = f"{file.outputs[0].head.decision_type.label}." if len(files) > 1 else ""
-        nodes += _convert_nodes(file, scope)
+        nodes += _convert_nodes(file, scope, opset_version, schema, feature_count)
         tensors |= {scope + name: array for name, array in file.tensors.items()}
     heads = sorted((output.head for file in files for output in file.outputs), key=lambda head: head.decision_type)
     logit_count = sum(head.class_count for head in heads)
@@ -48,49 +58,116 @@ def import_onnx_model(files: Sequence[OnnxFile], trainable_patterns: Sequence[st
     graph = helper.make_graph(nodes, "imported", [describe_matrix(FEATURES_NAME, feature_count)], [])
     needed_names = select_outputs(graph, [describe_matrix(LOGITS_NAME, logit_count)])
     tensors = {name: array for name, array in tensors.items() if name in needed_names}
-    adapter = {} if trainable_patterns else _append_adapter(graph, feature_count, logit_count)
-    trainable_names = _match_tensors(tensors, trainable_patterns) | adapter.keys()
-    ir_version = max(onnx.IR_VERSION_2019_1_22, *(file.proto.ir_version for file in files))
-    proto = helper.make_model(graph, opset_imports=_merge_opsets(files), ir_version=ir_version)
-    proto.functions.extend(function for file in files for function in file.proto.functions)
-    return build_model("onnx", feature_count, heads, tensors | adapter, trainable_names, proto.SerializeToString())
+    trainable_names = _match_tensors(tensors, trainable_patterns)
+    if not trainable_names:
+        trainable_names = append_adapter(graph, tensors, schema.is_integer_column[:feature_count], logit_count)
+    ir_version = max(onnx.IR_VERSION_2020_5_8, *(file.proto.ir_version for file in files))
+    proto = helper.make_model(graph, opset_imports=_merge_opsets(files, opset_version), ir_version=ir_version)
+    model = build_model("onnx", feature_count, heads, tensors, trainable_names, proto.SerializeToString())
+    try:
+        runtime = load_runtime(model)
+    except OnnxRuntimeError as error:
+        raise InputError(f"cannot convert {' and '.join(str(file.path) for file in files)}: {error}") from error
+    for file in files:
+        verify_answers(file, _pack_probe_rows(schema, file), heads, runtime)
+    return model
 
 
-def _convert_nodes(file: OnnxFile, scope: str) -> list[onnx.NodeProto]:
+def _find_columns(schema: Schema, file: OnnxFile, item: InputSpec) -> slice:
+    source = find_source_input(schema.inputs, item, len(file.inputs))
+    assert source is not None
+    return slice(start := schema.column_slices[source.name].start, start + item.column_count)
+
+
+def _pack_probe_rows(schema: Schema, file: OnnxFile) -> NDArray[np.float32]:
+    rows = np.zeros((len(file.probe.inputs[file.inputs[0].name]), schema.column_count), np.float32)
+    for item in file.inputs:
+        rows[:, _find_columns(schema, file, item)] = item.pack_values(file.probe.inputs[item.name])
+    return rows
+
+
+def _convert_nodes(file: OnnxFile, scope: str, opset_version: int, schema: Schema, feature_count: int) -> NodeList:
     """Return the nodes from FEATURES_NAME to each head's logits. Tensors keep their names, prefixed with `scope`."""
-    graph = copy.deepcopy(file.proto.graph)
-    value_prefix = f"{scope}model/"
-    rename_values(graph, lambda name: (scope if name in file.tensors else value_prefix) + name)
-    features = graph.input[0]
-    nodes = [helper.make_node("Cast", [FEATURES_NAME], [features.name], to=features.type.tensor_type.elem_type)]
-    nodes += graph.node
+    graph = _convert_opset(file, opset_version)
+    prefix, nodes = f"{scope}model/", NodeList(f"{scope}cellcascade", opset_version)
+    rename_values(graph, lambda name: (scope if name in file.tensors else prefix) + name)
+    for item, value in zip(file.inputs, graph.input, strict=False):
+        columns = _find_columns(schema, file, item)
+        is_whole_row = item.column_count == feature_count
+        name = FEATURES_NAME if is_whole_row else nodes.add_column_slice(FEATURES_NAME, columns.start, columns.stop)
+        nodes.add_node("Cast", _add_unpacking(nodes, name, item), to=value.type.tensor_type.elem_type)
+        nodes[-1].output[0] = value.name
+    nodes.extend(graph.node)
     for output in file.outputs:
-        nodes += _make_logit_nodes(value_prefix + output.name, output)
+        logits = _add_logits(nodes, prefix + output.name, file.probe.outputs[output.name].shape[1:], output)
+        if output.has_label_tie_break:
+            _add_tie_break(nodes, logits, f"{prefix}{output.label_name}", output)
+        nodes[-1].output[0] = _get_logits_name(output.head)
     return nodes
 
 
-def _make_logit_nodes(scores_name: str, output: OnnxOutput) -> list[onnx.NodeProto]:
-    name = _get_logits_name(output.head)
-    if not output.is_probability:
-        return [helper.make_node("Cast", [scores_name], [name], to=TensorProto.FLOAT)]
-    return [
-        helper.make_node("Cast", [scores_name], [f"{name}.probabilities"], to=TensorProto.FLOAT),
-        make_constant(f"{name}.minimum", np.array(_MIN_PROBABILITY, np.float32)),
-        helper.make_node("Add", [f"{name}.probabilities", f"{name}.minimum"], [f"{name}.positive"]),
-        helper.make_node("Log", [f"{name}.positive"], [name]),
-    ]
+def _convert_opset(file: OnnxFile, opset_version: int) -> onnx.GraphProto:
+    """Return a copy of the graph of `file` whose standard operators have `opset_version`."""
+    proto = copy.deepcopy(file.proto)
+    if get_opset_version(proto) not in (0, opset_version):
+        for name, array in file.tensors.items():
+            data_type = helper.np_dtype_to_tensor_dtype(array.dtype)
+            proto.graph.input.append(helper.make_tensor_value_info(name, data_type, array.shape))
+        try:
+            proto = version_converter.convert_version(proto, opset_version)
+        except Exception as error:  # The converter's errors have no narrower common base.
+            raise InputError(
+                f"{file.path}: export it with opset {opset_version}; conversion failed: {error}"
+            ) from error
+        for initializer in proto.graph.initializer:
+            proto.graph.node.insert(0, make_constant(initializer.name, onnx.numpy_helper.to_array(initializer)))
+    graph: onnx.GraphProto = proto.graph
+    return graph
+
+
+def _add_unpacking(nodes: NodeList, name: str, item: InputSpec) -> str:
+    """Add the inverse of `item.pack_values`."""
+    if item.dtype == "float32":
+        return name if len(item.shape) == 1 else nodes.add_node("Reshape", name, np.array([-1, *item.shape]))
+    limb_count = COLUMNS_PER_VALUE[item.dtype]
+    limbs = nodes.add_node("Cast", name, to=TensorProto.INT64)
+    limbs = nodes.add_node("Reshape", limbs, np.array([-1, *item.shape, limb_count]))
+    total = nodes.add_node("Gather", limbs, np.array(0), axis=-1)
+    for index in range(1, limb_count):
+        limb = nodes.add_node("Gather", limbs, np.array(index), axis=-1)
+        total = nodes.add_node("Add", total, nodes.add_node("Mul", limb, np.array(1 << LIMB_BITS * index)))
+    return total
+
+
+def _add_logits(nodes: NodeList, name: str, row_shape: tuple[int, ...], output: OnnxOutput) -> str:
+    name = nodes.add_node("Cast", name, to=TensorProto.FLOAT)
+    if len(row_shape) != 1:
+        name = nodes.add_node("Flatten", name)
+    if output.positive_column is not None:
+        if max(row_shape, default=1) > 1:
+            name = nodes.add_column_slice(name, output.positive_column, output.positive_column + 1)
+        if output.kind == "probabilities":
+            negative = nodes.add_node("Sub", np.ones((), np.float32), name)
+        else:
+            negative = nodes.add_node("Mul", name, np.zeros((), np.float32))
+        name = nodes.add_node("Concat", negative, name, axis=1)
+    return name if output.kind == "logits" else nodes.add_node("Log", nodes.add_node("Add", name, _MIN_PROBABILITY))
+
+
+def _add_tie_break(nodes: NodeList, logits: str, label: str, output: OnnxOutput) -> None:
+    """Raise the logit of the class in `label` just above the others."""
+    indices = np.arange(output.head.class_count)
+    if output.class_names:
+        label = nodes.add_node(
+            "CategoryMapper", label, domain="ai.onnx.ml", cats_strings=output.class_names, cats_int64s=indices.tolist()
+        )
+    label = nodes.add_node("Flatten", nodes.add_node("Cast", label, to=TensorProto.INT64))
+    highest = nodes.add_node("Add", nodes.add_row_maximum(logits), _TIE_BREAK_LOGIT)
+    nodes.add_node("Where", nodes.add_node("Equal", label, indices), highest, logits)
 
 
 def _get_logits_name(head: Head) -> str:
     return f"cellcascade/{head.decision_type.label}"
-
-
-def _append_adapter(graph: onnx.GraphProto, feature_count: int, logit_count: int) -> dict[str, Floats]:
-    weight, bias, offsets, base = (f"cellcascade.adapter.{part}" for part in ("weight", "bias", "offsets", "base"))
-    graph.node[-1].output[0] = base
-    graph.node.append(helper.make_node("Gemm", [FEATURES_NAME, weight, bias], [offsets]))
-    graph.node.append(helper.make_node("Add", [base, offsets], [LOGITS_NAME]))
-    return {weight: np.zeros((feature_count, logit_count), np.float32), bias: np.zeros(logit_count, np.float32)}
 
 
 def _match_tensors(tensors: Mapping[str, NDArray[Any]], patterns: Sequence[str]) -> set[str]:
@@ -104,7 +181,8 @@ def _match_tensors(tensors: Mapping[str, NDArray[Any]], patterns: Sequence[str])
     return matched_names
 
 
-def _merge_opsets(files: Sequence[OnnxFile]) -> list[onnx.OperatorSetIdProto]:
-    """Return the highest version of each operator set. `check_model_pair` rejects an operator that it changed."""
+def _merge_opsets(files: Sequence[OnnxFile], opset_version: int) -> list[onnx.OperatorSetIdProto]:
+    """Return the highest version of each other operator set. Verification detects an operator that it changed."""
     opsets = sorted((opset for file in files for opset in file.proto.opset_import), key=lambda opset: opset.version)
-    return list({opset.domain: opset for opset in opsets}.values())
+    others = {opset.domain: opset for opset in opsets if opset.domain not in ("", "ai.onnx")}
+    return [helper.make_opsetid("", opset_version), *others.values()]

@@ -1,0 +1,117 @@
+"""Builds a schema from the inputs and outputs of model files, and from the operator's TOML file."""
+
+import tomllib
+from collections.abc import Collection, Mapping, Sequence
+from pathlib import Path
+
+import msgspec
+
+from cellcascade.errors import InputError
+from cellcascade.model.onnx.output_kind import OutputKind
+from cellcascade.model.schema import IMPLICIT_INPUT_NAME, InputSpec, Name, OutputSpec, Schema, find_source_input
+from cellcascade.model.spec import DecisionType
+
+
+class _InputTable(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    names: tuple[Name, ...] | None = None
+    defaults: int | float | tuple[int | float, ...] | None = None
+    """A number is the default of every value. A list holds those of the last values."""
+
+
+class _OutputTable(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    classes: tuple[Name, ...] | None = None
+    action_costs: tuple[tuple[float, ...], ...] | None = None
+    kind: OutputKind | None = None
+    hub_kind: OutputKind | None = None
+    """If the hub model's output differs from `kind`."""
+
+
+class SchemaFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """What model files cannot state."""
+
+    inputs: dict[str, _InputTable] = {}
+    outputs: dict[str, _OutputTable] = {}
+
+    def get_output_kinds(self, for_hub: bool) -> dict[str, OutputKind | None]:
+        return {name: (table.hub_kind if for_hub else None) or table.kind for name, table in self.outputs.items()}
+
+    def apply_to(self, schema: Schema) -> Schema:
+        _check_table_names("inputs", self.inputs, [item.name for item in schema.inputs])
+        _check_table_names("outputs", self.outputs, [item.name for item in schema.outputs])
+        return Schema(tuple(map(self._apply_input, schema.inputs)), tuple(map(self._apply_output, schema.outputs)))
+
+    def _apply_input(self, item: InputSpec) -> InputSpec:
+        table = self.inputs.get(item.name, _InputTable())
+        defaults = item.defaults if table.defaults is None else table.defaults
+        defaults = defaults if isinstance(defaults, tuple) else (defaults,) * item.value_count
+        return InputSpec(
+            item.name, item.dtype, item.shape, defaults, item.value_names if table.names is None else table.names
+        )
+
+    def _apply_output(self, item: OutputSpec) -> OutputSpec:
+        table = self.outputs.get(item.name, _OutputTable())
+        if table.classes is not None and len(table.classes) != len(item.class_names):
+            raise InputError(
+                f"outputs.{item.name}.classes has {len(table.classes)} names; "
+                f"the models have {len(item.class_names)} classes"
+            )
+        costs = item.action_costs if table.action_costs is None else table.action_costs or None
+        return OutputSpec(item.name, table.classes or item.class_names, costs)
+
+
+def read_schema_file(path: Path | None) -> SchemaFile:
+    if path is None:
+        return SchemaFile()
+    try:
+        return msgspec.convert(tomllib.loads(path.read_text(encoding="utf-8-sig")), SchemaFile)
+    except OSError as error:
+        raise InputError(f"cannot read {path}: {error.strerror}") from error
+    except (UnicodeDecodeError, tomllib.TOMLDecodeError, msgspec.ValidationError) as error:
+        raise InputError(f"{path}: {error}") from error
+
+
+def merge_schemas(schemas: Mapping[str, Schema]) -> Schema:
+    """Combine the schemas of files, of which the keys are descriptions. The hub model's come first."""
+    return Schema(_merge_inputs(schemas), _merge_outputs(schemas))
+
+
+def _merge_inputs(schemas: Mapping[str, Schema]) -> tuple[InputSpec, ...]:
+    """Return the inputs of a request. A later source may add inputs, or read the leading values of an earlier one."""
+    merged: list[InputSpec] = []
+    descriptions = {}
+    for description, schema in schemas.items():
+        for item in schema.inputs:
+            source = find_source_input(merged, item, len(schema.inputs))
+            if source is None:
+                merged.append(item)
+                descriptions[item.name] = description
+            elif not item.is_prefix_of(source):
+                raise InputError(
+                    f"{description} is {item}, which is not the start of {source}, {descriptions[source.name]}"
+                )
+    if len(merged) == 1 and merged[0].dtype == "float32" and len(merged[0].shape) == 1:
+        return (msgspec.structs.replace(merged[0], name=IMPLICIT_INPUT_NAME),)  # Exporters choose arbitrary names.
+    return tuple(merged)
+
+
+def _merge_outputs(schemas: Mapping[str, Schema]) -> tuple[OutputSpec, ...]:
+    """Return the outputs in the order of the decision types. Sources that name their classes must agree."""
+    merged: dict[str, OutputSpec] = {}
+    for description, schema in schemas.items():
+        for item in schema.outputs:
+            other = merged.setdefault(item.name, item)
+            if item.has_class_names and other.has_class_names and item.class_names != other.class_names:
+                raise InputError(
+                    f"the model with {description} has the {item.name} classes {list(item.class_names)}, "
+                    f"but the other model has {list(other.class_names)}"
+                )
+            if item.has_class_names and not other.has_class_names and len(item.class_names) == len(other.class_names):
+                merged[item.name] = msgspec.structs.replace(other, class_names=item.class_names)
+    return tuple(merged[decision_type.label] for decision_type in DecisionType if decision_type.label in merged)
+
+
+def _check_table_names(section: str, names: Collection[str], expected_names: Sequence[str]) -> None:
+    if unknown_names := [name for name in names if name not in expected_names]:
+        raise InputError(
+            f"the schema file has [{section}.{unknown_names[0]}], but the models' {section} are {list(expected_names)}"
+        )

@@ -1,0 +1,44 @@
+"""The trainable part of an otherwise frozen model: a linear layer that is added to its logits, initially zero.
+
+The layer reads `asinh((features - offset) * scale)`, so that features in any unit have a moderate size.
+"""
+
+from typing import Any
+
+import numpy as np
+import onnx
+from numpy.typing import NDArray
+from onnx import helper
+
+from cellcascade.model.format.tensors import replace_tensors
+from cellcascade.model.onnx.graph import FEATURES_NAME, LOGITS_NAME
+from cellcascade.model.spec import Floats, Model
+from cellcascade.model.training.mlp import compute_input_scaling
+
+_WEIGHT, _BIAS, _OFFSET, _SCALE = (f"cellcascade.adapter.{part}" for part in ("weight", "bias", "offset", "scale"))
+
+
+def append_adapter(
+    graph: onnx.GraphProto, tensors: dict[str, NDArray[Any]], is_integer_column: NDArray[np.bool_], logit_count: int
+) -> set[str]:
+    """Add the adapter to `graph` and `tensors`, and return the names of its trainable tensors."""
+    base, centered, scaled, inputs, outputs = (f"cellcascade/adapter/{index}" for index in range(5))
+    graph.node[-1].output[0] = base
+    graph.node.append(helper.make_node("Sub", [FEATURES_NAME, _OFFSET], [centered]))
+    graph.node.append(helper.make_node("Mul", [centered, _SCALE], [scaled]))
+    graph.node.append(helper.make_node("Asinh", [scaled], [inputs]))
+    graph.node.append(helper.make_node("Gemm", [inputs, _WEIGHT, _BIAS], [outputs]))
+    graph.node.append(helper.make_node("Add", [base, outputs], [LOGITS_NAME]))
+    tensors[_OFFSET] = np.zeros(len(is_integer_column), np.float32)
+    tensors[_SCALE] = (~is_integer_column).astype(np.float32)
+    tensors[_WEIGHT] = np.zeros((len(is_integer_column), logit_count), np.float32)
+    tensors[_BIAS] = np.zeros(logit_count, np.float32)
+    return {_WEIGHT, _BIAS}
+
+
+def fit_adapter_scaling(model: Model, features: Floats) -> Model:
+    """Standardize the inputs of an adapter that has not learned yet. No output changes."""
+    if _SCALE not in model.tensors or model.tensors[_WEIGHT].any():
+        return model
+    offset, scale = compute_input_scaling(features[:, : model.spec.feature_count])
+    return replace_tensors(model, {_OFFSET: offset, _SCALE: scale * (model.tensors[_SCALE] != 0)})

@@ -1,0 +1,91 @@
+"""Infers from a graph's operators whether an output holds logits or probabilities."""
+
+import functools
+from typing import Literal
+
+import numpy as np
+import onnx
+from onnx import numpy_helper
+
+from cellcascade.model.onnx.graph import get_attributes
+
+OutputKind = Literal["logits", "probabilities"]
+
+_COPY_OPERATORS = ("Identity", "Cast")
+_PROBABILITY_OPERATORS = ("Softmax", "Hardmax", "Sigmoid", "HardSigmoid", "Exp", "Equal")
+_CLASSIFIER_OPERATORS = ("LinearClassifier", "SVMClassifier", "TreeEnsembleClassifier")
+_REGRESSOR_OPERATORS = ("LinearRegressor", "SVMRegressor", "TreeEnsembleRegressor", "TreeEnsemble")
+_SELECTION_OPERATORS = (
+    *("Reshape", "Flatten", "Squeeze", "Unsqueeze", "Transpose", "Expand", "Slice", "Split", "Gather"),
+    *("ArrayFeatureExtractor", "Clip", "Dropout", "Normalizer", "ReduceMean", "ReduceSum", *_COPY_OPERATORS),
+)
+"""Their output has the kind of their first input."""
+_COMBINATION_OPERATORS = ("Concat", "Add", "Sub", "Mul", "Div", "Sum", "Mean", "Where")
+_CONSTANT_OPERATORS = ("Constant", "ConstantOfShape")
+
+
+class OutputAnalyzer:
+    def __init__(self, graph: onnx.GraphProto) -> None:
+        self._producers = {name: node for node in graph.node for name in node.output}
+        self._input_names = {value.name for value in graph.input}
+        self._get_source_kinds = functools.cache(self._find_source_kinds)
+
+    def infer_kind(self, name: str) -> OutputKind | None:
+        """Return None if the operators do not determine the kind of the value `name`."""
+        kinds = self._get_source_kinds(name)
+        if not kinds or None in kinds:
+            return None
+        return "logits" if "logits" in kinds else "probabilities"
+
+    def find_classifier(self, name: str) -> onnx.NodeProto | None:
+        """Return the classifier node whose scores the value `name` holds unchanged."""
+        node = self._find_producer(name)
+        return node if node.op_type in _CLASSIFIER_OPERATORS else None
+
+    def _find_source_kinds(self, name: str) -> set[OutputKind | None]:
+        """Return the kinds of the values that `name` selects from or combines. A constant has none."""
+        node = self._find_producer(name)
+        if node.op_type in ("", *_CONSTANT_OPERATORS):
+            return {"logits"} if node.output[0] in self._input_names else set()
+        if node.op_type in _PROBABILITY_OPERATORS or self._is_normalization(node):
+            return {"probabilities"}
+        if node.op_type in (*_CLASSIFIER_OPERATORS, *_REGRESSOR_OPERATORS):
+            return {_get_estimator_kind(node)}
+        if node.op_type in _SELECTION_OPERATORS:
+            return self._get_source_kinds(node.input[0])
+        if node.op_type in _COMBINATION_OPERATORS:
+            return {kind for input_name in node.input for kind in self._get_source_kinds(input_name)}
+        return {"logits"}
+
+    def _is_normalization(self, node: onnx.NodeProto) -> bool:
+        """Whether `node` computes `x / sum(x)` or `[1 - p, p]`."""
+        if node.op_type == "Concat" and len(node.input) == 2:
+            first = self._find_producer(node.input[0])
+            return bool(first.op_type == "Sub" and first.input[1] == node.input[1])
+        if node.op_type != "Div":
+            return False
+        divisor = self._find_producer(node.input[1], ("Add", "Reshape", "Unsqueeze", *_COPY_OPERATORS))
+        if divisor.op_type != "ReduceSum":
+            return False
+        summed, dividend = (self._find_producer(item.input[0]) for item in (divisor, node))
+        return summed == dividend or (dividend.op_type == "Add" and summed == self._find_producer(dividend.input[0]))
+
+    def _find_producer(self, name: str, skipped_operators: tuple[str, ...] = _COPY_OPERATORS) -> onnx.NodeProto:
+        """The producer of an input or a tensor has no operator."""
+        while (node := self._producers.get(name) or onnx.NodeProto(output=[name])).op_type in skipped_operators:
+            name = node.input[0]
+        return node
+
+
+def _get_estimator_kind(node: onnx.NodeProto) -> OutputKind | None:
+    attributes = get_attributes(node)
+    transform = attributes.get("post_transform", b"NONE")
+    if transform in (b"LOGISTIC", b"SOFTMAX", b"SOFTMAX_ZERO") or attributes.get("prob_a"):
+        return "probabilities"
+    if transform != b"NONE" or node.op_type in _REGRESSOR_OPERATORS:
+        return None
+    if node.op_type != "TreeEnsembleClassifier":
+        return "logits"
+    # The leaves of a forest hold class shares. Those of boosted trees have both signs.
+    weights = attributes.get("class_weights") or numpy_helper.to_array(attributes["class_weights_as_tensor"])
+    return "probabilities" if np.min(weights) >= 0 and not any(attributes.get("base_values", ())) else "logits"

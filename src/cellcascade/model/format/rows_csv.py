@@ -1,32 +1,84 @@
 """Reads labelled rows from a CSV file."""
 
+import functools
+import math
 from pathlib import Path
 
 import numpy as np
 
-from cellcascade.csv_table import read_table
-from cellcascade.model.format.rows import MAX_FEATURE_MAGNITUDE
-from cellcascade.model.spec import MAX_CLASS_COUNT, MAX_FEATURE_COUNT, DecisionType, Floats, LabelledRows
+from cellcascade.csv_table import normalize_name, read_table
+from cellcascade.model.schema import (
+    IMPLICIT_INPUT_NAME,
+    MAX_CLASS_COUNT,
+    MAX_FEATURE_MAGNITUDE,
+    MAX_VALUE_COUNT,
+    InputSpec,
+    Schema,
+)
+from cellcascade.model.spec import DecisionType, Floats, LabelledRows
 
 _REQUIRED_COLUMNS = ("decision_type", "label")
 _DECISION_TYPES = {decision_type.label: decision_type for decision_type in DecisionType}
 
 
-def read_rows_csv(path: Path) -> LabelledRows:
-    """Read `decision_type` (a name) and `label` (a class index). The other named columns are the features, in order."""
-    decision_types, features, labels = zip(*read_table(path, _REQUIRED_COLUMNS, _parse_row), strict=True)
+def read_rows_csv(path: Path, schema: Schema | None = None) -> LabelledRows:
+    """Read `decision_type` (a name) and `label` (a class index or name). The other named columns are the values.
+
+    A value that `schema` names comes from the column of that name. The other values take the other columns, in order.
+    """
+    match_columns = functools.cache(functools.partial(_match_columns, schema))
+    class_names = {output.name: output.class_names for output in schema.outputs} if schema else {}
+
+    def parse_row(row: dict[str, str]) -> tuple[DecisionType, Floats, int]:
+        decision_type = _DECISION_TYPES.get(row["decision_type"].lower())
+        if decision_type is None:
+            raise ValueError(f"decision_type is {row['decision_type']!r}; expected {' or '.join(_DECISION_TYPES)}")
+        columns = [
+            item.pack_values([[_parse_value(name, row[name], item.dtype) for name in names]])[0]
+            for item, names in match_columns(tuple(row))
+        ]
+        return decision_type, np.concatenate(columns), _parse_label(row["label"], class_names.get(decision_type.label, ()))
+
+    decision_types, features, labels = zip(*read_table(path, _REQUIRED_COLUMNS, parse_row), strict=True)
     return LabelledRows(np.array(decision_types, np.uint8), np.array(features), np.array(labels, np.uint8))
 
 
-def _parse_row(row: dict[str, str]) -> tuple[DecisionType, Floats, int]:
-    decision_type, label = _DECISION_TYPES.get(row["decision_type"].lower()), row["label"].removesuffix(".0")
-    if decision_type is None:
-        raise ValueError(f"decision_type is {row['decision_type']!r}; expected {' or '.join(_DECISION_TYPES)}")
-    if not label.isdecimal() or int(label) >= MAX_CLASS_COUNT:
-        raise ValueError(f"label is {row['label']!r}; expected an integer from 0 to {MAX_CLASS_COUNT - 1}")
-    features = [float(text) for name, text in row.items() if name and name not in _REQUIRED_COLUMNS]
-    if not 1 <= len(features) <= MAX_FEATURE_COUNT:
-        raise ValueError(f"expected 1 to {MAX_FEATURE_COUNT} feature columns, found {len(features)}")
-    if not all(abs(value) <= MAX_FEATURE_MAGNITUDE for value in features):
-        raise ValueError(f"a feature is NaN or its magnitude exceeds {MAX_FEATURE_MAGNITUDE:g}")
-    return decision_type, np.array(features, np.float32), int(label)
+def _match_columns(schema: Schema | None, header: tuple[str, ...]) -> list[tuple[InputSpec, list[str]]]:
+    """Return each input with the names of its columns."""
+    columns = [name for name in header if name and name not in _REQUIRED_COLUMNS]
+    if not 1 <= len(columns) <= MAX_VALUE_COUNT:
+        raise ValueError(f"expected 1 to {MAX_VALUE_COUNT} feature columns, found {len(columns)}")
+    if schema is None:
+        return [(InputSpec(IMPLICIT_INPUT_NAME, "float32", (len(columns),)), columns)]
+    named_columns = {item: list(map(normalize_name, item.value_names)) for item in schema.inputs}
+    for item, names in named_columns.items():
+        if not names and item.value_count == 1 and normalize_name(item.name) in columns:
+            names.append(normalize_name(item.name))
+        if missing_names := [name for name in names if name not in columns]:
+            raise ValueError(f"input {item.name!r} lacks the columns {', '.join(missing_names)}")
+    if len(columns) != (value_count := sum(item.value_count for item in schema.inputs)):
+        raise ValueError(f"expected {value_count} feature columns, found {len(columns)}")
+    others = (name for name in columns if not any(name in names for names in named_columns.values()))
+    return [(item, names or [next(others) for _ in range(item.value_count)]) for item, names in named_columns.items()]
+
+
+def _parse_label(text: str, class_names: tuple[str, ...]) -> int:
+    if text in class_names:
+        return class_names.index(text)
+    class_count, digits = len(class_names) or MAX_CLASS_COUNT, text.removesuffix(".0")
+    if not digits.isdecimal() or int(digits) >= class_count:
+        raise ValueError(f"label is {text!r}; expected an integer from 0 to {class_count - 1}, or a class name")
+    return int(digits)
+
+
+def _parse_value(column: str, text: str, dtype: str) -> float:
+    is_float = dtype == "float32"
+    limit = MAX_FEATURE_MAGNITUDE if is_float else np.iinfo(dtype).max
+    try:
+        value = float(text) if is_float else int(text.removesuffix(".0"))
+    except ValueError:
+        value = math.nan
+    if not abs(value) <= limit:
+        expected = f"a number whose magnitude is at most {limit:g}" if is_float else f"all digits of an {dtype}"
+        raise ValueError(f"column {column!r} is {text!r}; expected {expected}")
+    return value

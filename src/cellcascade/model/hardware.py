@@ -1,0 +1,143 @@
+"""Selects the precision and the device of a pair's models from their measured cost and accuracy."""
+
+import dataclasses
+import time
+from typing import NamedTuple
+
+import numpy as np
+
+from cellcascade.errors import InputError
+from cellcascade.model.format.tensors import replace_spec
+from cellcascade.model.onnx.graph import parse_graph
+from cellcascade.model.onnx.mlp_graph import build_mlp_graph
+from cellcascade.model.onnx.quantization import find_quantizable_layers
+from cellcascade.model.serving.cost import HUB_CALL_S, ModelCost, measure_cost
+from cellcascade.model.serving.runtime import RuntimeOptions, load_runtime
+from cellcascade.model.spec import Device, LabelledRows, Model, ModelPair, Precision
+from cellcascade.model.training.precision import PrecisionLoss, ReferenceAnswers
+
+TOWER_CALL_S = 0.005
+"""The longest call of a busy tower. A row waits for the call in progress and then for its own, within 20 ms."""
+TOWER_UTILIZATION = 0.5
+"""The share of a tower's core that its model may use."""
+
+_MIN_QUANTIZATION_SPEEDUP = 1.25
+_SYNTHETIC_ROW_COUNT = 8192
+_EMULATED_GPU = RuntimeOptions(gpu_device="cpu")
+
+
+class Requirement(NamedTuple):
+    rows_per_s: float
+    """The rate that one fully loaded core must reach."""
+    precision: Precision | None = None
+    device: Device | None = None
+
+
+class Selection(NamedTuple):
+    model: Model
+    cost: ModelCost
+    """On one core of this machine. For a GPU model, that of the fastest CPU precision that was tried."""
+    notes: list[str]
+    """Why float32 on a CPU did not suffice, and what the reduced precision changed."""
+
+
+def compute_core_rows_per_s(cost: ModelCost, for_hub: bool) -> float:
+    """Return the rate of one fully loaded core in calls that meet the deadline."""
+    return cost.compute_hub_rows_per_s() if for_hub else cost.count_rows(TOWER_CALL_S) / TOWER_CALL_S
+
+
+def select_hardware(pair: ModelPair, for_hub: bool, requirement: Requirement, rows: LabelledRows | None) -> Selection:
+    """Prefer float32 on a CPU, then int8 on a CPU, then, for a hub model that misses the deadline on both, a GPU."""
+    role, call_s = ("hub", HUB_CALL_S) if for_hub else ("tower", TOWER_CALL_S)
+    if requirement.precision == "float16" and requirement.device is None and for_hub:
+        requirement = requirement._replace(device="gpu")
+    if requirement.precision == ("int8" if requirement.device == "gpu" else "float16"):
+        raise InputError(f"the {role} model cannot use {requirement.precision}: float16 is for GPU hubs, int8 for CPUs")
+    selector = _Selector(pair, for_hub, requirement, rows)
+    selection = selector.select_cpu()
+    is_too_slow = compute_core_rows_per_s(selection.cost, for_hub) == 0
+    is_forced = requirement.device == "cpu" or requirement.precision == "int8"
+    if for_hub and (requirement.device == "gpu" or (is_too_slow and not is_forced)):
+        return selector.select_gpu(selection)
+    if is_too_slow and not for_hub and requirement.precision is None:
+        raise InputError(
+            f"the {role} model takes {1000 * selection.cost.predict_duration_s(1):.1f} ms for one row on this machine, "
+            f"and its deadline allows {1000 * call_s:g} ms ({'; '.join(selection.notes)}). Use a smaller model, or set "
+            "--tower-precision if the towers are faster"
+        )
+    return selection
+
+
+def measure_precision_loss(pair: ModelPair, for_hub: bool, rows: LabelledRows) -> PrecisionLoss:
+    """Compare one model of `pair`, in its serving precision, with float32. A GPU's rounding is emulated."""
+    model = pair.hub if for_hub else pair.tower
+    reference = ReferenceAnswers(pair, rows, load_runtime(_reset_hardware(model), for_hub), for_hub)
+    return reference.compare_logits(load_runtime(model, for_hub, _EMULATED_GPU).compute_logits(reference.rows.features))
+
+
+class _Selector:
+    def __init__(self, pair: ModelPair, for_hub: bool, requirement: Requirement, rows: LabelledRows | None) -> None:
+        self._pair = pair
+        self._for_hub = for_hub
+        self._requirement = requirement
+        self._rows = rows
+        self._model = _reset_hardware(pair.hub if for_hub else pair.tower)
+
+    def select_cpu(self) -> Selection:
+        exact, (rows_per_s, precision, device) = self._measure_model(self._model), self._requirement
+        exact_rows_per_s = compute_core_rows_per_s(exact.cost, self._for_hub)
+        if device == "gpu" or precision == "float32" or (precision is None and exact_rows_per_s > rows_per_s):
+            return exact
+        if precision is None:
+            exact.notes.append(
+                f"float32 computes {exact_rows_per_s:,.0f} rows/s per core in time; the fleet needs {rows_per_s:,.0f}"
+            )
+        model = self._model
+        graph, tensors = build_mlp_graph(model) if model.spec.kind == "mlp" else (parse_graph(model), model.tensors)
+        weight_names = set(find_quantizable_layers(graph.graph, tensors).values())
+        if not weight_names:
+            if precision == "int8":
+                raise InputError("int8 applies only to large Gemm and MatMul layers after the first; the model has none")
+            return exact
+        quantized = self._measure_model(replace_spec(model, precision="int8"))
+        if precision is None and exact.cost.row_s < _MIN_QUANTIZATION_SPEEDUP * quantized.cost.row_s:
+            return exact
+        weight_count = sum(tensors[name].size for name in weight_names)
+        description = f"int8 in {len(weight_names)} layers with {weight_count:,} weights"
+        is_accurate = self._check_accuracy(quantized.model, description, exact.notes)
+        return quantized._replace(notes=exact.notes) if is_accurate else exact
+
+    def select_gpu(self, cpu: Selection) -> Selection:
+        exact = replace_spec(self._model, device="gpu")
+        reduced, notes = replace_spec(exact, precision="float16"), list[str]()
+        if self._requirement.precision == "float32":
+            load_runtime(exact, self._for_hub, _EMULATED_GPU)  # Refuses unsupported operators.
+            return Selection(exact, cpu.cost, notes)
+        return Selection(reduced if self._check_accuracy(reduced, "float16", notes) else exact, cpu.cost, notes)
+
+    def _measure_model(self, model: Model) -> Selection:
+        compute_logits = load_runtime(model, self._for_hub).compute_logits
+        return Selection(model, measure_cost(compute_logits, model.spec.feature_count, time.thread_time), [])
+
+    def _check_accuracy(self, model: Model, description: str, notes: list[str]) -> bool:
+        pair = dataclasses.replace(self._pair, hub=model) if self._for_hub else dataclasses.replace(self._pair, tower=model)
+        loss = measure_precision_loss(pair, self._for_hub, self._rows or _draw_synthetic_rows(pair))
+        note = f"{description} {loss}, on {'the calibration' if self._rows else 'synthetic'} rows"
+        if loss.limit_ratio <= 1:
+            notes.append(note)
+        elif self._requirement.precision is None:
+            notes.append(f"not used: {note}; {LIMITS_TEXT}")
+        else:
+            raise InputError(f"{note}; {LIMITS_TEXT}")
+        return loss.limit_ratio <= 1
+
+
+def _reset_hardware(model: Model) -> Model:
+    return replace_spec(model, precision="float32", device="cpu")
+
+
+def _draw_synthetic_rows(pair: ModelPair) -> LabelledRows:
+    features = np.random.default_rng(0).standard_normal((_SYNTHETIC_ROW_COUNT, pair.schema.column_count), np.float32)
+    features[:, pair.schema.is_integer_column] = 0
+    decision_types = np.resize(np.array([gate.decision_type for gate in pair.gates], np.uint8), len(features))
+    return LabelledRows(decision_types, features, np.zeros_like(decision_types))

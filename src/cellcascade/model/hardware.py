@@ -1,7 +1,6 @@
 """Selects the precision and the device of a pair's models from their measured cost and accuracy."""
 
 import dataclasses
-import time
 from typing import NamedTuple
 
 import numpy as np
@@ -14,7 +13,7 @@ from cellcascade.model.onnx.quantization import find_quantizable_layers
 from cellcascade.model.serving.cost import HUB_CALL_S, ModelCost, measure_cost
 from cellcascade.model.serving.runtime import RuntimeOptions, load_runtime
 from cellcascade.model.spec import Device, LabelledRows, Model, ModelPair, Precision
-from cellcascade.model.training.precision import PrecisionLoss, ReferenceAnswers
+from cellcascade.model.training.precision import LIMITS_TEXT, PrecisionLoss, ReferenceAnswers
 
 TOWER_CALL_S = 0.005
 """The longest call of a busy tower. A row waits for the call in progress and then for its own, within 20 ms."""
@@ -117,7 +116,7 @@ class _Selector:
 
     def _measure_model(self, model: Model) -> Selection:
         compute_logits = load_runtime(model, self._for_hub).compute_logits
-        return Selection(model, measure_cost(compute_logits, model.spec.feature_count, time.thread_time), [])
+        return Selection(model, measure_cost(compute_logits, model.spec.feature_count), [])
 
     def _check_accuracy(self, model: Model, description: str, notes: list[str]) -> bool:
         pair = dataclasses.replace(self._pair, hub=model) if self._for_hub else dataclasses.replace(self._pair, tower=model)

@@ -58,6 +58,10 @@ class InputSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     def column_count(self) -> int:
         return self.value_count * COLUMNS_PER_VALUE[self.dtype]
 
+    @property
+    def is_float_vector(self) -> bool:
+        return self.dtype == "float32" and len(self.shape) == 1
+
     def __str__(self) -> str:
         names = f" ({textwrap.shorten(', '.join(self.value_names), 100)})" if self.value_names else ""
         return f"{self.dtype}{list(self.shape)}{names}"

@@ -1,4 +1,4 @@
-"""Reads one G-NetTrack Pro CSV file and resamples it to 1 Hz."""
+"""Reads G-NetTrack logs, as the recorder writes them or as CSV files, and resamples them to 1 Hz."""
 
 import math
 import re
@@ -24,12 +24,15 @@ VALID_RANGES = {
     "RSSI": (-140, 0),
     "DL_bitrate": (0, 1e8),
     "UL_bitrate": (0, 1e8),
-    "RAWCELLID": (1, 2**36),
+    "RAWCELLID": (1, 2**48),
     "NRxRSRP": (-156, -52),  # Handsets report -51 when they measure no neighbour.
     "NRxRSRQ": (-43, 20),
 }
 """A value outside its range is one of the recorder's sentinels, and counts as missing."""
-REQUIRED_COLUMNS = ("Timestamp", "NetworkMode", "State", *VALID_RANGES)
+OPTIONAL_COLUMNS = ("RAWCELLID", "NRxRSRP", "NRxRSRQ")
+REQUIRED_COLUMNS = ("Timestamp", "NetworkMode", "State", *(name for name in VALID_RANGES if name not in OPTIONAL_COLUMNS))
+RECORDER_COLUMNS = {"level": "rsrp", "qual": "rsrq", "lterssi": "rssi", "nrxlev1": "nrxrsrp", "nqual1": "nrxrsrq"}
+"""The recorder's own names of columns."""
 TIMESTAMP_PATTERN = re.compile(r"(\d{4})[./-](\d\d)[./-](\d\d)[_T ](\d\d)[.:](\d\d)[.:](\d\d)")
 
 
@@ -40,12 +43,28 @@ class Trace:
     """One value per second, or NaN, for each key of VALID_RANGES and for `is_5g`, `is_lte` and `is_idle`."""
 
 
+def list_trace_paths(directory: Path) -> list[Path]:
+    """Return the CSV files and the recorder's logs under `directory`. The recorder also writes other text files."""
+    paths = sorted(path for path in directory.rglob("*") if path.is_file() and path.name[0] != ".")
+    return [path for path in paths if path.suffix.lower() == ".csv" or _is_recorder_log(path)]
+
+
 def read_trace(path: Path) -> Trace:
     """Keep the last row of each second, and repeat it for at most MAX_FILL_S seconds that have no row."""
     rows = read_table(
-        path, REQUIRED_COLUMNS, lambda row: (_parse_timestamp(row["timestamp"]), _parse_measurements(row))
+        path, REQUIRED_COLUMNS, lambda row: (_parse_timestamp(row["timestamp"]), _parse_measurements(row)), RECORDER_COLUMNS
     )
     return _resample_rows(dict(rows))
+
+
+def _is_recorder_log(path: Path) -> bool:
+    if path.suffix.lower() != ".txt":
+        return False
+    try:
+        with path.open("rb") as file:
+            return re.search(rb"(?i)\btimestamp\b.*\b(level|rsrp)\b", file.read(1 << 14)) is not None
+    except OSError as error:
+        raise InputError(f"cannot read {path}: {error.strerror}") from error
 
 
 def _parse_timestamp(text: str) -> datetime:
@@ -58,19 +77,34 @@ def _parse_timestamp(text: str) -> datetime:
 
 def _parse_measurements(row: dict[str, str]) -> dict[str, float]:
     network_mode = row["networkmode"].upper()
+    is_5g = network_mode.startswith(("5G", "NR")) or row.get("networktech", "").upper() == "5G"
     measurements = {
-        "is_5g": float(network_mode == "5G"),
-        "is_lte": float(network_mode in ("LTE", "4G")),
+        "is_5g": float(is_5g),
+        "is_lte": float(network_mode.startswith(("LTE", "4G")) and not is_5g),
         "is_idle": float(row["state"].upper() == "I"),
     }
     for name, (minimum, maximum) in VALID_RANGES.items():
-        text = row[name.lower()]
-        try:
-            value = math.nan if text in ("-", "") else float(text)
-        except ValueError:
-            raise ValueError(f"{name} is {text!r}; expected a number or '-'") from None
+        value = _parse_cell_identity(row) if name == "RAWCELLID" else _parse_number(row, name)
         measurements[name] = value if minimum <= value <= maximum else math.nan
     return measurements
+
+
+def _parse_cell_identity(row: dict[str, str]) -> float:
+    """`CellID` is unique only within a `Node`. A GSM cell has no node."""
+    if "rawcellid" in row:
+        return _parse_number(row, "RAWCELLID")
+    if not {"node", "cellid"} <= row.keys():
+        raise ValueError("expected the column RAWCELLID, or the columns Node and CellID")
+    node = _parse_number(row, "Node")
+    return (0 if math.isnan(node) else node * 2**16) + _parse_number(row, "CellID")
+
+
+def _parse_number(row: dict[str, str], name: str) -> float:
+    text = row.get(name.lower(), "")
+    try:
+        return float(text) if text.strip("-") else math.nan
+    except ValueError:
+        raise ValueError(f"{name} is {text!r}; expected a number or '-'") from None
 
 
 def _resample_rows(rows: dict[datetime, dict[str, float]]) -> Trace:

@@ -12,7 +12,7 @@ import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
-from cellcascade.admin.training_data.trace_reader import Trace, read_trace
+from cellcascade.admin.training_data.trace_reader import Trace, list_trace_paths, read_trace
 from cellcascade.errors import InputError
 from cellcascade.model.spec import DecisionType, Floats, Head, LabelledRows
 
@@ -28,9 +28,9 @@ class TraceWorkload:
     """A Workload from the CSV files under `directory`. Training and evaluation use different recording days."""
 
     def __init__(self, directory: Path) -> None:
-        paths = sorted(path for path in directory.rglob("*") if path.suffix.lower() == ".csv" and path.name[0] != ".")
+        paths = list_trace_paths(directory)
         if not paths:
-            raise InputError(f"{directory} is not a directory that contains .csv traces")
+            raise InputError(f"{directory} is not a directory that contains .csv traces or G-NetTrack .txt logs")
         traces = [read_trace(path) for path in paths]
         days = sorted({trace.day for trace in traces}, reverse=True)
         if len(days) < 2:

@@ -40,7 +40,7 @@ class LoadedModel:
     """The gates with which the model was exported, if any."""
 
 
-class ModelSource:
+class _ModelSource:
     """One model, from a single `FILE`, or from one ONNX file for each decision type, given as `TYPE=FILE`."""
 
     def __init__(self, sources: Sequence[str], schema_file: SchemaFile, for_hub: bool) -> None:
@@ -64,10 +64,7 @@ class ModelSource:
             self._metadata = _decode_metadata(properties, paths[None])
             if self._metadata.schema is not None:
                 self.schemas = dict.fromkeys(self.schemas, self._metadata.schema)
-        if (
-            all(len(file.inputs) == 1 for file in self._files)
-            and len({str(file.inputs[0]) for file in self._files}) > 1
-        ):
+        if len({str(file.inputs[0]) for file in self._files if len(file.inputs) == 1}) > 1:
             shapes = (f"{file.describe_inputs()} is {file.inputs[0]}" for file in self._files)
             raise InputError(f"the files of one model must read the same features, but {' and '.join(shapes)}")
 
@@ -91,7 +88,7 @@ class ModelSource:
 
 def read_model(sources: Sequence[str], trainable_patterns: Sequence[str] = ()) -> LoadedModel:
     """Read a model with the schema of its own files."""
-    source = ModelSource(sources, SchemaFile(), for_hub=False)
+    source = _ModelSource(sources, SchemaFile(), for_hub=False)
     return source.load_model(merge_schemas(source.schemas), trainable_patterns)
 
 
@@ -100,14 +97,13 @@ def read_model_pair(
     hub_sources: Sequence[str],
     tower_patterns: Sequence[str] = (),
     hub_patterns: Sequence[str] = (),
-    schema_path: Path | None = None,
-    current_schema: Schema | None = None,
+    schema_file: SchemaFile | None = None,
 ) -> tuple[LoadedModel, LoadedModel]:
-    """Return the tower model and the hub model, which share the schema of their files, `current_schema` and the file."""
-    schema_file = read_schema_file(schema_path)
-    tower, hub = ModelSource(tower_sources, schema_file, False), ModelSource(hub_sources, schema_file, True)
-    schema = merge_schemas(hub.schemas | tower.schemas)
-    schema = schema_file.apply_to(inherit_declarations(schema, current_schema) if current_schema else schema)
+    """Return the tower model and the hub model, with one schema from their files and from `schema_file`."""
+    schema_file = schema_file or SchemaFile()
+    tower = _ModelSource(tower_sources, schema_file, for_hub=False)
+    hub = _ModelSource(hub_sources, schema_file, for_hub=True)
+    schema = schema_file.apply_to(merge_schemas(hub.schemas | tower.schemas))
     return tower.load_model(schema, tower_patterns), hub.load_model(schema, hub_patterns)
 
 

@@ -1,24 +1,24 @@
 """Builds a schema from the inputs and outputs of model files, and from the operator's TOML file."""
 
-import tomllib
 from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
 
+from cellcascade.config.section import Section, load_toml
 from cellcascade.errors import InputError
 from cellcascade.model.onnx.output_kind import OutputKind
 from cellcascade.model.schema import IMPLICIT_INPUT_NAME, InputSpec, Name, OutputSpec, Schema, find_source_input
 from cellcascade.model.spec import DecisionType
 
 
-class _InputTable(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class _InputTable(Section, frozen=True):
     names: tuple[Name, ...] | None = None
     defaults: int | float | tuple[int | float, ...] | None = None
     """A number is the default of every value. A list holds those of the last values."""
 
 
-class _OutputTable(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class _OutputTable(Section, frozen=True):
     classes: tuple[Name, ...] | None = None
     action_costs: tuple[tuple[float, ...], ...] | None = None
     kind: OutputKind | None = None
@@ -26,7 +26,7 @@ class _OutputTable(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """If the hub model's output differs from `kind`."""
 
 
-class SchemaFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class SchemaFile(Section, frozen=True):
     """What model files cannot state."""
 
     inputs: dict[str, _InputTable] = {}
@@ -60,14 +60,7 @@ class SchemaFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 def read_schema_file(path: Path | None) -> SchemaFile:
-    if path is None:
-        return SchemaFile()
-    try:
-        return msgspec.convert(tomllib.loads(path.read_text(encoding="utf-8-sig")), SchemaFile)
-    except OSError as error:
-        raise InputError(f"cannot read {path}: {error.strerror}") from error
-    except (UnicodeDecodeError, tomllib.TOMLDecodeError, msgspec.ValidationError) as error:
-        raise InputError(f"{path}: {error}") from error
+    return SchemaFile() if path is None else load_toml(path, SchemaFile)
 
 
 def merge_schemas(schemas: Mapping[str, Schema]) -> Schema:
@@ -89,7 +82,7 @@ def _merge_inputs(schemas: Mapping[str, Schema]) -> tuple[InputSpec, ...]:
                 raise InputError(
                     f"{description} is {item}, which is not the start of {source}, {descriptions[source.name]}"
                 )
-    if len(merged) == 1 and merged[0].dtype == "float32" and len(merged[0].shape) == 1:
+    if len(merged) == 1 and merged[0].is_float_vector:
         return (msgspec.structs.replace(merged[0], name=IMPLICIT_INPUT_NAME),)  # Exporters choose arbitrary names.
     return tuple(merged)
 

@@ -6,22 +6,22 @@ import numpy as np
 import onnx
 from onnx import helper, numpy_helper
 
-from cellcascade.model.onnx.graph import FEATURES_NAME, LOGITS_NAME, describe_matrix, make_constant, parse_graph
+from cellcascade.model.onnx.graph import FEATURES_NAME, LOGITS_NAME, NodeList, get_opset_version, describe_matrix, make_constant, parse_graph
 from cellcascade.model.onnx.mlp_graph import build_mlp_graph
+from cellcascade.model.schema import COLUMNS_PER_VALUE, LIMB_BITS, InputSpec
 from cellcascade.model.spec import Model
 
 _MAX_EMBEDDED_BYTES = 1 << 30  # Protocol Buffers limits a message to 2 GiB.
 
 
 def write_onnx_file(model: Model, path: Path, metadata: dict[str, str]) -> None:
-    """Write a graph with the input `features` and the uncalibrated logits of each decision type as an output.
+    """Write a graph with the inputs of the schema and the uncalibrated logits of each decision type as an output.
 
     The tensors of a model above 1 GiB go to `<path>.data`.
     """
     proto, tensors = build_mlp_graph(model) if model.spec.kind == "mlp" else (parse_graph(model), model.tensors)
     graph = proto.graph
-    graph.input[0].name = "features"
-    graph.node.insert(0, helper.make_node("Identity", ["features"], [FEATURES_NAME]))
+    _replace_inputs(proto, model)
     graph.ClearField("output")
     start = 0
     for head in model.spec.heads:
@@ -30,7 +30,37 @@ def write_onnx_file(model: Model, path: Path, metadata: dict[str, str]) -> None:
         graph.node.append(helper.make_node("Gather", [LOGITS_NAME, f"{name}/columns"], [name], axis=1))
         graph.output.append(describe_matrix(name, head.class_count))
         start += head.class_count
-    graph.initializer.extend(numpy_helper.from_array(array, name) for name, array in tensors.items())
     helper.set_model_props(proto, metadata)
+    graph.initializer.extend(numpy_helper.from_array(array, name) for name, array in tensors.items())
     is_large = sum(array.nbytes for array in tensors.values()) > _MAX_EMBEDDED_BYTES
     onnx.save(proto, path, save_as_external_data=is_large, location=f"{path.name}.data")
+
+
+def _replace_inputs(proto: onnx.ModelProto, model: Model) -> None:
+    feature_count, nodes = model.spec.feature_count, NodeList("cellcascade/export", get_opset_version(proto))
+    inputs = model.resolve_schema(feature_count).inputs
+    if len(inputs) == 1 and inputs[0].is_float_vector:
+        inputs = (InputSpec(inputs[0].name, "float32", (feature_count,)),)
+    proto.graph.ClearField("input")
+    for item in inputs:
+        data_type = helper.np_dtype_to_tensor_dtype(np.dtype(item.dtype))
+        proto.graph.input.append(helper.make_tensor_value_info(item.name, data_type, ["rows", *item.shape]))
+    row = nodes.add_node("Concat", *(_add_packing(nodes, item) for item in inputs), axis=1)
+    if feature_count < sum(item.column_count for item in inputs):
+        nodes.add_column_slice(row, 0, feature_count)
+    nodes[-1].output[0] = FEATURES_NAME
+    for node in reversed(nodes):
+        proto.graph.node.insert(0, node)
+
+
+def _add_packing(nodes: NodeList, item: InputSpec) -> str:
+    """Add the equivalent of `item.pack_values`."""
+    if item.dtype == "float32":
+        return nodes.add_node("Flatten", item.name)
+    rest = nodes.add_node("Unsqueeze", nodes.add_node("Cast", item.name, to=onnx.TensorProto.INT64), np.array([-1]))
+    base, limbs = np.array(1 << LIMB_BITS), []
+    for _ in range(COLUMNS_PER_VALUE[item.dtype] - 1):
+        limbs.append(nodes.add_node("Mod", rest, base))
+        rest = nodes.add_node("Div", nodes.add_node("Sub", rest, limbs[-1]), base)
+    packed = nodes.add_node("Flatten", nodes.add_node("Concat", *limbs, rest, axis=-1))
+    return nodes.add_node("Cast", packed, to=onnx.TensorProto.FLOAT)

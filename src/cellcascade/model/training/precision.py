@@ -15,6 +15,7 @@ from cellcascade.model.spec import Floats, Gate, LabelledRows, ModelPair
 
 MAX_LOSS_INCREASE = 0.005
 MAX_CHANGED_ACTION_SHARE = 0.02
+LIMITS_TEXT = f"the limits are {MAX_CHANGED_ACTION_SHARE:.0%} and {MAX_LOSS_INCREASE:.1%}"
 
 _BIT_COUNTS = (6, 8, 9, 10, 12, 16)
 _MIN_ROWS = 100

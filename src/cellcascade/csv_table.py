@@ -17,7 +17,10 @@ RowT = TypeVar("RowT")
 
 
 def read_table(
-    path: Path, required_columns: Collection[str], parse_row: Callable[[dict[str, str]], RowT], aliases: Mapping[str, str] | None = None
+    path: Path,
+    required_columns: Collection[str],
+    parse_row: Callable[[dict[str, str]], RowT],
+    aliases: Mapping[str, str] | None = None,
 ) -> list[RowT]:
     """Return `parse_row` of each row that is not empty. Its keys are the column names in lower snake case.
 
@@ -57,7 +60,9 @@ def read_table(
     return rows
 
 
-def _find_header(path: Path, lines: list[str], required_columns: Collection[str], aliases: Mapping[str, str]) -> tuple[int, str]:
+def _find_header(
+    path: Path, lines: list[str], required_columns: Collection[str], aliases: Mapping[str, str]
+) -> tuple[int, str]:
     """Return the header's line index and its delimiter."""
     fewest_missing = list(required_columns)
     for index, line in enumerate(lines[: MAX_TITLE_LINE_COUNT + 1]):

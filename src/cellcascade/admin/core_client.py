@@ -13,14 +13,15 @@ from cellcascade.delta.records import DeltaId
 from cellcascade.errors import InputError
 from cellcascade.generation import operator_messages as messages
 from cellcascade.generation.manifest import Manifest
-from cellcascade.generation.model_store import list_model_blobs, load_model
+from cellcascade.generation.model_store import list_model_blobs, load_model, load_spec
 from cellcascade.generation.transfer import PeerSource, download_blob
 from cellcascade.generation.upload import compute_disk_timeout_s, upload_chunk
 from cellcascade.link.http.transport import HttpTransport
 from cellcascade.link.identity.credentials import Credentials
 from cellcascade.link.rpc import Empty, Method, RequestT, ResponseT, RetryLaterError, Transport, UnreachableError
 from cellcascade.model.format.tensors import collect_blobs, compute_spec_ref
-from cellcascade.model.spec import ModelPair
+from cellcascade.model.schema import Schema, decode_schema
+from cellcascade.model.spec import Model, ModelPair
 from cellcascade.storage.blob_store import BlobStore
 from cellcascade.storage.file_disk import FileDisk
 
@@ -130,6 +131,20 @@ class CoreClient:
     async def _find_retained_manifest(self, number: int) -> Manifest | None:
         listed = (await self.call_leader(messages.LIST_GENERATIONS, messages.GenerationQuery(number, 1))).generations
         return next((info.manifest for info in listed if info.manifest.number == number and info.retained), None)
+
+    async def fetch_schema(self) -> Schema | None:
+        """Download the schema of the released generation, if there is one."""
+        release = (await self.get_status()).release
+        if not (release and release.released and (manifest := await self._find_retained_manifest(release.released))):
+            return None
+        spec_ref, source = manifest.hub.spec, PeerSource(self._transport, self._site_ids)
+        with tempfile.TemporaryDirectory(prefix="cellcascade-") as directory:
+            blobs = BlobStore(FileDisk(Path(directory)))
+            await download_blob(blobs, source, spec_ref)
+            if (spec := load_spec(blobs, spec_ref)).schema is None:
+                return Model(spec, {}).resolve_schema(spec.feature_count)
+            await download_blob(blobs, source, spec.schema)
+            return decode_schema(blobs.read_blob(spec.schema))
 
     async def _run_on_leader(self, operation: Callable[[str], Awaitable[ResponseT]]) -> ResponseT:
         loop = asyncio.get_running_loop()

@@ -5,6 +5,12 @@ from collections.abc import Iterator
 
 import msgspec
 
+from cellcascade.admin.hardware import (
+    AVALANCHE_ESCALATION_SHARE,
+    WorkerProfile,
+    count_required_workers,
+    estimate_worker_profile,
+)
 from cellcascade.config.capacity import CapacitySettings
 from cellcascade.config.fleet import Fleet, Hub
 from cellcascade.delta.codec import compute_update_bytes
@@ -14,8 +20,6 @@ from cellcascade.link.budget.tower_budget import ESCALATION_SHARE
 from cellcascade.model.format.rows import compute_encoded_rows_bytes
 from cellcascade.protocol.client import ESCALATED_DEADLINE_NS
 
-AVALANCHE_ESCALATION_SHARE = 0.4
-MAX_WORKER_UTILIZATION = 0.7
 HUB_BASE_CPU_CORES = 0.06
 CPU_CORES_PER_TOWER = 0.002
 """What a hub spends on one tower's polls, probes, reports and deltas."""
@@ -25,8 +29,6 @@ PATCH_APPLICATION_MB_PER_S = 10
 """Rate at which a tower patches, writes and loads its model, paced so that decisions continue."""
 HUB_PROCESS_MB = 100
 """Resident size of a hub's control process, or of one worker, without models."""
-MAX_PRIVATE_WEIGHTS_MB = 70
-"""What ONNX Runtime copies of the hub model, in each worker and for each generation."""
 CORE_BASE_MEMORY_MB = 400
 CORE_MEMORY_MB_PER_HUB = 5
 CORE_MODEL_COPY_COUNT = 8
@@ -62,6 +64,7 @@ class HubPlan(msgspec.Struct, frozen=True):
 
 class FleetPlan(msgspec.Struct, frozen=True):
     capacity: CapacitySettings
+    worker: WorkerProfile
     hubs: list[HubPlan]
     core_memory_mb: float
     core_disk_mb: float
@@ -70,9 +73,11 @@ class FleetPlan(msgspec.Struct, frozen=True):
     """Causes for which the daemons reject the fleet file."""
 
 
-def plan_fleet(fleet: Fleet) -> FleetPlan:
+def plan_fleet(fleet: Fleet, worker: WorkerProfile | None = None) -> FleetPlan:
+    """Without a measured `worker`, the hub model is assumed to be dense."""
     capacity = fleet.capacity or CapacitySettings()
-    hubs = [_plan_hub(fleet, hub, capacity) for hub in fleet.hubs]
+    worker = worker or estimate_worker_profile(capacity)
+    hubs = [_plan_hub(fleet, hub, capacity, worker) for hub in fleet.hubs]
     errors = [
         f"{hub.id}: recovery takes {hub.recovery_s / 60:.1f} minutes; the limit is {MAX_RECOVERY_S // 60}"
         for hub in hubs
@@ -81,7 +86,7 @@ def plan_fleet(fleet: Fleet) -> FleetPlan:
     warnings = [*_list_round_trip_warnings(fleet), *(text for hub in hubs for text in _list_hub_warnings(fleet, hub))]
     models_mb = _compute_storage_mb(capacity, CORE_MODEL_COPY_COUNT)
     memory_mb = CORE_BASE_MEMORY_MB + len(hubs) * CORE_MEMORY_MB_PER_HUB + models_mb
-    return FleetPlan(capacity, hubs, memory_mb, _compute_core_disk_mb(fleet, capacity), warnings, errors)
+    return FleetPlan(capacity, worker, hubs, memory_mb, _compute_core_disk_mb(fleet, capacity), warnings, errors)
 
 
 def _compute_core_disk_mb(fleet: Fleet, capacity: CapacitySettings) -> float:
@@ -94,7 +99,7 @@ def _compute_core_disk_mb(fleet: Fleet, capacity: CapacitySettings) -> float:
     return CORE_BASE_DISK_MB + _compute_storage_mb(capacity, generation_count) + records_mb + batches_mb
 
 
-def _plan_hub(fleet: Fleet, hub: Hub, capacity: CapacitySettings) -> HubPlan:
+def _plan_hub(fleet: Fleet, hub: Hub, capacity: CapacitySettings, worker: WorkerProfile) -> HubPlan:
     links, towers = HubLinks(fleet, hub, capacity), fleet.towers_by_hub_id[hub.id]
     period_s = fleet.release.generation_period_s
     tower_patch_bytes = _compute_patch_bytes(capacity.tower_model_mb)
@@ -117,10 +122,9 @@ def _plan_hub(fleet: Fleet, hub: Hub, capacity: CapacitySettings) -> HubPlan:
     tower_link_ratio, access_link_ratio = compute_link_ratios(fleet.learning.escalation_share, sync_bytes_per_s)
     decisions_per_s = sum(tower.peak_decisions_per_s for tower in towers)
     escalations_per_s = decisions_per_s * fleet.learning.escalation_share
-    avalanche_cores = decisions_per_s * AVALANCHE_ESCALATION_SHARE / capacity.escalations_per_hub_cpu_second
     generation_count = fleet.distribution.resident_generation_limit + 1  # Eviction follows the next generation's load.
     models_mb = _compute_storage_mb(capacity, generation_count)
-    worker_mb = HUB_PROCESS_MB + generation_count * min(capacity.hub_model_mb, MAX_PRIVATE_WEIGHTS_MB)
+    worker_mb = HUB_PROCESS_MB + generation_count * worker.weights_mb * (worker.device == "cpu")
     control_mb = HUB_PROCESS_MB + MERGE_MEMORY_FACTOR * capacity.tower_model_mb + capacity.trainable_hub_mb
     patches_bytes = fleet.distribution.retained_patch_count * tower_patch_bytes + generation_count * hub_patch_bytes
     backlog_bytes = len(towers) * fleet.deltas.max_unfolded_per_tower * delta_bytes
@@ -135,20 +139,20 @@ def _plan_hub(fleet: Fleet, hub: Hub, capacity: CapacitySettings) -> HubPlan:
         avalanche_link_ratio=max(compute_link_ratios(AVALANCHE_ESCALATION_SHARE, 0)),
         rollout_s=links.compute_rollout_s(tower_patch_bytes, hub_patch_bytes) + patching_s,
         recovery_s=links.compute_recovery_s(),
-        cpu_cores=_compute_hub_cores(fleet, hub, capacity, escalations_per_s),
-        required_worker_count=max(1, math.ceil(avalanche_cores / MAX_WORKER_UTILIZATION / (len(hub.machines) - 1))),
+        cpu_cores=_compute_hub_cores(fleet, hub, worker, escalations_per_s),
+        required_worker_count=count_required_workers(fleet, hub, worker.rows_per_s),
         memory_mb=models_mb + control_mb + worker_mb * max(machine.worker_count for machine in hub.machines),
         disk_mb=models_mb + (backlog_bytes + patches_bytes) / 1e6,
     )
 
 
-def _compute_hub_cores(fleet: Fleet, hub: Hub, capacity: CapacitySettings, escalations_per_s: float) -> float:
+def _compute_hub_cores(fleet: Fleet, hub: Hub, worker: WorkerProfile, escalations_per_s: float) -> float:
     """Wake-ups dominate the workers' cost until batches are large. `hub_poll_ms` limits their rate."""
     worker_count = sum(machine.worker_count for machine in hub.machines)
     rows_per_wake_up = 1 + escalations_per_s / worker_count * max(
         fleet.cascade.hub_poll_ms / 1000, WORKER_WAKE_UP_CPU_S
     )
-    row_cpu_s = max(WORKER_WAKE_UP_CPU_S / rows_per_wake_up, 1 / capacity.escalations_per_hub_cpu_second)
+    row_cpu_s = max(WORKER_WAKE_UP_CPU_S / rows_per_wake_up, 1 / worker.rows_per_s)
     tower_count = len(fleet.towers_by_hub_id[hub.id])
     return HUB_BASE_CPU_CORES + tower_count * CPU_CORES_PER_TOWER + escalations_per_s * row_cpu_s
 

@@ -1,10 +1,9 @@
 """Commands that train, publish and export models."""
 
 import shlex
-import sys
 from enum import StrEnum
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
@@ -21,8 +20,11 @@ from cellcascade.errors import InputError
 if TYPE_CHECKING:
     from rich.progress import Progress
 
+    from cellcascade.model.schema import InputSpec
+
 _MAX_WIDTH = 16384
 _MODEL_HELP = "An ONNX or safetensors file. For one ONNX file per decision type, repeat the option as TYPE=FILE."
+_BY_COST = "by measured cost"
 _TRAINABLE_HELP = "The ONNX tensors that keep learning: a name, a module name or a glob. Repeatable."
 _ROWS_HELP = "A CSV file with the columns decision_type, label and then the features."
 
@@ -32,6 +34,7 @@ class FileFormat(StrEnum):
     SAFETENSORS = "safetensors"
 
 
+SchemaOption = Annotated[Path | None, typer.Option(help="A TOML file with names, defaults and action costs.")]
 OutputOption = Annotated[Path, typer.Option("--output", help="Directory for the tower and hub model files.")]
 
 
@@ -96,6 +99,13 @@ def publish_models(
         list[str] | None, typer.Option(metavar="NAME", help=_TRAINABLE_HELP, show_default="a linear adapter")
     ] = None,
     calibration_rows: Annotated[Path | None, typer.Option(help=f"Rows that set the gates. {_ROWS_HELP}")] = None,
+    schema: SchemaOption = None,
+    allow_breaking_schema: Annotated[
+        bool, typer.Option("--allow-breaking-schema", help="Publish even if current clients' requests would fail.")
+    ] = False,
+    tower_precision: Annotated[Literal["float32", "int8"] | None, typer.Option(show_default=_BY_COST)] = None,
+    hub_precision: Annotated[Literal["float32", "int8", "float16"] | None, typer.Option(show_default=_BY_COST)] = None,
+    hub_device: Annotated[Literal["cpu", "gpu"] | None, typer.Option(show_default=_BY_COST)] = None,
     skip_validation: Annotated[
         bool, typer.Option("--skip-validation", help="Do not test the pair on the fleet's recent outcomes.")
     ] = False,
@@ -105,31 +115,29 @@ def publish_models(
     as_json: JsonOption = False,
 ) -> None:
     """Publish a tower model and a hub model as a new generation."""
+    from cellcascade.admin.hardware import describe_hardware, select_pair_hardware
     from cellcascade.config.fleet import load_fleet
-    from cellcascade.model.format.files import read_model
+    from cellcascade.model import publication
+    from cellcascade.model.format.files import read_model_pair
     from cellcascade.model.format.rows_csv import read_rows_csv
-    from cellcascade.model.publication import (
-        PEAK_BATCH_INTERVAL_MS,
-        PEAK_BATCH_ROWS,
-        measure_peak_batch_ms,
-        prepare_model_pair,
-    )
+    from cellcascade.model.format.schema_file import read_schema_file
+    from cellcascade.model.spec import ModelPair
 
-    settings = load_fleet(fleet).learning
+    settings, schema_file = load_fleet(fleet), read_schema_file(schema)
     with _create_progress() as progress:
         task = progress.add_task("Checking the models", total=None)
-        pair = prepare_model_pair(
-            read_model(tower, tower_trainable or ()),
-            read_model(hub, hub_trainable or ()),
-            None if calibration_rows is None else read_rows_csv(calibration_rows),
-            settings,
-        )
-        if (batch_ms := measure_peak_batch_ms(pair.tower)) > PEAK_BATCH_INTERVAL_MS / 2:
-            print(
-                f"warning: the tower model takes {batch_ms:.1f} ms for {PEAK_BATCH_ROWS} rows on this machine, or "
-                f"{batch_ms / PEAK_BATCH_INTERVAL_MS:.0%} of a core at 2,000 decisions/s; quantize or shrink it",
-                file=sys.stderr,
-            )
+        models = read_model_pair(tower, hub, tower_trainable or (), hub_trainable or (), schema_file)
+        pair = publication.prepare_model_pair(*models, settings.learning)
+        if current := call_core(fleet, credentials, lambda client: client.fetch_schema()):
+            pair = publication.inherit_schema(pair, current, schema_file)
+        rows = None if calibration_rows is None else read_rows_csv(calibration_rows, pair.schema)
+        if current and not allow_breaking_schema:
+            pair = publication.ensure_compatible_schema(pair, current, rows)
+        if rows is not None:
+            pair = publication.calibrate_pair(pair, rows, settings.learning)
+        progress.update(task, description="Timing the models")
+        hardware = select_pair_hardware(settings, pair, rows, tower_precision, hub_precision, hub_device)
+        pair = ModelPair(hardware.tower.model, hardware.hub.model, pair.gates)
 
         def show_upload(sent_bytes: int, total_bytes: int) -> None:
             progress.update(task, description="Uploading", completed=sent_bytes, total=total_bytes)
@@ -139,10 +147,16 @@ def publish_models(
         )
     thresholds = {gate.decision_type.label: round(gate.threshold, 4) for gate in pair.gates}
     counts = {"tower": pair.tower.spec.parameter_count, "hub": pair.hub.spec.parameter_count}
+    bit_count = max((gate.row_encoding.bit_count for gate in pair.gates if gate.row_encoding), default=32)
+    result = {"generation": generation, "thresholds": thresholds, "trainable_parameters": counts}
+    serving = describe_hardware(settings, hardware)
     print_result(
         as_json,
-        {"generation": generation, "thresholds": thresholds, "trainable_parameters": counts},
+        result | {"schema": pair.schema, "row_encoding_bits": bit_count, "serving": serving},
         f"Published generation {generation}.\n"
+        f"Inputs: {', '.join(map(_format_input, pair.schema.inputs))}\n"
+        f"Escalated rows: {bit_count} bits per feature on a full link\n"
+        f"Tower model: {serving['tower']}\nHub model: {serving['hub']}\n"
         f"Confidence thresholds: {', '.join(f'{label} {value}' for label, value in thresholds.items())}\n"
         f"Trainable parameters: tower {counts['tower']:,}, hub {counts['hub']:,}",
     )
@@ -172,6 +186,10 @@ def _parse_widths(text: str) -> list[int]:
     if not all(part.isdecimal() and 1 <= int(part) <= _MAX_WIDTH for part in parts):
         raise InputError(f"the widths are {text!r}; expected integers from 1 to {_MAX_WIDTH}, such as 256,256")
     return [int(part) for part in parts]
+
+
+def _format_input(item: "InputSpec") -> str:
+    return f"{item.name} {item}" + (f" with defaults for the last {len(item.defaults)} values" if item.defaults else "")
 
 
 def _create_progress() -> "Progress":

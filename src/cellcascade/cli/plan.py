@@ -3,30 +3,56 @@
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
+import msgspec
 import typer
 
+from cellcascade.cli.models import SchemaOption
 from cellcascade.cli.options import DEFAULT_FLEET_PATH, JsonOption, print_result
 from cellcascade.cli.tables import format_share, format_table
 from cellcascade.config.fleet import load_fleet
+from cellcascade.errors import InputError
 
 if TYPE_CHECKING:
     from cellcascade.admin.plan import HubPlan
 
+_MODEL_HELP = "A model to measure instead of using [capacity], given as for `publish`."
+
 
 def show_plan(
     fleet: Annotated[Path, typer.Argument(envvar="CELLCASCADE_FLEET", help="The fleet file.")] = DEFAULT_FLEET_PATH,
+    tower: Annotated[list[str] | None, typer.Option(metavar="FILE", help=_MODEL_HELP)] = None,
+    hub: Annotated[list[str] | None, typer.Option(metavar="FILE", help=_MODEL_HELP)] = None,
+    schema: SchemaOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Predict link load, rollout and recovery time, and hub resources. Exit 1 if recovery exceeds 30 minutes."""
+    from cellcascade.admin import hardware
     from cellcascade.admin.plan import plan_fleet
+    from cellcascade.generation.transfer_time import describe_capacity
+    from cellcascade.model.format.files import read_model_pair
+    from cellcascade.model.format.schema_file import read_schema_file
+    from cellcascade.model.publication import prepare_model_pair
 
-    plan = plan_fleet(load_fleet(fleet))
+    if bool(tower) != bool(hub):
+        raise InputError("give both --tower and --hub, or neither")
+    settings = load_fleet(fleet)
+    if tower and hub:
+        pair = prepare_model_pair(*read_model_pair(tower, hub, schema_file=read_schema_file(schema)), settings.learning)
+        selected = hardware.select_pair_hardware(settings, pair)
+        settings = msgspec.structs.replace(settings, capacity=describe_capacity(pair.tower.spec, pair.hub.spec))
+        plan = plan_fleet(settings, hardware.create_worker_profile(selected.hub))
+        serving = hardware.describe_hardware(settings, selected)
+        hardware_text = f"Tower model: {serving['tower']}\nHub model: {serving['hub']}"
+    else:
+        plan = plan_fleet(settings)
+        hardware_text = f"Hub model: {plan.worker}. This is an estimate; --tower and --hub measure your models."
     lines = [
         f"For a {plan.capacity.tower_model_mb:g} MB tower model and a {plan.capacity.hub_model_mb:g} MB hub model, "
         "with every tower at its peak rate:\n",
-        format_table([_describe_hub(hub) for hub in plan.hubs]),
+        format_table(list(map(_describe_hub, plan.hubs))),
         "\nWorkers, memory and disk are per machine. A core site needs "
         f"{plan.core_memory_mb / 1000:.1f} GB of memory and {plan.core_disk_mb / 1000:.1f} GB of disk.",
+        hardware_text,
         *(f"warning: {text}" for text in plan.warnings),
         *(f"error: {text}" for text in plan.errors),
     ]

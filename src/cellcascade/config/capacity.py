@@ -4,7 +4,7 @@ from typing import Annotated
 
 import msgspec
 
-from cellcascade.config.section import Positive, Section, Share
+from cellcascade.config.section import NonNegative, Positive, Section, Share
 
 Width = Annotated[int, msgspec.Meta(ge=1, le=65535)]
 
@@ -22,8 +22,8 @@ class CapacitySettings(Section, frozen=True, omit_defaults=False):
     """Features in a request row."""
     class_count: Width = 4
     """Classes of the decision type that has the most."""
-    escalations_per_hub_cpu_second: Positive = 150_000.0
-    """Throughput of one fully loaded worker at 4 rows per request. The default suits a 32-256-256-8 MLP."""
+    escalations_per_hub_cpu_second: NonNegative = 0.0
+    """Throughput of one fully loaded worker. With 0, `plan` estimates it for a dense model of `hub_model_mb`."""
 
     @property
     def trainable_hub_mb(self) -> float:

@@ -108,10 +108,14 @@ def check_recovery_time(fleet: Fleet, capacity: CapacitySettings | None, hubs: I
 
 def check_model_sizes(fleet: Fleet, tower: ModelSpec, hub: ModelSpec) -> None:
     """Raise InputError if the fleet could not recover these models in time."""
-    capacity = CapacitySettings(
-        tower_model_mb=sum(blob.size_bytes for blob in tower.list_blobs()) / 1e6,
-        hub_model_mb=sum(blob.size_bytes for blob in hub.list_blobs()) / 1e6,
+    check_recovery_time(fleet, describe_capacity(tower, hub), fleet.hubs)
+
+
+def describe_capacity(tower: ModelSpec, hub: ModelSpec) -> CapacitySettings:
+    return CapacitySettings(
+        tower_model_mb=tower.size_bytes / 1e6,
+        hub_model_mb=hub.size_bytes / 1e6,
+        hub_trainable_share=4 * hub.parameter_count / hub.size_bytes,
         feature_count=hub.feature_count,
         class_count=max(head.class_count for head in hub.heads),
     )
-    check_recovery_time(fleet, capacity, fleet.hubs)

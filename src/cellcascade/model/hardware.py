@@ -96,7 +96,9 @@ class _Selector:
         weight_names = set(find_quantizable_layers(graph.graph, tensors).values())
         if not weight_names:
             if precision == "int8":
-                raise InputError("int8 applies only to large Gemm and MatMul layers after the first; the model has none")
+                raise InputError(
+                    "int8 applies only to large Gemm and MatMul layers after the first; the model has none"
+                )
             return exact
         quantized = self._measure_model(replace_spec(model, precision="int8"))
         if precision is None and exact.cost.row_s < _MIN_QUANTIZATION_SPEEDUP * quantized.cost.row_s:
@@ -119,7 +121,11 @@ class _Selector:
         return Selection(model, measure_cost(compute_logits, model.spec.feature_count), [])
 
     def _check_accuracy(self, model: Model, description: str, notes: list[str]) -> bool:
-        pair = dataclasses.replace(self._pair, hub=model) if self._for_hub else dataclasses.replace(self._pair, tower=model)
+        pair = (
+            dataclasses.replace(self._pair, hub=model)
+            if self._for_hub
+            else dataclasses.replace(self._pair, tower=model)
+        )
         loss = measure_precision_loss(pair, self._for_hub, self._rows or _draw_synthetic_rows(pair))
         note = f"{description} {loss}, on {'the calibration' if self._rows else 'synthetic'} rows"
         if loss.limit_ratio <= 1:

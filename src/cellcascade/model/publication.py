@@ -1,8 +1,5 @@
 """Turns the model files that an operator publishes into a checked, calibrated pair."""
 
-import dataclasses
-import timeit
-
 import msgspec
 import numpy as np
 
@@ -10,31 +7,26 @@ from cellcascade.config.learning import LearningSettings
 from cellcascade.errors import InputError
 from cellcascade.model.format.files import LoadedModel
 from cellcascade.model.format.rows import check_rows
+from cellcascade.model.format.schema_file import SchemaFile
+from cellcascade.model.format.tensors import attach_schema
+from cellcascade.model.onnx.adapter import fit_adapter_scaling
 from cellcascade.model.onnx.training import check_trainable_tensors
-from cellcascade.model.serving.runtime import load_runtime
-from cellcascade.model.spec import DecisionType, Gate, LabelledRows, Model, ModelPair
+from cellcascade.model.schema import Schema
+from cellcascade.model.schema_change import add_missing_defaults, inherit_declarations, list_breaking_changes
+from cellcascade.model.serving.mlp import INPUT_OFFSET_NAME
+from cellcascade.model.spec import DecisionType, Gate, LabelledRows, ModelPair
 from cellcascade.model.training.calibration import MIN_CALIBRATION_ROWS, calibrate_gates
 from cellcascade.model.training.pair import check_model_pair
 
 MAX_TOWER_GRAPH_BYTES = 2 << 20
 """Parsing a graph holds the GIL for about 5 ms per MiB, at every generation. Trees are part of the graph."""
-PEAK_BATCH_ROWS = 10
-PEAK_BATCH_INTERVAL_MS = 5.0
-"""A tower at 2,000 decisions/s computes PEAK_BATCH_ROWS rows at this interval."""
 
 _DEFAULT_THRESHOLD = 0.05
 
 
-def prepare_model_pair(
-    tower: LoadedModel, hub: LoadedModel, calibration_rows: LabelledRows | None, settings: LearningSettings
-) -> ModelPair:
-    """Return the pair, with gates from `calibration_rows`, else from the files, else with _DEFAULT_THRESHOLD."""
-    gates = tuple(
-        msgspec.structs.replace(
-            _get_gate(tower, head.decision_type), hub_temperature=_get_gate(hub, head.decision_type).hub_temperature
-        )
-        for head in tower.model.spec.heads
-    )
+def prepare_model_pair(tower: LoadedModel, hub: LoadedModel, settings: LearningSettings) -> ModelPair:
+    """Return the checked pair, with the gates of its files, or else with _DEFAULT_THRESHOLD."""
+    gates = tuple(_combine_gates(tower, hub, head.decision_type) for head in tower.model.spec.heads)
     if (graph_bytes := len(tower.model.graph or b"")) > MAX_TOWER_GRAPH_BYTES:
         raise InputError(
             f"the graph of the tower model ({tower.description}) has {graph_bytes:,} bytes without its weight tensors; "
@@ -48,19 +40,49 @@ def prepare_model_pair(
     for model, plugin_name in ((pair.tower, settings.tower_trainer), (pair.hub, settings.hub_trainer)):
         if model.spec.kind == "onnx" and plugin_name is None:
             check_trainable_tensors(model)
-    if calibration_rows is None:
+    return pair
+
+
+def inherit_schema(pair: ModelPair, current: Schema, schema_file: SchemaFile) -> ModelPair:
+    """Keep the declarations of the fleet's `current` schema that neither `pair` nor `schema_file` replaces."""
+    return _replace_schema(pair, schema_file.apply_to(inherit_declarations(pair.schema, current)))
+
+
+def ensure_compatible_schema(pair: ModelPair, current: Schema, rows: LabelledRows | None) -> ModelPair:
+    """Give new features their mean as a default. Raise InputError if a client of `current` would still break."""
+    means = pair.hub.tensors.get(INPUT_OFFSET_NAME) if pair.hub.spec.kind == "mlp" else None
+    if rows is not None:
+        means = rows.features.mean(axis=0, dtype=np.float64).astype(np.float32)
+    if means is not None:
+        pair = _replace_schema(pair, add_missing_defaults(pair.schema, current, means))
+    if changes := list_breaking_changes(pair.schema, current):
+        raise InputError(
+            f"the clients of the released generation would break: {'; '.join(changes)}. New values get their defaults "
+            "from --schema or --calibration-rows. If no client depends on that schema, pass --allow-breaking-schema"
+        )
+    return pair
+
+
+def calibrate_pair(pair: ModelPair, rows: LabelledRows, settings: LearningSettings) -> ModelPair:
+    _check_calibration_rows(rows, pair)
+    tower, hub = (fit_adapter_scaling(model, rows.features) for model in (pair.tower, pair.hub))
+    return ModelPair(tower, hub, calibrate_gates(tower, hub, rows, settings.escalation_share))
+
+
+def _replace_schema(pair: ModelPair, schema: Schema) -> ModelPair:
+    if schema == pair.schema:
         return pair
-    _check_calibration_rows(calibration_rows, pair)
-    return dataclasses.replace(
-        pair, gates=calibrate_gates(pair.tower, pair.hub, calibration_rows, settings.escalation_share)
-    )
+    return ModelPair(attach_schema(pair.tower, schema), attach_schema(pair.hub, schema), pair.gates)
 
 
-def measure_peak_batch_ms(tower: Model) -> float:
-    """Return the time that this machine needs to compute PEAK_BATCH_ROWS rows."""
-    runtime = load_runtime(tower)
-    rows = np.random.default_rng(0).standard_normal((PEAK_BATCH_ROWS, tower.spec.feature_count), np.float32)
-    return 1000 * min(timeit.repeat(lambda: runtime.compute_logits(rows), number=1, repeat=10))
+def _combine_gates(tower: LoadedModel, hub: LoadedModel, decision_type: DecisionType) -> Gate:
+    """A row encoding and a hub weight are valid only for the pair that they were fitted to."""
+    gate, hub_gate = _get_gate(tower, decision_type), _get_gate(hub, decision_type)
+    if gate == hub_gate:
+        return gate
+    if gate.scorer and len(gate.scorer) != 4 * (hub.model.spec.feature_count + 1):
+        gate = msgspec.structs.replace(gate, threshold=_DEFAULT_THRESHOLD, scorer=b"")
+    return Gate(decision_type, gate.threshold, gate.tower_temperature, hub_gate.hub_temperature, scorer=gate.scorer)
 
 
 def _get_gate(loaded: LoadedModel, decision_type: DecisionType) -> Gate:

@@ -76,6 +76,10 @@ class ModelSpec(msgspec.Struct, frozen=True, kw_only=True):
         """The length of the trainable vector."""
         return sum(math.prod(tensor.shape) for tensor in self.tensors if tensor.trainable)
 
+    @property
+    def size_bytes(self) -> int:
+        return sum(blob.size_bytes for blob in self.list_blobs())
+
     def list_blobs(self) -> list[BlobRef]:
         return [tensor.blob for tensor in self.tensors] + [ref for ref in (self.graph, self.schema) if ref]
 

@@ -30,7 +30,12 @@ VALID_RANGES = {
 }
 """A value outside its range is one of the recorder's sentinels, and counts as missing."""
 OPTIONAL_COLUMNS = ("RAWCELLID", "NRxRSRP", "NRxRSRQ")
-REQUIRED_COLUMNS = ("Timestamp", "NetworkMode", "State", *(name for name in VALID_RANGES if name not in OPTIONAL_COLUMNS))
+REQUIRED_COLUMNS = (
+    "Timestamp",
+    "NetworkMode",
+    "State",
+    *(name for name in VALID_RANGES if name not in OPTIONAL_COLUMNS),
+)
 RECORDER_COLUMNS = {"level": "rsrp", "qual": "rsrq", "lterssi": "rssi", "nrxlev1": "nrxrsrp", "nqual1": "nrxrsrq"}
 """The recorder's own names of columns."""
 TIMESTAMP_PATTERN = re.compile(r"(\d{4})[./-](\d\d)[./-](\d\d)[_T ](\d\d)[.:](\d\d)[.:](\d\d)")
@@ -52,7 +57,10 @@ def list_trace_paths(directory: Path) -> list[Path]:
 def read_trace(path: Path) -> Trace:
     """Keep the last row of each second, and repeat it for at most MAX_FILL_S seconds that have no row."""
     rows = read_table(
-        path, REQUIRED_COLUMNS, lambda row: (_parse_timestamp(row["timestamp"]), _parse_measurements(row)), RECORDER_COLUMNS
+        path,
+        REQUIRED_COLUMNS,
+        lambda row: (_parse_timestamp(row["timestamp"]), _parse_measurements(row)),
+        RECORDER_COLUMNS,
     )
     return _resample_rows(dict(rows))
 

@@ -10,13 +10,12 @@ import safetensors
 import safetensors.numpy
 
 from cellcascade.errors import InputError
-from cellcascade.model.format.schema_file import SchemaFile, merge_schemas, read_schema_file
+from cellcascade.model.format.schema_file import SchemaFile, merge_schemas
 from cellcascade.model.format.tensors import attach_schema, build_model
 from cellcascade.model.onnx.exporter import write_onnx_file
 from cellcascade.model.onnx.file import OnnxFile, read_onnx_file
 from cellcascade.model.onnx.importer import import_onnx_model
 from cellcascade.model.schema import InputSpec, Schema
-from cellcascade.model.schema_change import inherit_declarations
 from cellcascade.model.spec import DecisionType, Gate, Model, ModelPair, ModelSpec
 
 _METADATA_KEY = "cellcascade"

@@ -37,7 +37,11 @@ def read_rows_csv(path: Path, schema: Schema | None = None) -> LabelledRows:
             item.pack_values([[_parse_value(name, row[name], item.dtype) for name in names]])[0]
             for item, names in match_columns(tuple(row))
         ]
-        return decision_type, np.concatenate(columns), _parse_label(row["label"], class_names.get(decision_type.label, ()))
+        return (
+            decision_type,
+            np.concatenate(columns),
+            _parse_label(row["label"], class_names.get(decision_type.label, ())),
+        )
 
     decision_types, features, labels = zip(*read_table(path, _REQUIRED_COLUMNS, parse_row), strict=True)
     return LabelledRows(np.array(decision_types, np.uint8), np.array(features), np.array(labels, np.uint8))

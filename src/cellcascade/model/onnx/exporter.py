@@ -6,7 +6,15 @@ import numpy as np
 import onnx
 from onnx import helper, numpy_helper
 
-from cellcascade.model.onnx.graph import FEATURES_NAME, LOGITS_NAME, NodeList, get_opset_version, describe_matrix, make_constant, parse_graph
+from cellcascade.model.onnx.graph import (
+    FEATURES_NAME,
+    LOGITS_NAME,
+    NodeList,
+    describe_matrix,
+    get_opset_version,
+    make_constant,
+    parse_graph,
+)
 from cellcascade.model.onnx.mlp_graph import build_mlp_graph
 from cellcascade.model.schema import COLUMNS_PER_VALUE, LIMB_BITS, InputSpec
 from cellcascade.model.spec import Model

@@ -73,3 +73,11 @@ def test_warnings_name_distant_towers_and_undersized_hubs():
     ).warnings
     assert warnings[0].startswith("tower-0-0: escalations will miss the 60 ms deadline")
     assert "towers will shed" in warnings[1] and "worker_count = 2" in warnings[2]
+
+
+@pytest.mark.parametrize(
+    ("hub_model_mb", "expected_device", "minimum_worker_count"), [(100, "cpu", 10), (2000, "gpu", 1)]
+)
+def test_dense_hub_model_determines_the_hardware(hub_model_mb, expected_device, minimum_worker_count):
+    plan = plan_fleet(build_fleet([150], capacity=CapacitySettings(hub_model_mb=hub_model_mb)))
+    assert plan.worker.device == expected_device and plan.hubs[0].required_worker_count >= minimum_worker_count

@@ -22,7 +22,7 @@ def export_quality(fleet, generation, file_format):
     paths = fleet.run_command("export", str(generation), "--format", file_format, "--output", "exported")
     tower, hub = (read_model([str(fleet.directory / paths[role])]) for role in ("tower", "hub"))
     rows = RadioSimulator().draw_evaluation_rows(5000, seed=10**6)
-    return evaluate_pair(prepare_model_pair(tower, hub, None, LearningSettings()), rows)
+    return evaluate_pair(prepare_model_pair(tower, hub, LearningSettings()), rows)
 
 
 def test_scikit_learn_models_from_another_environment_adapt_to_the_fleet(tmp_path):

@@ -88,3 +88,23 @@ def test_recorded_traces_give_finite_rows_of_both_labels():
     assert np.isfinite(rows.features).all()
     for decision_type in DecisionType:
         assert 0.03 < np.mean(get_labels(rows, decision_type)) < 0.3
+
+
+def test_recorder_logs_give_the_same_rows_as_csv_traces(tmp_path):
+    header = (
+        "Timestamp Speed Node CellID NetworkTech NetworkMode Level Qual SNR CQI LTERSSI DL_bitrate UL_bitrate State"
+    )
+    for name in ("csv", "logs"):
+        (tmp_path / name).mkdir()
+    (tmp_path / "logs" / "day_ping.txt").write_text("Timestamp\tPINGAVG\n")
+    for day in (1, 2):
+        rows = [format_row(second, day, rsrp=-80 - second, cell=1 + second // 9) for second in range(20)]
+        write_trace(tmp_path / "csv" / f"{day}.csv", rows)
+        rows = [
+            f"2024.03.0{day}_10.00.{second:02} 30 {43035 + second // 9} 0 4G LTE {-80 - second} -12 5 9 - 100 5 D"
+            for second in range(20)
+        ]
+        (tmp_path / "logs" / f"{day}.txt").write_text("\n".join([header, *rows]).replace(" ", "\t"))
+    expected, actual = (TraceWorkload(tmp_path / name).draw_training_rows(99, seed=0) for name in ("csv", "logs"))
+    assert 1 in get_labels(actual, DecisionType.HANDOFF)
+    np.testing.assert_equal(vars(actual), vars(expected))

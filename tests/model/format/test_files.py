@@ -89,11 +89,25 @@ def test_pytorch_model_keeps_its_outputs_and_learns(tmp_path, patterns, plugin_n
     [
         ("(float[N,3] x) => (float[N,3] scores) { scores = Relu(x) }", r"outputs are \['scores'\]"),
         ("(float[1,3] x) => (float[1,3] handoff) { handoff = Relu(x) }", r"input 'x' has shape \[1, 3\]"),
-        ("(float[N,9999] x) => (float[N,9999] handoff) { handoff = Relu(x) }", "1 to 3072 features"),
-        ("(int64[N,3] x) => (float[N,3] handoff) { handoff = Cast<to=1>(x) }", "input 'x' has type INT64"),
-        ("(float[N,3] x, float[N,3] y) => (float[N,3] handoff) { handoff = Add(x, y) }", r"\['x', 'y'\]"),
-        ("(float[N,1] x) => (float[N,1] handoff) { handoff = Relu(x) }", r"output 'handoff' has shape \[16, 1\]"),
-        ("(float[N,3] x) => (float[N,3] handoff) { handoff = Softmax<axis=0>(x) }", "depends on the other rows"),
+        (
+            "(float[N,9999] x) => (float[N,9999] handoff) { handoff = Relu(x) }",
+            "9,999 values per row; the limit is 1,024",
+        ),
+        ("(string[N,3] x) => (float[N,3] handoff) { handoff = Cast<to=1>(x) }", "input 'x' has type STRING"),
+        ("(float[N,T,3] x) => (float[N,3] handoff) { handoff = Flatten(x) }", "fixed other axes"),
+        ("(float[N,2,3] x) => (float[N,2,3] handoff) { handoff = Relu(x) }", r"has shape \[None, 2, 3\]"),
+        ("(float[N,3] x) => (float[3,N] handoff) { handoff = Transpose(x) }", "rows as its first axis"),
+        ("(float[N,3] x) => (float[N,3] handoff) { handoff = Sigmoid(x) }", "do not sum to 1"),
+        ("(float[N,3] x) => (float[N,3] handoff) { handoff = RandomNormalLike(x) }", "is random"),
+        (
+            "(float[N,3] x) => (float[N,3] handoff) <int64 a = {0}> { handoff = CumSum(x, a) }",
+            "depends on the other rows",
+        ),
+        (
+            "(float[N,3] x) => (float[N,3] handoff, int64[N,1] y) { handoff = Neg(x) y = ArgMax<axis=1>(x) }",
+            "not the index",
+        ),
+        ("(float[N,3] x) => (float[N,3] handoff) { handoff = LogSoftmax<axis=0>(x) }", "depends on the other rows"),
         ("(float[N,3] x) => (float[N,3] handoff) { handoff = Unknown(x) }", "Unknown"),
     ],
 )

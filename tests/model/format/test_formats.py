@@ -87,7 +87,7 @@ def test_csv_rows_accept_spreadsheet_and_pandas_conventions(tmp_path, content):
         (b"decision_type,label,a\nhandoff,1\n", "line 2: expected 3 fields"),
         (b"decision_type,label,a\nhandover,1,0\n", "'handover'"),
         (b"decision_type,label,a\nhandoff,-1,0\n", "label is '-1'"),
-        (b"decision_type,label,a\nhandoff,1,0\nhandoff,1,nan\n", "line 3: a feature is NaN"),
+        (b"decision_type,label,a\nhandoff,1,0\nhandoff,1,nan\n", "line 3: column 'a' is 'nan'"),
     ],
 )
 def test_invalid_csv_is_refused_with_its_line(tmp_path, content, message):

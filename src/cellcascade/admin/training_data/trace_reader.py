@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cellcascade.csv_table import read_table
+from cellcascade.errors import InputError
 
 MAX_FILL_S = 2
 MAX_GAP_S = 60

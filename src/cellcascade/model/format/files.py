@@ -140,8 +140,8 @@ def _list_trainable_names(metadata: _Metadata | None) -> list[str]:
     if metadata is None:
         return []
     names = [tensor.name for tensor in metadata.spec.tensors if tensor.trainable]
-    if metadata.spec.kind == "mlp":  # As an ONNX graph, it trains only its last layer without a plug-in.
-        names = [name for name in names if name.startswith("layer")][-2:]
+    if metadata.spec.kind == "mlp":  # A lookup table does not learn in an ONNX graph.
+        names = [name for name in names if name.startswith("layer")]
     return names
 
 

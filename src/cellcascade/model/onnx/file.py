@@ -220,7 +220,7 @@ def _select_kind(
         )
     if kind == "probabilities" and not is_distribution:
         raise InputError(
-            f"output {name!r} holds probabilities that are negative or do not sum to 1, as those of a multi-label "
-            "model; export the logits or their softmax"
+            f"output {name!r} holds probabilities that are negative or do not sum to 1 in each row; "
+            "export the logits, or their softmax over the classes"
         )
     return kind

@@ -25,6 +25,7 @@ from cellcascade.model.onnx.graph import (
     select_outputs,
 )
 from cellcascade.model.onnx.session import OnnxRuntimeError
+from cellcascade.model.onnx.training import list_dense_tensors
 from cellcascade.model.onnx.verification import verify_answers
 from cellcascade.model.schema import COLUMNS_PER_VALUE, LIMB_BITS, InputSpec, Schema, find_source_input
 from cellcascade.model.serving.runtime import load_runtime
@@ -41,7 +42,7 @@ def import_onnx_model(
     """Combine `files`, which read inputs of `schema` and answer different decision types, and verify the result.
 
     A pattern is a tensor name, a glob or a module name (`head` for `head.weight` and `head.bias`). Without patterns,
-    the model gets a trainable adapter.
+    a tower model trains its dense layers; a hub model, or a model without such layers, gets a trainable adapter.
     """
     stops = [_find_columns(schema, file, item).stop for file in files for item in file.inputs]
     feature_count = schema.column_count if for_hub else max(stops)
@@ -59,6 +60,8 @@ def import_onnx_model(
     needed_names = select_outputs(graph, [describe_matrix(LOGITS_NAME, logit_count)])
     tensors = {name: array for name, array in tensors.items() if name in needed_names}
     trainable_names = _match_tensors(tensors, trainable_patterns)
+    if not trainable_names and not for_hub:
+        trainable_names = list_dense_tensors(graph, tensors)
     if not trainable_names:
         trainable_names = append_adapter(graph, tensors, schema.is_integer_column[:feature_count], logit_count)
     ir_version = max(onnx.IR_VERSION_2020_5_8, *(file.proto.ir_version for file in files))

@@ -33,9 +33,9 @@ class OutputAnalyzer:
     def infer_kind(self, name: str) -> OutputKind | None:
         """Return None if the operators do not determine the kind of the value `name`."""
         kinds = self._get_source_kinds(name)
-        if not kinds or None in kinds:
+        if None in kinds:
             return None
-        return "logits" if "logits" in kinds else "probabilities"
+        return "probabilities" if kinds == {"probabilities"} else "logits"
 
     def find_classifier(self, name: str) -> onnx.NodeProto | None:
         """Return the classifier node whose scores the value `name` holds unchanged."""

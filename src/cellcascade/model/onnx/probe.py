@@ -26,8 +26,8 @@ class Probe:
 
     def get_class_indices(self, label_name: str, class_names: Sequence[str]) -> NDArray[np.int64]:
         labels = self.outputs[label_name]
-        if labels[0].size != 1:
-            raise InputError(f"output {label_name!r} has {labels[0].size} labels for each row; expected one")
+        if labels.size != len(labels):
+            raise InputError(f"output {label_name!r} has several labels for each row; expected one")
         indices = [class_names.index(label) for label in labels.ravel()] if labels.dtype == object else labels.ravel()
         return np.array(indices, np.int64)
 

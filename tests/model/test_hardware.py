@@ -1,0 +1,65 @@
+import pytest
+
+from cellcascade.config.learning import LearningSettings
+from cellcascade.errors import InputError
+from cellcascade.model import hardware
+from cellcascade.model.format.files import read_model_pair, write_model_pair
+from cellcascade.model.format.tensors import replace_tensors
+from cellcascade.model.hardware import Requirement, select_hardware
+from cellcascade.model.publication import prepare_model_pair
+from cellcascade.model.serving.cost import ModelCost
+from cellcascade.model.serving.mlp import create_mlp
+from cellcascade.model.spec import ModelPair
+from tests.model.synthetic import HEADS
+
+FAST, SLOW, TOO_SLOW = ModelCost(1e-4, 1e-5), ModelCost(1e-3, 1e-3), ModelCost(0.1, 1e-2)
+
+
+def import_pair(directory, outlier_scale=1.0):
+    """With a large `outlier_scale`, one activation dominates each row's int8 scale. The outputs do not change."""
+    model = create_mlp((8, 256, 256), HEADS, seed=0)
+    first, second = model.tensors["layer0.weight"].copy(), model.tensors["layer1.weight"].copy()
+    first[:, 0] *= outlier_scale
+    second[0] /= outlier_scale
+    model = replace_tensors(model, {"layer0.weight": first, "layer1.weight": second})
+    sources = ([str(path)] for path in write_model_pair(ModelPair(model, model, ()), directory, "onnx"))
+    return prepare_model_pair(*read_model_pair(*sources), LearningSettings())
+
+
+def set_costs(monkeypatch, *costs):
+    remaining_costs = iter(costs)
+    monkeypatch.setattr(hardware, "measure_cost", lambda *_: next(remaining_costs))
+
+
+@pytest.mark.parametrize(
+    ("for_hub", "costs", "expected"),
+    [
+        (False, [FAST], ("cpu", "float32")),
+        (False, [SLOW, FAST], ("cpu", "int8")),
+        (True, [SLOW, SLOW], ("cpu", "float32")),
+        (True, [TOO_SLOW, SLOW], ("cpu", "int8")),
+        (True, [TOO_SLOW, TOO_SLOW], ("gpu", "float16")),
+    ],
+)
+def test_selection_follows_the_cost_and_keeps_the_weights_trainable(tmp_path, monkeypatch, for_hub, costs, expected):
+    if "gpu" in expected:
+        pytest.importorskip("torch")
+    pair = import_pair(tmp_path)
+    set_costs(monkeypatch, *costs)
+    model, _, notes = select_hardware(pair, for_hub, Requirement(4000), None)
+    assert (model.spec.device, model.spec.precision) == expected
+    assert model.spec.tensors == pair.tower.spec.tensors and all(tensor.trainable for tensor in model.spec.tensors)
+    assert any("of the actions" in note for note in notes) == (expected[1] != "float32")
+
+
+def test_inaccurate_quantization_is_not_used(tmp_path, monkeypatch):
+    pair = import_pair(tmp_path, outlier_scale=1000)
+    set_costs(monkeypatch, SLOW, FAST, SLOW, FAST, TOO_SLOW, FAST)
+    model, _, notes = select_hardware(pair, False, Requirement(4000), None)
+    assert model.spec.precision == "float32" and notes[-1].startswith("not used: int8")
+    for requirement, message in [
+        (Requirement(4000, "int8"), "the limits are"),
+        (Requirement(4000), "110.0 ms for one row"),
+    ]:
+        with pytest.raises(InputError, match=message):
+            select_hardware(pair, False, requirement, None)

@@ -118,6 +118,7 @@ OPERATORS: dict[str, Callable[..., Any]] = {
     **{name: getattr(torch, name.lower()) for name in _SAME_NAMES.split()},
     **{name: _create_reduction(function) for name, function in _REDUCTIONS.items()},
     "And": torch.logical_and,
+    "Asinh": torch.asinh,
     "BatchNormalization": lambda x, scale, bias, mean, variance, *, epsilon=1e-5, momentum=0.9, training_mode=0: (
         functional.batch_norm(x, mean, variance, scale, bias, eps=epsilon)
     ),

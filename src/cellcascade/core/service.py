@@ -12,6 +12,7 @@ from cellcascade.core.release.importer import Importer
 from cellcascade.core.release.operator_service import OperatorService
 from cellcascade.core.release.releaser import Releaser
 from cellcascade.core.release.server import ReleaseServer
+from cellcascade.core.release.validation_set import ValidationSetService
 from cellcascade.core.release.watch import add_watch_handler
 from cellcascade.core.store.interface import Store
 from cellcascade.core.store.leadership import Leadership
@@ -37,6 +38,7 @@ class CoreService:
         releaser = Releaser(context, replica, leadership, self.fleet_status)
         importer = Importer(context, site_router, replica, leadership, releaser)
         self.get_status = OperatorService(context, site_router, replica, leadership, intake, releaser).get_status
+        ValidationSetService(context, site_router, replica, leadership)
         add_watch_handler(site_router, replica)
         if not is_witness:
             self._runners += [

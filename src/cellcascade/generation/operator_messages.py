@@ -30,6 +30,7 @@ class CoreStatus(msgspec.Struct, frozen=True):
     history: list[ReleaseRecord] = []
     """Newest first."""
     trial: TrialProgress | None = None
+    validation_rows: BlobRef | None = None
 
 
 class GenerationQuery(msgspec.Struct, frozen=True):
@@ -88,6 +89,12 @@ class PinRequest(msgspec.Struct, frozen=True):
     pinned: bool
 
 
+class ValidationRowsRequest(msgspec.Struct, frozen=True):
+    request_id: RequestId
+    rows: BlobRef | None
+    """The encoded labelled rows; None removes the validation set."""
+
+
 class DeltaReport(msgspec.Struct, frozen=True):
     state: Literal["folded", "lost", "queued", "saved", "refused", "unknown"]
     """`saved`: a hub has offered it. `queued`: it is in the sum for the next generation.
@@ -109,4 +116,5 @@ PUBLISH = Method("operator.publish.v1", PublishRequest, PublishProgress, _OPERAT
 ROLL_BACK = Method("operator.rollback.v1", RollbackRequest, RollbackResult, _OPERATOR)
 SET_PAUSED = Method("operator.pause.v1", PauseRequest, Empty, _OPERATOR)
 SET_PINNED = Method("operator.pin.v1", PinRequest, Empty, _OPERATOR)
+SET_VALIDATION_ROWS = Method("operator.validation.v1", ValidationRowsRequest, PublishProgress, _OPERATOR)
 LOOK_UP_DELTA = Method("operator.delta.v2", DeltaId, DeltaReport, _OPERATOR)

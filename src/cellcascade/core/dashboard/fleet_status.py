@@ -7,6 +7,7 @@ from collections.abc import Sequence
 import msgspec
 
 from cellcascade.link.rpc import Empty, Peer, Router
+from cellcascade.model.training.scores import Scores
 from cellcascade.node.context import NodeContext
 from cellcascade.telemetry.messages import (
     COUNTER_NAMES,
@@ -72,6 +73,8 @@ class NodeReports(msgspec.Struct, frozen=True, gc=False):
 
 class FleetStatus:
     def __init__(self, context: NodeContext, router: Router) -> None:
+        self.hub_scores: dict[str, Scores] = {}
+        """By tower ID, the hub model's scores on the samples of the last round that this site folded."""
         self._context = context
         self._reports: dict[str, NodeReports] = {}
         """Includes disconnected nodes, so that the fallbacks of an outage are counted when it ends."""

@@ -18,6 +18,7 @@ from cellcascade.delta.merge import BatchSum
 from cellcascade.delta.records import MAX_STALENESS, Receipt
 from cellcascade.generation.manifest import Manifest
 from cellcascade.link.rpc import RetryLaterError
+from cellcascade.model.training.scores import merge_scores
 from cellcascade.node.context import NodeContext
 
 
@@ -112,6 +113,11 @@ class RoundCommitter:
         released, lineage = base.released, parent.lineage
         is_served = lineage == released.lineage
         samples = await self._replica.read_samples(base)
+        trusted_rows = rejection = None
+        try:
+            trusted_rows = await self._replica.read_validation_rows(base) if is_served else None
+        except InputError as error:
+            rejection = str(error)
         candidate = await asyncio.to_thread(
             build_candidate,
             await self._replica.blobs.load_pair(parent),
@@ -119,13 +125,17 @@ class RoundCommitter:
             samples if is_served else None,
             self._context.fleet.learning,
             base.head.number,
+            trusted_rows,
         )
+        rejection = rejection or candidate.rejection
         if candidate.hub_error is not None:
             self._context.log.emit_event("hub_training_failed", "warning", error=candidate.hub_error)
         start_trial = self._releaser.plan_trial(lineage, has_new_hub_model=False)
 
         def release_generation(state: CoreState) -> CoreState:
             number = state.release.head
+            if rejection:
+                return state.update_record(number, verdict="rejected", reason=rejection)
             if is_served:
                 return start_trial(state)
             reason = f"the towers serve lineage {released.lineage}"
@@ -145,7 +155,13 @@ class RoundCommitter:
         )
         if is_served:
             base = self._releaser.close_record(base)
-        await self._replica.commit_generation(self._retire_lineages(base), successor)
+            self._status.hub_scores = candidate.hub_scores
+            scored = released if released.content_hash == parent.content_hash else parent
+            hub_scores = merge_scores(candidate.hub_scores.values())
+            base = base.replace_state(base.state.update_record(scored.number, hub_scores=hub_scores))
+        manifest = await self._replica.commit_generation(self._retire_lineages(base), successor)
+        if rejection:
+            self._context.log.emit_event("round_rejected", "warning", generation=manifest.number, reason=rejection)
 
     def _retire_lineages(self, base: Snapshot) -> Snapshot:
         """Stop retaining the head of each lineage of which no hub can hold a delta any more."""

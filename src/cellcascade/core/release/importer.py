@@ -5,7 +5,7 @@ import contextlib
 from dataclasses import dataclass, field
 from functools import partial
 
-from cellcascade.core.folding.candidate import validate_import
+from cellcascade.core.folding.validation import validate_import
 from cellcascade.core.release.releaser import Releaser
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import ConflictError, Replica, Successor, Transition
@@ -122,9 +122,12 @@ class Importer:
 
     async def _commit_pair(self, base: Snapshot, pair: ModelPair, request: PublishRequest, operator_id: str) -> None:
         blobs = self._replica.blobs
-        if base.released is not None and base.state.samples is not None and not request.skip_validation:
-            current, samples = await blobs.load_pair(base.released), await blobs.read_blob(base.state.samples)
-            await asyncio.to_thread(validate_import, pair, current, samples, self._context.fleet.learning)
+        samples = await self._replica.read_samples(base)
+        if base.released is not None and not request.skip_validation:
+            if samples is None and base.state.samples is not None and blobs.has_peers:
+                samples = await blobs.read_blob(base.state.samples)
+            current, trusted_rows = await blobs.load_pair(base.released), await self._replica.read_validation_rows(base)
+            await asyncio.to_thread(validate_import, pair, current, samples, self._context.fleet.learning, trusted_rows)
         lineage = _select_lineage(base, pair)
         if base.released is None or request.skip_canary:
             transition: Transition = partial(CoreState.release_head, lineage=lineage, is_trial_enforced=False)
@@ -136,7 +139,7 @@ class Importer:
             cause=f"publish{options} by {operator_id}",
             lineage=lineage,
             pair=pair,
-            samples=await self._replica.read_samples(base),
+            samples=samples,
             release_generation=transition,
             request_id=request.request_id,
         )

@@ -63,6 +63,7 @@ class OperatorService:
             self._leadership.suspension,
             list(reversed(state.history)),
             self._releaser.get_progress(),
+            state.validation_rows,
         )
 
     async def _read_as_leader(self) -> Snapshot:

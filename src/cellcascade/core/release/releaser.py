@@ -178,9 +178,10 @@ class Releaser:
         state = self.add_current_scores(base.state).update_record(generation, verdict=verdict, reason=reason)
         if verdict == "withheld":  # The next round builds on it, so its updates reach the towers after the next trial.
             state = state.set_lineage_head(evaluator.manifest.lineage, generation)
-        cause = f"generation {generation} was {verdict}"
+        base, cause = base.replace_state(state), f"generation {generation} was {verdict}"
+        distrust_samples = verdict == "rejected" and evaluator.manifest.kind == "learned"
         with self._leadership.resign_on_disk_error():
-            await commit_rollback(self._replica, base.replace_state(state), baseline, cause)
+            await commit_rollback(self._replica, base, baseline, cause, distrust_samples=distrust_samples)
         self._log_verdict(evaluator, verdict, reason)
 
     def _record_verdict(self, state: CoreState, evaluator: TrialEvaluator) -> CoreState:

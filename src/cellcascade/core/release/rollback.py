@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from cellcascade.core.folding.recent_rows import roll_back_samples
 from cellcascade.core.store.replica import Replica, Successor
 from cellcascade.core.store.state import CoreState, Snapshot
 from cellcascade.delta.records import Receipt
@@ -30,8 +31,12 @@ async def commit_rollback(
     *,
     request_id: str | None = None,
     receipt: Receipt | None = None,
+    distrust_samples: bool = False,
 ) -> Manifest:
-    """Release the content of `target` to all towers, as the next generation. An operator's call has a `request_id`."""
+    """Release the content of `target` to all towers, as the next generation.
+
+    An operator's call has a `request_id`. That, or `distrust_samples`, also discards the samples since `target`.
+    """
     if isinstance(target, int):
         target = StoredGeneration(base.manifests[target], await replica.blobs.load_pair(base.manifests[target]))
     restores, trial = target.manifest.number, base.state.get_trial()
@@ -39,7 +44,9 @@ async def commit_rollback(
     if request_id is not None and lineage_head is None:
         # The deltas that hubs still hold may share the cause of the rollback. They stay with the abandoned weights.
         lineage = base.state.next_generation
-    record = base.state.get_record(restores)
+    record, samples = base.state.get_record(restores), await replica.read_samples(base)
+    if request_id is not None or distrust_samples:
+        samples = await asyncio.to_thread(roll_back_samples, samples, restores, base.state.next_generation)
 
     def release_generation(state: CoreState) -> CoreState:
         continues_trial = trial is not None and trial.generation == restores and trial.is_enforced
@@ -57,7 +64,7 @@ async def commit_rollback(
         cause=cause,
         lineage=lineage,
         pair=target.pair,
-        samples=await replica.read_samples(base),
+        samples=samples,
         release_generation=release_generation,
         receipt=receipt or Receipt(),
         restores=restores,

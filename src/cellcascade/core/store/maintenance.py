@@ -119,4 +119,5 @@ class Maintenance:
 
 def _list_state_blobs(snapshot: Snapshot) -> list[BlobRef]:
     ledger = snapshot.head.ledger if snapshot.head else None
-    return [ref for ref in (snapshot.state.manifests, ledger, snapshot.state.samples) if ref is not None]
+    state = snapshot.state
+    return [ref for ref in (state.manifests, ledger, state.samples, state.validation_rows) if ref is not None]

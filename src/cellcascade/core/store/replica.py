@@ -115,6 +115,15 @@ class Replica:
         except MissingBlobError:
             return None
 
+    async def read_validation_rows(self, base: Snapshot) -> bytes | None:
+        """Return the trusted validation rows, if any are set. Raise InputError if their only copy is damaged."""
+        try:
+            return await self.blobs.read_blob(base.state.validation_rows) if base.state.validation_rows else None
+        except CallError as error:
+            if self.blobs.has_peers:
+                raise
+            raise InputError("the trusted validation set is damaged; repeat `cellcascade validation set`") from error
+
     async def commit_state(self, base: Snapshot, state: CoreState) -> None:
         """Replace `base` with `state`, whose blobs are already replicated, or raise ConflictError."""
         record = await self._store.swap_record("state", base.record, msgspec.msgpack.encode(state))

@@ -14,6 +14,8 @@ from cellcascade.protocol.client import ErrorCode, FallbackReason
 LINK_COUNTERS = ("link_bytes_total:up", "link_bytes_total:down")
 FALLBACK_REASONS = tuple(reason.name.lower() for reason in FallbackReason if reason)
 CLIENT_ERRORS = tuple(code.name.lower() for code in ErrorCode if code)
+ERROR_COUNTERS = tuple(f"client_errors_total:{code}" for code in CLIENT_ERRORS)
+REQUEST_COUNTERS = ("decisions_total", *ERROR_COUNTERS)
 COUNTER_NAMES = (
     *LINK_COUNTERS,
     "decisions_total",
@@ -21,11 +23,10 @@ COUNTER_NAMES = (
     "escalated_total",
     "training_failures_total",
     *(f"fallbacks_total:{reason}" for reason in FALLBACK_REASONS),
-    *(f"client_errors_total:{code}" for code in CLIENT_ERRORS),
+    *ERROR_COUNTERS,
 )
 """Keys of `NodeContext.metrics`, in wire order. A change other than an append needs new method versions."""
 _COUNTER_INDICES = {name: index for index, name in enumerate(COUNTER_NAMES)}
-REQUEST_COUNTERS = ("decisions_total", *(f"client_errors_total:{code}" for code in CLIENT_ERRORS))
 
 MAX_CONDITION_COUNT = 8
 MAX_NAME_LENGTH = 48

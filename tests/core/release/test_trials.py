@@ -273,3 +273,22 @@ async def test_import_of_an_idle_fleet_is_checked_when_requests_begin(core):
 
     assert (await wait_for_verdict(core, 4)).verdict == "rejected"
     assert core.get_snapshot().released.restores == 1
+
+
+@run_on_core()
+async def test_second_bad_import_is_compared_with_the_generation_before_the_first(core):
+    fleet = await start_fleet(core)
+    fleet.get_behavior = lambda tower_id, content: Behavior(error="wrong_feature_count", error_share=content > 1)
+    for seed in (1, 2):
+        await core.client.publish_models(build_pair(seed, feature_count=3), skip_validation=True)
+
+    assert [(await wait_for_verdict(core, number)).verdict for number in (2, 3)] == ["unverified", "rejected"]
+    assert core.get_snapshot().released.restores == 1
+
+
+@run_on_core()
+async def test_forced_import_that_is_too_slow_is_reported_and_stays_released(core):
+    await start_fleet(core, new_load=LoadReport(None, 225, 0))
+    await core.client.publish_models(build_pair(1), skip_canary=True)
+
+    assert (await wait_for_verdict(core)).verdict == "unhealthy" and core.get_snapshot().released.number == 2

@@ -16,6 +16,7 @@ from cellcascade.core.store.replica import ConflictError, Replica, Successor
 from cellcascade.core.store.state import CoreState, Snapshot
 from cellcascade.delta.merge import BatchSum
 from cellcascade.delta.records import MAX_STALENESS, Receipt
+from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest
 from cellcascade.link.rpc import RetryLaterError
 from cellcascade.model.training.scores import merge_scores

@@ -130,7 +130,7 @@ class Importer:
             await asyncio.to_thread(validate_import, pair, current, samples, self._context.fleet.learning, trusted_rows)
         lineage = _select_lineage(base, pair)
         if base.released is None or request.skip_canary:
-            transition: Transition = partial(CoreState.release_head, lineage=lineage, is_trial_enforced=False)
+            transition: Transition = partial(CoreState.release_head, lineage=lineage)
         else:
             transition = self._releaser.plan_trial(lineage, compute_spec_ref(pair.hub.spec) != base.released.hub.spec)
         options = " --skip-validation" * request.skip_validation + " --skip-canary" * request.skip_canary

@@ -4,6 +4,8 @@ import asyncio
 import math
 import time
 
+from msgspec.structs import replace
+
 from cellcascade.core.dashboard.fleet_status import FleetStatus
 from cellcascade.core.polling import repeat_step
 from cellcascade.core.release import selection
@@ -111,7 +113,10 @@ class Releaser:
         trial, fleet, now_s = base.state.get_trial(), self._context.fleet, asyncio.get_running_loop().time()
         if trial is None:
             return None
-        if self._evaluator is None or self._evaluator.trial != trial:
+        if self._evaluator is None or (self._evaluator.trial, self._evaluator.tower_count) != (
+            trial,
+            len(fleet.towers),
+        ):
             self._evaluator, self._passed_since_s = TrialEvaluator(trial, base, fleet, now_s), math.inf
         reports = self._status.get_connected_nodes()
         evidence = self._evidence = self._evaluator.evaluate_reports(fleet, base.state.release, reports, now_s)
@@ -187,6 +192,11 @@ class Releaser:
     def _record_verdict(self, state: CoreState, evaluator: TrialEvaluator) -> CoreState:
         manifest, reason = evaluator.manifest, self._evidence.description
         verdict = {"passed": "healthy", "failed": "unhealthy"}.get(self._evidence.result, "unverified")
+        has_unverified_import = (
+            manifest.kind != "learned" or manifest.lineage != (evaluator.baseline or manifest).lineage
+        )
+        if verdict == "healthy" or not has_unverified_import:
+            state = replace(state, trial_baseline=None)
         if verdict == "healthy" and state.get_verdict(manifest.lineage) == "unhealthy":
             verdict, reason = "unverified", f"it descends from the unhealthy generation {manifest.lineage}"
         return state.update_record(manifest.number, verdict=verdict, reason=reason)

@@ -39,7 +39,7 @@ async def commit_rollback(
     """
     if isinstance(target, int):
         target = StoredGeneration(base.manifests[target], await replica.blobs.load_pair(base.manifests[target]))
-    restores, trial = target.manifest.number, base.state.get_trial()
+    restores = target.manifest.number
     lineage, lineage_head = target.manifest.lineage, _find_continuing_head(base, target.manifest)
     if request_id is not None and lineage_head is None:
         # The deltas that hubs still hold may share the cause of the rollback. They stay with the abandoned weights.
@@ -49,8 +49,9 @@ async def commit_rollback(
         samples = await asyncio.to_thread(roll_back_samples, samples, restores, base.state.next_generation)
 
     def release_generation(state: CoreState) -> CoreState:
-        continues_trial = trial is not None and trial.generation == restores and trial.is_enforced
-        state = state.release_head(lineage, continues_trial)
+        state = state.release_head(lineage)
+        if restores == base.state.release.released:  # The towers keep their content, so its trial continues.
+            state = msgspec.structs.replace(state, trial_baseline=base.state.trial_baseline)
         if lineage_head is not None and base.state.get_verdict(lineage_head) == "withheld":
             state = state.set_lineage_head(lineage, lineage_head)
         if record and record.verdict in ("healthy", "unhealthy"):

@@ -30,7 +30,7 @@ def start_canary_stage(state: CoreState, fleet: Fleet, serving_ids: Collection[s
     attempts = []
     for attempt in range(MAX_CANARY_SALT_COUNT):
         salt = attempt << 32  # So that no other generation has the same seed.
-        ranks = _rank_towers(fleet, generation + salt)[:canary_count]
+        ranks = rank_towers(fleet, generation + salt)[:canary_count]
         serving_count = sum(tower_id in serving_ids for _, tower_id in ranks)
         attempts.append((serving_count, salt, ranks[-1][0] + 1))
         if 2 * serving_count >= min(canary_count, len(serving_ids)):
@@ -43,12 +43,12 @@ def start_canary_stage(state: CoreState, fleet: Fleet, serving_ids: Collection[s
 
 def find_wider_rank_limit(release: Release, fleet: Fleet, serving_ids: Collection[str]) -> int | None:
     """Return the `canary_rank_limit` that adds one tower of `serving_ids`, or None if the set may not grow."""
-    ranks = _rank_towers(fleet, release.head + release.canary_salt)
+    ranks = rank_towers(fleet, release.head + release.canary_salt)
     others = [(rank, tower_id) for rank, tower_id in ranks if rank >= release.canary_rank_limit]
     if len(ranks) - len(others) >= count_canaries(fleet) + MAX_EXTRA_CANARY_COUNT:
         return None
     return next((rank + 1 for rank, tower_id in others if tower_id in serving_ids), None)
 
 
-def _rank_towers(fleet: Fleet, seed: int) -> list[tuple[int, str]]:
+def rank_towers(fleet: Fleet, seed: int) -> list[tuple[int, str]]:
     return sorted((compute_canary_rank(tower_id, seed), tower_id) for tower_id in fleet.towers_by_id)

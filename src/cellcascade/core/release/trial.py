@@ -12,9 +12,10 @@ from cellcascade.config.fleet import Fleet
 from cellcascade.core.dashboard.fleet_status import NodeReports
 from cellcascade.core.release import checks
 from cellcascade.core.release.checks import MIN_SAMPLE_SIZE, ControlGroup, TowerCheck
+from cellcascade.core.release.selection import rank_towers
 from cellcascade.core.store.state import Snapshot, Trial
-from cellcascade.generation.manifest import Release, compute_canary_rank
-from cellcascade.telemetry.messages import REQUEST_COUNTERS
+from cellcascade.generation.manifest import Release
+from cellcascade.telemetry.messages import ERROR_COUNTERS, REQUEST_COUNTERS
 
 MAX_GROUP_SIZE = 200
 """A larger group of trial or control towers is sampled, which bounds the time of one evaluation."""
@@ -22,6 +23,8 @@ MIN_CONTROL_COUNT = 3
 MAX_ERROR_INCREASE = 0.01
 MAX_ERROR_TOWER_SHARE = 0.2
 """Below a majority, because only some towers may receive the requests that a generation cannot serve."""
+MAX_OUTAGE_INCREASE = 0.8
+"""Errors of any kind reject an import if nearly all requests start to fail with it."""
 MAX_MISS_INCREASE = 0.05
 MAX_LATE_INCREASE = 0.2
 MAX_RELATIVE_LOSS_INCREASE = 0.2
@@ -50,9 +53,9 @@ class TrialEvaluator:
         self.trial = trial
         self.manifest = snapshot.manifests[trial.generation]
         self.started_s = now_s
-        self._baseline = snapshot.manifests.get(trial.baseline or 0)
-        seed = trial.generation + snapshot.state.release.canary_salt
-        self._ranks = sorted((compute_canary_rank(tower_id, seed), tower_id) for tower_id in fleet.towers_by_id)
+        self.tower_count = len(fleet.towers)
+        self.baseline = snapshot.manifests.get(trial.baseline or 0)
+        self._ranks = rank_towers(fleet, trial.generation + snapshot.state.release.canary_salt)
         self._control_starts: dict[str, NodeReports] = {}
         """The control towers' reports from when most of the trial's towers activated the generation."""
         self._excused_ids: set[str] = set()
@@ -107,10 +110,8 @@ class TrialEvaluator:
             if (load := machine.newest.loads.get(self.trial.generation)) is None:
                 continue
             problem = load.error and f"the hub model does not load: {load.error}"
-            if not problem and self.trial.stage == "hubs" and self._is_slower(machine) is not False:
-                towers = (reports.get(tower.id) for tower in fleet.towers_by_hub_id[fleet.get_hub(machine_id).id])
-                decisions_per_s = sum(tower.compute_rate(("decisions_total",)) for tower in towers if tower)
-                problem = checks.find_speed_problem(load, decisions_per_s * fleet.learning.escalation_share)
+            if not problem and self._is_slower(machine) is not False:
+                problem = checks.find_speed_problem(load, self._estimate_escalation_rate(fleet, machine_id, reports))
             if problem:
                 problems.append(f"{problem} ({machine_id})")
             else:
@@ -127,9 +128,17 @@ class TrialEvaluator:
             is_transferring=any(map(_is_transferring, machines.values())),
         )
 
+    def _estimate_escalation_rate(self, fleet: Fleet, machine_id: str, reports: Reports) -> float:
+        """Return the hub's rate without an avalanche. After the first stage, the towers' answers show the capacity."""
+        if self.trial.stage != "hubs":
+            return 0.0
+        towers = (reports.get(tower.id) for tower in fleet.towers_by_hub_id[fleet.get_hub(machine_id).id])
+        decisions_per_s = sum(tower.compute_rate(("decisions_total",)) for tower in towers if tower)
+        return decisions_per_s * fleet.learning.escalation_share
+
     def _is_slower(self, machine: NodeReports) -> bool | None:
         """Return None if the machine has not measured both generations."""
-        if self.manifest.kind == "learned" or (self._baseline and self._baseline.hub.spec == self.manifest.hub.spec):
+        if self.manifest.kind == "learned" or (self.baseline and self.baseline.hub.spec == self.manifest.hub.spec):
             return False
         load, baseline = (machine.newest.loads.get(key) for key in (self.trial.generation, self.trial.baseline or 0))
         return checks.is_slower(load, baseline) if load and baseline and not baseline.error else None
@@ -146,7 +155,7 @@ class TrialEvaluator:
 
     def _list_request_checks(self) -> list[TowerCheck]:
         """An error counts only if the generation can have caused it, so that a faulty client rejects nothing."""
-        manifest, baseline = self.manifest, self._baseline or self.manifest
+        manifest, baseline = self.manifest, self.baseline or self.manifest
         codes = ["non_finite"]
         if manifest.feature_count != baseline.feature_count:
             codes.append("wrong_feature_count")
@@ -155,7 +164,8 @@ class TrialEvaluator:
         errors = tuple(f"client_errors_total:{code}" for code in codes)
         name = f"share of failed requests ({', '.join(reversed(codes))})"
         result = [TowerCheck(name, MAX_ERROR_INCREASE, errors, REQUEST_COUNTERS, MAX_ERROR_TOWER_SHARE)]
-        if manifest.kind != "learned" and manifest.tower.spec != baseline.tower.spec:
+        if manifest.lineage != baseline.lineage:
+            result.append(TowerCheck("share of failed requests", MAX_OUTAGE_INCREASE, ERROR_COUNTERS, REQUEST_COUNTERS))
             late = ("fallbacks_total:local_deadline", "client_errors_total:overloaded")
             result.append(checks.DeadlineCheck("share of late decisions", MAX_LATE_INCREASE, late, REQUEST_COUNTERS))
         # Without control towers, drift would reject the learned generation that adapts to it. The core has already

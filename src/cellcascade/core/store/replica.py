@@ -15,6 +15,7 @@ from cellcascade.core.store.replicated_blobs import PIN_PROPOSAL, MissingBlobs, 
 from cellcascade.core.store.state import CoreState, Snapshot
 from cellcascade.delta.id_set import DeltaIdSet
 from cellcascade.delta.records import Receipt
+from cellcascade.errors import InputError
 from cellcascade.generation.history import ReleaseRecord
 from cellcascade.generation.manifest import GenerationKind, Manifest, ModelRef, Release, Signed
 from cellcascade.generation.model_store import save_model

@@ -48,8 +48,8 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
     """The IDs of recent operator requests, each with the head that it left."""
     history: tuple[ReleaseRecord, ...] = ()
     """The records of the recent and the retained generations, in ascending order."""
-    is_trial_enforced: bool = False
-    """Whether the released generation is rolled back if it fails its trial."""
+    trial_baseline: int | None = None
+    """What a failed trial of the released generation restores. It is never an import whose trial was cut short."""
     lineage_heads: dict[int, int] = {}
     """By lineage, the generation into whose weights its next deltas are folded. These generations stay retained."""
     validation_rows: BlobRef | None = None
@@ -81,6 +81,7 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
             *candidates[-retained_count:],
             *released[-2:],
             self._select_healthiest(released),
+            self.trial_baseline,
             *lineage_heads.values(),
             *release.pinned,
             *(self.recovered if number <= self.recovered_until else ()),
@@ -95,13 +96,13 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
             lineage_heads=lineage_heads,
         )
 
-    def release_head(self, lineage: int, is_trial_enforced: bool) -> "CoreState":
+    def release_head(self, lineage: int, is_trial_enforced: bool = False) -> "CoreState":
         """Release the head, which belongs to `lineage`, to all towers."""
         head, earlier = self.release.head, self.released_generations
         return replace(
             self._end_stage(released=head, rollback_target=self._select_healthiest(list(earlier))),
             released_generations=(*earlier, head),
-            is_trial_enforced=is_trial_enforced,
+            trial_baseline=(self.trial_baseline or self.release.released) if is_trial_enforced else None,
         ).set_lineage_head(lineage, head)
 
     def update_release(self, **changes: Any) -> "CoreState":
@@ -129,8 +130,9 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
             return Trial(generation, "hubs" if release.staged else "canary", release.released, True)
         if self.get_verdict(release.released) != "in_trial":
             return None
-        baseline = max(self.released_generations[:-1], default=None)
-        return Trial(release.released, "fleet", baseline, self.is_trial_enforced and baseline is not None)
+        if self.trial_baseline in self.retained:
+            return Trial(release.released, "fleet", self.trial_baseline, True)
+        return Trial(release.released, "fleet", max(self.released_generations[:-1], default=None), False)
 
     def select_rollback_target(self, to: int | None) -> int:
         """Return `to`. The default is the released generation if a newer one is in trial, else its rollback target."""

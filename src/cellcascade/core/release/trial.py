@@ -17,7 +17,7 @@ from cellcascade.core.store.state import Snapshot, Trial
 from cellcascade.generation.manifest import Release
 from cellcascade.telemetry.messages import ERROR_COUNTERS, REQUEST_COUNTERS
 
-MAX_GROUP_SIZE = 200
+MAX_GROUP_SIZE = 100
 """A larger group of trial or control towers is sampled, which bounds the time of one evaluation."""
 MIN_CONTROL_COUNT = 3
 MAX_ERROR_INCREASE = 0.01

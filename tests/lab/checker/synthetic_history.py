@@ -200,10 +200,12 @@ class SyntheticHistory:
         generations = np.maximum((times_s - 0.505) // 2 + 1, 1).astype(int)
         logits = np.stack([compute_all_logits(model, features) for model in self.models.values()])
         gate = ConfidenceGate(self.pair.tower.spec.heads, self.pair.gates)
-        local, confidence, is_low = gate.evaluate_tower(logits[generations - 1, np.arange(len(times_s))], types)
+        local, confidence, is_low = gate.evaluate_tower(
+            logits[generations - 1, np.arange(len(times_s))], types, features
+        )
         escalated = gate.compute_hub_probabilities(compute_all_logits(self.pair.hub, features, for_hub=True), types)
         self.local_probabilities = local
-        self.probabilities = np.where(is_low[:, None], escalated, local)
+        self.probabilities = np.where(is_low[:, None], gate.blend_probabilities(local, escalated, types), local)
         self.decisions["row_index"] = np.arange(len(times_s))
         self.decisions["received_ns"] = self.requests["scheduled_ns"] + np.where(is_low, 25_000_000, 2_000_000)
         self.decisions["generation"] = generations

@@ -138,10 +138,12 @@ class SimulationChecker:
             gate = ConfidenceGate(pair.tower.spec.heads, pair.gates)
             tower_logits = load_runtime(pair.tower).compute_logits(rows.features)
             hub_logits = load_runtime(pair.hub).compute_logits(rows.features)
+            local = gate.evaluate_tower(tower_logits, rows.decision_types, rows.features)[0]
+            hub_only = gate.compute_hub_probabilities(hub_logits, rows.decision_types)
             expected = np.where(
                 (records["source"] == Source.ESCALATED)[:, None],
-                gate.compute_hub_probabilities(hub_logits, rows.decision_types),
-                gate.evaluate_tower(tower_logits, rows.decision_types)[0],
+                gate.blend_probabilities(local, hub_only, rows.decision_types),
+                local,
             )
             if not np.abs(records["probabilities"] - expected)[records["generation"] == number].max() < 1e-5:
                 self._add_violation(

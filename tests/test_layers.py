@@ -10,7 +10,7 @@ LAYERS = [
     {"cli"},
     {"lab"},
     {"tower", "hub", "core", "client", "admin"},
-    {"telemetry"},
+    {"telemetry", "settings"},
     {"generation"},
     {"delta"},
     {"model", "link"},

@@ -78,7 +78,7 @@ class Machine(HttpTransport):
         super().__init__(self.context, credentials)
         self.routers, self.router = routers, routers[machine_id]
         self.sync = HubGenerationSync(
-            self.context, self, self.router, credentials.verify_key, lambda manifests: asyncio.sleep(0)
+            self.context, self, self.router, credentials.keyring, lambda manifests: asyncio.sleep(0)
         )
         self.deltas = DeltaService(self.context, self, self.router, self.sync)
         self.telemetry = HubTelemetry(self.context, self, self.router)

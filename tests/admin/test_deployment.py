@@ -36,7 +36,9 @@ def test_init_writes_the_fleet_and_private_credentials(fleet_path):
     assert load_fleet(fleet_path) == FLEET
     directories = list((fleet_path.parent / "credentials").iterdir())
     assert len(directories) == 7
-    assert [directory.name for directory in directories if load_credentials(directory).signing_key] == ["core-1"]
+    assert [directory.name for directory in directories if load_credentials(directory).keyring.signing_key] == [
+        "core-1"
+    ]
     assert all(directory.stat().st_mode & 0o077 == 0 for directory in [*directories, fleet_path.parent / "authority"])
     with pytest.raises(InputError, match="is not empty"):
         create_deployment(fleet_path.parent, FLEET)
@@ -49,6 +51,17 @@ def test_systemd_accepts_the_units(fleet_path):
         unit.write_text(unit.read_text().replace("/opt/cellcascade/bin/cellcascade", shutil.which("true")))
     result = subprocess.run(["systemd-analyze", "verify", *units], capture_output=True, text=True)
     assert len(units) == 3 and result.returncode == 0 and "cellcascade" not in result.stderr
+
+
+def test_a_watermark_directory_in_the_inventory_reaches_the_unit_of_its_node(tmp_path):
+    header, *rows = EXAMPLE_INVENTORY_PATH.read_text().splitlines()
+    lines = [f"{header},watermark_directory", *(f"{row}," for row in rows[:-1]), f"{rows[-1]},/mnt/nvram/"]
+    (tmp_path / "sites.csv").write_text("\n".join(lines))
+    create_deployment(tmp_path / "output", read_inventory(tmp_path / "sites.csv").fleet)
+    (drop_in,) = tmp_path.glob("output/systemd/*/*")
+    assert drop_in.parent.name == "cellcascade-tower@tower-2.service.d"
+    assert "Environment=WATERMARK_OPTION=--watermark-directory=/mnt/nvram\n" in drop_in.read_text()
+    assert " $WATERMARK_OPTION\n" in (tmp_path / "output/systemd/cellcascade-tower@.service").read_text()
 
 
 def test_changes_keep_comments_and_settings(fleet_path, deployment):

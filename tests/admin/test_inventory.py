@@ -36,6 +36,18 @@ def test_spreadsheet_export_gives_the_same_fleet(tmp_path):
     assert parse_text(tmp_path, exported + ";;;\r\n").fleet == parse_text(tmp_path, INVENTORY).fleet
 
 
+def test_a_decimal_comma_gives_the_same_fleet(tmp_path):
+    exported = INVENTORY.replace(",", ";").replace("1.5", "1,5")
+    assert parse_text(tmp_path, exported).fleet == parse_text(tmp_path, INVENTORY).fleet
+
+
+def test_hosts_may_be_ipv6_addresses_in_any_spelling(tmp_path):
+    text = INVENTORY.replace("10.1.0.1", "[fd00::a]").replace("10.0.0.1", "north-1.example.net")
+    assert parse_text(tmp_path, text).fleet.get_address("t-1", "cork-a") == ("fd00::a", 7400)
+    with pytest.raises(InputError, match="cork-a and cork-b both need"):
+        parse_text(tmp_path, text.replace("10.1.0.2", "FD00:0::0A"))
+
+
 @pytest.mark.parametrize(
     ("original", "replacement", "message"),
     [
@@ -48,6 +60,14 @@ def test_spreadsheet_export_gives_the_same_fleet(tmp_path):
         ("1.5", "fast", "line 8: budget_mbps of t-1 is 'fast'"),
         ("1.5", "nan", "line 8: budget_mbps of t-1 is 'nan'"),
         ("10.1.0.2", "10.1.0.2:7400", "line 6: host of cork-b is"),
+        ("10.1.0.2", "10.1.010.001", "line 6: host of cork-b is '10.1.010.001'.*Leading zeros"),
+        ("10.1.0.2", "10.1.9.300", "line 6: host of cork-b is '10.1.9.300'.*> 255"),
+        ("10.1.0.2", "10.1.9", "line 6: host of cork-b is '10.1.9'.*4 octets"),
+        ("10.1.0.2", "0xa010002", "not a valid IP address"),
+        ("10.1.0.2", "10.1.0.2a", "not a valid IP address"),
+        ("10.1.0.2", "fd00:::2", "not a valid IP address"),
+        ("10.1.0.2", "cork..example", "expected a DNS name"),
+        ("1.5", '"1,500"', "ambiguous; write 1500 or 1.500"),
         ("10.1.0.2", "", "line 6: cork-b: .*host"),
         ("10.1.0.2", "10.1.0.1", "cork-a and cork-b both need 10.1.0.1:7400"),
         ("cork-c,hub", "cork-c,tower", "hub 'cork' has 2 rows"),

@@ -10,7 +10,7 @@ from cellcascade.admin.core_client import CoreClient
 from cellcascade.core.service import CoreService
 from cellcascade.delta.messages import OFFER_BATCH, SUBMIT_BATCH, BatchChunk, BatchOffer, Overlap
 from cellcascade.delta.records import Receipt
-from cellcascade.lab.simulation.daemons import SIGNING_KEY
+from cellcascade.lab.simulation.daemons import KEYRING
 from cellcascade.lab.simulation.loop import VirtualLoop
 from cellcascade.lab.simulation.network import VirtualNetwork
 from cellcascade.lab.simulation.store import VirtualStore
@@ -88,7 +88,7 @@ class VirtualCore:
             trigger(self.nodes[event["node"]])
 
     async def _run_core(self, node):
-        service = CoreService(node.context, node, node.router, VirtualStore(node, self.registers), SIGNING_KEY)
+        service = CoreService(node.context, node, node.router, VirtualStore(node, self.registers), KEYRING)
         self.services[node.context.node_id] = service
         await service.run()
 

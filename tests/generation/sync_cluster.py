@@ -21,6 +21,7 @@ from cellcascade.hub.generations.sync import HubGenerationSync
 from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.lab.simulation.loop import VirtualLoop
 from cellcascade.lab.simulation.network import VirtualNetwork
+from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import Transport
 from cellcascade.model.format.tensors import compute_spec_ref
 from cellcascade.model.serving.mlp import create_mlp
@@ -30,8 +31,7 @@ from cellcascade.storage.blob_ref import compute_blob_ref
 from cellcascade.storage.blob_store import BlobStore
 from cellcascade.tower.generations.sync import TowerGenerationSync
 
-SIGNING_KEY = Ed25519PrivateKey.from_private_bytes(bytes(32))
-VERIFY_KEY = SIGNING_KEY.public_key()
+KEYRING = Keyring.from_signing_key(Ed25519PrivateKey.from_private_bytes(bytes(32)))
 MACHINE_IDS = ("hub-a", "hub-b", "hub-c")
 TOWER_IDS = ("tower-0", "tower-1")
 HEADS = (Head(DecisionType.HANDOFF, 2),)
@@ -46,7 +46,7 @@ class ScriptedCore:
         self.model_bytes = MODEL_BYTES
         self.disk = VirtualDisk()
         self.blobs = BlobStore(self.disk)
-        self.chain = ManifestChain(VERIFY_KEY)
+        self.chain = ManifestChain(KEYRING)
         self.release = Release(sequence=0, head=0, released=0)
         self.signed_release = None
         self.release_changed = Notifier()
@@ -93,7 +93,7 @@ class ScriptedCore:
             canary_rank_limit=canary_rank_limit,
             rollback_target=None if self.chain.is_rolled_back(previous.released) else previous.released or None,
         )
-        self.signed_release = sign_record(self.release, SIGNING_KEY)
+        self.signed_release = sign_record(self.release, KEYRING)
         self.release_changed.notify_waiters()
 
     def _commit(self, kind, refs, canary_rank_limit, restores=None):
@@ -111,7 +111,7 @@ class ScriptedCore:
             receipt=self.blobs.write_blob(b"receipt"),
             ledger=self.blobs.write_blob(f"ledger {number}".encode()),
         )
-        self.chain.add_manifest(sign_record(manifest, SIGNING_KEY))
+        self.chain.add_manifest(sign_record(manifest, KEYRING))
         self.release_generation(number, canary_rank_limit)
         return number
 
@@ -221,7 +221,7 @@ class SyncCluster:
             return LoadReport("unsupported operator" if (node_id, manifest.number) in self.unloadable else None)
 
         transport = RateLimitedTransport(node, UPLINK_SHARE_BYTES_PER_S, self.downloaded_bytes)
-        node.view = HubGenerationSync(node.context, transport, node.router, VERIFY_KEY, set_generations)
+        node.view = HubGenerationSync(node.context, transport, node.router, KEYRING, set_generations)
         await node.view.run()
 
     async def _run_tower(self, node):
@@ -240,7 +240,7 @@ class SyncCluster:
             return switch_generation
 
         transport = RateLimitedTransport(node, TOWER_BYTES_PER_S, self.downloaded_bytes)
-        node.sync = TowerGenerationSync(node.context, transport, VERIFY_KEY, prepare_generation)
+        node.sync = TowerGenerationSync(node.context, transport, KEYRING, prepare_generation)
         await node.sync.run()
 
     def _check_event(self, event):

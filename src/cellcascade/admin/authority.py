@@ -1,11 +1,11 @@
 """The fleet's certificate authority and generation signing key. Daemons never import this module."""
 
 import datetime
-import os
-import tempfile
-from dataclasses import dataclass
+from enum import StrEnum
 from pathlib import Path
+from typing import TypeVar
 
+import msgspec
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
@@ -20,31 +20,153 @@ from cellcascade.link.identity.credentials import (
     SIGNING_KEY_FILE,
     VERIFY_KEY_FILE,
     format_server_name,
-    read_raw_key,
+    read_key_file,
+    write_private_file,
 )
+from cellcascade.link.identity.keyring import (
+    VerifyKey,
+    decode_signing_key,
+    derive_verify_key,
+    encode_signing_key,
+    encode_verify_keys,
+)
+from cellcascade.storage.file_disk import sync_path
 
 CA_KEY_FILE = "ca.key"
+ROTATION_FILE = "rotation.v1.json"
 CA_VALIDITY_DAYS = 7300
 DEFAULT_VALIDITY_DAYS = 730
 VALIDITY_START = datetime.datetime(1970, 1, 1, tzinfo=datetime.UTC)
 """Certificates are valid from the epoch, so a node whose wall clock was reset can still connect."""
 
+ValueT = TypeVar("ValueT")
 
-@dataclass(frozen=True)
+
+class KeyKind(StrEnum):
+    CA = "ca"
+    SIGNING = "signing-key"
+
+
+class _KeyNumbers(msgspec.Struct):
+    """Nodes trust the keys from `oldest` to `newest`. Only `active` signs certificates or generations."""
+
+    oldest: int = 1
+    active: int = 1
+    newest: int = 1
+
+    def list_trusted(self) -> range:
+        return range(self.oldest, self.newest + 1)
+
+
+class _Rotation(msgspec.Struct):
+    ca: _KeyNumbers = msgspec.field(default_factory=_KeyNumbers)
+    signing: _KeyNumbers = msgspec.field(default_factory=_KeyNumbers)
+    retired_keys: list[VerifyKey] = []
+    step_count: int = 0
+
+
 class Authority:
-    certificate: x509.Certificate
-    key: ec.EllipticCurvePrivateKey
-    signing_key: Ed25519PrivateKey
+    """A rotation has three steps, each of which all nodes confirm before the next: add, activate and retire."""
+
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+        self._rotation = read_json_file(directory / ROTATION_FILE, _Rotation)
+        self._load_keys()
+
+    def _load_keys(self) -> None:
+        rotation, directory = self._rotation, self._directory
+        self._certificates, self._keys = {}, {}
+        for number in rotation.ca.list_trusted():
+            path = _get_key_path(directory, CA_CERTIFICATE_FILE, number)
+            self._certificates[number] = read_key_file(path, x509.load_pem_x509_certificate)
+            self._keys[number] = read_key_file(_get_key_path(directory, CA_KEY_FILE, number), _decode_key)
+        self._signing_keys = {
+            number: read_key_file(_get_key_path(directory, SIGNING_KEY_FILE, number), decode_signing_key)
+            for number in rotation.signing.list_trusted()
+        }
+        self.certificate, self.key = self._certificates[rotation.ca.active], self._keys[rotation.ca.active]
+        self.signing_key = self._signing_keys[rotation.signing.active]
+        self.step_count = rotation.step_count
+
+    def encode_certificates(self) -> bytes:
+        return b"".join(map(_encode_certificate, self._certificates.values()))
+
+    def list_private_keys(self) -> list[ec.EllipticCurvePrivateKey]:
+        return list(self._keys.values())
+
+    def list_verify_keys(self) -> list[VerifyKey]:
+        """Return the newest key first, because nodes try them in order."""
+        return [*self._rotation.retired_keys, *map(derive_verify_key, self._signing_keys.values())][::-1]
+
+    def list_retired_names(self) -> list[str]:
+        return [_format_authority_name(number) for number in range(1, self._rotation.ca.oldest)]
+
+    def has_overlapping_keys(self) -> bool:
+        return len(self._keys) > 1 or len(self._signing_keys) > 1
+
+    def has_rotated_signing_key(self) -> bool:
+        return self._rotation.signing.active > 1
+
+    def add_key(self, kind: KeyKind) -> None:
+        """Generate the next key, unless an interrupted rotation has left one that is not active yet."""
+        numbers = self._rotation.ca if kind is KeyKind.CA else self._rotation.signing
+        if numbers.active == numbers.newest:
+            numbers.newest += 1
+            _generate_key(self._directory, kind, numbers.newest)
+            self._finish_step()
+
+    def activate_new_keys(self) -> bool:
+        """Return whether there was a key to activate."""
+        pending = [item for item in (self._rotation.ca, self._rotation.signing) if item.active < item.newest]
+        for numbers in pending:
+            numbers.active = numbers.newest
+            self._finish_step()
+        return bool(pending)
+
+    def retire_old_keys(self, last_generation: int, last_sequence: int) -> None:
+        ca, signing = self._rotation.ca, self._rotation.signing
+        paths = [_get_key_path(self._directory, CA_KEY_FILE, number) for number in range(ca.oldest, ca.active)]
+        for number in range(signing.oldest, signing.active):
+            public_key_hex = derive_verify_key(self._signing_keys[number]).public_key_hex
+            self._rotation.retired_keys.append(VerifyKey(public_key_hex, last_generation, last_sequence))
+            paths.append(_get_key_path(self._directory, SIGNING_KEY_FILE, number))
+        ca.oldest, signing.oldest = ca.active, signing.active
+        self._finish_step()
+        for path in paths:
+            path.unlink()
+
+    def _finish_step(self) -> None:
+        self._rotation.step_count += 1
+        write_private_file(self._directory / ROTATION_FILE, msgspec.json.encode(self._rotation))
+        self._load_keys()
+
+    def write_shared_keys(self, directory: Path, is_site: bool) -> None:
+        """Write the files of the credential directory `directory` that do not name its holder."""
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        write_private_file(directory / CA_CERTIFICATE_FILE, self.encode_certificates(), is_durable=False)
+        write_private_file(directory / VERIFY_KEY_FILE, encode_verify_keys(self.list_verify_keys()), is_durable=False)
+        if is_site:
+            write_private_file(directory / SIGNING_KEY_FILE, encode_signing_key(self.signing_key))
+        else:
+            (directory / SIGNING_KEY_FILE).unlink(missing_ok=True)
 
     def issue_credentials(
-        self, directory: Path, node_id: str, role: Role, validity_days: int = DEFAULT_VALIDITY_DAYS
+        self,
+        directory: Path,
+        node_id: str,
+        role: Role,
+        validity_days: int = DEFAULT_VALIDITY_DAYS,
+        *,
+        is_site: bool = False,
+        keep_key: bool = False,
     ) -> str:
         """Create or renew the credentials in `directory`, and return the certificate's serial number."""
         check_node_id(node_id)
         usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
         if role in (Role.HUB, Role.CORE):
             usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
-        key = ec.generate_private_key(ec.SECP256R1())
+        identity_path = directory / IDENTITY_FILE
+        key = read_key_file(identity_path, _decode_key) if keep_key else ec.generate_private_key(ec.SECP256R1())
         subject = x509.Name(
             [
                 x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, role.value),
@@ -59,12 +181,8 @@ class Authority:
             .add_extension(x509.AuthorityKeyIdentifier.from_issuer_public_key(self.key.public_key()), critical=False)
             .sign(self.key, hashes.SHA256())
         )
-        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        _write_private_file(directory / CA_CERTIFICATE_FILE, _encode_certificate(self.certificate))
-        _write_raw_key(directory / VERIFY_KEY_FILE, self.signing_key.public_key().public_bytes_raw())
-        if role is Role.CORE:
-            _write_raw_key(directory / SIGNING_KEY_FILE, self.signing_key.private_bytes_raw())
-        _write_private_file(directory / IDENTITY_FILE, _encode_certificate(certificate) + _encode_key(key))
+        self.write_shared_keys(directory, is_site)
+        write_private_file(identity_path, _encode_certificate(certificate) + _encode_key(key), is_durable=False)
         return f"{certificate.serial_number:x}"
 
     def issue_node_credentials(
@@ -74,43 +192,55 @@ class Authority:
         role = fleet.get_role(node_id)
         if role is None:
             raise InputError(f"node {node_id!r} is not in the fleet file")
-        return self.issue_credentials(credentials_directory / node_id, node_id, role, validity_days)
+        return self.issue_credentials(
+            credentials_directory / node_id, node_id, role, validity_days, is_site=node_id in fleet.site_ids
+        )
 
     def issue_fleet_credentials(self, fleet: Fleet, credentials_directory: Path) -> dict[str, str]:
         """Issue credentials to every node of `fleet`, and return the serial numbers by node ID."""
-        node_ids = [*fleet.cores_by_id, *fleet.machines_by_id, *fleet.towers_by_id]
-        return {node_id: self.issue_node_credentials(fleet, node_id, credentials_directory) for node_id in node_ids}
+        return {
+            node_id: self.issue_node_credentials(fleet, node_id, credentials_directory) for node_id in fleet.node_ids
+        }
 
 
 def create_authority(directory: Path) -> Authority:
     """Generate a certificate authority and a generation signing key in `directory`."""
     if (directory / CA_KEY_FILE).exists():
         raise InputError(f"{directory} already holds a certificate authority")
-    key, signing_key = ec.generate_private_key(ec.SECP256R1()), Ed25519PrivateKey.generate()
-    subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, "cellcascade CA")])
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    _generate_key(directory, KeyKind.SIGNING, 1)
+    _generate_key(directory, KeyKind.CA, 1)
+    sync_path(directory.parent)
+    return Authority(directory)
+
+
+def read_json_file(path: Path, value_type: type[ValueT]) -> ValueT:
+    """Return the default value of `value_type` if the file does not exist."""
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=value_type) if path.exists() else value_type()
+    except msgspec.DecodeError as error:
+        raise InputError(f"{path}: {error}") from error
+
+
+def _generate_key(directory: Path, kind: KeyKind, number: int) -> None:
+    if kind is KeyKind.SIGNING:
+        data = encode_signing_key(Ed25519PrivateKey.generate())
+        write_private_file(_get_key_path(directory, SIGNING_KEY_FILE, number), data)
+        return
+    key = ec.generate_private_key(ec.SECP256R1())
+    subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, _format_authority_name(number))])
     builder = _start_certificate(subject, key, CA_VALIDITY_DAYS, is_ca=True)
     certificate = builder.issuer_name(subject).sign(key, hashes.SHA256())
-    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    _write_private_file(directory / CA_CERTIFICATE_FILE, _encode_certificate(certificate))
-    _write_raw_key(directory / SIGNING_KEY_FILE, signing_key.private_bytes_raw())
-    _write_private_file(directory / CA_KEY_FILE, _encode_key(key))
-    # Unlike a node's credentials, these files cannot be issued again.
-    for path in (*directory.iterdir(), directory, directory.parent):
-        descriptor = os.open(path, os.O_RDONLY)
-        os.fsync(descriptor)
-        os.close(descriptor)
-    return Authority(certificate, key, signing_key)
+    write_private_file(_get_key_path(directory, CA_CERTIFICATE_FILE, number), _encode_certificate(certificate))
+    write_private_file(_get_key_path(directory, CA_KEY_FILE, number), _encode_key(key))
 
 
-def load_authority(directory: Path) -> Authority:
-    try:
-        certificate = x509.load_pem_x509_certificate((directory / CA_CERTIFICATE_FILE).read_bytes())
-        key = serialization.load_pem_private_key((directory / CA_KEY_FILE).read_bytes(), password=None)
-    except (OSError, ValueError) as error:
-        raise InputError(f"cannot load the certificate authority in {directory}: {error}") from error
-    if not isinstance(key, ec.EllipticCurvePrivateKey):
-        raise InputError(f"{directory / CA_KEY_FILE} is not an elliptic-curve key")
-    return Authority(certificate, key, Ed25519PrivateKey.from_private_bytes(read_raw_key(directory / SIGNING_KEY_FILE)))
+def _get_key_path(directory: Path, name: str, number: int) -> Path:
+    return directory / (name if number == 1 else name.replace(".", f"-{number}."))
+
+
+def _format_authority_name(number: int) -> str:
+    return "cellcascade CA" if number == 1 else f"cellcascade CA {number}"
 
 
 def _start_certificate(
@@ -150,12 +280,8 @@ def _encode_key(key: ec.EllipticCurvePrivateKey) -> bytes:
     )
 
 
-def _write_raw_key(path: Path, key: bytes) -> None:
-    _write_private_file(path, f"{key.hex()}\n".encode())
-
-
-def _write_private_file(path: Path, data: bytes) -> None:
-    """Replace `path` atomically with a file of mode 0600."""
-    with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as file:
-        file.write(data)
-    os.replace(file.name, path)
+def _decode_key(data: bytes) -> ec.EllipticCurvePrivateKey:
+    key = serialization.load_pem_private_key(data, password=None)
+    if not isinstance(key, ec.EllipticCurvePrivateKey):
+        raise ValueError("expected an elliptic-curve key")
+    return key

@@ -10,22 +10,26 @@ authority/           the keys that issue credentials, and the list of issued cer
 
 import contextlib
 import fcntl
-from collections.abc import Iterator, Sequence
+import re
+from collections.abc import Iterable, Iterator, Sequence
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import msgspec
 import tomlkit
+from cryptography import x509
 
-from cellcascade.admin.authority import DEFAULT_VALIDITY_DAYS, create_authority, load_authority
+from cellcascade.admin.authority import DEFAULT_VALIDITY_DAYS, Authority, KeyKind, create_authority, read_json_file
 from cellcascade.admin.inventory import check_addresses
 from cellcascade.admin.monitoring import render_prometheus_files
-from cellcascade.admin.systemd import render_units
+from cellcascade.admin.systemd import render_drop_ins, render_units
 from cellcascade.admin.validation import check_fleet
-from cellcascade.config.fleet import Fleet, Role, check_node_id, load_fleet
+from cellcascade.config.fleet import Fleet, Hub, Role, check_node_id, load_fleet
 from cellcascade.config.migration import migrate_settings
 from cellcascade.errors import InputError
+from cellcascade.link.identity.credentials import IDENTITY_FILE, read_key_file
+from cellcascade.settings.encoding import encode_fleet
 from cellcascade.storage.file_disk import FileDisk
 
 FLEET_FILE = "fleet.toml"
@@ -35,6 +39,8 @@ CREDENTIALS_DIRECTORY = "credentials"
 ISSUED_FILE = f"{AUTHORITY_DIRECTORY}/issued.v1.json"
 DEFAULT_OPERATOR_ID = "operator"
 HUB_FILE_HEADER = b"# Generated. Edit the deployment's fleet.toml, and run `cellcascade fleet split`.\n"
+
+StateT = TypeVar("StateT")
 
 
 class IssuedCertificate(msgspec.Struct, frozen=True):
@@ -57,7 +63,7 @@ def create_deployment(directory: Path, fleet: Fleet) -> None:
     (directory / ISSUED_FILE).write_text("[]")
     (directory / FLEET_FILE).write_text(tomlkit.dumps(_convert_to_tables(fleet)))
     with open_deployment(directory / FLEET_FILE) as deployment:
-        deployment.renew_credentials([*fleet.cores_by_id, *fleet.machines_by_id, *fleet.towers_by_id])
+        deployment.renew_credentials(fleet.node_ids)
         deployment.add_operator(DEFAULT_OPERATOR_ID)
         deployment.split_fleet()
 
@@ -73,8 +79,18 @@ def migrate_fleet_file(path: Path) -> list[str]:
     return changes
 
 
+def _check_whole_fleet(fleet: Fleet) -> None:
+    check_addresses(fleet)
+    check_fleet(fleet, fleet.cores_by_id)
+
+
 def _convert_to_tables(fleet: Fleet) -> Any:
-    return msgspec.json.decode(msgspec.json.encode(fleet, order="deterministic"))
+    return msgspec.json.decode(encode_fleet(fleet))
+
+
+def extract_hub_part(fleet: Fleet, hub: Hub) -> Fleet:
+    """Parsing the settings of a whole fleet would make a tower miss its deadlines."""
+    return msgspec.structs.replace(fleet, hubs=(hub,), towers=tuple(fleet.towers_by_hub_id[hub.id]))
 
 
 @contextlib.contextmanager
@@ -94,10 +110,12 @@ class Deployment:
     def __init__(self, fleet_path: Path) -> None:
         self.fleet = load_fleet(fleet_path)
         self.changed_paths: list[Path] = []
-        """The files and credential directories that must be copied to their nodes."""
-        self._fleet_path = fleet_path
+        """The files and credential directories that must be copied or pushed to their nodes."""
+        self.new_key_paths: list[Path] = []
+        """The credential directories with a new private key, which a push cannot deliver."""
+        self.fleet_path = fleet_path
         self._credentials_directory = fleet_path.parent / CREDENTIALS_DIRECTORY
-        self._authority = load_authority(fleet_path.parent / AUTHORITY_DIRECTORY)
+        self.authority = Authority(fleet_path.parent / AUTHORITY_DIRECTORY)
         self._disk = FileDisk(fleet_path.parent)
         try:
             self._issued = msgspec.json.decode(self._disk.read_file(ISSUED_FILE), type=list[IssuedCertificate])
@@ -117,7 +135,7 @@ class Deployment:
         """Also revoke the tower's certificates, which would otherwise be valid again if its ID were reused."""
         with self._edit_fleet() as document:
             del document["towers"][self._get_tower_index(tower_id)]
-            self._add_revocations(document, tower_id)
+            self._add_revocations(document, self._list_serials(tower_id))
 
     def rehome_tower(self, tower_id: str, hub_id: str) -> None:
         with self._edit_fleet() as document:
@@ -128,30 +146,32 @@ class Deployment:
     def replace_machine(self, machine_id: str, host: str) -> None:
         """The new machine keeps the ID. Revoking the old certificates keeps the two from both voting under it."""
         if machine_id not in self.fleet.machines_by_id:
-            raise InputError(f"{self._fleet_path} has no hub machine {machine_id!r}")
+            raise InputError(f"{self.fleet_path} has no hub machine {machine_id!r}")
         with self._edit_fleet() as document:
             machines = (machine for hub in document["hubs"] for machine in hub["machines"])
             next(machine for machine in machines if machine["id"] == machine_id)["host"] = host
-            self._add_revocations(document, machine_id)
+            self._add_revocations(document, self._list_serials(machine_id))
         self.renew_credentials([machine_id])
 
     def add_operator(self, operator_id: str) -> None:
         self._check_unused(operator_id)
-        self._issue_credentials({operator_id: Role.OPERATOR}, DEFAULT_VALIDITY_DAYS)
+        self._issue_credentials({operator_id: Role.OPERATOR}, DEFAULT_VALIDITY_DAYS, replace_keys=True)
 
     def revoke_credentials(self, holder_id: str) -> None:
         """Revoke every certificate that the node or operator `holder_id` was ever issued."""
         if not self._list_serials(holder_id):
             raise InputError(f"no certificate was issued to {holder_id!r}")
         with self._edit_fleet() as document:
-            self._add_revocations(document, holder_id)
+            self._add_revocations(document, self._list_serials(holder_id))
 
-    def renew_credentials(self, holder_ids: Sequence[str], validity_days: int = DEFAULT_VALIDITY_DAYS) -> None:
-        """Issue new keys and certificates. The previous ones stay valid, so they can be replaced at any pace."""
+    def renew_credentials(
+        self, holder_ids: Sequence[str], validity_days: int = DEFAULT_VALIDITY_DAYS, replace_keys: bool = False
+    ) -> None:
+        """Issue new certificates. The previous ones stay valid. A revoked holder always gets a new key."""
         roles = self._get_roles()
         if unknown_ids := [holder_id for holder_id in holder_ids if holder_id not in roles]:
-            raise InputError(f"{unknown_ids[0]!r} is neither a node in {self._fleet_path} nor an operator")
-        self._issue_credentials({holder_id: roles[holder_id] for holder_id in holder_ids}, validity_days)
+            raise InputError(f"{unknown_ids[0]!r} is neither a node in {self.fleet_path} nor an operator")
+        self._issue_credentials({holder_id: roles[holder_id] for holder_id in holder_ids}, validity_days, replace_keys)
 
     def find_expiring_ids(self, within_days: int) -> list[str]:
         """Return the holders whose unrevoked certificate expires `within_days`, and the nodes that never had one."""
@@ -164,48 +184,133 @@ class Deployment:
             or (newest[holder_id].expiry < limit and newest[holder_id].serial not in self.fleet.revoked_certificates)
         ]
 
+    def list_unrevoked_node_ids(self) -> set[str]:
+        serials = {certificate.id: certificate.serial for certificate in self._issued}
+        return {
+            node_id for node_id in self.fleet.node_ids if serials.get(node_id) not in self.fleet.revoked_certificates
+        }
+
+    def read_certificates(self, holder_ids: Iterable[str]) -> dict[str, x509.Certificate]:
+        """Return the unrevoked certificates in the credential directories of `holder_ids`."""
+        certificates = {}
+        for holder_id in holder_ids:
+            if (path := self._credentials_directory / holder_id / IDENTITY_FILE).exists():
+                certificate = read_key_file(path, x509.load_pem_x509_certificate)
+                if f"{certificate.serial_number:x}" not in self.fleet.revoked_certificates:
+                    certificates[holder_id] = certificate
+        return certificates
+
+    def adopt_revocations(self, running: Fleet) -> None:
+        """Keep what the core has revoked, even if the fleet file was edited or restored."""
+        if unknown_names := running.retired_authorities.difference(self.authority.list_retired_names()):
+            raise InputError(f"the core has retired {min(unknown_names)!r}; {self.fleet_path.parent} is out of date")
+        if running.revoked_certificates - self.fleet.revoked_certificates:
+            with self._edit_fleet() as document:
+                self._add_revocations(document, running.revoked_certificates)
+        self._write_retired_authorities()
+
+    def set_settings_version(self, version: int) -> None:
+        """Change the one line as text, because tomlkit needs seconds for the file of a large fleet."""
+        line = f"settings_version = {version}"
+        text, count = re.subn(r"(?m)^[ \t\"']*settings_version\W+\w+", line, self.fleet_path.read_text("utf-8-sig"))
+        self._update_file(self.fleet_path.name, (text if count else f"{line}\n{text}").encode())
+        self.fleet = msgspec.structs.replace(self.fleet, settings_version=version)
+        self.split_fleet()
+
+    def add_key(self, kind: KeyKind) -> None:
+        self.authority.add_key(kind)
+        self.update_shared_keys()
+
+    def activate_new_keys(self) -> bool:
+        """Return whether anything changed. A repeated call finishes an interrupted one."""
+        is_activated = self.authority.activate_new_keys()
+        if not self.authority.has_overlapping_keys():
+            return False
+        self.update_shared_keys()
+        certificates, issuer = self.read_certificates(self._get_roles()), self.authority.certificate.subject
+        holder_ids = self.list_unrevoked_node_ids() - certificates.keys()
+        holder_ids |= {holder_id for holder_id, certificate in certificates.items() if certificate.issuer != issuer}
+        if len(self.authority.list_private_keys()) == 1 or not holder_ids:
+            return is_activated
+        self.renew_credentials(sorted(holder_ids))
+        return True
+
+    def retire_old_keys(self, last_generation: int, last_sequence: int) -> None:
+        self.authority.retire_old_keys(last_generation, last_sequence)
+        self.update_shared_keys()
+        self._write_retired_authorities()
+
+    def update_shared_keys(self) -> None:
+        for holder_id in self.read_certificates(self._get_roles()):
+            self.authority.write_shared_keys(self._credentials_directory / holder_id, holder_id in self.fleet.site_ids)
+
+    def read_state(self, name: str, state_type: type[StateT]) -> StateT:
+        return read_json_file(self.fleet_path.parent / name, state_type)
+
+    def write_state(self, name: str, state: object) -> None:
+        self._disk.write_file(name, msgspec.json.encode(state))
+
+    def check_fleet_file(self) -> None:
+        _check_whole_fleet(self.fleet)
+
     def split_fleet(self) -> None:
-        """Write each hub's fleet file. Parsing the file of a whole fleet would make a tower miss its deadlines."""
+        """Write each hub's fleet file, and each node's systemd drop-in."""
         for hub in self.fleet.hubs:
-            part = msgspec.structs.replace(self.fleet, hubs=(hub,), towers=tuple(self.fleet.towers_by_hub_id[hub.id]))
-            self._update_file(
-                f"{HUBS_DIRECTORY}/{hub.id}.toml", HUB_FILE_HEADER + msgspec.toml.encode(_convert_to_tables(part))
-            )
+            tables = _convert_to_tables(extract_hub_part(self.fleet, hub))
+            self._update_file(f"{HUBS_DIRECTORY}/{hub.id}.toml", HUB_FILE_HEADER + msgspec.toml.encode(tables))
+        self._update_systemd_files(render_drop_ins(self.fleet))
+
+    def update_units(self) -> None:
+        self._update_systemd_files(render_units(self.fleet))
+
+    def _update_systemd_files(self, files: dict[str, str]) -> None:
+        for name, text in files.items():
+            self._update_file(f"systemd/{name}", text.encode())
+
+    def _write_retired_authorities(self) -> None:
+        if not self.fleet.retired_authorities.issuperset(names := self.authority.list_retired_names()):
+            with self._edit_fleet() as document:
+                document["retired_authorities"] = names
 
     def _update_file(self, name: str, content: bytes) -> None:
         if self._disk.get_size(name) is None or self._disk.read_file(name) != content:
             self._disk.write_file(name, content)
-            self.changed_paths.append(self._fleet_path.parent / name)
+            self.changed_paths.append(self.fleet_path.parent / name)
 
     @contextlib.contextmanager
     def _edit_fleet(self) -> Iterator[Any]:
         """Yield the fleet file as a TOML document that keeps its comments, then validate it and replace the file."""
-        document = tomlkit.parse(self._fleet_path.read_text(encoding="utf-8-sig"))
+        document = tomlkit.parse(self.fleet_path.read_text(encoding="utf-8-sig"))
         yield document
         text = tomlkit.dumps(document)
         try:
             fleet = msgspec.toml.decode(text, type=Fleet)
         except msgspec.DecodeError as error:
-            raise InputError(f"the change would make {self._fleet_path} invalid: {error}") from error
-        check_addresses(fleet)
-        check_fleet(fleet, fleet.cores_by_id)
-        self._update_file(self._fleet_path.name, text.encode())
+            raise InputError(f"the change would make {self.fleet_path} invalid: {error}") from error
+        _check_whole_fleet(fleet)
+        self._update_file(self.fleet_path.name, text.encode())
         self.fleet = fleet
         self.split_fleet()
 
-    def _issue_credentials(self, roles: dict[str, Role], validity_days: int) -> None:
+    def _issue_credentials(self, roles: dict[str, Role], validity_days: int, replace_keys: bool) -> None:
         expiry = datetime.now(UTC) + timedelta(days=validity_days)
         root = self._credentials_directory
+        kept_ids = {} if replace_keys else self.read_certificates(roles)
         try:
             for holder_id, role in roles.items():
-                serial = self._authority.issue_credentials(root / holder_id, holder_id, role, validity_days)
+                is_site, keep_key = holder_id in self.fleet.site_ids, holder_id in kept_ids
+                serial = self.authority.issue_credentials(
+                    root / holder_id, holder_id, role, validity_days, is_site=is_site, keep_key=keep_key
+                )
+                if not keep_key:
+                    self.new_key_paths.append(root / holder_id)
                 self._issued.append(IssuedCertificate(holder_id, role, serial, expiry))
                 self.changed_paths.append(root / holder_id)
         finally:
             self._disk.write_file(ISSUED_FILE, msgspec.json.encode(self._issued))
 
-    def _add_revocations(self, document: Any, holder_id: str) -> None:
-        serials = sorted(self.fleet.revoked_certificates.union(self._list_serials(holder_id)))
+    def _add_revocations(self, document: Any, added_serials: Iterable[str]) -> None:
+        serials = sorted(self.fleet.revoked_certificates.union(added_serials))
         document["revoked_certificates"] = tomlkit.item(serials).multiline(True)
 
     def _list_serials(self, holder_id: str) -> list[str]:
@@ -226,5 +331,5 @@ class Deployment:
 
     def _get_tower_index(self, tower_id: str) -> int:
         if tower_id not in self.fleet.towers_by_id:
-            raise InputError(f"{self._fleet_path} has no tower {tower_id!r}")
+            raise InputError(f"{self.fleet_path} has no tower {tower_id!r}")
         return self.fleet.towers.index(self.fleet.towers_by_id[tower_id])

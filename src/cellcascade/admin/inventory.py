@@ -1,5 +1,6 @@
 """Builds a fleet from a site inventory: a CSV file with one row per tower, hub machine and core node."""
 
+import re
 from collections import defaultdict
 from dataclasses import dataclass
 from pathlib import Path
@@ -9,6 +10,7 @@ import msgspec
 
 from cellcascade.config.capacity import CapacitySettings
 from cellcascade.config.fleet import FLEET_FORMAT_VERSION, CoreNode, Fleet, Hub, HubMachine, Node, Tower, check_node_id
+from cellcascade.config.hosts import format_endpoint, normalize_host
 from cellcascade.csv_table import read_table
 from cellcascade.errors import InputError
 
@@ -16,6 +18,7 @@ EXAMPLE_INVENTORY_PATH = Path(__file__).with_name("example_inventory.csv")
 NODE_TYPES: dict[str, type[Node]] = {"tower": Tower, "hub": HubMachine, "core": CoreNode, "witness": CoreNode}
 HUB_COLUMNS = ("access_budget_mbps", "core_budget_mbps")
 """Properties of a hub, given in the rows of its machines."""
+DECIMAL_COLUMNS = {"budget_mbps", "round_trip_ms", "peak_decisions_per_s", *HUB_COLUMNS}
 NODE_COLUMNS = {name for node_type in NODE_TYPES.values() for name in node_type.__struct_fields__} - {
     "routes",
     "witness",
@@ -56,9 +59,10 @@ def check_addresses(fleet: Fleet) -> None:
     nodes: list[HubMachine | CoreNode] = [*fleet.machines_by_id.values(), *fleet.cores]
     for node in nodes:
         for port in node.reserved_ports:
-            owner_id = owner_ids.setdefault((node.host, port), node.id)
+            owner_id = owner_ids.setdefault((normalize_host(node.host), port), node.id)
             if owner_id != node.id:
-                raise InputError(f"{owner_id} and {node.id} both need {node.host}:{port}; change a host or a port")
+                endpoint = format_endpoint(node.host, port)
+                raise InputError(f"{owner_id} and {node.id} both need {endpoint}; change a host or a port")
 
 
 def _parse_node(row: dict[str, str]) -> Node:
@@ -69,6 +73,8 @@ def _parse_node(row: dict[str, str]) -> Node:
     for name in ("id", "hub") if role in ("tower", "hub") else ("id",):
         values[name] = row[name].lower()
         check_node_id(values[name], name)
+    for name in values.keys() & {"host", "http_host"}:
+        values[name] = re.sub(r"\A\[(.*:.*)\]\Z", r"\1", values[name])  # An IPv6 address as URLs write it.
     values["witness"] = role == "witness"
     node_type = NODE_TYPES[role]
     return _convert_entry({name: values[name] for name in node_type.__struct_fields__ if name in values}, node_type)
@@ -85,10 +91,22 @@ def _build_hub(hub_id: str, machines: list[tuple[HubMachine, dict[str, str]]]) -
     return _convert_entry(values, Hub)
 
 
+def _convert_decimal_comma(text: str, name: str) -> str:
+    if re.fullmatch(r"[1-9]\d{0,2},\d{3}", text):
+        raise InputError(
+            f"{name} is {text!r}, which is ambiguous; write {text.replace(',', '')} or {text.replace(',', '.')}"
+        )
+    return text.replace(",", ".") if re.fullmatch(r"\d+,\d+", text) else text
+
+
 def _convert_entry(values: dict[str, Any], entry_type: type[EntryT]) -> EntryT:
+    for name in DECIMAL_COLUMNS & values.keys():
+        values[name] = _convert_decimal_comma(values[name], f"{name} of {values['id']}")
     try:
         return msgspec.convert(values, entry_type, strict=False)
     except msgspec.ValidationError as error:
+        if isinstance(error.__cause__, InputError):
+            raise error.__cause__ from None
         message, _, name = str(error).removesuffix("`").partition(" - at `$.")
         context = f"{name} of {values['id']} is {values[name]!r}" if name in values else values["id"]
         raise InputError(f"{context}: {message}") from error

@@ -4,6 +4,7 @@ import json
 from pathlib import Path
 
 from cellcascade.config.fleet import Fleet
+from cellcascade.config.hosts import format_endpoint
 
 ALERT_RULES_PATH = Path(__file__).with_name("alerts.yml")
 
@@ -22,7 +23,7 @@ scrape_configs:
 def render_prometheus_files(fleet: Fleet) -> dict[str, str]:
     """Return the files by name. Only core nodes are scraped: a scrape of a tower would bypass its link budget."""
     targets = [
-        f"{core.host if core.http_host == '0.0.0.0' else core.http_host}:{core.http_port}"
+        format_endpoint(core.host if core.http_host in ("0.0.0.0", "::") else core.http_host, core.http_port)
         for core in fleet.cores
         if core.http_port
     ]

@@ -14,14 +14,16 @@ StartLimitIntervalSec=0
 [Service]
 User=cellcascade
 ExecStart=/opt/cellcascade/bin/cellcascade {role} --id %i --fleet /etc/cellcascade/fleet.toml \\
-    --credentials /etc/cellcascade/credentials --data /var/lib/cellcascade
+    --credentials /etc/cellcascade/credentials --data /var/lib/cellcascade $WATERMARK_OPTION
 Restart=always
 RestartSec=1
 # Only the main process receives SIGTERM. It drains, and then stops its children.
 KillMode=mixed
+# The daemon replaces a child process that the kernel kills for lack of memory.
+OOMPolicy=continue
 StateDirectory=cellcascade
 StateDirectoryMode=0700
-# The runtime directory holds a tower's watermark, which must outlive a restart.
+# The runtime directory holds the watermark by default, which must outlive a restart.
 RuntimeDirectory=cellcascade
 RuntimeDirectoryPreserve=yes
 # Members of the cellcascade group may connect to a tower's client socket.
@@ -35,9 +37,21 @@ NoNewPrivileges=yes
 PrivateTmp=yes
 ProtectHome=yes
 ProtectSystem=strict
+# Pushed settings, certificates and keys are stored with the credentials.
+ReadWritePaths=/etc/cellcascade/credentials/%i
 
 [Install]
 WantedBy=multi-user.target
+"""
+
+WATERMARK_TEMPLATE = """\
+[Unit]
+RequiresMountsFor={directory}
+
+[Service]
+Environment=WATERMARK_OPTION=--watermark-directory={directory}
+ExecStartPre=+/usr/bin/install -d -o cellcascade -m 700 {directory}/%i
+ReadWritePaths=-{directory}/%i
 """
 
 
@@ -48,4 +62,15 @@ def render_units(fleet: Fleet) -> dict[str, str]:
     return {
         f"cellcascade-{role}@.service": UNIT_TEMPLATE.format(role=role, cpu_percent=100 * cpu_count)
         for role, cpu_count in cpu_counts.items()
+    }
+
+
+def render_drop_ins(fleet: Fleet) -> dict[str, str]:
+    """Return, by relative path, a drop-in file for each node that has a `watermark_directory`."""
+    return {
+        f"cellcascade-{fleet.get_role(node_id)}@{node_id}.service.d/watermark.conf": WATERMARK_TEMPLATE.format(
+            directory=directory.rstrip("/")
+        )
+        for node_id in fleet.node_ids
+        if (directory := fleet.get_node(node_id).watermark_directory)
     }

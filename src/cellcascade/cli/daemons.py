@@ -25,6 +25,7 @@ from cellcascade.node.context import NodeContext
 from cellcascade.node.log import EventLog
 from cellcascade.node.process import FleetFile, disable_huge_pages, limit_collection_pauses, open_data_directory
 from cellcascade.pacing import enable_pacing
+from cellcascade.settings.store import SettingsStore
 from cellcascade.storage.file_disk import FileDisk
 
 THREAD_SWITCH_INTERVAL_S = 0.0002
@@ -32,7 +33,8 @@ THREAD_SWITCH_INTERVAL_S = 0.0002
 TOWER_THREAD_COUNT = 4
 """Each runnable thread reduces the event loop's share of a CPU. A tower has at most three long operations at a time."""
 
-NodeRunner = Callable[[NodeContext, Credentials], Coroutine[None, None, None]]
+Node = tuple[NodeContext, Credentials, SettingsStore]
+NodeRunner = Callable[[NodeContext, Credentials, SettingsStore], Coroutine[None, None, None]]
 
 
 def run_daemon(role_name: str, description: str, arguments: list[str]) -> None:
@@ -44,7 +46,7 @@ def run_daemon(role_name: str, description: str, arguments: list[str]) -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     fleet_file = FleetFile(options.fleet, lambda fleet: check_fleet(fleet, options.id))
     nodes = [_create_node(role, node_id, fleet_file, options) for node_id in options.id]
-    run_node = _import_runner(role, fleet_file.fleet, options)
+    run_node = _import_runner(role, nodes[0][0].fleet, options)
     # Once threads exist, each growth of the descriptor table blocks the process for an RCU grace period.
     os.close(fcntl.fcntl(2, fcntl.F_DUPFD, min(descriptor_limit, 4096) - 1))
     if role != Role.CORE:
@@ -83,9 +85,7 @@ def _create_parser(role: Role, description: str) -> argparse.ArgumentParser:
     return parser
 
 
-def _create_node(
-    role: Role, node_id: str, fleet_file: FleetFile, options: argparse.Namespace
-) -> tuple[NodeContext, Credentials]:
+def _create_node(role: Role, node_id: str, fleet_file: FleetFile, options: argparse.Namespace) -> Node:
     if fleet_file.fleet.get_role(node_id) != role:
         raise InputError(f"{options.fleet} has no {role} node with the ID {node_id!r}")
     credentials = load_credentials(options.credentials / node_id)
@@ -95,7 +95,7 @@ def _create_node(
     context.archive = FileDisk(options.archive) if options.archive else None
     context.watermark = FileDisk((options.watermark_directory or options.run_directory) / node_id)
     context.has_persistent_watermark = options.watermark_directory is not None
-    return context, credentials
+    return context, credentials, SettingsStore(context, credentials, lambda fleet: check_fleet(fleet, [node_id]))
 
 
 def _import_runner(role: Role, fleet: Fleet, options: argparse.Namespace) -> NodeRunner:
@@ -105,19 +105,21 @@ def _import_runner(role: Role, fleet: Fleet, options: argparse.Namespace) -> Nod
 
         preload_modules(fleet.learning)
         enable_pacing(len(options.id))
-        return lambda context, credentials: run_tower(context, credentials, options.run_directory)
+        return lambda context, credentials, settings: run_tower(context, credentials, settings, options.run_directory)
     if role == Role.HUB:
         from cellcascade.hub.daemon import run_hub
 
-        return lambda context, credentials: run_hub(context, credentials, options.data / context.node_id)
+        return lambda context, credentials, settings: run_hub(
+            context, credentials, settings, options.data / context.node_id
+        )
     from cellcascade.core.daemon import run_core
 
-    return lambda context, credentials: run_core(context, credentials, options.data / context.node_id)
+    return lambda context, credentials, settings: run_core(
+        context, credentials, settings, options.data / context.node_id
+    )
 
 
-async def _run_nodes(
-    role: Role, nodes: list[tuple[NodeContext, Credentials]], run_node: NodeRunner, fleet_file: FleetFile
-) -> None:
+async def _run_nodes(role: Role, nodes: list[Node], run_node: NodeRunner, fleet_file: FleetFile) -> None:
     """Run until SIGTERM or SIGINT. Cancellation makes each node drain."""
     asyncio.get_running_loop().set_exception_handler(_handle_loop_exception)
     if role == Role.TOWER:
@@ -127,13 +129,14 @@ async def _run_nodes(
         asyncio.get_running_loop().add_signal_handler(signal_number, stop_requested.set)
     async with asyncio.TaskGroup() as group:
         tasks = [group.create_task(run_node(*node)) for node in nodes]
-        tasks.append(group.create_task(fleet_file.watch_changes([context for context, _ in nodes])))
+        handlers = [settings.handle_fleet_file for _, _, settings in nodes]
+        tasks.append(group.create_task(fleet_file.watch_changes(nodes[0][0].log, handlers)))
         await asyncio.sleep(0)  # The nodes create their components.
         limit_collection_pauses(len(nodes))
         await stop_requested.wait()
         for task in tasks:
             task.cancel()
-    for context, _ in nodes:
+    for context, _, _ in nodes:
         context.log.emit_event("node_stopped")
 
 

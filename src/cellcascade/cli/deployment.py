@@ -20,8 +20,8 @@ from cellcascade.admin.deployment import (
     open_deployment,
 )
 from cellcascade.admin.inventory import EXAMPLE_INVENTORY_PATH, read_inventory
-from cellcascade.admin.validation import check_fleet
-from cellcascade.cli.options import DEFAULT_FLEET_PATH, FleetOption, JsonOption, print_result
+from cellcascade.cli.options import DEFAULT_FLEET_PATH, CredentialsOption, FleetOption, JsonOption, print_result
+from cellcascade.cli.push import push_fleet, retire_keys, rotate_key, run_push
 from cellcascade.config.fleet import load_fleet
 
 LOCAL_INSTRUCTIONS = """\
@@ -46,16 +46,20 @@ Enter your model sizes under [capacity] in fleet.toml. Then check the links, and
   cellcascade fleet split
 
 On each machine, install the package in /opt/cellcascade and create the user cellcascade. Copy fleet.toml (for a core
-node) or hubs/HUB.toml to /etc/cellcascade/fleet.toml, credentials/ID to /etc/cellcascade/credentials/ID, and the files
-in systemd/ to /etc/systemd/system. Then run:
+node) or hubs/HUB.toml to /etc/cellcascade/fleet.toml, credentials/ID to /etc/cellcascade/credentials/ID (owned by that
+user), and the files in systemd/ to /etc/systemd/system. Then run:
 
   systemctl enable --now cellcascade-ROLE@ID
 
 Keep authority/ private, and back it up. docs/deployment.md has the details."""
 
 fleet_app = typer.Typer(help="Change the fleet's members and credentials, with no restart.", no_args_is_help=True)
+fleet_app.command("push")(push_fleet)
+fleet_app.command("rotate")(rotate_key)
+fleet_app.command()(retire_keys)
 
 HubOption = Annotated[str, typer.Option(help="ID of the tower's hub.")]
+PushOption = Annotated[bool, typer.Option("--push", help="Also send the change to the nodes, as `fleet push` does.")]
 
 
 def initialize_deployment(
@@ -91,27 +95,40 @@ def add_tower(
     budget_mbps: Annotated[float | None, typer.Option(help="Link budget, if it is not the fleet's.")] = None,
     round_trip_ms: Annotated[float | None, typer.Option(help="Round trip to the hub.")] = None,
     http_port: Annotated[int | None, typer.Option(help="Port of the inference API.")] = None,
+    push: PushOption = False,
     fleet: FleetOption = DEFAULT_FLEET_PATH,
+    credentials: CredentialsOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Add a tower and issue its credentials."""
-    with _change_deployment(fleet, as_json) as deployment:
+    with _change_deployment(fleet, as_json, push, credentials) as deployment:
         deployment.add_tower(tower_id, hub, budget_mbps=budget_mbps, round_trip_ms=round_trip_ms, http_port=http_port)
 
 
 @fleet_app.command()
-def remove_tower(tower_id: str, fleet: FleetOption = DEFAULT_FLEET_PATH, as_json: JsonOption = False) -> None:
+def remove_tower(
+    tower_id: str,
+    push: PushOption = False,
+    fleet: FleetOption = DEFAULT_FLEET_PATH,
+    credentials: CredentialsOption = None,
+    as_json: JsonOption = False,
+) -> None:
     """Remove a tower and revoke its certificates."""
-    with _change_deployment(fleet, as_json) as deployment:
+    with _change_deployment(fleet, as_json, push, credentials) as deployment:
         deployment.remove_tower(tower_id)
 
 
 @fleet_app.command()
 def rehome_tower(
-    tower_id: str, hub: HubOption, fleet: FleetOption = DEFAULT_FLEET_PATH, as_json: JsonOption = False
+    tower_id: str,
+    hub: HubOption,
+    push: PushOption = False,
+    fleet: FleetOption = DEFAULT_FLEET_PATH,
+    credentials: CredentialsOption = None,
+    as_json: JsonOption = False,
 ) -> None:
     """Move a tower to another hub."""
-    with _change_deployment(fleet, as_json) as deployment:
+    with _change_deployment(fleet, as_json, push, credentials) as deployment:
         deployment.rehome_tower(tower_id, hub)
 
 
@@ -119,27 +136,39 @@ def rehome_tower(
 def replace_machine(
     machine_id: str,
     host: Annotated[str, typer.Option(help="Address of the new machine.")],
+    push: PushOption = False,
     fleet: FleetOption = DEFAULT_FLEET_PATH,
+    credentials: CredentialsOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Give a hub machine's ID to a new machine, and revoke the old machine's certificates."""
-    with _change_deployment(fleet, as_json) as deployment:
+    with _change_deployment(fleet, as_json, push, credentials) as deployment:
         deployment.replace_machine(machine_id, host)
 
 
 @fleet_app.command()
-def add_operator(operator_id: str, fleet: FleetOption = DEFAULT_FLEET_PATH, as_json: JsonOption = False) -> None:
+def add_operator(
+    operator_id: str,
+    push: PushOption = False,
+    fleet: FleetOption = DEFAULT_FLEET_PATH,
+    credentials: CredentialsOption = None,
+    as_json: JsonOption = False,
+) -> None:
     """Issue credentials to another operator."""
-    with _change_deployment(fleet, as_json) as deployment:
+    with _change_deployment(fleet, as_json, push, credentials) as deployment:
         deployment.add_operator(operator_id)
 
 
 @fleet_app.command("revoke")
 def revoke_credentials(
-    node_or_operator_id: str, fleet: FleetOption = DEFAULT_FLEET_PATH, as_json: JsonOption = False
+    node_or_operator_id: str,
+    push: PushOption = False,
+    fleet: FleetOption = DEFAULT_FLEET_PATH,
+    credentials: CredentialsOption = None,
+    as_json: JsonOption = False,
 ) -> None:
     """Revoke every certificate of a node or an operator."""
-    with _change_deployment(fleet, as_json) as deployment:
+    with _change_deployment(fleet, as_json, push, credentials) as deployment:
         deployment.revoke_credentials(node_or_operator_id)
 
 
@@ -152,37 +181,53 @@ def renew_credentials(
     validity_days: Annotated[
         int, typer.Option(min=1, max=3650, help="Lifetime of a new certificate.")
     ] = DEFAULT_VALIDITY_DAYS,
+    new_key: Annotated[
+        bool, typer.Option("--new-key", help="Also replace the private key, which you must then copy.")
+    ] = False,
+    push: PushOption = False,
     fleet: FleetOption = DEFAULT_FLEET_PATH,
+    credentials: CredentialsOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Issue new keys and certificates. The previous ones stay valid until they expire or are revoked."""
-    with _change_deployment(fleet, as_json) as deployment:
-        deployment.renew_credentials(ids or deployment.find_expiring_ids(within_days), validity_days)
+    """Issue new certificates. The previous ones stay valid until they expire or are revoked."""
+    with _change_deployment(fleet, as_json, push, credentials) as deployment:
+        deployment.renew_credentials(ids or deployment.find_expiring_ids(within_days), validity_days, new_key)
 
 
 @fleet_app.command("split")
 def split_fleet(fleet: FleetOption = DEFAULT_FLEET_PATH, as_json: JsonOption = False) -> None:
     """Check the fleet file after a manual edit, and update each hub's part of it."""
     with _change_deployment(fleet, as_json) as deployment:
-        check_fleet(deployment.fleet, deployment.fleet.cores_by_id)
+        deployment.check_fleet_file()
         deployment.split_fleet()
 
 
 @fleet_app.command("migrate")
 def migrate_fleet(fleet: FleetOption = DEFAULT_FLEET_PATH, as_json: JsonOption = False) -> None:
-    """Remove or rename the settings that this release no longer has."""
+    """Remove or rename the settings that this release no longer has, and update the generated files."""
     changes = migrate_fleet_file(fleet)
     load_fleet(fleet)
     if (fleet.parent / AUTHORITY_DIRECTORY).is_dir():
         with open_deployment(fleet) as deployment:
             deployment.split_fleet()
+            deployment.update_units()
+            deployment.update_shared_keys()
+        changes += [f"Updated {path}." for path in deployment.changed_paths]
     print_result(as_json, {"changes": changes}, "\n".join(changes) or f"{fleet} has no obsolete setting.")
 
 
 @contextlib.contextmanager
-def _change_deployment(fleet_path: Path, as_json: bool) -> Iterator[Deployment]:
-    with Console(stderr=True).status("Updating the deployment"), open_deployment(fleet_path) as deployment:
-        yield deployment
+def _change_deployment(
+    fleet_path: Path, as_json: bool, push: bool = False, credentials_path: Path | None = None
+) -> Iterator[Deployment]:
+    with open_deployment(fleet_path) as deployment:
+        with Console(stderr=True).status("Updating the deployment"):
+            yield deployment
+        if push:
+            run_push(deployment, credentials_path, as_json)
+            return
     paths = [str(path) for path in deployment.changed_paths]
-    text = "\n  ".join(["Copy these to their nodes. No restart is needed.", *paths]) if paths else "No file changed."
-    print_result(as_json, {"changed": paths}, text)
+    lines = ["Run `cellcascade fleet push` to send the change to the nodes." if paths else "No file changed."]
+    if deployment.new_key_paths:
+        lines += ["Copy these new private keys to their holders:", *(f"  {path}" for path in deployment.new_key_paths)]
+    print_result(as_json, {"changed": paths}, "\n".join(lines))

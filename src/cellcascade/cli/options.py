@@ -8,6 +8,9 @@ from typing import TYPE_CHECKING, Annotated, TypeVar
 import msgspec
 import typer
 
+from cellcascade.admin.deployment import CREDENTIALS_DIRECTORY, DEFAULT_OPERATOR_ID
+from cellcascade.link.identity.credentials import Credentials, load_credentials
+
 if TYPE_CHECKING:
     from cellcascade.admin.core_client import CoreClient
 
@@ -39,17 +42,18 @@ def print_result(as_json: bool, value: object, text: str) -> None:
         print(text)
 
 
+def load_operator_credentials(fleet_path: Path, directory: Path | None) -> Credentials:
+    return load_credentials(directory or fleet_path.parent / CREDENTIALS_DIRECTORY / DEFAULT_OPERATOR_ID)
+
+
 def call_core(
     fleet_path: Path, credentials_directory: Path | None, operation: "Callable[[CoreClient], Awaitable[ResultT]]"
 ) -> ResultT:
     from cellcascade.admin.core_client import connect_core
-    from cellcascade.admin.deployment import CREDENTIALS_DIRECTORY, DEFAULT_OPERATOR_ID
     from cellcascade.config.fleet import load_fleet
-    from cellcascade.link.identity.credentials import load_credentials
 
     fleet = load_fleet(fleet_path)
-    default_directory = fleet_path.parent / CREDENTIALS_DIRECTORY / DEFAULT_OPERATOR_ID
-    credentials = load_credentials(credentials_directory or default_directory)
+    credentials = load_operator_credentials(fleet_path, credentials_directory)
 
     async def run_operation() -> ResultT:
         async with connect_core(fleet, credentials) as client:

@@ -18,5 +18,7 @@ class DistributionSettings(Section, frozen=True):
     """The number of recent generations whose manifests and tower patches a hub keeps for returning towers."""
     load_timeout_s: Positive = 30.0
     """How long towers wait for a live hub machine to load a generation that another machine has loaded."""
+    settings_trial_s: Annotated[float, msgspec.Meta(ge=3, le=3600)] = 30.0
+    """A node reverts pushed settings if its parents, peers or towers are not in contact again within this time."""
     scrub_interval_s: Positive = 120.0
     """How often a hub machine hashes its resident models again. It unloads and downloads again a damaged one."""

@@ -13,6 +13,7 @@ from cellcascade.config.capacity import CapacitySettings
 from cellcascade.config.cascade import CascadeSettings
 from cellcascade.config.deltas import DeltaSettings
 from cellcascade.config.distribution import DistributionSettings
+from cellcascade.config.hosts import normalize_host
 from cellcascade.config.learning import LearningSettings
 from cellcascade.config.links import LinkSettings
 from cellcascade.config.migration import Table, find_obsolete_settings
@@ -27,7 +28,6 @@ FLEET_FORMAT_VERSION = 1
 NODE_ID_PATTERN = r"^[a-z0-9]([a-z0-9-]{0,38}[a-z0-9])?\Z"
 
 NodeId = Annotated[str, msgspec.Meta(pattern=NODE_ID_PATTERN)]
-Host = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9_.-]{1,253}\Z")]
 Serial = Annotated[str, msgspec.Meta(pattern=r"^[1-9a-f][0-9a-f]*\Z")]
 Port = Annotated[int, msgspec.Meta(ge=1, le=65400)]
 OptionalPort = Annotated[int, msgspec.Meta(ge=0, le=65535)]
@@ -48,6 +48,16 @@ class Node(Section, frozen=True, kw_only=True):
     """Peer ID to the host that this node dials instead of the peer's `host` (NAT, tunnel). Ports are unchanged."""
     http_host: str = "127.0.0.1"
     """Address of the plain HTTP listener: metrics, a tower's inference API and a core's dashboard."""
+    watermark_directory: Annotated[str, msgspec.Meta(pattern=r"^(/[A-Za-z0-9_.-]+)+/?\Z")] | None = None
+    """Absolute path that the node's systemd unit passes as `--watermark-directory`."""
+
+    def __post_init__(self) -> None:
+        if isinstance(self, HubMachine | CoreNode):
+            normalize_host(self.host, f"host of {self.id}")
+        if self.http_host not in ("", "127.0.0.1"):
+            normalize_host(self.http_host, f"http_host of {self.id}")
+        for peer_id, host in self.routes.items():
+            normalize_host(host, f"route from {self.id} to {peer_id}")
 
 
 class Tower(Node, frozen=True, kw_only=True):
@@ -66,8 +76,8 @@ class Tower(Node, frozen=True, kw_only=True):
 
 
 class HubMachine(Node, frozen=True, kw_only=True):
-    host: Host
-    """IPv4 address or DNS name on which the node listens and at which its peers reach it."""
+    host: str
+    """IP address or DNS name on which the node listens and at which its peers reach it."""
     port: Port = 7400
     """TCP `port`: peer calls. TCP `port`+1: key exchange. UDP `port`: tower calls. UDP `port`+1+i: worker i."""
     http_port: OptionalPort = 9400
@@ -100,8 +110,8 @@ class Hub(Section, frozen=True):
 
 
 class CoreNode(Node, frozen=True, kw_only=True):
-    host: Host
-    """IPv4 address or DNS name on which the node listens and at which its peers reach it."""
+    host: str
+    """IP address or DNS name on which the node listens and at which its peers reach it."""
     port: Port = 7500
     """TCP `port`: calls. TCP `port`+1: etcd peers. `port`+2 to `port`+4 are reserved for local use."""
     http_port: OptionalPort = 9500
@@ -127,6 +137,10 @@ class Fleet(Section, frozen=True, kw_only=True, dict=True):
     towers: tuple[Tower, ...] = ()
     revoked_certificates: frozenset[Serial] = frozenset()
     """Serial numbers of revoked certificates, in lower-case hexadecimal without leading zeros."""
+    retired_authorities: frozenset[str] = frozenset()
+    """Names of the certificate authorities that `fleet retire-keys` has retired."""
+    settings_version: Annotated[int, msgspec.Meta(ge=0, le=2**48)] = 0
+    """Set by `fleet push`. A node that has received a higher version takes only the revocations from this file."""
     capacity: CapacitySettings | None = None
     """Without this table, the recovery time limit is checked only when a model pair is published."""
     links: LinkSettings = LinkSettings()
@@ -167,6 +181,10 @@ class Fleet(Section, frozen=True, kw_only=True, dict=True):
     @cached_property
     def cores_by_id(self) -> dict[str, CoreNode]:
         return {core.id: core for core in self.cores}
+
+    @property
+    def node_ids(self) -> list[str]:
+        return [*self.cores_by_id, *self.machines_by_id, *self.towers_by_id]
 
     @property
     def site_ids(self) -> list[str]:

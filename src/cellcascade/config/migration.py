@@ -5,7 +5,10 @@ from typing import Any
 
 Table = MutableMapping[str, Any]
 
-REMOVED_SETTINGS: dict[str, str] = {}
+REMOVED_SETTINGS = {
+    "learning.preload_onnx_runtime": "towers always load ONNX Runtime at start",
+    "release.canary_enabled": "every generation has a trial; with release.canary_share = 0, it follows the release",
+}
 """`table.key`, and what the software does instead."""
 
 RENAMED_SETTINGS: dict[str, str] = {}

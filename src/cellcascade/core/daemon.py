@@ -6,6 +6,7 @@ from pathlib import Path
 from cellcascade.core.dashboard.server import Dashboard
 from cellcascade.core.heap_trimmer import HeapTrimmer
 from cellcascade.core.service import CoreService
+from cellcascade.core.settings_service import CoreSettingsService
 from cellcascade.core.store.etcd.process import CLIENT_SOCKET_NAME, find_etcd, open_socket_directory
 from cellcascade.core.store.etcd.store import EtcdStore
 from cellcascade.core.store.etcd.supervisor import EtcdSupervisor
@@ -19,13 +20,16 @@ from cellcascade.link.identity.credentials import SIGNING_KEY_FILE, Credentials
 from cellcascade.link.rpc import Router
 from cellcascade.node.context import NodeContext
 from cellcascade.node.process import Component, run_components
+from cellcascade.settings.store import SettingsStore
 from cellcascade.telemetry.certificate_monitor import CertificateMonitor
 from cellcascade.telemetry.endpoints import HttpEndpoints
 
 
-async def run_core(context: NodeContext, credentials: Credentials, data_directory: Path) -> None:
+async def run_core(
+    context: NodeContext, credentials: Credentials, settings: SettingsStore, data_directory: Path
+) -> None:
     """Run until cancelled. `data_directory` is the root of `context.disk`."""
-    if credentials.signing_key is None:
+    if credentials.keyring.signing_key is None and context.node_id in context.fleet.site_ids:
         raise InputError(f"the credentials of core node {context.node_id} lack {SIGNING_KEY_FILE}")
     router = Router()
     components: list[Component] = [
@@ -49,7 +53,8 @@ async def run_core(context: NodeContext, credentials: Credentials, data_director
                 PeerTunnel(context, credentials, socket_directory),
                 EtcdSupervisor(context, transport, router, store, data_directory / "etcd", socket_directory),
             ]
-        service = CoreService(context, transport, router, store, credentials.signing_key)
+        service = CoreService(context, transport, router, store, credentials.keyring)
+        components.append(CoreSettingsService(context, transport, router, settings, service.fleet_status))
         if context.fleet.cores_by_id[context.node_id].witness:
             components.append(HttpEndpoints(context))
         else:

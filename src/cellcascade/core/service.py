@@ -3,8 +3,6 @@
 import asyncio
 from functools import partial
 
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-
 from cellcascade.core.dashboard.fleet_status import FleetStatus
 from cellcascade.core.folding.batch_intake import BatchIntake
 from cellcascade.core.folding.round_committer import RoundCommitter
@@ -18,6 +16,7 @@ from cellcascade.core.store.interface import Store
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.maintenance import Maintenance
 from cellcascade.core.store.replica import Replica
+from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import Router, Transport
 from cellcascade.node.context import NodeContext
 from cellcascade.telemetry.reporting import CoreTelemetry
@@ -25,12 +24,12 @@ from cellcascade.telemetry.reporting import CoreTelemetry
 
 class CoreService:
     def __init__(
-        self, context: NodeContext, transport: Transport, router: Router, store: Store, signing_key: Ed25519PrivateKey
+        self, context: NodeContext, transport: Transport, router: Router, store: Store, keyring: Keyring
     ) -> None:
         is_witness = context.fleet.cores_by_id[context.node_id].witness
         site_router = Router() if is_witness else router  # A witness only stores data, and serves no other call.
         self.fleet_status = FleetStatus(context, site_router)
-        self.replica = replica = Replica(context, transport, router, store, signing_key)
+        self.replica = replica = Replica(context, transport, router, store, keyring)
         telemetry = CoreTelemetry(context, transport, partial(self.fleet_status.store_core_report, context.node_id))
         self._runners = [Maintenance(context, replica).run, telemetry.run]
         leadership = Leadership(context, store, self.fleet_status.count_connected_towers)
@@ -44,7 +43,7 @@ class CoreService:
             self._runners += [
                 leadership.run,
                 importer.run,
-                ReleaseServer(context, transport, site_router, replica, leadership, signing_key.public_key()).run,
+                ReleaseServer(context, transport, site_router, replica, leadership, keyring).run,
                 RoundCommitter(context, replica, leadership, self.fleet_status, intake, importer, releaser).run,
                 releaser.run,
             ]

@@ -1,23 +1,22 @@
 """The verified manifests that a node holds. This module does no I/O."""
 
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
-
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest, Release, Signed
 from cellcascade.generation.signing import compute_manifest_hash, verify_record
+from cellcascade.link.identity.keyring import Keyring
 
 
 class ManifestChain:
     """A subset of the hash chain. Each manifest is signed, so gaps are allowed; adjacent manifests must link."""
 
-    def __init__(self, verify_key: Ed25519PublicKey) -> None:
-        self._verify_key = verify_key
+    def __init__(self, keyring: Keyring) -> None:
+        self._keyring = keyring
         self.manifests: dict[int, Manifest] = {}
         self.signed_manifests: dict[int, Signed] = {}
 
     def add_manifest(self, signed: Signed) -> Manifest:
         """Verify and add `signed`; raise InputError if it is forged or contradicts a manifest in the chain."""
-        manifest = verify_record(signed, Manifest, self._verify_key)
+        manifest = verify_record(signed, Manifest, self._keyring)
         number, actual_hash = manifest.number, compute_manifest_hash(signed)
         if existing := self.signed_manifests.get(number):
             _check_hash(f"hash of generation {number}", compute_manifest_hash(existing), actual_hash)

@@ -5,13 +5,13 @@ import contextlib
 from collections.abc import Callable, Iterable
 
 import msgspec
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from cellcascade.errors import InputError
 from cellcascade.generation.chain import ManifestChain
 from cellcascade.generation.manifest import Manifest, Signed
 from cellcascade.generation.messages import READ_MANIFESTS, ManifestRequest
 from cellcascade.generation.signing import decode_signed
+from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import Transport
 from cellcascade.storage.disk import Disk
 
@@ -21,8 +21,8 @@ MANIFESTS_PER_REQUEST = 8
 class ManifestStore(ManifestChain):
     """The files in `manifests/` are a cache: a manifest that cannot be written stays usable in memory."""
 
-    def __init__(self, disk: Disk, verify_key: Ed25519PublicKey) -> None:
-        super().__init__(verify_key)
+    def __init__(self, disk: Disk, keyring: Keyring) -> None:
+        super().__init__(keyring)
         self._disk = disk
 
     async def load_manifests(self) -> None:

@@ -4,29 +4,38 @@ import hashlib
 from typing import TypeVar
 
 import msgspec
-from cryptography.exceptions import InvalidSignature
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
+from cellcascade import __version__
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest, Release, Signed
+from cellcascade.link.identity.keyring import Keyring
 
 RecordT = TypeVar("RecordT", Manifest, Release)
 
 
-def sign_record(record: Manifest | Release, signing_key: Ed25519PrivateKey) -> Signed:
+def sign_record(record: Manifest | Release, keyring: Keyring) -> Signed:
+    assert keyring.signing_key is not None, "only a core site signs"
     body = msgspec.msgpack.encode(record)
-    return Signed(body, signing_key.sign(_get_domain_prefix(type(record)) + body))
+    return Signed(body, keyring.signing_key.sign(_get_domain_prefix(type(record)) + body))
 
 
-def verify_record(signed: Signed, record_type: type[RecordT], verify_key: Ed25519PublicKey) -> RecordT:
+def verify_record(signed: Signed, record_type: type[RecordT], keyring: Keyring) -> RecordT:
     """Return the record in `signed`; raise InputError if its signature or its encoding is invalid."""
+    name, message = record_type.__name__, _get_domain_prefix(record_type) + signed.body
+    key = next((key for key in keyring.verify_keys if key.has_signed(message, signed.signature)), None)
+    if key is None:
+        raise InputError(f"{name} signature does not match the fleet's generation key")
     try:
-        verify_key.verify(signed.signature, _get_domain_prefix(record_type) + signed.body)
-        return msgspec.msgpack.decode(signed.body, type=record_type)
-    except InvalidSignature as error:
-        raise InputError(f"{record_type.__name__} signature does not match the fleet's generation key") from error
+        record = msgspec.msgpack.decode(signed.body, type=record_type)
     except msgspec.DecodeError as error:
-        raise InputError(f"signed {record_type.__name__} is malformed: {error}") from error
+        raise InputError(f"version mismatch: {__version__} cannot read this signed {name}: {error}") from error
+    if isinstance(record, Manifest):
+        number, limit = record.number, key.last_generation
+    else:
+        number, limit = record.sequence, key.last_sequence
+    if limit is not None and number > limit:
+        raise InputError(f"{name} {number} is signed with a key that was retired after {limit}")
+    return record
 
 
 def decode_signed(data: bytes) -> Signed:

@@ -12,17 +12,21 @@ from cellcascade.link.identity.credentials import Credentials
 from cellcascade.link.rpc import Router
 from cellcascade.node.context import NodeContext
 from cellcascade.node.process import run_components
+from cellcascade.settings.store import SettingsStore
+from cellcascade.settings.sync import SettingsSync
 from cellcascade.telemetry.certificate_monitor import CertificateMonitor
 from cellcascade.telemetry.endpoints import HttpEndpoints
 from cellcascade.telemetry.reporting import HubTelemetry
 
 
-async def run_hub(context: NodeContext, credentials: Credentials, data_directory: Path) -> None:
+async def run_hub(
+    context: NodeContext, credentials: Credentials, settings: SettingsStore, data_directory: Path
+) -> None:
     router = Router()
     link = HubLink(context, credentials, router)
     workers = WorkerPool(context, link, data_directory)
     async with HttpTransport(context, credentials) as transport:
-        sync = HubGenerationSync(context, transport, router, credentials.verify_key, workers.set_generations)
+        sync = HubGenerationSync(context, transport, router, credentials.keyring, workers.set_generations)
         await run_components(
             context,
             link,
@@ -30,6 +34,7 @@ async def run_hub(context: NodeContext, credentials: Credentials, data_directory
             sync,
             DeltaService(context, transport, router, sync),
             HubTelemetry(context, transport, router, sync.get_load_reports),
+            SettingsSync(context, transport, router, settings),
             CertificateMonitor(context, credentials),
             HttpServer(context, credentials, router),
             HttpEndpoints(context),

@@ -1,5 +1,6 @@
 """Typed calls between nodes, independent of the transport that carries them."""
 
+import asyncio
 from abc import ABC, abstractmethod
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
@@ -99,6 +100,8 @@ class Router:
 
     def __init__(self) -> None:
         self._routes: dict[str, tuple[Method[Any, Any], Callable[[Peer, Any], Awaitable[Any]]]] = {}
+        self.call_times: dict[str, float] = {}
+        """The event loop's time at each peer's last call."""
 
     def add_handler(
         self, method: Method[RequestT, ResponseT], handler: Callable[[Peer, RequestT], Awaitable[ResponseT]]
@@ -108,6 +111,7 @@ class Router:
 
     async def dispatch_request(self, peer: Peer, name: str, body: bytes) -> bytes:
         """Return the encoded response, or raise RejectedError or RetryLaterError."""
+        self.call_times[peer.node_id] = asyncio.get_running_loop().time()
         if name not in self._routes:
             # The request may be valid, and succeed after an upgrade, so the caller must not discard it.
             raise RetryLaterError(f"version mismatch: the peer runs {__version__}, which has no method {name[:64]!r}")

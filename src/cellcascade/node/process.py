@@ -14,6 +14,7 @@ from typing import Protocol
 from cellcascade.config.fleet import Fleet, load_fleet
 from cellcascade.errors import InputError
 from cellcascade.node.context import NodeContext
+from cellcascade.node.log import EventLog
 from cellcascade.storage.file_disk import FileDisk
 
 FLEET_POLL_INTERVAL_S = 1.0
@@ -76,8 +77,8 @@ class FleetFile:
         self._version = self._read_version()
         self.fleet = self._load_fleet()
 
-    async def watch_changes(self, contexts: Sequence[NodeContext]) -> None:
-        """Give each valid new version of the file to `contexts`. A node that it no longer lists keeps the old one."""
+    async def watch_changes(self, log: EventLog, handlers: Sequence[Callable[[Fleet], None]]) -> None:
+        """Pass each valid new version of the file to `handlers`."""
         while True:
             await asyncio.sleep(FLEET_POLL_INTERVAL_S)
             if (version := self._read_version()) == self._version:
@@ -86,14 +87,10 @@ class FleetFile:
             try:
                 self.fleet = await asyncio.to_thread(self._load_fleet)
             except InputError as error:
-                contexts[0].log.emit_event("fleet_rejected", "error", reason=str(error))
+                log.emit_event("fleet_rejected", "error", reason=str(error))
                 continue
-            for context in contexts:
-                if self.fleet.get_role(context.node_id) == context.fleet.get_role(context.node_id):
-                    context.fleet = self.fleet
-                    context.log.emit_event("fleet_reloaded")
-                else:
-                    context.log.emit_event("fleet_rejected", "error", reason="the file no longer lists this node")
+            for handle_fleet in handlers:
+                handle_fleet(self.fleet)
 
     def _load_fleet(self) -> Fleet:
         fleet = load_fleet(self._path)

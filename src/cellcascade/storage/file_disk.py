@@ -61,7 +61,7 @@ class FileDisk:
         except OSError:
             temporary_path.unlink(missing_ok=True)
             raise
-        _sync_path(path.parent)
+        sync_path(path.parent)
 
     def append_file(self, name: str, data: bytes | memoryview) -> None:
         path = self._get_path(name)
@@ -80,16 +80,16 @@ class FileDisk:
 
     def sync_file(self, name: str) -> None:
         path = self._get_path(name)
-        _sync_path(path)
-        _sync_path(path.parent)
+        sync_path(path)
+        sync_path(path.parent)
 
     def rename_file(self, name: str, new_name: str) -> None:
         path, new_path = self._get_path(name), self._get_path(new_name)
         self._create_directory(new_path.parent)
         path.replace(new_path)
-        _sync_path(new_path.parent)
+        sync_path(new_path.parent)
         if path.parent != new_path.parent:
-            _sync_path(path.parent)
+            sync_path(path.parent)
 
     def delete_file(self, name: str) -> None:
         self._get_path(name).unlink(missing_ok=True)
@@ -118,11 +118,11 @@ class FileDisk:
         if path.parent.is_relative_to(self.root) or not path.parent.is_dir():
             self._create_directory(path.parent)
         path.mkdir(exist_ok=True)
-        _sync_path(path.parent)
+        sync_path(path.parent)
         self._durable_directories.add(path)
 
 
-def _sync_path(path: Path) -> None:
+def sync_path(path: Path) -> None:
     descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)

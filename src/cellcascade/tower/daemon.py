@@ -10,11 +10,14 @@ from cellcascade.config.learning import LearningSettings
 from cellcascade.generation.manifest import Manifest
 from cellcascade.link.datagram.tower_link import TowerLink
 from cellcascade.link.identity.credentials import Credentials
+from cellcascade.link.rpc import Router
 from cellcascade.model.spec import Model
 from cellcascade.model.training.scores import summarize_scores
 from cellcascade.model.training.update import DEFAULT_ONNX_TRAINER
 from cellcascade.node.context import NodeContext
 from cellcascade.node.process import run_components
+from cellcascade.settings.store import SettingsStore
+from cellcascade.settings.sync import SettingsSync
 from cellcascade.telemetry.certificate_monitor import CertificateMonitor
 from cellcascade.telemetry.endpoints import HttpEndpoints
 from cellcascade.telemetry.metrics import Sample, list_quality_samples
@@ -34,7 +37,9 @@ def preload_modules(settings: LearningSettings) -> None:
             pkgutil.resolve_name(settings.tower_trainer)
 
 
-async def run_tower(context: NodeContext, credentials: Credentials, run_directory: Path) -> None:
+async def run_tower(
+    context: NodeContext, credentials: Credentials, settings: SettingsStore, run_directory: Path
+) -> None:
     """Run until cancelled, then answer the requests in progress before the link closes."""
     link = TowerLink(context, credentials)
     sender = DeltaSender(context, link, lambda: sync.is_downloading())
@@ -54,7 +59,7 @@ async def run_tower(context: NodeContext, credentials: Credentials, run_director
     async def list_samples() -> list[Sample]:
         return list(list_quality_samples("", summarize_scores(trainer.get_scores()), {}))
 
-    sync = TowerGenerationSync(context, link, credentials.verify_key, prepare_generation)
+    sync = TowerGenerationSync(context, link, credentials.keyring, prepare_generation)
     components = asyncio.create_task(
         run_components(
             context,
@@ -64,6 +69,7 @@ async def run_tower(context: NodeContext, credentials: Credentials, run_director
             service,
             sync,
             TowerTelemetry(context, link, trainer.get_scores),
+            SettingsSync(context, link, Router(), settings),
             CertificateMonitor(context, credentials),
             HttpEndpoints(context, InferenceApi(service).list_routes(), list_samples),
         )

@@ -14,7 +14,7 @@ from cellcascade.lab.simulation.network import VirtualNetwork
 from cellcascade.link.rpc import RetryLaterError
 from tests.core.support import MACHINE_IDS, SITE_IDS, build_fleet
 from tests.core.virtual_core import run_idle_node
-from tests.generation.sync_cluster import VERIFY_KEY
+from tests.generation.sync_cluster import KEYRING
 
 DURATION_S = 60
 SETTINGS = build_fleet().distribution
@@ -51,9 +51,9 @@ def run_polls(seed, *behaviours):
         node.router.add_handler(POLL_CORE, handle_poll)
 
     async def run_machine(node):
-        store = ManifestStore(node.disk, VERIFY_KEY)
+        store = ManifestStore(node.disk, KEYRING)
         states.append(HubGenerationState(node.context.node_id, store))
-        await ReleaseTracker(node.context, node, node.router, VERIFY_KEY, store, states[0], lambda: None).run()
+        await ReleaseTracker(node.context, node, node.router, KEYRING, store, states[0], lambda: None).run()
 
     async def run_network():
         network = VirtualNetwork(loop, build_fleet(), lambda event: None)

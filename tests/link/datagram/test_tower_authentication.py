@@ -4,7 +4,7 @@ from random import Random
 
 import pytest
 
-from cellcascade.admin.authority import create_authority, load_authority
+from cellcascade.admin.authority import Authority, create_authority
 from cellcascade.config.fleet import Tower
 from cellcascade.config.links import LinkSettings
 from cellcascade.errors import InputError
@@ -49,7 +49,7 @@ async def test_revocation_ends_a_live_session_and_renewal_needs_no_restart(netwo
     with pytest.raises(UnreachableError):
         await tower.call_method("a0", ECHO, EchoRequest(), 0.5)
     assert len(network.handled_requests) == 1
-    load_authority(network.directory / "authority").issue_node_credentials(network.fleet, node_id, network.directory)
+    Authority(network.directory / "authority").issue_node_credentials(network.fleet, node_id, network.directory)
     assert (await tower.call_method("a0", ECHO, EchoRequest(), 20)).caller_id == "t0"
 
 
@@ -120,8 +120,8 @@ async def test_credentials_of_another_node_are_recognized(network):
 
 async def test_only_cores_hold_the_signing_key_and_key_files_are_private(network):
     core, hub, tower = (load_credentials(network.directory / node_id) for node_id in ("core", "a0", "t0"))
-    tower.verify_key.verify(core.signing_key.sign(b"manifest"), b"manifest")
-    assert hub.signing_key is None and tower.signing_key is None
+    assert tower.keyring.verify_keys[0].has_signed(b"manifest", core.keyring.signing_key.sign(b"manifest"))
+    assert hub.keyring.signing_key is None and tower.keyring.signing_key is None
     assert {path.stat().st_mode & 0o777 for path in network.directory.glob("*/*")} == {0o600}
     with pytest.raises(InputError, match="already holds"):
         create_authority(network.directory / "authority")

@@ -5,6 +5,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cellcascade.generation.manifest import compute_canary_rank
 from cellcascade.generation.messages import POLL_HUB
 from cellcascade.generation.signing import sign_record
+from cellcascade.link.identity.keyring import Keyring
 from tests.generation.sync_cluster import MACHINE_IDS, MODEL_BYTES, TOWER_IDS, use_cluster
 
 
@@ -167,7 +168,9 @@ async def test_a_tower_with_a_full_disk_keeps_serving_and_then_converges(cluster
 @use_cluster
 async def test_a_release_with_another_signing_key_is_ignored(cluster):
     cluster.core.publish_learned()
-    cluster.core.signed_release = sign_record(cluster.core.release, Ed25519PrivateKey.from_private_bytes(b"x" * 32))
+    cluster.core.signed_release = sign_record(
+        cluster.core.release, Keyring.from_signing_key(Ed25519PrivateKey.from_private_bytes(b"x" * 32))
+    )
     await asyncio.sleep(20)
     assert set(cluster.active.values()) == {1}
 

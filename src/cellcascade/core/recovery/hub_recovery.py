@@ -5,7 +5,6 @@ import dataclasses
 from collections.abc import Sequence
 
 import msgspec
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from cellcascade.config.fleet import Fleet
 from cellcascade.core.recovery.hub_source import HubSource
@@ -19,6 +18,7 @@ from cellcascade.generation.manifest import Release
 from cellcascade.generation.messages import READ_MANIFESTS, ManifestRequest
 from cellcascade.generation.model_store import list_model_blobs
 from cellcascade.generation.transfer import download_blob
+from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import CallError, RetryLaterError, Transport
 
 _PIN_ID = "hub-recovery"
@@ -29,7 +29,7 @@ async def recover_from_hubs(
     fleet: Fleet,
     replica: Replica,
     transport: Transport,
-    verify_key: Ed25519PublicKey,
+    keyring: Keyring,
     release: Release,
     machine_ids: Sequence[str],
 ) -> None:
@@ -41,7 +41,7 @@ async def recover_from_hubs(
     stale, blobs = await replica.read_snapshot(), replica.blobs
     if stale.state.release.sequence >= release.sequence:
         return
-    chain = await _fetch_manifests(transport, verify_key, release, machine_ids)
+    chain = await _fetch_manifests(transport, keyring, release, machine_ids)
     released, ledger_ref = chain.manifests[release.released], chain.manifests[release.head].ledger
     assert ledger_ref is not None, f"the manifest of generation {release.head} names no ledger"
     source = HubSource(fleet, transport, machine_ids)
@@ -66,9 +66,9 @@ async def recover_from_hubs(
 
 
 async def _fetch_manifests(
-    transport: Transport, verify_key: Ed25519PublicKey, release: Release, machine_ids: Sequence[str]
+    transport: Transport, keyring: Keyring, release: Release, machine_ids: Sequence[str]
 ) -> ManifestChain:
-    chain, errors = ManifestChain(verify_key), []
+    chain, errors = ManifestChain(keyring), []
     request = ManifestRequest(max(1, release.head + 1 - _RECOVERED_MANIFEST_COUNT), _RECOVERED_MANIFEST_COUNT)
     for machine_id in machine_ids:
         try:
@@ -76,7 +76,7 @@ async def _fetch_manifests(
                 if chain.add_manifest(signed).number > release.head:
                     raise InputError(f"received a manifest above the requested generation {release.head}")
         except (CallError, InputError) as error:
-            chain = ManifestChain(verify_key)
+            chain = ManifestChain(keyring)
             errors.append(f"{machine_id}: {error}")
         if release.head in chain.manifests and release.released in chain.manifests:
             return chain

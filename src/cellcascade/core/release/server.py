@@ -2,8 +2,6 @@
 
 import asyncio
 
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
-
 from cellcascade.core.polling import repeat_step
 from cellcascade.core.recovery.hub_recovery import recover_from_hubs
 from cellcascade.core.store.leadership import Leadership
@@ -12,6 +10,7 @@ from cellcascade.generation.manifest import Release
 from cellcascade.generation.messages import POLL_CORE, CorePoll, CoreRelease
 from cellcascade.generation.signing import verify_record
 from cellcascade.generation.transfer import add_manifest_handler
+from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import Peer, RetryLaterError, Router, Transport
 from cellcascade.node.context import NodeContext
 
@@ -27,13 +26,13 @@ class ReleaseServer:
         router: Router,
         replica: Replica,
         leadership: Leadership,
-        verify_key: Ed25519PublicKey,
+        keyring: Keyring,
     ) -> None:
         self._context = context
         self._transport = transport
         self._replica = replica
         self._leadership = leadership
-        self._verify_key = verify_key
+        self._keyring = keyring
         self._reports: dict[str, Release | None] = {}
         """The release that each hub machine held at its last poll."""
         self._newest_report = replica.snapshot.state.release
@@ -54,7 +53,7 @@ class ReleaseServer:
         report = None
         if poll.release is not None:
             is_current = poll.release == snapshot.signed_release
-            report = snapshot.state.release if is_current else verify_record(poll.release, Release, self._verify_key)
+            report = snapshot.state.release if is_current else verify_record(poll.release, Release, self._keyring)
             if report.sequence > self._newest_report.sequence:
                 self._newest_report = report
                 if self._has_lost_commits():
@@ -93,7 +92,7 @@ class ReleaseServer:
         if self._has_lost_commits():
             self._leadership.suspension = f"the site is reading generation {newest.head} back from the hubs"
             machine_ids = [machine_id for machine_id, report in self._reports.items() if report == newest]
-            await recover_from_hubs(fleet, self._replica, self._transport, self._verify_key, newest, machine_ids)
+            await recover_from_hubs(fleet, self._replica, self._transport, self._keyring, newest, machine_ids)
             self._context.log.emit_event("core_state_recovered", "warning", hub_head=newest.head)
         else:
             self._leadership.suspension = None

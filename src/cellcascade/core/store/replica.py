@@ -7,7 +7,6 @@ from dataclasses import dataclass, field
 from typing import Literal
 
 import msgspec
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from cellcascade.core.store.interface import Record, Store
@@ -20,6 +19,7 @@ from cellcascade.generation.history import ReleaseRecord
 from cellcascade.generation.manifest import GenerationKind, Manifest, ModelRef, Release, Signed
 from cellcascade.generation.model_store import save_model
 from cellcascade.generation.signing import compute_manifest_hash, sign_record
+from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import CallError, Peer, RetryLaterError, Router, Transport
 from cellcascade.model.format.tensors import compute_spec_ref
 from cellcascade.model.spec import Model, ModelPair
@@ -73,7 +73,7 @@ class Replica:
         transport: Transport,
         router: Router,
         store: Store,
-        signing_key: Ed25519PrivateKey,
+        keyring: Keyring,
     ) -> None:
         self.snapshot = Snapshot(Record(), CoreState(), None, {}, {}, DeltaIdSet())
         """The newest version that this node has read. It is committed, but may be out of date."""
@@ -81,7 +81,7 @@ class Replica:
         self.blobs = ReplicatedBlobs(context, transport, router)
         self._context = context
         self._store = store
-        self._signing_key = signing_key
+        self._keyring = keyring
         self._read_lock = asyncio.Lock()
         self._started_read_count = 0
         self._next_read_s = 0.0
@@ -199,7 +199,7 @@ class Replica:
             state = state.add_request(successor.request_id)
         listed = {*sorted(base.signed_manifests)[1 - RECENT_MANIFEST_COUNT :], *state.retained}
         older = [signed for old, signed in base.signed_manifests.items() if old in listed]
-        manifests_data = msgspec.msgpack.encode(_ManifestList([*older, sign_record(manifest, self._signing_key)]))
+        manifests_data = msgspec.msgpack.encode(_ManifestList([*older, sign_record(manifest, self._keyring)]))
         samples_ref = None if successor.samples is None else compute_blob_ref(successor.samples)
         state = replace(state, manifests=compute_blob_ref(manifests_data), samples=samples_ref)
         contents = (
@@ -244,7 +244,7 @@ class Replica:
                 manifests[manifest.number], signed_manifests[manifest.number] = manifest, signed
             if ledger_ref := manifests[state.release.head].ledger:
                 ledger = msgspec.msgpack.decode(await self.blobs.read_blob(ledger_ref), type=DeltaIdSet)
-        signed_release = sign_record(state.release, self._signing_key) if manifests else None
+        signed_release = sign_record(state.release, self._keyring) if manifests and self._keyring.signing_key else None
         return Snapshot(record, state, signed_release, manifests, signed_manifests, ledger)
 
     def _log_generation(self, event: str, manifest: Manifest) -> None:

@@ -6,7 +6,6 @@ from collections import Counter
 from collections.abc import Callable
 
 import msgspec
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from cellcascade.delta.records import MAX_STALENESS
 from cellcascade.generation.chain import list_release_generations
@@ -25,6 +24,7 @@ from cellcascade.generation.signing import decode_signed, verify_record
 from cellcascade.generation.waiting import SYNC_ERRORS, consume_event
 from cellcascade.hub.generations.state import PEER_COUNT, HubGenerationState
 from cellcascade.hub.topology import check_hub_member, list_peer_ids
+from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import CallError, Peer, RetryLaterError, Router, Transport
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import FailureLog
@@ -43,14 +43,14 @@ class ReleaseTracker:
         context: NodeContext,
         transport: Transport,
         router: Router,
-        verify_key: Ed25519PublicKey,
+        keyring: Keyring,
         store: ManifestStore,
         state: HubGenerationState,
         on_release: Callable[[], None],
     ) -> None:
         self._context = context
         self._transport = transport
-        self._verify_key = verify_key
+        self._keyring = keyring
         self._store = store
         self._state = state
         self._on_release = on_release
@@ -70,7 +70,7 @@ class ReleaseTracker:
         await self._store.load_manifests()
         with contextlib.suppress(*SYNC_ERRORS):
             signed = decode_signed(await asyncio.to_thread(self._context.disk.read_file, RELEASE_FILE))
-            self._set_release(verify_record(signed, Release, self._verify_key), signed)
+            self._set_release(verify_record(signed, Release, self._keyring), signed)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -179,7 +179,7 @@ class ReleaseTracker:
             return None
         if signed == self._state.signed_release:
             return self._state.release
-        release = verify_record(signed, Release, self._verify_key)
+        release = verify_record(signed, Release, self._keyring)
         if self._is_newer(release):
             first = max(1, release.head - self._context.fleet.distribution.retained_patch_count + 1)
             numbers = [*range(first, release.head + 1), *list_release_generations(release)]

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from msgspec.structs import replace
 
 from cellcascade.generation.load_report import LoadReport
@@ -19,6 +18,7 @@ from cellcascade.hub.generations.installer import GenerationInstaller, SetGenera
 from cellcascade.hub.generations.release_tracker import ReleaseTracker
 from cellcascade.hub.generations.state import HubGenerationState
 from cellcascade.hub.topology import check_hub_member
+from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import CallError, Peer, RetryLaterError, Router, Transport
 from cellcascade.model.spec import ModelSpec
 from cellcascade.node.context import NodeContext
@@ -36,16 +36,16 @@ class HubGenerationSync:
         context: NodeContext,
         transport: Transport,
         router: Router,
-        verify_key: Ed25519PublicKey,
+        keyring: Keyring,
         set_generations: SetGenerations,
     ) -> None:
         self._context = context
         self._transport = transport
         blobs = self._blobs = BlobStore(context.disk)
-        store = self._store = ManifestStore(context.disk, verify_key)
+        store = self._store = ManifestStore(context.disk, keyring)
         state = self._state = HubGenerationState(context.node_id, store)
         self._relay = ChunkRelay(context, transport, router, blobs, state)
-        self._tracker = ReleaseTracker(context, transport, router, verify_key, store, state, self._handle_release)
+        self._tracker = ReleaseTracker(context, transport, router, keyring, store, state, self._handle_release)
         self._installer = GenerationInstaller(
             context, self._relay, blobs, store, state, set_generations, self._tracker.notify_peers
         )

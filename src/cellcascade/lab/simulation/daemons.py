@@ -22,6 +22,7 @@ from cellcascade.lab.simulation.loop import is_caller_alive
 from cellcascade.lab.simulation.network import VirtualNode
 from cellcascade.lab.simulation.store import VirtualStore
 from cellcascade.lab.simulation.workload import draw_rows
+from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import CallError, Method, Peer
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import Model
@@ -34,7 +35,7 @@ from cellcascade.tower.deltas.sender import DeltaSender
 from cellcascade.tower.deltas.training import train_delta
 from cellcascade.tower.generations.sync import TowerGenerationSync
 
-SIGNING_KEY = Ed25519PrivateKey.from_private_bytes(bytes(32))
+KEYRING = Keyring.from_signing_key(Ed25519PrivateKey.from_private_bytes(bytes(32)))
 ESCALATE = Method("simulation.escalate", bytes, bytes, (Role.TOWER,))
 
 
@@ -82,7 +83,7 @@ class SimulatedTower:
         self._checker = checker
         self._training_end_s = training_end_s
         self._loop = loop = node.network.loop
-        self._sync = TowerGenerationSync(node.context, node, SIGNING_KEY.public_key(), self._prepare_generation)
+        self._sync = TowerGenerationSync(node.context, node, KEYRING, self._prepare_generation)
         self._sender = DeltaSender(node.context, node, self._sync.is_downloading)
         self._service = DecisionService(
             node.context, VirtualEscalationLink(node), Path(), lambda rows: None, lambda: int(loop.time() * 1e9)
@@ -157,7 +158,7 @@ async def run_simulated_hub(node: VirtualNode) -> None:
         return answer_payload(served_models, payload)
 
     router.add_handler(ESCALATE, answer_escalation)
-    sync = HubGenerationSync(context, node, router, SIGNING_KEY.public_key(), set_generations)
+    sync = HubGenerationSync(context, node, router, KEYRING, set_generations)
     await run_components(
         context,
         sync,
@@ -167,5 +168,5 @@ async def run_simulated_hub(node: VirtualNode) -> None:
 
 
 async def run_simulated_core(node: VirtualNode, registers: dict[Key, Record]) -> None:
-    service = CoreService(node.context, node, node.router, VirtualStore(node, registers), SIGNING_KEY)
+    service = CoreService(node.context, node, node.router, VirtualStore(node, registers), KEYRING)
     await run_components(node.context, service)

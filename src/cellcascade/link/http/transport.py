@@ -13,6 +13,7 @@ import aiohttp
 from aiohttp.connector import Connection
 
 from cellcascade.config.fleet import Fleet
+from cellcascade.config.hosts import format_endpoint
 from cellcascade.link.budget.http_budget import HttpBudget, compute_chunk_bytes, compute_share_mbps, estimate_wire_bytes
 from cellcascade.link.budget.tower_budget import compute_handshake_bytes
 from cellcascade.link.call_status import unwrap_result
@@ -56,9 +57,7 @@ class _VerifyingConnector(aiohttp.TCPConnector):
     """Checks the server's certificate against the fleet file before each request, on reused connections too."""
 
     def __init__(self, get_fleet: Callable[[], Fleet]) -> None:
-        super().__init__(
-            family=socket.AF_INET, limit=0, keepalive_timeout=KEEPALIVE_TIMEOUT_S, socket_factory=self._create_socket
-        )
+        super().__init__(limit=0, keepalive_timeout=KEEPALIVE_TIMEOUT_S, socket_factory=self._create_socket)
         self.connection_count = 0
         self._get_fleet = get_fleet
 
@@ -117,7 +116,7 @@ class HttpTransport(Transport):
         if len(body) > MAX_BODY_BYTES:
             raise RejectedError(f"the {name} request has {len(body)} bytes; the limit is {MAX_BODY_BYTES}")
         host, port = fleet.get_address(self._context.node_id, peer_id)
-        url = f"https://{host}:{port}{CALL_PATH_PREFIX}{name}"
+        url = f"https://{format_endpoint(host, port)}{CALL_PATH_PREFIX}{name}"
         if self._context.node_id is None or peer_id not in fleet.cores_by_id:
             response = await self._post_request(peer_id, url, body, MAX_UNBUDGETED_RESPONSE_BYTES, timeout_s)
         else:

@@ -1,23 +1,41 @@
 """A node's or an operator's credential directory, and the checks on a peer's certificate."""
 
+import contextlib
 import functools
+import os
 import ssl
+import tempfile
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.serialization import Encoding
 
 from cellcascade.config.fleet import Fleet, Role
 from cellcascade.errors import InputError
+from cellcascade.link.identity.keyring import (
+    Keyring,
+    VerifyKey,
+    decode_signing_key,
+    decode_verify_keys,
+    encode_signing_key,
+    encode_verify_keys,
+)
 from cellcascade.link.rpc import Peer, RejectedError
+from cellcascade.storage.file_disk import sync_path
 
 CA_CERTIFICATE_FILE = "ca.pem"
 IDENTITY_FILE = "identity.pem"
 """The certificate and its private key. They share a file so that one rename renews both."""
 VERIFY_KEY_FILE = "generation.pub"
 SIGNING_KEY_FILE = "generation.key"
+
+KeyT = TypeVar("KeyT")
 
 _parse_certificate_time = functools.lru_cache(maxsize=1024)(ssl.cert_time_to_seconds)
 
@@ -27,38 +45,73 @@ def format_server_name(node_id: str) -> str:
     return f"{node_id}.node.cellcascade.internal"
 
 
-def read_raw_key(path: Path) -> bytes:
-    """Read a 32-byte Ed25519 key that is stored in hexadecimal."""
+def read_key_file(path: Path, decode: Callable[[bytes], KeyT]) -> KeyT:
     try:
-        key = bytes.fromhex(path.read_text())
+        return decode(path.read_bytes())
     except OSError as error:
         raise InputError(f"cannot read {path}: {error.strerror}") from error
-    except ValueError:
-        key = b""
-    if len(key) != 32:
-        raise InputError(f"{path} does not hold a key of 64 hexadecimal digits")
-    return key
+    except ValueError as error:
+        raise InputError(f"{path} does not hold a valid key: {error}") from error
+
+
+def write_private_file(path: Path, data: bytes, is_durable: bool = True) -> None:
+    """Replace `path` atomically with a file of mode 0600, unless it already holds `data`."""
+    if path.exists() and path.read_bytes() == data:
+        return
+    with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as file:
+        try:
+            file.write(data)
+            file.flush()
+            if is_durable:
+                os.fsync(file.fileno())
+        except OSError:
+            os.unlink(file.name)
+            raise
+    os.replace(file.name, path)
+    if is_durable:
+        sync_path(path.parent)
 
 
 class Credentials:
-    def __init__(self, directory: Path, verify_key: Ed25519PublicKey, signing_key: Ed25519PrivateKey | None) -> None:
+    def __init__(self, directory: Path, keyring: Keyring) -> None:
+        self.directory = directory
         self.ca_path = directory / CA_CERTIFICATE_FILE
         self.identity_path = directory / IDENTITY_FILE
-        self.verify_key = verify_key
-        self.signing_key = signing_key
-        """Only cores hold it."""
+        self.keyring = keyring
         self._contexts: dict[bool, tuple[bytes, ssl.SSLContext]] = {}
 
-    def read_certificate_der(self) -> bytes:
-        """Callers search these bytes, because an X.509 parser would cost a tower 3 MB."""
-        pem, footer, _ = self.identity_path.read_text().partition(ssl.PEM_FOOTER)
-        return ssl.PEM_cert_to_DER_cert(pem[pem.index(ssl.PEM_HEADER) :] + footer)
+    def read_certificate(self) -> x509.Certificate:
+        return x509.load_pem_x509_certificate(self.identity_path.read_bytes())
 
     def check_holder(self, node_id: str) -> None:
         """Raise InputError unless the certificate names `node_id`."""
-        name = format_server_name(node_id).encode()
-        if bytes([len(name)]) + name not in self.read_certificate_der():
+        if x509.NameAttribute(x509.NameOID.COMMON_NAME, node_id) not in self.read_certificate().subject:
             raise InputError(f"the certificate in {self.identity_path} was not issued to {node_id}")
+
+    def install_trust(self, authority_certificates: bytes, verify_keys: list[VerifyKey]) -> None:
+        self.keyring.verify_keys = verify_keys
+        write_private_file(self.directory / VERIFY_KEY_FILE, encode_verify_keys(verify_keys))
+        write_private_file(self.ca_path, authority_certificates)
+
+    def install_signing_key(self, signing_key: Ed25519PrivateKey | None) -> None:
+        if signing_key is None:
+            (self.directory / SIGNING_KEY_FILE).unlink(missing_ok=True)
+        else:
+            write_private_file(self.directory / SIGNING_KEY_FILE, encode_signing_key(signing_key))
+        self.keyring.signing_key = signing_key
+
+    def install_certificate(self, certificate_der: bytes, serial: str) -> bool:
+        """Replace the certificate if a trusted authority issued it, as `serial`, for this holder's private key."""
+        current = self.read_certificate()
+        for authority in x509.load_pem_x509_certificates(self.ca_path.read_bytes()):
+            with contextlib.suppress(ValueError, InvalidSignature):
+                certificate = x509.load_der_x509_certificate(certificate_der)
+                certificate.verify_directly_issued_by(authority)
+                if f"{certificate.serial_number:x}" == serial and certificate.public_key() == current.public_key():
+                    private_key = self.identity_path.read_bytes().partition(ssl.PEM_FOOTER.encode())[2].lstrip()
+                    write_private_file(self.identity_path, certificate.public_bytes(Encoding.PEM) + private_key)
+                    return True
+        return False
 
     def get_client_context(self) -> ssl.SSLContext:
         """Return a context with the certificate that is on disk now."""
@@ -98,10 +151,10 @@ class Credentials:
 
 def load_credentials(directory: Path) -> Credentials:
     """Load the directory that `Authority.issue_credentials` wrote; raise InputError that names a bad file."""
-    verify_key = Ed25519PublicKey.from_public_bytes(read_raw_key(directory / VERIFY_KEY_FILE))
-    signing_path = directory / SIGNING_KEY_FILE
-    signing_key = Ed25519PrivateKey.from_private_bytes(read_raw_key(signing_path)) if signing_path.exists() else None
-    credentials = Credentials(directory, verify_key, signing_key)
+    keyring = Keyring(read_key_file(directory / VERIFY_KEY_FILE, decode_verify_keys))
+    if (directory / SIGNING_KEY_FILE).exists():
+        keyring.signing_key = read_key_file(directory / SIGNING_KEY_FILE, decode_signing_key)
+    credentials = Credentials(directory, keyring)
     credentials.get_client_context()
     return credentials
 
@@ -113,22 +166,30 @@ class PeerCertificate:
     peer: Peer
     serial: str
     expiry_unix_s: float
+    issuer: str = ""
 
     @classmethod
     def parse_fields(cls, fields: dict[str, Any]) -> "PeerCertificate":
         """Parse the result of `SSLObject.getpeercert`."""
-        subject = dict(attribute for name in fields["subject"] for attribute in name)
+        subject, issuer = (dict(pair for name in fields[key] for pair in name) for key in ("subject", "issuer"))
         try:
             peer = Peer(subject["commonName"], Role(subject["organizationalUnitName"]))
         except (KeyError, ValueError) as error:
             raise RejectedError(f"certificate subject {subject} names no node ID and role") from error
-        return cls(peer, f"{int(fields['serialNumber'], 16):x}", _parse_certificate_time(fields["notAfter"]))
+        return cls(
+            peer,
+            f"{int(fields['serialNumber'], 16):x}",
+            _parse_certificate_time(fields["notAfter"]),
+            issuer.get("commonName", ""),
+        )
 
     def check_membership(self, fleet: Fleet) -> None:
         """Raise RejectedError if the certificate is revoked or expired, or if `fleet` does not list its node."""
         node_id, role = self.peer.node_id, self.peer.role
         if self.serial in fleet.revoked_certificates:
             raise RejectedError(f"certificate {self.serial} of {node_id} is revoked")
+        if self.issuer in fleet.retired_authorities:
+            raise RejectedError(f"certificate {self.serial} of {node_id} is from the retired authority {self.issuer!r}")
         if time.time() > self.expiry_unix_s:
             raise RejectedError(f"certificate {self.serial} of {node_id} has expired")
         if role is not Role.OPERATOR and fleet.get_role(node_id) is not role:

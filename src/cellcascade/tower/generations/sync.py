@@ -7,7 +7,6 @@ import itertools
 from collections.abc import Awaitable, Callable
 
 import msgspec
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from cellcascade.errors import InputError
 from cellcascade.generation.chain import list_release_generations
@@ -19,6 +18,7 @@ from cellcascade.generation.model_store import copy_model, list_model_blobs
 from cellcascade.generation.signing import decode_signed, verify_record
 from cellcascade.generation.transfer import PeerSource
 from cellcascade.generation.waiting import SYNC_ERRORS, CancelScope, consume_event
+from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import CallError, RetryLaterError, Transport, UnreachableError
 from cellcascade.model.spec import Model
 from cellcascade.node.context import NodeContext
@@ -41,16 +41,16 @@ class TowerGenerationSync:
         self,
         context: NodeContext,
         transport: Transport,
-        verify_key: Ed25519PublicKey,
+        keyring: Keyring,
         prepare_generation: PrepareGeneration,
     ) -> None:
         self._context = context
         self._transport = transport
-        self._verify_key = verify_key
+        self._keyring = keyring
         self._prepare_generation = prepare_generation
         self._blobs = BlobStore(context.disk)
         self._fetcher = ModelFetcher(context, self._blobs)
-        self._store = ManifestStore(context.disk, verify_key)
+        self._store = ManifestStore(context.disk, keyring)
         self._state = TowerGenerationState(context.node_id, self._store)
         self._unreachable_ids: set[str] = set()
         self._responsive_ids: set[str] = set()
@@ -139,7 +139,7 @@ class TowerGenerationSync:
         return True
 
     async def _adopt_release(self, machine_id: str, signed: Signed) -> None:
-        release = verify_record(signed, Release, self._verify_key)
+        release = verify_record(signed, Release, self._keyring)
         # The manifests since the newest one held name the patches that lead from the stored models to the release.
         newest_held = max(self._store.manifests, default=release.released)
         first = max(newest_held, release.released - self._context.fleet.distribution.retained_patch_count) + 1

@@ -1,0 +1,120 @@
+"""The `fleet` commands that send settings and keys down the tree."""
+
+import asyncio
+import dataclasses
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+from rich.console import Console
+from rich.progress import BarColumn, MofNCompleteColumn, Progress, TextColumn, TimeElapsedColumn
+
+from cellcascade.admin.authority import KeyKind
+from cellcascade.admin.deployment import Deployment, open_deployment
+from cellcascade.cli.options import (
+    DEFAULT_FLEET_PATH,
+    CredentialsOption,
+    FleetOption,
+    JsonOption,
+    load_operator_credentials,
+    print_result,
+)
+from cellcascade.config.fleet import Role
+
+if TYPE_CHECKING:
+    from cellcascade.admin.push import PushResult
+
+ROLE_LABELS = {Role.CORE: "core nodes", Role.HUB: "hub machines", Role.TOWER: "towers"}
+
+ForceOption = Annotated[
+    bool, typer.Option("--force", help="Continue a key rotation without the nodes that have not confirmed it.")
+]
+
+
+def push_fleet(
+    force: ForceOption = False,
+    fleet: FleetOption = DEFAULT_FLEET_PATH,
+    credentials: CredentialsOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Send the fleet file, revocations and renewed certificates to all nodes. Revert settings that cut nodes off."""
+    with open_deployment(fleet) as deployment:
+        run_push(deployment, credentials, as_json, force)
+
+
+def rotate_key(
+    kind: KeyKind,
+    force: ForceOption = False,
+    fleet: FleetOption = DEFAULT_FLEET_PATH,
+    credentials: CredentialsOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Replace the certificate authority or the generation signing key. The old one stays valid until retire-keys."""
+    with open_deployment(fleet) as deployment:
+        deployment.add_key(kind)
+        run_push(deployment, credentials, as_json, force)
+
+
+def retire_keys(
+    force: ForceOption = False,
+    fleet: FleetOption = DEFAULT_FLEET_PATH,
+    credentials: CredentialsOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """End a key rotation: nodes stop trusting the replaced certificate authority and signing key."""
+    with open_deployment(fleet) as deployment:
+        run_push(deployment, credentials, as_json, force, is_retirement=True)
+
+
+def run_push(
+    deployment: Deployment,
+    credentials_path: Path | None,
+    as_json: bool,
+    force: bool = False,
+    is_retirement: bool = False,
+) -> None:
+    from cellcascade.admin.push import Push
+    from cellcascade.link.http.transport import HttpTransport
+
+    deployment.check_fleet_file()
+    credentials, console = load_operator_credentials(deployment.fleet_path, credentials_path), Console(stderr=True)
+    columns = (TextColumn("{task.description}"), BarColumn(), MofNCompleteColumn(), TimeElapsedColumn())
+    progress = Progress(*columns, console=console, transient=True, disable=not console.is_terminal)
+    task_ids = {role: progress.add_task(label, total=None) for role, label in ROLE_LABELS.items()}
+    printed_lines: set[str] = set()
+
+    def show_progress(version: int, role: Role, count: int, total: int) -> None:
+        description = f"Version {version}: {ROLE_LABELS[role]}"
+        progress.update(task_ids[role], description=description, completed=count, total=total)
+        if count and not console.is_terminal and (line := f"{description} {count}/{total}") not in printed_lines:
+            printed_lines.add(line)
+            console.print(line)
+
+    async def run_operation() -> "PushResult":
+        async with HttpTransport.for_operator(deployment.fleet, credentials) as transport:
+            push = Push(deployment, transport, show_progress)
+            return await (push.retire_keys if is_retirement else push.push_settings)(force)
+
+    with progress:
+        result = asyncio.run(run_operation())
+    paths = [str(path) for path in deployment.new_key_paths]
+    print_result(as_json, dataclasses.asdict(result) | {"changed": paths}, _describe_result(deployment, result, paths))
+
+
+def _describe_result(deployment: Deployment, result: "PushResult", paths: list[str]) -> str:
+    from cellcascade.admin.push import format_list
+
+    lines = [f"{result.confirmed_count:,} nodes run settings version {result.version}."]
+    if result.disconnected_ids:
+        lines.append(f"Not connected, and updated when they return: {format_list(result.disconnected_ids)}.")
+    if result.problems:
+        lines.append(f"Problems: {format_list([f'{key} ({text})' for key, text in result.problems.items()])}.")
+    if paths:
+        lines.append(f"Private keys do not travel down the tree. Copy these to their holders: {format_list(paths)}.")
+    if result.rotation_pending_ids:
+        lines.append(f"The key rotation awaits {format_list(result.rotation_pending_ids)}. Push again later.")
+    elif deployment.authority.has_overlapping_keys():
+        lines.append(
+            "All nodes use the new keys. Give operators their credentials again, then run `fleet retire-keys`."
+        )
+    return "\n".join(lines)

@@ -1,0 +1,1 @@
+"""Signed settings, revocations and keys that travel down the tree."""

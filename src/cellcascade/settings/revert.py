@@ -1,0 +1,26 @@
+"""What a revert of the settings restores, and what it keeps."""
+
+from msgspec.structs import replace
+
+from cellcascade.config.fleet import Fleet, Hub, Tower
+
+
+def revert_fleet(previous: Fleet, current: Fleet) -> Fleet:
+    """Return the members and revocations of `current`, with the settings, addresses and homes of `previous`."""
+
+    def revert_hub(hub: Hub) -> Hub:
+        machines = tuple(previous.machines_by_id.get(machine.id, machine) for machine in hub.machines)
+        return replace(previous.hubs_by_id.get(hub.id, hub), machines=machines)
+
+    def revert_tower(tower: Tower) -> Tower:
+        old = previous.towers_by_id.get(tower.id)
+        return old if old and old.hub in current.hubs_by_id else tower
+
+    return replace(
+        previous,
+        cores=tuple(previous.cores_by_id.get(core.id, core) for core in current.cores),
+        hubs=tuple(map(revert_hub, current.hubs)),
+        towers=tuple(map(revert_tower, current.towers)),
+        revoked_certificates=previous.revoked_certificates | current.revoked_certificates,
+        retired_authorities=previous.retired_authorities | current.retired_authorities,
+    )

@@ -1,0 +1,151 @@
+"""Fetches new settings from a node's parents and peers, offers them in turn, and reverts those that cut it off."""
+
+import asyncio
+import contextlib
+import itertools
+
+from cellcascade.config.fleet import Role
+from cellcascade.errors import InputError
+from cellcascade.generation.waiting import SYNC_ERRORS, consume_event
+from cellcascade.link.rpc import CallError, Empty, Peer, RetryLaterError, Router, Transport
+from cellcascade.node.context import NodeContext
+from cellcascade.node.log import FailureLog
+from cellcascade.settings.messages import LIST_SETTINGS, READ_SETTINGS, Package, Settings
+from cellcascade.settings.store import SettingsStore
+
+POLL_INTERVAL_COUNT = 2
+"""A node checks for settings after this many of `distribution.poll_interval_s`."""
+TOWER_SILENCE_POLL_COUNT = 5
+"""A connected tower calls each machine of its hub once in three poll intervals."""
+SETTLING_S = 1.0
+"""Components follow a new fleet within this time. An earlier contact proves nothing about the new settings."""
+
+
+class SettingsSync:
+    """The whole component of a tower or a hub machine. A tower has an empty `router`."""
+
+    def __init__(self, context: NodeContext, transport: Transport, router: Router, store: SettingsStore) -> None:
+        self._context = context
+        self._transport = transport
+        self._store = store
+        self._contact_times = router.call_times
+        """When each node last called this one, or answered it."""
+        self._trial_end_time = 0.0
+        self._install_lock = asyncio.Lock()
+        self._installed = asyncio.Event()
+        router.add_handler(LIST_SETTINGS, self._list_versions)
+        router.add_handler(READ_SETTINGS, self._read_package)
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._run_trials())
+            tasks.create_task(self._poll_sources())
+
+    def _get_interval_s(self) -> float:
+        return POLL_INTERVAL_COUNT * min(self._context.fleet.distribution.poll_interval_s, 1.0)
+
+    def _get_version(self, scope: str) -> int:
+        return self._store.get_version()
+
+    async def _list_versions(self, peer: Peer, request: Empty) -> dict[str, int]:
+        """Towers get new settings only after this machine's own trial."""
+        version = self._context.offered_settings_version if peer.role is Role.TOWER else self._store.get_version()
+        return {self._store.get_scope(): version}
+
+    async def _read_package(self, peer: Peer, scope: str) -> Package:
+        package = self._store.package
+        if package is None or scope != self._store.get_scope():
+            raise RetryLaterError(f"{self._context.node_id} holds no settings for {scope[:40]!r}")
+        if peer.role is not Role.TOWER:
+            return package
+        package = next((other for other in package.forwarded if peer.node_id in other.certificates), package)
+        return Package(package.body, package.signatures, {peer.node_id: package.certificates.get(peer.node_id, b"")})
+
+    def _list_source_ids(self) -> list[str]:
+        """A hub machine alternates between the core sites and its LAN peers."""
+        fleet, node_id = self._context.fleet, self._context.node_id
+        if self._store.role is Role.CORE:
+            return [core.id for core in fleet.cores if core.id != node_id]
+        machine_ids = [machine.id for machine in fleet.get_hub(node_id).machines if machine.id != node_id]
+        if self._store.role is Role.TOWER:
+            return machine_ids
+        return [*itertools.chain(*zip(itertools.cycle(fleet.site_ids), machine_ids))]
+
+    async def _poll_sources(self) -> None:
+        """A tower learns the version from its generation polls, so an idle tower sends nothing here."""
+        context, store = self._context, self._store
+        failures = FailureLog(context.log, "settings_sync_failed")
+        for poll_index in itertools.count(context.random.randrange(12)):
+            await asyncio.sleep(self._get_interval_s() * context.random.uniform(0.9, 1.1))
+            is_idle_tower = store.role is Role.TOWER and context.settings_version >= max(
+                store.get_version(), context.offered_settings_version
+            )
+            if not is_idle_tower and (source_ids := self._list_source_ids()):
+                try:
+                    with contextlib.suppress(CallError):  # Other components report an unreachable peer.
+                        await self._poll_source(source_ids[poll_index % len(source_ids)])
+                except SYNC_ERRORS as error:
+                    failures.record_failure(error)
+
+    async def _poll_source(self, source_id: str) -> None:
+        send_time = asyncio.get_running_loop().time()
+        timeout_s = self._context.fleet.distribution.poll_timeout_s * 2
+        versions = await self._transport.call_method(source_id, LIST_SETTINGS, Empty(), timeout_s)
+        self._contact_times[source_id] = send_time
+        for scope, version in versions.items():
+            if version > self._get_version(scope):
+                await self._accept_package(await self._transport.call_method(source_id, READ_SETTINGS, scope))
+
+    async def _accept_package(self, package: Package) -> None:
+        settings = await asyncio.to_thread(self._store.verify_package, package)
+        async with self._install_lock:
+            if settings.version > self._get_version(settings.scope):
+                await self._install_package(package, settings)
+
+    async def _install_package(self, package: Package, settings: Settings) -> None:
+        if settings.scope != self._store.get_scope():
+            if self._store.role is not Role.TOWER or settings.hub_id is None:
+                raise InputError(f"received the settings of {settings.scope}; expected {self._store.get_scope()}")
+            await asyncio.sleep(2 * self._get_interval_s())  # The new hub learns about this tower first.
+        await self._store.install_package(package, settings)
+        self._installed.set()
+
+    async def _run_trials(self) -> None:
+        loop, context, store = asyncio.get_running_loop(), self._context, self._store
+        while True:
+            trial_s = context.fleet.distribution.settings_trial_s  # Settings on trial cannot extend their own trial.
+            if not store.needs_trial():
+                if store.role is Role.HUB:
+                    context.offered_settings_version = store.get_version()
+                await consume_event(self._installed, trial_s)
+            while store.needs_trial():
+                await self._run_trial(trial_s)
+                self._trial_end_time = loop.time()
+            # If the previous settings do not work either, an outage may have failed the trial.
+            if max(self._trial_end_time, *self._contact_times.values(), 0.0) < loop.time() - 2 * trial_s:
+                store.repeat_trial()
+
+    async def _run_trial(self, trial_s: float) -> None:
+        """Confirm the settings once a node of each role that this node was in contact with is in contact again."""
+        loop, store = asyncio.get_running_loop(), self._store
+        async with self._install_lock:
+            version, start_time = store.get_version(), loop.time()
+        missing = {Role.HUB} if store.role is Role.TOWER else self._list_contact_roles(start_time - trial_s / 2)
+        tower_window_s = TOWER_SILENCE_POLL_COUNT * self._context.fleet.distribution.poll_interval_s
+        missing -= {Role.TOWER} - self._list_contact_roles(start_time - tower_window_s)
+        while missing and loop.time() < start_time + trial_s and store.get_version() == version:
+            await asyncio.sleep(SETTLING_S / 4)
+            missing -= self._list_contact_roles(start_time + SETTLING_S)
+        async with self._install_lock:
+            if store.get_version() != version or not store.needs_trial():
+                return
+            if missing:
+                store.revert_settings(f"no contact with a {' or '.join(sorted(missing))} node within {trial_s:g} s")
+            else:
+                await store.confirm_settings()
+
+    def _list_contact_roles(self, since_time: float) -> set[Role]:
+        """Nodes that the settings remove or revoke are expected to lose contact."""
+        fleet, excluded_ids = self._context.fleet, self._store.get_departing_ids()
+        node_ids = [node_id for node_id, time in self._contact_times.items() if time >= since_time]
+        return {role for node_id in node_ids if node_id not in excluded_ids and (role := fleet.get_role(node_id))}

@@ -1,0 +1,108 @@
+import asyncio
+
+import pytest
+
+from cellcascade.admin.authority import KeyKind
+from cellcascade.admin.push import Push
+from cellcascade.errors import InputError
+from cellcascade.generation.manifest import Release
+from cellcascade.generation.signing import sign_record, verify_record
+from cellcascade.generation.waiting import cancel_tasks
+from cellcascade.link.http.transport import HttpTransport
+from cellcascade.link.identity.credentials import load_credentials
+from cellcascade.link.rpc import CallError, Empty
+from cellcascade.settings.messages import GET_PROGRESS
+from tests.local_fleet import format_host
+from tests.settings.settings_fleet import RELEASE, run_fleet
+from tests.waiting import wait_until
+
+UNUSED_HOST = format_host(99)
+
+
+async def test_settings_moves_and_renewals_reach_every_node_and_survive_a_restart(tmp_path):
+    def change(deployment):
+        deployment.rehome_tower("mobile", "west")
+        deployment.renew_credentials(deployment.fleet.node_ids)
+
+    async with run_fleet(tmp_path) as fleet:
+        await fleet.stop_node("fixed")
+        await fleet.wait_for_reports()
+        with fleet.edit_fleet_file() as document:
+            document["links"] = {"tower_budget_mbps": 3.0}
+        result = await fleet.push(change)
+        assert (result.confirmed_count, result.disconnected_ids) == (10, ["fixed"])
+        assert fleet.contexts["mobile"].fleet.get_hub("mobile").id == "west"
+        assert list(fleet.contexts["east-a"].fleet.towers_by_id) == ["fixed"]
+        fleet.start_node("fixed")
+        await wait_until(lambda: fleet.contexts["fixed"].settings_version == result.version)
+        for node_id in list(fleet.contexts):
+            await fleet.stop_node(node_id)
+            fleet.start_node(node_id)
+            assert fleet.contexts[node_id].fleet.links.tower_budget_mbps == 3
+            issued = (tmp_path / "credentials" / node_id / "identity.pem").read_bytes()
+            assert fleet.stores[node_id].credentials.identity_path.read_bytes() == issued
+
+
+async def test_settings_that_cut_a_tower_off_revert_everywhere_but_a_revocation_stays(tmp_path):
+    async with run_fleet(tmp_path, trial_s=5) as fleet:
+        with fleet.edit_fleet_file() as document:
+            document["links"] = {"tower_budget_mbps": 3.0}
+            document["towers"][0]["routes"] = {f"east-{name}": UNUSED_HOST for name in "abc"}
+        with pytest.raises(InputError, match=r"version 1 was reverted.* mobile"):
+            await fleet.push(lambda deployment: deployment.revoke_credentials("fixed"))
+        contexts = [context for context in fleet.contexts.values() if context.node_id != "fixed"]
+        await wait_until(lambda: all(context.settings_version == 2 for context in contexts))
+        for context in contexts:
+            assert (context.fleet.links.tower_budget_mbps, len(context.fleet.revoked_certificates)) == (2, 1)
+            assert "settings_reverted" not in context.conditions
+        await fleet.wait_for_reports(missing_ids={"fixed"})
+
+
+async def test_a_hub_that_loses_the_core_reverts_without_the_operator(tmp_path):
+    async with run_fleet(tmp_path, trial_s=5) as fleet:
+        with fleet.edit_fleet_file() as document:
+            del document["towers"][1]
+            for machine in document["hubs"][0]["machines"]:
+                machine["routes"] = {"a": UNUSED_HOST, "b": UNUSED_HOST}
+        push, context = asyncio.create_task(fleet.push()), fleet.contexts["east-a"]
+        await wait_until(lambda: context.fleet.get_node("east-a").routes)
+        await cancel_tasks([push])
+        await wait_until(lambda: "settings_reverted" in context.conditions)
+        assert "no contact with a core node" in context.conditions["settings_reverted"]
+        assert not context.fleet.get_node("east-a").routes and list(context.fleet.towers_by_id) == ["mobile"]
+
+
+async def test_keys_rotate_once_every_node_trusts_them_and_the_old_ones_are_then_refused(tmp_path):
+    def add_keys(deployment):
+        deployment.add_operator("old")
+        (tmp_path / "credentials" / "old").rename(tmp_path / "old")
+        for kind in KeyKind:
+            deployment.add_key(kind)
+
+    async with run_fleet(tmp_path) as fleet:
+        old_keyring = load_credentials(tmp_path / "credentials" / "a").keyring
+        await fleet.stop_node("fixed")
+        await fleet.wait_for_reports()
+        with pytest.raises(InputError, match="still need the old keys: fixed"):
+            await fleet.push(add_keys, Push.retire_keys)
+        fleet.start_node("fixed")
+        await fleet.wait_for_reports()
+        assert (await fleet.push(operation=Push.retire_keys)).confirmed_count == 11
+        for node_id in ("fixed", "east-a", "a"):
+            await fleet.stop_node(node_id)
+            fleet.start_node(node_id)
+        await asyncio.sleep(0)
+        await fleet.wait_for_reports()
+        assert fleet.stores["witness"].credentials.keyring.signing_key is None
+        newer = Release(sequence=RELEASE.sequence + 1, head=6, released=6)
+        for site_id, tower_id in (("a", "mobile"), ("b", "fixed")):
+            site_keyring, keyring = (fleet.stores[node_id].credentials.keyring for node_id in (site_id, tower_id))
+            assert verify_record(sign_record(newer, site_keyring), Release, keyring) == newer
+            assert verify_record(sign_record(RELEASE, old_keyring), Release, keyring) == RELEASE
+            with pytest.raises(InputError, match="retired"):
+                verify_record(sign_record(newer, old_keyring), Release, keyring)
+        (tmp_path / "old" / "ca.pem").write_bytes(fleet.stores["a"].credentials.ca_path.read_bytes())
+        old_credentials = load_credentials(tmp_path / "old")
+        async with HttpTransport.for_operator(fleet.contexts["b"].fleet, old_credentials) as transport:
+            with pytest.raises(CallError):
+                await transport.call_method("b", GET_PROGRESS, Empty())

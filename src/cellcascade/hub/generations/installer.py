@@ -18,7 +18,7 @@ from cellcascade.node.context import NodeContext
 from cellcascade.node.log import FailureLog
 from cellcascade.storage.blob_store import BlobStore
 
-SetGenerations = Callable[[list[Manifest]], Awaitable[dict[int, LoadReport] | None]]
+SetGenerations = Callable[[list[Manifest]], Awaitable[dict[int, LoadReport]]]
 """Returns when the workers serve exactly those of the generations whose report has no error."""
 
 TOWER_EXPIRY_POLL_COUNT = 60
@@ -154,7 +154,6 @@ class GenerationInstaller:
         state = self._state
         state.loaded &= set(resident)
         reports = await self._set_generations([self._store.manifests[number] for number in resident])
-        reports = reports or dict.fromkeys(resident, LoadReport())
         numbers = {number for number, report in reports.items() if not report.error}
         new_failures = [
             number for number in reports.keys() - numbers if reports[number] != self.load_reports.get(number)

@@ -60,7 +60,7 @@ def _render_charts(report: Report) -> list[str]:
     decisions = {"all": timeline.decision_count, "low confidence": timeline.low_confidence_count}
     charts: list[tuple[str, Mapping[str, Series], Mapping[float, str]]] = [
         ("On-time escalations, %", {"all towers": on_time_percent}, {99.0: "", 100: ""}),
-        ("Requests per second without a normal answer", misses, {0: ""}),
+        ("Misses per second", misses, {0: ""}),
         ("Latency p99.9, ms", latencies_ms, {0: "", 20: "local deadline", 60: "escalated deadline"}),
         ("Budget use of the fullest link over 10 s, %", budget_percent, {0: "", 100: "budget"}),
         ("Generation in use", {"newest": timeline.max_generation, "oldest": timeline.min_generation}, {}),

@@ -49,7 +49,7 @@ def render_chart(
         elements.append(_render_series(axes, points, colour))
     for y, label in ((axes.compute_y(limit), label) for limit, label in limits.items() if label):
         elements.append(f'<line x2="100%" y1="{y}" y2="{y}" stroke="#666" stroke-dasharray="5 4"/>')
-        elements.append(f'<text x="100%" y="{y}" dy="13" text-anchor="end" fill="#444">{escape(label)}</text>')
+        elements.append(f'<text x="100%" y="{y}" dy="-4" text-anchor="end" fill="#444">{escape(label)}</text>')
     return _render_figure(title, legend, axes, BOTTOM, elements)
 
 

@@ -65,7 +65,14 @@ async def test_summary_has_the_rates_between_the_last_two_reports(budget_per_dir
     await site.send_report(build_report(10, {"decisions_total": 100}))
     await site.send_report(build_report(12, counters, generation=3, transfer_size_bytes=8, transfer_received_bytes=2))
     summary = site.get_summary()
-    assert msgspec.structs.astuple(summary.towers.traffic) == (2000, 0.05, 0.75, {"timeout": 25}, 2 * expected_ratio)
+    assert msgspec.structs.astuple(summary.towers.traffic) == (
+        2000,
+        0.05,
+        0.75,
+        {"timeout": 25},
+        2 * expected_ratio,
+        {},
+    )
     assert (summary.towers.max_budget_ratio, summary.towers.transfer_share) == (expected_ratio, 0.25)
     assert [hub.tower_generations for hub in summary.hubs] == [[3, None], [None]]
 

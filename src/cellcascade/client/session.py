@@ -16,11 +16,8 @@ from cellcascade.protocol.client import (
     FrameKind,
     Source,
     encode_frame,
-    get_decision_struct,
 )
-from cellcascade.protocol.labelling import PendingCall
-
-_RECORD_HEADER_BYTES = get_decision_struct(0).size
+from cellcascade.protocol.labelling import PendingCall, unpack_record
 
 
 class ClientSession:
@@ -64,7 +61,7 @@ class ClientSession:
         return call.build_result(decode_records, time.monotonic_ns)
 
     def _decode_record(self, request: Request, decision_type: int, record: bytes) -> Decision:
-        fields = get_decision_struct((len(record) - _RECORD_HEADER_BYTES) // 4).unpack(record)
+        fields = unpack_record(record)
         _, generation, confidence, error, source, reason, action, class_count, flags = fields[:9]
         if error == ErrorCode.WRONG_FEATURE_COUNT:  # Repeat the tower's check, for a message that names the input.
             request.client_schema.assemble_rows(self.get_schema(), request.inputs)

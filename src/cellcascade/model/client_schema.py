@@ -53,6 +53,9 @@ class ClientSchema(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unkno
 
     def assemble_rows(self, schema: Schema, inputs: Inputs) -> Floats:
         """Return the rows of `schema` that hold `inputs` and the defaults of the other values, or raise InputError."""
+        features = inputs.get(IMPLICIT_INPUT_NAME) if len(inputs) == 1 else None
+        if features is not None and features.dtype == np.float32 and is_complete_row(schema, features.shape[1:]):
+            return features
         rows = np.empty((count_rows(inputs), schema.column_count), np.float32)
         rows[:] = schema.default_row
         inputs = _split_unnamed_input(schema, inputs, self.ignore_unknown)
@@ -105,6 +108,11 @@ class SchemaAnnouncement(msgspec.Struct, frozen=True):
 def map_class_names(schema: Schema) -> dict[int, tuple[str, ...]]:
     """Return the class names by decision type."""
     return {DecisionType[output.name.upper()]: output.class_names for output in schema.outputs}
+
+
+def is_complete_row(schema: Schema, shape: tuple[int, ...]) -> bool:
+    """Return whether unnamed float32 values of `shape` need no conversion."""
+    return shape == (schema.column_count,) == (schema.inputs[0].value_count,)
 
 
 def count_rows(inputs: Inputs) -> int:

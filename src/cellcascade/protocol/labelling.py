@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from cellcascade.protocol.client import (
     DELIVERY_MARGINS_NS,
@@ -21,7 +21,7 @@ _RETURN_MARGIN_NS = 500_000
 """Allowance for the time between the client's last clock reading and its caller's."""
 _MAX_LOCAL_AGE_NS = LOCAL_DEADLINE_NS - _RETURN_MARGIN_NS
 _MAX_ESCALATED_AGE_NS = ESCALATED_DEADLINE_NS - _RETURN_MARGIN_NS
-_SOURCE_OFFSET, _FLAGS_OFFSET = 17, 22
+_SOURCE_OFFSET, _FLAGS_OFFSET, _HEADER_BYTES = 17, 22, 24
 _LATE_LOCAL_LABEL = bytes([Source.LOCAL_FALLBACK, FallbackReason.LOCAL_DEADLINE])
 _PROVISIONAL = DecisionFlag.PROVISIONAL.value
 
@@ -33,6 +33,10 @@ def split_records(width: int, payload: bytes) -> list[tuple[int, bool, bytes]]:
     size_bytes = get_decision_struct(width).size
     records = [payload[offset : offset + size_bytes] for offset in range(0, len(payload), size_bytes)]
     return [(int.from_bytes(item[:8], "little"), item[_FLAGS_OFFSET] & _PROVISIONAL > 0, item) for item in records]
+
+
+def unpack_record(record: bytes) -> tuple[Any, ...]:
+    return get_decision_struct((len(record) - _HEADER_BYTES) // 4).unpack(record)
 
 
 def label_record(record: bytes, provisional_record: bytes | None, age_ns: int) -> bytes:

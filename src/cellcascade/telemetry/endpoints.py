@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 import logging
+import time
 from collections.abc import Awaitable, Callable, Iterable
+from functools import partial
 from http import HTTPStatus
 
 import msgspec
@@ -44,7 +46,11 @@ class HttpEndpoints:
         list_extra_samples: Callable[[], Awaitable[list[Sample]]] | None = None,
     ) -> None:
         self._context = context
-        self._routes = [*routes, web.get("/metrics", self._export_metrics)]
+        self._routes = [
+            *routes,
+            web.get("/metrics", self._export_metrics),
+            web.route("*", "/{path:(?s:.*)}", _reject_path),
+        ]
         self._list_extra_samples = list_extra_samples
         self._last_active_s: dict[web.RequestHandler, float] = {}
 
@@ -61,21 +67,18 @@ class HttpEndpoints:
         await asyncio.Future()
 
     async def _serve_port(self, host: str, port: int) -> None:
-        @web.middleware
-        async def handle_request(request: web.Request, handler: Handler) -> web.StreamResponse:
-            self._last_active_s[request.protocol] = loop.time()
-            return await self._call_handler(request, handler)
-
         def accept_connection() -> web.RequestHandler:
             assert runner.server is not None
             if len(self._last_active_s) >= MAX_CONNECTION_COUNT:
-                self._close_idle_connections(loop.time())
-            self._last_active_s[connection := runner.server()] = loop.time()
+                self._close_idle_connections(time.monotonic())
+            self._last_active_s[connection := runner.server()] = time.monotonic()
             return connection
 
         loop = asyncio.get_running_loop()
-        application = web.Application(middlewares=[handle_request], client_max_size=MAX_REQUEST_BYTES)
-        application.add_routes(self._routes)
+        application = web.Application(client_max_size=MAX_REQUEST_BYTES)
+        application.add_routes(
+            web.route(route.method, route.path, partial(self._call_handler, route.handler)) for route in self._routes
+        )
         runner = web.AppRunner(
             application, access_log=None, logger=_DISABLED_LOGGER, shutdown_timeout=_SHUTDOWN_TIMEOUT_S
         )
@@ -86,14 +89,14 @@ class HttpEndpoints:
             with contextlib.closing(server):
                 while True:
                     await asyncio.sleep(IDLE_TIMEOUT_S / 8)
-                    self._close_idle_connections(loop.time())
+                    self._close_idle_connections(time.monotonic())
         finally:
             await runner.cleanup()
 
     def _close_idle_connections(self, now_s: float) -> None:
         """Close the connections that have timed out, and leave room for one more."""
         for connection, active_s in list(self._last_active_s.items()):
-            is_closed = connection.transport is None and active_s < now_s  # A new connection has no transport yet.
+            is_closed = connection.transport is None and active_s < now_s - 1  # A new connection has no transport yet.
             if is_closed or active_s < now_s - IDLE_TIMEOUT_S:
                 self._close_connection(connection)
         if len(self._last_active_s) >= MAX_CONNECTION_COUNT:
@@ -104,8 +107,8 @@ class HttpEndpoints:
         if connection.transport is not None:
             connection.transport.abort()
 
-    async def _call_handler(self, request: web.Request, handler: Handler) -> web.StreamResponse:
-        status: int
+    async def _call_handler(self, handler: Handler, request: web.Request) -> web.StreamResponse:
+        self._last_active_s[request.protocol] = time.monotonic()
         try:
             if request.method not in ("GET", "HEAD") and "Origin" in request.headers:
                 raise HttpError(HTTPStatus.FORBIDDEN, f"a web page may not send {request.method} requests")
@@ -114,10 +117,8 @@ class HttpEndpoints:
             status, message = HTTPStatus.BAD_REQUEST, str(error)
         except HttpError as error:
             status, message = error.status, str(error)
-        except web.HTTPRequestEntityTooLarge as error:
-            status, message = error.status, f"the request exceeds {MAX_REQUEST_BYTES} bytes"
-        except web.HTTPException as error:
-            status, message = error.status, f"no endpoint for {request.method} {request.raw_path[:200]!a}"
+        except web.HTTPRequestEntityTooLarge:
+            status, message = HTTPStatus.REQUEST_ENTITY_TOO_LARGE, f"the request exceeds {MAX_REQUEST_BYTES} bytes"
         except Exception as error:
             self._context.log.emit_event("http_handler_failed", "error", error=repr(error))
             status, message = HTTPStatus.INTERNAL_SERVER_ERROR, "the handler failed; see the node's log"
@@ -129,3 +130,7 @@ class HttpEndpoints:
             samples += await self._list_extra_samples()
         prefix = f"cellcascade_{self._context.fleet.get_role(self._context.node_id)}_"
         return web.Response(body=format_samples(prefix, samples), headers={"Content-Type": CONTENT_TYPE})
+
+
+async def _reject_path(request: web.Request) -> web.Response:
+    raise HttpError(HTTPStatus.NOT_FOUND, f"no endpoint for {request.method} {request.raw_path[:200]!a}")

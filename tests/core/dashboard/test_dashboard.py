@@ -184,4 +184,4 @@ async def test_prometheus_scrapes_the_core_with_the_generated_configuration(site
                             results = (await response.json())["data"]["result"]
         finally:
             process.kill()
-    assert results[0]["value"][1] == "9000"
+    assert results[0]["value"][1] == "8850"

@@ -34,11 +34,8 @@ class ClientConnection:
         self.remaining_poll_count = 0
         self.last_active_ns = time.monotonic_ns()
         self.client_schema = ClientSchema()
-        self.generation = 0
-        """The generation that was active at the client's last frame. The next two attributes describe it."""
         self.schema: Schema | None = None
-        self.unnamed_width: int | None = None
-        """The width at which unnamed features are a complete row."""
+        """The schema that was last announced to the client."""
         self._on_closed = on_closed
         self._loop = asyncio.get_running_loop()
         self._decoder = FrameDecoder()

@@ -2,6 +2,7 @@
 
 import socket
 import struct
+from collections.abc import Sequence
 from http import HTTPStatus
 from typing import Any
 
@@ -20,17 +21,16 @@ from cellcascade.protocol.client import (
     DecisionFlag,
     ErrorCode,
     FallbackReason,
-    Records,
     Source,
 )
+from cellcascade.protocol.labelling import unpack_record
 from cellcascade.telemetry.endpoints import HttpError, build_json_response
 from cellcascade.tower.api.inference_metadata import (
     SERVER_METADATA,
-    check_output_names,
     describe_configuration,
     describe_model,
 )
-from cellcascade.tower.api.inference_tensors import InferenceRequest, Tensor, decode_request, encode_response
+from cellcascade.tower.api.inference_tensors import InferenceRequest, decode_request, encode_response
 from cellcascade.tower.decisions.service import DecisionService
 
 DECISION_TYPES = {decision_type.label: decision_type for decision_type in DecisionType}
@@ -94,19 +94,17 @@ class InferenceApi:
         try:
             header, inputs = _decode_inputs(request, body, model)
             row_count = count_rows(inputs)
-            check_output_names(header)
             features = ClientSchema(ignore_unknown=header.ignore_unknown).assemble_rows(model.schema, inputs)
         except InputError:
             self._service.count_errors(ErrorCode.WRONG_FEATURE_COUNT, row_count)
             raise
 
-        def encode_decisions(decisions: Records) -> web.Response:
-            _check_errors(decisions)
-            outputs = _list_outputs(decisions, model.schema.get_output(decision_type.label).class_names)
-            return encode_response(header, decision_type.label, model.generation, outputs)
+        def encode_decisions(records: list[bytes]) -> web.Response:
+            return encode_response(header, output.name, model.generation, _list_outputs(records, output.class_names))
 
+        output = model.schema.get_output(request.match_info["name"])
         age_ns = _measure_receive_delay_ns(request) + _EXTRA_MARGIN_NS
-        return await self._service.build_response(decision_type, features, age_ns, encode_decisions)
+        return await self._service.build_response([decision_type] * row_count, features, age_ns, encode_decisions)
 
     async def _add_outcomes(self, request: web.Request) -> web.Response:
         body = await request.read()
@@ -164,23 +162,23 @@ def _measure_receive_delay_ns(request: web.Request) -> int:
     return int(_TCP_INFO.unpack(info)[0]) * 1_000_000
 
 
-def _check_errors(decisions: Records) -> None:
-    for row_index, code in enumerate(decisions["error"].tolist()):
-        if code in (ErrorCode.NOT_READY, ErrorCode.OVERLOADED):
+def _list_outputs(records: list[bytes], class_names: tuple[str, ...]) -> dict[str, Sequence[Any]]:
+    """Return the flat values of each output, or raise the error of the first row that has one."""
+    rows = [unpack_record(record) for record in records]
+    _, _, confidences, errors, sources, reasons, actions, _, flags, *_ = zip(*rows, strict=False)
+    for row_index, code in enumerate(errors):
+        if code and code in (ErrorCode.NOT_READY, ErrorCode.OVERLOADED):
             raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, _format_error(ErrorCode(code)))
         if code:
             raise InputError(f"{_format_error(ErrorCode(code))} (row {row_index})")
-
-
-def _list_outputs(decisions: Records, class_names: tuple[str, ...]) -> dict[str, Tensor]:
     return {
-        "action": decisions["action"],
-        "probabilities": decisions["probabilities"][:, : len(class_names)],
-        "tower_confidence": decisions["tower_confidence"],
-        "source": [SOURCE_NAMES[source] for source in decisions["source"].tolist()],
-        "fallback_reason": [REASON_NAMES[reason] for reason in decisions["reason"].tolist()],
-        "action_name": [class_names[action] for action in decisions["action"].tolist()],
-        "is_reduced_precision": decisions["flags"] == DecisionFlag.REDUCED_PRECISION.value,
+        "action": actions,
+        "probabilities": [value for row in rows for value in row[9 : 9 + len(class_names)]],
+        "tower_confidence": confidences,
+        "source": [SOURCE_NAMES[source] for source in sources],
+        "fallback_reason": [REASON_NAMES[reason] for reason in reasons],
+        "action_name": [class_names[action] for action in actions],
+        "is_reduced_precision": [value == DecisionFlag.REDUCED_PRECISION for value in flags],
     }
 
 

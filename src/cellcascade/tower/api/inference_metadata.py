@@ -1,10 +1,9 @@
 """Describes the active generation in the Open Inference Protocol, and in Triton's model configuration extension."""
 
 from cellcascade import __version__
-from cellcascade.errors import InputError
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import DecisionType
-from cellcascade.tower.api.inference_tensors import MAX_ELEMENT_COUNT, MAX_ROW_COUNT, InferenceRequest
+from cellcascade.tower.api.inference_tensors import MAX_ELEMENT_COUNT, MAX_ROW_COUNT, list_outputs
 
 SERVER_METADATA = {
     "name": "cellcascade",
@@ -25,7 +24,7 @@ def describe_model(model: ServedModel, decision_type: DecisionType) -> dict[str,
         ],
         "outputs": [
             {"name": name, "datatype": datatype, "shape": [-1, *shape]}
-            for name, datatype, shape in _list_outputs(model.class_counts[decision_type])
+            for name, datatype, shape in list_outputs(model.class_counts[decision_type])
         ],
         "class_names": model.schema.get_output(decision_type.label).class_names,
     }
@@ -48,25 +47,6 @@ def describe_configuration(model: ServedModel, decision_type: DecisionType) -> d
         ],
         "output": [
             {"name": name, "data_type": f"TYPE_{datatype.replace('BYTES', 'STRING')}", "dims": shape}
-            for name, datatype, shape in _list_outputs(model.class_counts[decision_type])
+            for name, datatype, shape in list_outputs(model.class_counts[decision_type])
         ],
     }
-
-
-def check_output_names(request: InferenceRequest) -> None:
-    for output in request.outputs or ():
-        if output.name not in (names := [name for name, _, _ in _list_outputs(0)]):
-            raise InputError(f"unknown output {output.name!r}; expected one of {', '.join(names)}")
-
-
-def _list_outputs(class_count: int) -> list[tuple[str, str, tuple[int, ...]]]:
-    """Return the name, the datatype and the shape of one row of each output."""
-    return [
-        ("action", "UINT8", ()),
-        ("probabilities", "FP32", (class_count,)),
-        ("tower_confidence", "FP32", ()),
-        ("source", "BYTES", ()),
-        ("fallback_reason", "BYTES", ()),
-        ("action_name", "BYTES", ()),
-        ("is_reduced_precision", "BOOL", ()),
-    ]

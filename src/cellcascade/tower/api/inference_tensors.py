@@ -2,8 +2,8 @@
 
 import math
 import struct
-from collections.abc import Mapping
-from functools import cache
+from collections.abc import Mapping, Sequence
+from functools import cache, lru_cache
 from typing import Annotated, Any
 
 import msgspec
@@ -24,12 +24,18 @@ DTYPES = {
     for name, kind, sizes in (("FP", "f", (2, 4, 8)), ("INT", "i", (1, 2, 4, 8)), ("UINT", "u", (1, 2, 4, 8)))
     for size_bytes in sizes
 }
-_DATATYPES = {dtype: datatype for datatype, dtype in DTYPES.items()} | {np.dtype(bool): "BOOL"}
+_OUTPUT_DATATYPES = {
+    "action": "UINT8",
+    "probabilities": "FP32",
+    "tower_confidence": "FP32",
+    "source": "BYTES",
+    "fallback_reason": "BYTES",
+    "action_name": "BYTES",
+    "is_reduced_precision": "BOOL",
+}
 _NULL = msgspec.Raw(b"null")
 
 Size = Annotated[int, msgspec.Meta(ge=0, le=MAX_REQUEST_BYTES)]
-Tensor = NDArray[Any] | list[str]
-"""A list is a one-dimensional BYTES tensor."""
 
 
 class Parameters(msgspec.Struct, frozen=True):
@@ -66,6 +72,7 @@ class InferenceRequest(msgspec.Struct):
         return bool(self.parameters and self.parameters.ignore_unknown)
 
 
+_ALL_OUTPUTS = [RequestedOutput(name) for name in _OUTPUT_DATATYPES]
 _REQUEST_DECODER = msgspec.json.Decoder(InferenceRequest)
 
 
@@ -80,6 +87,9 @@ def decode_request(headers: Mapping[str, str], data: bytes) -> tuple[InferenceRe
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InputError(f"invalid inference request: {error}") from error
     _check_sizes(header.inputs)
+    for output in header.outputs or ():
+        if output.name not in _OUTPUT_DATATYPES:
+            raise InputError(f"unknown output {output.name!r}; expected one of {', '.join(_OUTPUT_DATATYPES)}")
     arrays = {}
     for tensor in header.inputs:
         if tensor.name in arrays:
@@ -153,22 +163,27 @@ def _decode_binary_data(tensor: InputTensor, data: memoryview) -> NDArray[Any]:
     return np.array(values, object)
 
 
+def list_outputs(class_count: int) -> list[tuple[str, str, tuple[int, ...]]]:
+    """Return the name, the datatype and the shape of one row of each output."""
+    return [(*item, (class_count,) if item[0] == "probabilities" else ()) for item in _OUTPUT_DATATYPES.items()]
+
+
 def encode_response(
-    request: InferenceRequest, model_name: str, generation: int, tensors: Mapping[str, Tensor]
+    request: InferenceRequest, model_name: str, generation: int, tensors: Mapping[str, Sequence[Any]]
 ) -> web.Response:
     """Return the outputs of `tensors` that `request` selects, each in the form that it asks for."""
-    outputs, binary_parts = [], []
-    for requested in request.outputs or map(RequestedOutput, tensors):
-        tensor = tensors[requested.name]
-        datatype, shape = (
-            ("BYTES", (len(tensor),)) if isinstance(tensor, list) else (_DATATYPES[tensor.dtype], tensor.shape)
-        )
+    outputs, binary_parts, row_count = [], [], len(tensors["action"])
+    is_binary_default = request.parameters and request.parameters.binary_data_output
+    for requested in request.outputs or _ALL_OUTPUTS:
+        values, datatype = tensors[requested.name], _OUTPUT_DATATYPES[requested.name]
+        shape = (row_count,) if len(values) == row_count else (row_count, len(values) // row_count)
         output: dict[str, object] = {"name": requested.name, "datatype": datatype, "shape": shape}
-        if _is_binary_output(request, requested):
-            binary_parts.append(_encode_binary_data(tensor))
+        is_binary = requested.parameters and requested.parameters.binary_data
+        if is_binary_default if is_binary is None else is_binary:
+            binary_parts.append(_encode_binary_data(datatype, values))
             output["parameters"] = {"binary_data_size": len(binary_parts[-1])}
         else:
-            output["data"] = tensor if isinstance(tensor, list) else tensor.ravel().tolist()
+            output["data"] = values
         outputs.append(output)
     header = msgspec.json.encode(
         {"model_name": model_name, "model_version": str(generation), "id": request.id or "", "outputs": outputs}
@@ -180,13 +195,12 @@ def encode_response(
     return web.Response(body=body, headers=headers)
 
 
-def _is_binary_output(request: InferenceRequest, output: RequestedOutput) -> bool:
-    if output.parameters and output.parameters.binary_data is not None:
-        return output.parameters.binary_data
-    return bool(request.parameters and request.parameters.binary_data_output)
+def _encode_binary_data(datatype: str, values: Sequence[Any]) -> bytes:
+    if datatype == "BYTES":
+        return b"".join(map(_encode_string, values))
+    return struct.pack(f"<{len(values)}f", *values) if datatype == "FP32" else bytes(values)
 
 
-def _encode_binary_data(tensor: Tensor) -> bytes:
-    if isinstance(tensor, list):
-        return b"".join(struct.pack("<I", len(value)) + value for value in map(str.encode, tensor))
-    return tensor.tobytes()
+@lru_cache(maxsize=1024)
+def _encode_string(text: str) -> bytes:
+    return len(data := text.encode()).to_bytes(4, "little") + data

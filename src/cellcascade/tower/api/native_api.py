@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 
 from cellcascade.errors import InputError
-from cellcascade.model.client_schema import ClientSchema, SchemaAnnouncement
+from cellcascade.model.client_schema import ClientSchema, SchemaAnnouncement, is_complete_row
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import LabelledRows
 from cellcascade.protocol.client import (
@@ -44,7 +44,7 @@ class NativeApi:
     def handle_frames(self, connection: ClientConnection, runs: list[FrameRun]) -> None:
         """Raise InputError for a protocol error."""
         model = self._service.active
-        if runs and model and connection.generation != model.generation:
+        if runs and model and connection.schema is not model.schema:
             _announce_schema(connection, model)
         for kind, width, payloads in runs:
             if kind == FrameKind.REQUESTS:
@@ -64,7 +64,7 @@ class NativeApi:
 
     def _queue_requests(self, connection: ClientConnection, width: int, payload: bytes) -> None:
         model, client_schema, sink = self._service.active, connection.client_schema, connection.write_decisions
-        if model and (width != connection.unnamed_width or client_schema.inputs):
+        if model and (client_schema.inputs or not is_complete_row(model.schema, (width,))):
             records = np.frombuffer(payload, get_request_dtype(width))
             inputs = client_schema.unpack_inputs(records["features"])
             try:
@@ -95,8 +95,7 @@ def _announce_schema(connection: ClientConnection, model: ServedModel) -> None:
     if connection.protocol_version > 1 and connection.schema != model.schema:
         announcement = SchemaAnnouncement(model.generation, model.schema)
         connection.write_frame(FrameKind.SCHEMA, 0, msgspec.json.encode(announcement))
-    connection.generation, connection.schema = model.generation, model.schema
-    connection.unnamed_width = None if model.schema.is_integer_column.any() else model.feature_count
+    connection.schema = model.schema
 
 
 @lru_cache(maxsize=16)

@@ -22,7 +22,6 @@ from cellcascade.protocol.client import (
     ErrorCode,
     FallbackReason,
     Records,
-    build_requests,
     get_decision_dtype,
     get_request_struct,
 )
@@ -112,13 +111,18 @@ class DecisionService:
 
     async def request_decisions(self, decision_types: ArrayLike, features: Floats, age_ns: int = 0) -> Records:
         """Return one decision record per row of `features`, in order, for a request that was issued `age_ns` ago."""
-        return await self.build_response(decision_types, features, age_ns, lambda records: records)
+        dtype = get_decision_dtype(self.active.gate.class_count if self.active else 0)
+
+        def join_records(records: list[bytes]) -> Records:
+            return np.frombuffer(b"".join([record.ljust(dtype.itemsize, b"\0") for record in records]), dtype)
+
+        type_list = np.broadcast_to(decision_types, len(features)).tolist()
+        return await self.build_response(type_list, features, age_ns, join_records)
 
     async def build_response(
-        self, decision_types: ArrayLike, features: Floats, age_ns: int, encode: Callable[[Records], ResultT]
+        self, decision_types: list[int], features: Floats, age_ns: int, encode: Callable[[list[bytes]], ResultT]
     ) -> ResultT:
         """Return `encode` of the records. They come from one generation, and their labels are true after encoding."""
-        dtype = get_decision_dtype(self.active.gate.class_count if self.active else 0)
         issued_ns = self._get_time_ns() - age_ns
         call, finished = PendingCall(range(len(features)), issued_ns), asyncio.Event()
 
@@ -128,15 +132,13 @@ class DecisionService:
             if call.return_at_ns == -math.inf:
                 finished.set()
 
-        def encode_records(records: list[bytes]) -> ResultT:
-            return encode(np.frombuffer(b"".join([record.ljust(dtype.itemsize, b"\0") for record in records]), dtype))
-
         if len(features):
-            requests = build_requests(call.request_ids, issued_ns, decision_types, features)
-            self.queue_requests(features.shape[1], requests.tobytes(), store_records, PROTOCOL_VERSION)
+            pack, rows = get_request_struct(features.shape[1]).pack, enumerate(decision_types)
+            requests = [pack(index, issued_ns, item, features[index].tobytes()) for index, item in rows]
+            self.queue_requests(features.shape[1], b"".join(requests), store_records, PROTOCOL_VERSION)
             self._schedule_timer()
             await finished.wait()
-        return call.build_result(encode_records, self._get_time_ns)
+        return call.build_result(encode, self._get_time_ns)
 
     def add_outcomes(self, rows: LabelledRows) -> None:
         """Pass `rows`, which have the active generation's schema, on for training, or raise InputError."""

@@ -11,6 +11,7 @@ from cellcascade.delta.content import build_delta_content, validate_delta
 from cellcascade.delta.patch import apply_patch
 from cellcascade.delta.sample import MAX_SAMPLE_BYTES, UNKNOWN_ORIGIN, Sample, encode_sample
 from cellcascade.errors import InputError
+from cellcascade.lab.workload.lookup_table import add_lookup_table
 from cellcascade.model.format.tensors import get_trainable_vector
 from cellcascade.model.spec import LabelledRows
 from tests.model.synthetic import draw_rows, get_trained_pair
@@ -56,7 +57,7 @@ def test_damaged_update_is_refused_or_finite(index, replacement, is_truncated):
 
 
 def test_patch_changes_only_the_trainable_tensors_of_a_copy():
-    model = get_trained_pair().hub
+    model = add_lookup_table(get_trained_pair().hub, 8000, is_trainable=False, seed=0)
     before = get_trainable_vector(model)
     patch = encode_update(before * 0.1)
     patched = apply_patch(model, patch)

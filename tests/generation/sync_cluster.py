@@ -21,6 +21,7 @@ from cellcascade.hub.generations.sync import HubGenerationSync
 from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.lab.simulation.loop import VirtualLoop
 from cellcascade.lab.simulation.network import VirtualNetwork
+from cellcascade.lab.workload.lookup_table import add_lookup_table
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import Transport
 from cellcascade.model.format.tensors import compute_spec_ref
@@ -66,7 +67,10 @@ class ScriptedCore:
 
     def publish_import(self, canary_rank_limit=0):
         number = self.release.head + 1
-        models = [create_mlp((4, 4), HEADS, 2 * number + index, self.model_bytes) for index in range(2)]
+        models = [create_mlp((4, 4), HEADS, 2 * number + index) for index in range(2)]
+        models = [
+            add_lookup_table(model, self.model_bytes, True, 2 * number + index) for index, model in enumerate(models)
+        ]
         return self._commit("import", [ModelRef(save_model(self.blobs, model)) for model in models], canary_rank_limit)
 
     def publish_learned(self, canary_rank_limit=0):

@@ -31,8 +31,6 @@ def get_trained_pair():
         HEADS,
         TOWER_FEATURE_COUNT,
         hub_widths=(48, 48),
-        tower_table_bytes=8000,
-        hub_table_bytes=8000,
         step_count=400,
     )
 

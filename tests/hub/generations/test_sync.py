@@ -100,7 +100,7 @@ async def test_machines_repair_blobs_that_are_damaged_while_they_run(cluster):
 @use_cluster
 async def test_the_scrub_unloads_a_damaged_hub_model_before_it_is_repaired(cluster):
     disk = cluster.nodes["hub-a"].disk
-    ref = list_model_blobs(cluster.core.blobs, cluster.core.chain.manifests[1].hub.spec)[-1]
+    ref = list_model_blobs(cluster.core.blobs, cluster.core.chain.manifests[1].hub.spec)[-2]  # The table.
     disk.corrupt_file(f"blobs/{ref.sha256}", cluster.loop.random)
     await cluster.wait_until(lambda: cluster.loaded["hub-a"] == set(), 125)
     await cluster.wait_for_machines(1, 5)

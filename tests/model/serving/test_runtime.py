@@ -4,6 +4,7 @@ import sys
 import numpy as np
 import pytest
 
+from cellcascade.model.format.tensors import build_model
 from cellcascade.model.serving.mlp import MlpRuntime, create_mlp
 from cellcascade.model.serving.runtime import load_runtime
 from tests.model.synthetic import HEADS, draw_rows, get_trained_pair
@@ -16,9 +17,8 @@ def test_onnx_runtime_agrees_with_numpy():
 
 
 @pytest.mark.parametrize("widths", [(16,), (32, 256, 256), (48, 16, 80), (30, 100)])
-@pytest.mark.parametrize("table_bytes", [0, 100_000])
-def test_hub_runtime_agrees_with_numpy_at_each_batch_size(widths, table_bytes):
-    model, generator = create_mlp(widths, HEADS, seed=0, table_bytes=table_bytes), np.random.default_rng(0)
+def test_hub_runtime_agrees_with_numpy_at_each_batch_size(widths):
+    model, generator = create_mlp(widths, HEADS, seed=0), np.random.default_rng(0)
     for tensor in model.tensors.values():
         tensor += 0.05 * generator.standard_normal(tensor.shape, np.float32)
     features = generator.standard_normal((300, widths[0]), np.float32)
@@ -34,10 +34,14 @@ def test_linear_model_computes_the_affine_function_of_its_leading_columns():
 
 
 @pytest.mark.parametrize("for_hub", [False, True])
-def test_runtime_reads_lookup_tables_in_place(for_hub):
-    model, features = create_mlp((8, 16), HEADS, seed=0, table_bytes=100_000), draw_rows(5).features
+def test_lookup_table_of_a_stored_built_in_model_keeps_its_meaning_and_is_read_in_place(for_hub):
+    layers, features = create_mlp((8, 16), HEADS, seed=0), draw_rows(50).features
+    table = np.random.default_rng(0).random((1000, layers.spec.logit_count), np.float32)
+    model = build_model("mlp", 8, HEADS, layers.tensors | {"table0": table}, layers.tensors)
     runtime = load_runtime(model, for_hub)
     before = runtime.compute_logits(features)
+    hashes = (features[:, :8] > 0) @ [pow(48271, index + 2, 2**31 - 1) for index in range(8)]
+    np.testing.assert_allclose(before, MlpRuntime(layers).compute_logits(features) + table[hashes % 1000], atol=1e-5)
     model.tensors["table0"] += 1
     np.testing.assert_allclose(runtime.compute_logits(features), before + 1, atol=1e-5)
 

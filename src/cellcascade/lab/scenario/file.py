@@ -57,6 +57,12 @@ class ModelSettings(Section, frozen=True):
     """The hidden layers set the cost of a row."""
     hub_recurrent_step_count: Annotated[int, msgspec.Meta(ge=0)] = 0
     """Above 0, the hub model is an untrained recurrent network with this many steps and a state of 256 values."""
+    tower_dense_width: Count | None = None
+    hub_dense_width: Count | None = None
+    """If set, the model is an ONNX graph of 30 residual layers. Widths 576, 912 and 4096 give 40, 100 and 2,014 MB."""
+    tower_precision: Literal["float32", "int8"] = "float32"
+    hub_precision: Literal["float32", "int8", "float16"] = "float32"
+    """float16 needs a GPU."""
     hub_timing_s: NonNegative = 0.0
     """Time the hub model alone for this long before and after the load, which `lab overload` needs."""
     tower_table_mb: NonNegative = 0.0
@@ -68,6 +74,10 @@ class ModelSettings(Section, frozen=True):
     training_step_count: Annotated[int, msgspec.Meta(ge=0)] = 2000
     seed: Annotated[int, msgspec.Meta(ge=0)] = 0
     """Added to the seed of the run."""
+
+    def __post_init__(self) -> None:
+        if self.hub_dense_width and self.hub_recurrent_step_count:
+            raise ValueError("hub_dense_width and hub_recurrent_step_count select different hub models; set only one")
 
 
 class LoadSettings(Section, frozen=True):

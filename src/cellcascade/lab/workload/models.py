@@ -4,37 +4,61 @@ import os
 import shutil
 from pathlib import Path
 
+import numpy as np
+
 from cellcascade.admin.training_data.workload import Workload
 from cellcascade.config.fleet import Role
 from cellcascade.generation.model_store import list_model_blobs, load_model, save_model
 from cellcascade.lab.scenario.file import ModelSettings
 from cellcascade.lab.scenario.plan import HostPaths, Plan, StoredPair
+from cellcascade.lab.workload.dense_model import create_dense_model
+from cellcascade.lab.workload.lookup_table import add_lookup_table
 from cellcascade.lab.workload.recurrent_model import create_recurrent_model
-from cellcascade.model.spec import ModelPair
+from cellcascade.model.format.rows import select_rows
+from cellcascade.model.format.tensors import replace_spec
+from cellcascade.model.spec import Model, ModelPair, Precision
+from cellcascade.model.training.calibration import calibrate_gates
 from cellcascade.model.training.pair import train_model_pair
 from cellcascade.storage.blob_store import BlobStore
 from cellcascade.storage.file_disk import FileDisk
 
+_CALIBRATION_ROW_COUNT = 8192
+
 
 def train_pair(plan_directory: Path, settings: ModelSettings, workload: Workload, run_seed: int) -> StoredPair:
     seed = run_seed + settings.seed
+    rows = workload.draw_training_rows(settings.training_row_count, seed)
     pair = train_model_pair(
-        workload.draw_training_rows(settings.training_row_count, seed),
+        rows,
         workload.heads,
         workload.tower_feature_count,
         tower_widths=settings.tower_hidden_widths,
         hub_widths=settings.hub_hidden_widths,
-        tower_table_bytes=int(settings.tower_table_mb * 1e6),
-        hub_table_bytes=int(settings.hub_table_mb * 1e6),
         escalation_share=settings.low_confidence_share,
         step_count=settings.training_step_count,
         seed=seed,
     )
-    hub = pair.hub
+    tower, hub, gates = pair.tower, pair.hub, pair.gates
+    if settings.tower_dense_width:
+        tower = create_dense_model(tower, settings.tower_dense_width, rows.features, seed)
+    if settings.hub_dense_width:
+        hub = create_dense_model(hub, settings.hub_dense_width, rows.features, seed + 1)
     if step_count := settings.hub_recurrent_step_count:
         hub = create_recurrent_model(workload.hub_feature_count, step_count, workload.heads, seed)
+    tower = add_lookup_table(tower, int(settings.tower_table_mb * 1e6), is_trainable=True, seed=seed)
+    hub = add_lookup_table(hub, int(settings.hub_table_mb * 1e6), is_trainable=False, seed=seed + 1)
+    tower, hub = _set_precision(tower, settings.tower_precision), _set_precision(hub, settings.hub_precision)
+    if tower is not pair.tower or hub is not pair.hub:
+        calibration_rows = select_rows(rows, np.arange(len(rows))[-_CALIBRATION_ROW_COUNT:])
+        gates = calibrate_gates(tower, hub, calibration_rows, settings.low_confidence_share)
     blobs = _open_blobs(plan_directory)
-    return StoredPair(save_model(blobs, pair.tower), save_model(blobs, hub), pair.gates)
+    return StoredPair(save_model(blobs, tower), save_model(blobs, hub), gates)
+
+
+def _set_precision(model: Model, precision: Precision) -> Model:
+    if precision == "float32":
+        return model
+    return replace_spec(model, precision=precision, device="gpu" if precision == "float16" else "cpu")
 
 
 def load_pair(plan_directory: Path, stored: StoredPair) -> ModelPair:

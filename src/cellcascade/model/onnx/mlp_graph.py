@@ -7,10 +7,11 @@ from typing import Any
 import numpy as np
 import onnx
 from numpy.typing import NDArray
-from onnx import TensorProto, helper
+from onnx import helper
 
 from cellcascade.model.onnx.graph import FEATURES_NAME, LOGITS_NAME, describe_matrix
-from cellcascade.model.serving.mlp import INPUT_OFFSET_NAME, INPUT_SCALE_NAME, LookupTables, list_layers
+from cellcascade.model.onnx.legacy_tables import append_table_nodes, find_legacy_tables
+from cellcascade.model.serving.mlp import INPUT_OFFSET_NAME, INPUT_SCALE_NAME, list_layers
 from cellcascade.model.spec import Floats, Model
 
 _OPSET_VERSION = 17
@@ -60,16 +61,10 @@ def build_mlp_graph(model: Model, for_large_batches: bool = False) -> tuple[onnx
         values = _add_convolutions(builder, values, layers)
     else:
         values = _add_matrix_products(builder, values, layers)
-    lookup = LookupTables(model.tensors, model.spec.feature_count)
-    if lookup.tables:
-        is_positive = builder.add_node("Greater", FEATURES_NAME, np.zeros((), np.float32))
-        bits = builder.add_node("Cast", is_positive, to=TensorProto.INT64)
-        hashes = builder.add_node("MatMul", bits, lookup.hash_terms)
-        for name, table in lookup.tables.items():
-            indexes = builder.add_node("Mod", hashes, np.array(len(table), np.int64))
-            offsets = builder.add_node("Gather", builder.add_tensor(name, table), indexes)
-            values = builder.add_node("Add", values, offsets)
-    return builder.build_graph("mlp", model.spec.feature_count, model.spec.logit_count), builder.tensors
+    graph = builder.build_graph("mlp", model.spec.feature_count, model.spec.logit_count)
+    if tables := find_legacy_tables(model):
+        append_table_nodes(graph, tables, model.spec.feature_count)
+    return graph, builder.tensors | tables
 
 
 def _add_matrix_products(builder: GraphBuilder, values: str, layers: _Layers) -> str:

@@ -1,12 +1,15 @@
 """Selects the inference implementation for a model."""
 
 import importlib.util
-from typing import NamedTuple, Protocol
+from typing import Any, NamedTuple, Protocol
 
 import numpy as np
+import onnx
+from numpy.typing import NDArray
 
 from cellcascade.errors import InputError
 from cellcascade.model.onnx.graph import parse_graph
+from cellcascade.model.onnx.legacy_tables import find_legacy_tables
 from cellcascade.model.onnx.mlp_graph import build_mlp_graph
 from cellcascade.model.onnx.quantization import quantize_graph
 from cellcascade.model.onnx.session import OnnxRuntime
@@ -43,12 +46,19 @@ def load_runtime(model: Model, for_hub: bool = False, options: RuntimeOptions = 
     layers = list_layers(model.tensors) if model.spec.kind == "mlp" else []
     is_large_mlp = any(weight.size >= _MIN_QUANTIZED_WEIGHT_COUNT for weight, _ in layers[1:])
     is_quantized = is_large_mlp or model.spec.precision == "int8"
-    if layers and not is_quantized and not for_hub:
+    if layers and not (is_quantized or for_hub or find_legacy_tables(model)):
         return MlpRuntime(model)
-    graph, tensors = build_mlp_graph(model, for_hub) if layers else (parse_graph(model), model.tensors)
+    graph, tensors = build_graph(model, for_large_batches=for_hub)
     if is_quantized:
         graph, tensors = quantize_graph(graph, tensors)
     return OnnxRuntime(model.spec, graph, tensors, options.thread_count)
+
+
+def build_graph(model: Model, for_large_batches: bool = False) -> tuple[onnx.ModelProto, dict[str, NDArray[Any]]]:
+    """Return the float32 graph of a model of either kind, and the tensors that it refers to."""
+    if model.spec.kind == "mlp":
+        return build_mlp_graph(model, for_large_batches)
+    return parse_graph(model), model.tensors
 
 
 def _load_gpu_runtime(model: Model, device: str) -> Runtime:
@@ -56,8 +66,7 @@ def _load_gpu_runtime(model: Model, device: str) -> Runtime:
         raise InputError("a model for GPU hubs needs PyTorch: install cellcascade with the `gpu` extra")
     from cellcascade.model.gpu.runtime import GpuRuntime
 
-    graph, tensors = build_mlp_graph(model) if model.spec.kind == "mlp" else (parse_graph(model), model.tensors)
-    return GpuRuntime(model.spec, graph, tensors, device)
+    return GpuRuntime(model.spec, *build_graph(model), device)
 
 
 def compute_all_logits(model: Model, rows: Floats, for_hub: bool = False) -> Floats:

@@ -22,8 +22,6 @@ def train_model_pair(
     *,
     tower_widths: Sequence[int] = (32,),
     hub_widths: Sequence[int] = (256, 256),
-    tower_table_bytes: int = 0,
-    hub_table_bytes: int = 0,
     escalation_share: float = 0.05,
     step_count: int = 2000,
     seed: int = 0,
@@ -32,8 +30,8 @@ def train_model_pair(
     """Train two MLPs with the given hidden widths, and calibrate them on rows that are held out of the training."""
     if len(rows) < 2:
         raise InputError(f"training needs at least 2 rows; got {len(rows)}")
-    tower = create_mlp((tower_feature_count, *tower_widths), heads, seed, tower_table_bytes)
-    hub = create_mlp((rows.features.shape[1], *hub_widths), heads, seed + 1, hub_table_bytes, is_table_trainable=False)
+    tower = create_mlp((tower_feature_count, *tower_widths), heads, seed)
+    hub = create_mlp((rows.features.shape[1], *hub_widths), heads, seed + 1)
     check_rows(rows, tower.spec)
     order = np.random.default_rng(seed).permutation(len(rows))
     calibration_count = min(len(rows) // 5 + 1, _MAX_CALIBRATION_ROWS)

@@ -1,6 +1,8 @@
+import dataclasses
 import subprocess
 import sys
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -46,11 +48,12 @@ def test_lookup_table_of_a_stored_built_in_model_keeps_its_meaning_and_is_read_i
     np.testing.assert_allclose(runtime.compute_logits(features), before + 1, atol=1e-5)
 
 
-def test_quantized_model_is_close_to_float32_and_independent_of_the_batch():
+@pytest.mark.parametrize("fields", [{"precision": "int8"}, {"format_version": 1}])
+def test_quantized_model_is_close_to_float32_and_independent_of_the_batch(fields):
     model, features = create_mlp((8, 768, 768, 768), HEADS, seed=0), draw_rows(300).features
     features[0] *= 1000
     features[1] = 0
-    runtime = load_runtime(model)
+    runtime = load_runtime(dataclasses.replace(model, spec=msgspec.structs.replace(model.spec, **fields)))
     logits = runtime.compute_logits(features)
     expected = MlpRuntime(model).compute_logits(features)
     assert 0.001 < np.linalg.norm((logits - expected)[1:]) / np.linalg.norm(expected[1:]) < 0.05

@@ -23,6 +23,9 @@ from cellcascade.protocol.client import FallbackReason
 _RESPONSE_MARGIN_S = 0.001
 """The time between the predicted end of a call and its earliest deadline."""
 _COST_GAIN = 0.2
+_DEVIATION_GAIN = 0.02
+_MARGIN_DEVIATIONS = 3
+"""A call is planned to meet its deadlines even if it overruns its prediction by this many mean deviations."""
 _POLL_SLACK_SHARE = 0.1
 _MAX_SLACK_S = 0.04
 _SLACK_RECOVERY_PER_S = 0.1
@@ -50,6 +53,8 @@ class Scheduler(Generic[HandleT]):
         self._get_tower_id = get_tower_id
         self._queues: dict[int, RequestGroup[HandleT]] = {}
         self._fair_share = FairShare(now_s)
+        self._deviation = 0.0
+        """The mean relative error of the predicted durations."""
         self._min_slack_s = 0.0
         self._received_s = now_s
 
@@ -82,8 +87,9 @@ class Scheduler(Generic[HandleT]):
         for queue in self._queues.values():
             total_s += self._predict_duration_s(queue)
             deadline_ms = min(deadline_ms, min(queue.deadlines_ms))
-        if start_s + total_s > deadline_ms / 1e3:
-            return self._take_contended_call(start_s)
+        margin_factor = 1 + _MARGIN_DEVIATIONS * self._deviation
+        if start_s + margin_factor * total_s > deadline_ms / 1e3:
+            return self._take_contended_call(start_s, margin_factor)
         queue = self._queues.pop(next(iter(self._queues)))
         return ModelCall(queue, self._predict_duration_s(queue))
 
@@ -93,7 +99,9 @@ class Scheduler(Generic[HandleT]):
         Each part of the cost is corrected in proportion to its share of the call, so short calls do not distort the
         prediction of long ones.
         """
-        step = _COST_GAIN * min(elapsed_s / call.predicted_s - 1, 1)
+        error = min(elapsed_s / call.predicted_s - 1, 1)
+        self._deviation += _DEVIATION_GAIN * (abs(error) - self._deviation)
+        step = _COST_GAIN * error
         fixed_s, row_s = self.costs[call.requests.model]
         fixed_step = step * fixed_s / call.predicted_s
         self.costs[call.requests.model] = ModelCost(fixed_s * (1 + fixed_step), row_s * (1 + step - fixed_step))
@@ -101,9 +109,12 @@ class Scheduler(Generic[HandleT]):
     def _predict_duration_s(self, group: RequestGroup[HandleT]) -> float:
         return self.costs[group.model].predict_duration_s(len(group.features))
 
-    def _take_contended_call(self, start_s: float) -> ModelCall[HandleT]:
+    def _take_contended_call(self, start_s: float, margin_factor: float) -> ModelCall[HandleT]:
         queues, is_overloaded = self._queues, self.rate_controller.is_overloaded
-        costs = {generation: self.costs[queue.model] for generation, queue in queues.items()}
+        costs = {
+            generation: ModelCost(*(margin_factor * part_s for part_s in self.costs[queue.model]))
+            for generation, queue in queues.items()
+        }
         requests = [
             QueuedRequest(queue.deadlines_ms[index] / 1e3 - start_s, generation, index, row_count)
             for generation, queue in queues.items()
@@ -124,7 +135,7 @@ class Scheduler(Generic[HandleT]):
             next_call_s = batch.end_s if is_overloaded else costs[generation].predict_duration_s(1)
             if is_in_batch(request, batch):
                 shed_count += row_count
-            elif slack_s >= batch.end_s + next_call_s:
+            elif slack_s >= call.predicted_s + next_call_s:
                 retained.setdefault(generation, {})[index] = row_count
             else:
                 shed_count += row_count

@@ -45,7 +45,8 @@ def load_runtime(model: Model, for_hub: bool = False, options: RuntimeOptions = 
         return _load_gpu_runtime(model, options.gpu_device)
     layers = list_layers(model.tensors) if model.spec.kind == "mlp" else []
     is_large_mlp = any(weight.size >= _MIN_QUANTIZED_WEIGHT_COUNT for weight, _ in layers[1:])
-    is_quantized = is_large_mlp or model.spec.precision == "int8"
+    # Format version 1 has no precision, and its large built-in models were calibrated in int8.
+    is_quantized = model.spec.precision == "int8" or (is_large_mlp and model.spec.format_version == 1)
     if layers and not (is_quantized or for_hub or find_legacy_tables(model)):
         return MlpRuntime(model)
     graph, tensors = build_graph(model, for_large_batches=for_hub)

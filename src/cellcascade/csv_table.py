@@ -11,7 +11,10 @@ from cellcascade.errors import InputError
 DELIMITERS = ",\t;"
 MAX_TITLE_LINE_COUNT = 20
 
-_DECIMAL_COMMA = re.compile(r"\A([+-]?\d+),(\d+(?:[eE][+-]?\d+)?)\Z")
+_DECIMAL_COMMAS = {
+    ";": re.compile(r"\A([+-]?\d+),(\d+(?:[eE][+-]?\d+)?)\Z"),
+    "\t": re.compile(r"\A([+-]?\d+),(?!\d{3}\Z)(\d+)\Z"),  # With tabs, 1,234 may be a thousands separator.
+}
 
 RowT = TypeVar("RowT")
 
@@ -26,7 +29,7 @@ def read_table(
 
     The header is the first line that has `required_columns`. A ValueError of `parse_row` becomes an InputError
     that names the file and the line. `aliases` maps other names to those of absent columns. In a file with
-    semicolons, a decimal comma becomes a point.
+    semicolons or tabs, a decimal comma becomes a point.
     """
     try:
         with path.open(encoding="utf-8-sig", newline="") as file:
@@ -46,8 +49,8 @@ def read_table(
             raise ValueError(f"repeated columns: {', '.join(repeated)}")
         for fields in reader:
             values = [field.strip() for field in fields]
-            if delimiter == ";":
-                values = [_DECIMAL_COMMA.sub(r"\1.\2", value) for value in values]
+            if delimiter in _DECIMAL_COMMAS:
+                values = [_DECIMAL_COMMAS[delimiter].sub(r"\1.\2", value) for value in values]
             if not any(values):
                 continue
             if len(values) < len(header) or any(values[len(header) :]):

@@ -29,6 +29,7 @@ def test_train_command_writes_a_publishable_pair_from_a_sorted_csv_file(tmp_path
     assert result["quality"]["cascade_log_loss"] < result["quality"]["tower_log_loss"]
     pair = prepare_model_pair(read_model([result["tower"]]), read_model([result["hub"]]), SETTINGS)
     assert (pair.tower.spec.kind, pair.tower.spec.heads, pair.tower.spec.feature_count) == ("mlp", HEADS, 6)
+    assert pair.schema.inputs[0].value_names == tuple("abcdefgh")
     assert evaluate_pair(pair, draw_rows(5000, seed=1)).escalation_share == pytest.approx(0.05, abs=0.02)
 
 

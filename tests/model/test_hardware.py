@@ -15,14 +15,18 @@ from tests.model.synthetic import HEADS
 FAST, SLOW, TOO_SLOW = ModelCost(1e-4, 1e-5), ModelCost(1e-3, 1e-3), ModelCost(0.1, 1e-2)
 
 
-def import_pair(directory, outlier_scale=1.0):
+def create_model(seed, outlier_scale):
     """With a large `outlier_scale`, one activation dominates each row's int8 scale. The outputs do not change."""
-    model = create_mlp((8, 256, 256), HEADS, seed=0)
+    model = create_mlp((8, 256, 256), HEADS, seed)
     first, second = model.tensors["layer0.weight"].copy(), model.tensors["layer1.weight"].copy()
     first[:, 0] *= outlier_scale
     second[0] /= outlier_scale
-    model = replace_tensors(model, {"layer0.weight": first, "layer1.weight": second})
-    sources = ([str(path)] for path in write_model_pair(ModelPair(model, model, ()), directory, "onnx"))
+    return replace_tensors(model, {"layer0.weight": first, "layer1.weight": second})
+
+
+def import_pair(directory, outlier_scale=1.0):
+    pair = ModelPair(create_model(0, outlier_scale), create_model(1, outlier_scale), ())
+    sources = ([str(path)] for path in write_model_pair(pair, directory, "onnx"))
     return prepare_model_pair(*read_model_pair(*sources), LearningSettings())
 
 

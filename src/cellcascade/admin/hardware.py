@@ -41,7 +41,7 @@ class WorkerProfile(msgspec.Struct, frozen=True):
         device = "a data-centre GPU" if self.device == "gpu" else "a CPU core"
         return (
             f"{self.precision} on {device} for each worker, at about {self.rows_per_s:,.0f} rows/s, "
-            f"with {self.weights_mb:,.0f} MB for each loaded generation"
+            f"with {self.weights_mb:,.1f} MB for each loaded generation"
         )
 
 
@@ -60,7 +60,7 @@ class ServingReport(msgspec.Struct, frozen=True):
     notes: list[str]
 
     def __str__(self) -> str:
-        cost = f"one core of this machine takes {self.call_ms:.3g} ms per call and {self.row_ms:.2g} ms per row"
+        cost = f"one core of this machine takes {self.call_ms:.3g} ms per call and {1000 * self.row_ms:,.1f} µs per row"
         return "\n  ".join([self.hardware, cost, *self.notes])
 
 

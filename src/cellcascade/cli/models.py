@@ -56,6 +56,7 @@ def train_models(
     """Train and calibrate a first model pair, and evaluate it on held-out rows."""
     from cellcascade.admin.training_data.dataset import load_dataset
     from cellcascade.model.format.files import get_output_paths, write_model_pair
+    from cellcascade.model.publication import name_features
     from cellcascade.model.training.evaluation import evaluate_pair
     from cellcascade.model.training.pair import train_model_pair
 
@@ -77,6 +78,7 @@ def train_models(
             seed=seed,
             on_step=lambda: progress.advance(task),
         )
+        pair = name_features(pair, dataset.feature_names)
         quality = evaluate_pair(pair, dataset.evaluation_rows)
     tower_path, hub_path = write_model_pair(pair, output_directory, FileFormat.SAFETENSORS)
     print_result(
@@ -93,7 +95,7 @@ def publish_models(
     tower: Annotated[list[str], typer.Option(metavar="FILE", help=_MODEL_HELP)],
     hub: Annotated[list[str], typer.Option(metavar="FILE", help=_MODEL_HELP)],
     tower_trainable: Annotated[
-        list[str] | None, typer.Option(metavar="NAME", help=_TRAINABLE_HELP, show_default="a linear adapter")
+        list[str] | None, typer.Option(metavar="NAME", help=_TRAINABLE_HELP, show_default="all dense layers")
     ] = None,
     hub_trainable: Annotated[
         list[str] | None, typer.Option(metavar="NAME", help=_TRAINABLE_HELP, show_default="a linear adapter")
@@ -149,16 +151,19 @@ def publish_models(
     counts = {"tower": pair.tower.spec.parameter_count, "hub": pair.hub.spec.parameter_count}
     bit_count = max((gate.row_encoding.bit_count for gate in pair.gates if gate.row_encoding), default=32)
     result = {"generation": generation, "thresholds": thresholds, "trainable_parameters": counts}
+    trial_text = (
+        "" if skip_canary or not current else "\nIt is in its trial now; `cellcascade status` shows the verdict."
+    )
     serving = describe_hardware(settings, hardware)
     print_result(
         as_json,
         result | {"schema": pair.schema, "row_encoding_bits": bit_count, "serving": serving},
         f"Published generation {generation}.\n"
-        f"Inputs: {', '.join(map(_format_input, pair.schema.inputs))}\n"
+        f"Inputs: {'; '.join(map(_format_input, pair.schema.inputs))}\n"
         f"Escalated rows: {bit_count} bits per feature on a full link\n"
         f"Tower model: {serving['tower']}\nHub model: {serving['hub']}\n"
         f"Confidence thresholds: {', '.join(f'{label} {value}' for label, value in thresholds.items())}\n"
-        f"Trainable parameters: tower {counts['tower']:,}, hub {counts['hub']:,}",
+        f"Trainable parameters: tower {counts['tower']:,}, hub {counts['hub']:,}" + trial_text,
     )
 
 
@@ -189,7 +194,10 @@ def _parse_widths(text: str) -> list[int]:
 
 
 def _format_input(item: "InputSpec") -> str:
-    return f"{item.name} {item}" + (f" with defaults for the last {len(item.defaults)} values" if item.defaults else "")
+    optional_text = (
+        ", optional" if len(item.defaults) == item.value_count else f", the last {len(item.defaults)} optional"
+    )
+    return f"{item.name} {item}{optional_text if item.defaults else ''}"
 
 
 def _create_progress() -> "Progress":

@@ -47,7 +47,7 @@ def show_plan(
         plan = plan_fleet(settings)
         hardware_text = f"Hub model: {plan.worker}. This is an estimate; --tower and --hub measure your models."
     lines = [
-        f"For a {plan.capacity.tower_model_mb:g} MB tower model and a {plan.capacity.hub_model_mb:g} MB hub model, "
+        f"For a {plan.capacity.tower_model_mb:.4g} MB tower model and a {plan.capacity.hub_model_mb:.5g} MB hub model, "
         "with every tower at its peak rate:\n",
         format_table(list(map(_describe_hub, plan.hubs))),
         "\nWorkers, memory and disk are per machine. A core site needs "

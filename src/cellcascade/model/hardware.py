@@ -17,8 +17,8 @@ from cellcascade.model.training.precision import LIMITS_TEXT, PrecisionLoss, Ref
 
 TOWER_CALL_S = 0.005
 """The longest call of a busy tower. A row waits for the call in progress and then for its own, within 20 ms."""
-TOWER_UTILIZATION = 0.5
-"""The share of a tower's core that its model may use."""
+TOWER_UTILIZATION = 0.2
+"""The share of one of this machine's cores above which a tower model is quantized. A 20 W tower is slower."""
 
 _MIN_QUANTIZATION_SPEEDUP = 1.25
 _SYNTHETIC_ROW_COUNT = 8192
@@ -110,7 +110,7 @@ class _Selector:
 
     def select_gpu(self, cpu: Selection) -> Selection:
         exact = replace_spec(self._model, device="gpu")
-        reduced, notes = replace_spec(exact, precision="float16"), list[str]()
+        reduced, notes = replace_spec(exact, precision="float16"), cpu.notes
         if self._requirement.precision == "float32":
             load_runtime(exact, self._for_hub, _EMULATED_GPU)  # Refuses unsupported operators.
             return Selection(exact, cpu.cost, notes)

@@ -43,6 +43,12 @@ def prepare_model_pair(tower: LoadedModel, hub: LoadedModel, settings: LearningS
     return pair
 
 
+def name_features(pair: ModelPair, names: tuple[str, ...]) -> ModelPair:
+    """Name the values of a pair with one input, so that a later change of their order is detected."""
+    (item,) = pair.schema.inputs
+    return _replace_schema(pair, Schema((msgspec.structs.replace(item, value_names=names),), pair.schema.outputs))
+
+
 def inherit_schema(pair: ModelPair, current: Schema, schema_file: SchemaFile) -> ModelPair:
     """Keep the declarations of the fleet's `current` schema that neither `pair` nor `schema_file` replaces."""
     return _replace_schema(pair, schema_file.apply_to(inherit_declarations(pair.schema, current)))

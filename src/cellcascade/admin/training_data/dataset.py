@@ -10,7 +10,7 @@ from cellcascade.admin.training_data.traces import TraceWorkload
 from cellcascade.admin.training_data.workload import Workload
 from cellcascade.errors import InputError
 from cellcascade.model.format.rows import select_rows
-from cellcascade.model.format.rows_csv import read_rows_csv
+from cellcascade.model.format.rows_csv import read_named_rows
 from cellcascade.model.spec import DecisionType, Head, LabelledRows
 
 _TRAINING_ROW_COUNT = 200_000
@@ -24,12 +24,13 @@ class Dataset:
     tower_feature_count: int
     training_rows: LabelledRows
     evaluation_rows: LabelledRows
+    feature_names: tuple[str, ...] = ()
 
 
 def load_dataset(traces_directory: Path | None, csv_path: Path | None, seed: int) -> Dataset:
     """Return the rows of the CSV file, else of the traces, else of the radio simulator."""
     if csv_path is not None:
-        return _split_csv_rows(read_rows_csv(csv_path))
+        return _split_csv_rows(*read_named_rows(csv_path))
     workload: Workload = RadioSimulator() if traces_directory is None else TraceWorkload(traces_directory)
     return Dataset(
         workload.heads,
@@ -39,7 +40,7 @@ def load_dataset(traces_directory: Path | None, csv_path: Path | None, seed: int
     )
 
 
-def _split_csv_rows(rows: LabelledRows) -> Dataset:
+def _split_csv_rows(rows: LabelledRows, feature_names: tuple[str, ...]) -> Dataset:
     """Hold out the last fifth of each decision type. A random split of correlated rows would overstate quality."""
     heads, is_held_out = [], np.zeros(len(rows), bool)
     for decision_type in map(DecisionType, np.unique(rows.decision_types).tolist()):
@@ -49,5 +50,9 @@ def _split_csv_rows(rows: LabelledRows) -> Dataset:
         heads.append(Head(decision_type, max(2, int(rows.labels[indexes].max()) + 1)))
         is_held_out[indexes[len(indexes) * 4 // 5 :]] = True
     return Dataset(
-        tuple(heads), rows.features.shape[1], select_rows(rows, ~is_held_out), select_rows(rows, is_held_out)
+        tuple(heads),
+        rows.features.shape[1],
+        select_rows(rows, ~is_held_out),
+        select_rows(rows, is_held_out),
+        feature_names,
     )

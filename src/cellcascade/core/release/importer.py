@@ -5,6 +5,7 @@ import contextlib
 from dataclasses import dataclass, field
 from functools import partial
 
+from cellcascade.core.folding.import_precision import validate_import_precision
 from cellcascade.core.folding.validation import validate_import
 from cellcascade.core.release.releaser import Releaser
 from cellcascade.core.store.leadership import Leadership
@@ -128,6 +129,7 @@ class Importer:
                 samples = await blobs.read_blob(base.state.samples)
             current, trusted_rows = await blobs.load_pair(base.released), await self._replica.read_validation_rows(base)
             await asyncio.to_thread(validate_import, pair, current, samples, self._context.fleet.learning, trusted_rows)
+        pair = await asyncio.to_thread(validate_import_precision, pair, samples, request.skip_validation)
         lineage = _select_lineage(base, pair)
         if base.released is None or request.skip_canary:
             transition: Transition = partial(CoreState.release_head, lineage=lineage)

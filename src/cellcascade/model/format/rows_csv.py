@@ -1,6 +1,5 @@
 """Reads labelled rows from a CSV file."""
 
-import functools
 import math
 from pathlib import Path
 
@@ -26,16 +25,23 @@ def read_rows_csv(path: Path, schema: Schema | None = None) -> LabelledRows:
 
     A value that `schema` names comes from the column of that name. The other values take the other columns, in order.
     """
-    match_columns = functools.cache(functools.partial(_match_columns, schema))
+    return read_named_rows(path, schema)[0]
+
+
+def read_named_rows(path: Path, schema: Schema | None = None) -> tuple[LabelledRows, tuple[str, ...]]:
+    """Also return the name of each value's column."""
+    inputs: list[tuple[InputSpec, list[str]]] = []
     class_names = {output.name: output.class_names for output in schema.outputs} if schema else {}
 
     def parse_row(row: dict[str, str]) -> tuple[DecisionType, Floats, int]:
         decision_type = _DECISION_TYPES.get(row["decision_type"].lower())
         if decision_type is None:
             raise ValueError(f"decision_type is {row['decision_type']!r}; expected {' or '.join(_DECISION_TYPES)}")
+        if not inputs:
+            inputs.extend(_match_columns(schema, tuple(row)))
         columns = [
             item.pack_values([[_parse_value(name, row[name], item.dtype) for name in names]])[0]
-            for item, names in match_columns(tuple(row))
+            for item, names in inputs
         ]
         return (
             decision_type,
@@ -44,7 +50,8 @@ def read_rows_csv(path: Path, schema: Schema | None = None) -> LabelledRows:
         )
 
     decision_types, features, labels = zip(*read_table(path, _REQUIRED_COLUMNS, parse_row), strict=True)
-    return LabelledRows(np.array(decision_types, np.uint8), np.array(features), np.array(labels, np.uint8))
+    rows = LabelledRows(np.array(decision_types, np.uint8), np.array(features), np.array(labels, np.uint8))
+    return rows, tuple(name for _, names in inputs for name in names)
 
 
 def _match_columns(schema: Schema | None, header: tuple[str, ...]) -> list[tuple[InputSpec, list[str]]]:
@@ -60,7 +67,8 @@ def _match_columns(schema: Schema | None, header: tuple[str, ...]) -> list[tuple
             names.append(normalize_name(item.name))
         if missing_names := [name for name in names if name not in columns]:
             raise ValueError(f"input {item.name!r} lacks the columns {', '.join(missing_names)}")
-    if len(columns) != (value_count := sum(item.value_count for item in schema.inputs)):
+    value_count = sum(item.value_count for item in schema.inputs)
+    if len(columns) != value_count and not all(named_columns.values()):
         raise ValueError(f"expected {value_count} feature columns, found {len(columns)}")
     others = (name for name in columns if not any(name in names for names in named_columns.values()))
     return [(item, names or [next(others) for _ in range(item.value_count)]) for item, names in named_columns.items()]

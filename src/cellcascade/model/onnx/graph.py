@@ -41,10 +41,10 @@ class NodeList(list[onnx.NodeProto]):
     def add_column_slice(self, name: str, start: int, stop: int) -> str:
         return self.add_node("Slice", name, np.array([start]), np.array([stop]), np.array([1]))
 
-    def add_row_maximum(self, name: str) -> str:
+    def add_row_reduction(self, operator: str, name: str) -> str:
         if self._opset_version < 18:
-            return self.add_node("ReduceMax", name, axes=[-1])
-        return self.add_node("ReduceMax", name, np.array([-1]))
+            return self.add_node(operator, name, axes=[-1])
+        return self.add_node(operator, name, np.array([-1]))
 
 
 def get_opset_version(proto: onnx.ModelProto) -> int:

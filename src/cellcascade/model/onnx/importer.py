@@ -165,7 +165,7 @@ def _add_tie_break(nodes: NodeList, logits: str, label: str, output: OnnxOutput)
             "CategoryMapper", label, domain="ai.onnx.ml", cats_strings=output.class_names, cats_int64s=indices.tolist()
         )
     label = nodes.add_node("Flatten", nodes.add_node("Cast", label, to=TensorProto.INT64))
-    highest = nodes.add_node("Add", nodes.add_row_maximum(logits), _TIE_BREAK_LOGIT)
+    highest = nodes.add_node("Add", nodes.add_row_reduction("ReduceMax", logits), _TIE_BREAK_LOGIT)
     nodes.add_node("Where", nodes.add_node("Equal", label, indices), highest, logits)
 
 

@@ -22,6 +22,7 @@ from cellcascade.pacing import iterate_paced
 _MIN_WEIGHT_COUNT = 1 << 16
 _SLICE_WEIGHT_COUNT = 1 << 17
 _NON_NEGATIVE_OPERATORS = ("Relu", "Sigmoid", "Softplus")
+_TENSOR_ROLES = ("weight", "scales", "sums")
 _MIN_MAGNITUDE = np.array(1e-20, np.float32)
 _ZERO_POINT = np.array(128, np.uint8)
 
@@ -55,20 +56,21 @@ def quantize_graph(
         if index not in layers:
             nodes.append(node)
             continue
-        weight_name = f"cellcascade/int8/weight{index}"
-        weight, column_scales = _quantize_weight(tensors[layers[index]], bool(get_attributes(node).get("transB")))
-        new_tensors[weight_name], new_tensors[f"{weight_name}.scales"] = weight, column_scales
-        is_signed = node.input[0] not in non_negative_names
-        magnitudes = nodes.add_node("Abs", node.input[0]) if is_signed else node.input[0]
-        maxima = nodes.add_node("Add", nodes.add_row_maximum(magnitudes), _MIN_MAGNITUDE)
-        row_scales = nodes.add_node("Div", maxima, np.array(127 if is_signed else 255, np.float32))
-        zero_point = _ZERO_POINT if is_signed else np.zeros((), np.uint8)
-        scaled = nodes.add_node("Div", node.input[0], row_scales)
-        codes = nodes.add_node("QuantizeLinear", scaled, np.ones((), np.float32), zero_point)
-        weight_zero_point = _ZERO_POINT if weight.dtype == np.uint8 else np.zeros((), np.int8)
-        product = nodes.add_node("MatMulInteger", codes, weight_name, zero_point, weight_zero_point)
+        weight_name, scales_name, sums_name = names = [f"cellcascade/int8/{part}{index}" for part in _TENSOR_ROLES]
+        arrays = _quantize_weight(tensors[layers[index]], bool(get_attributes(node).get("transB")))
+        new_tensors.update(zip(names, arrays, strict=True))
+        values, row_minima = node.input[0], None
+        if values not in non_negative_names:
+            values = nodes.add_node("Sub", values, row_minima := nodes.add_row_reduction("ReduceMin", values))
+        ranges = nodes.add_node("Add", nodes.add_row_reduction("ReduceMax", values), _MIN_MAGNITUDE)
+        row_scales = nodes.add_node("Div", ranges, np.array(255, np.float32))
+        codes = nodes.add_node("QuantizeLinear", nodes.add_node("Div", values, row_scales), np.ones((), np.float32))
+        zero_points = [np.zeros((), np.uint8), _ZERO_POINT] if arrays[0].dtype == np.uint8 else []
+        product = nodes.add_node("MatMulInteger", codes, weight_name, *zero_points)
         product = nodes.add_node("Mul", nodes.add_node("Cast", product, to=TensorProto.FLOAT), row_scales)
-        product = nodes.add_node("Mul", product, f"{weight_name}.scales")
+        product = nodes.add_node("Mul", product, scales_name)
+        if row_minima is not None:
+            product = nodes.add_node("Add", product, nodes.add_node("Mul", row_minima, sums_name))
         for bias_name in filter(None, node.input[2:]):
             nodes.add_node("Add", product, bias_name)
         nodes[-1].output[0] = node.output[0]
@@ -79,16 +81,17 @@ def quantize_graph(
     return graph, {name: array for name, array in new_tensors.items() if name in needed_names}
 
 
-def _quantize_weight(weight: Floats, is_transposed: bool) -> tuple[NDArray[Any], Floats]:
-    """Return the codes, as inputs by outputs, and the scale of each output."""
+def _quantize_weight(weight: Floats, is_transposed: bool) -> tuple[NDArray[Any], Floats, Floats]:
+    """Return the codes, as inputs by outputs, and the scale and the sum of the rounded weights of each output."""
     columns = weight if is_transposed else weight.T
-    codes, scales = np.empty(columns.shape[::-1], np.int8), np.empty(len(columns), np.float32)
+    codes, (scales, sums) = np.empty(columns.shape[::-1], np.int8), np.empty((2, len(columns)), np.float32)
     slice_size = max(1, _SLICE_WEIGHT_COUNT // len(codes))
     for start in iterate_paced(range(0, len(columns), slice_size)):
         part = slice(start, start + slice_size)
         scales[part] = np.abs(columns[part]).max(axis=1, initial=float(_MIN_MAGNITUDE)) / 127
-        codes[:, part] = np.rint(columns[part] / scales[part, np.newaxis]).astype(np.int8).T
-    return (codes.view(np.uint8) ^ _ZERO_POINT if _has_saturating_kernel() else codes), scales
+        rounded = np.rint(columns[part] / scales[part, np.newaxis])
+        codes[:, part], sums[part] = rounded.astype(np.int8).T, rounded.sum(axis=1) * scales[part]
+    return (codes.view(np.uint8) ^ _ZERO_POINT if _has_saturating_kernel() else codes), scales, sums
 
 
 @functools.cache

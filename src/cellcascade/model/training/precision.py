@@ -52,14 +52,15 @@ class ReferenceAnswers:
         self.rows, self._probabilities = select_rows(rows, is_finite), probabilities[is_finite]
 
     def compare_logits(self, logits: Floats) -> PrecisionLoss:
-        """Return the loss of the worst decision type, given the reduced-precision `logits` of `self.rows`."""
-        reduced, losses = self._compute_probabilities(logits, self.rows), [PrecisionLoss(0.0, 0.0)]
+        """Return the mean loss over `self.rows`, given their reduced-precision `logits`."""
+        reduced, total = self._compute_probabilities(logits, self.rows), np.zeros(2)
         for head in self._pair.hub.spec.heads:
             if (mask := self.rows.decision_types == head.decision_type).any():
                 costs = self._pair.schema.get_output(head.decision_type.label).action_costs or -np.eye(head.class_count)
                 index = mask, slice(head.class_count)
-                losses.append(estimate_precision_loss(self._probabilities[index], reduced[index], np.array(costs)))
-        return PrecisionLoss(*np.max(losses, axis=0).tolist())
+                loss = estimate_precision_loss(self._probabilities[index], reduced[index], np.array(costs))
+                total += mask.mean() * np.array(loss)
+        return PrecisionLoss(*total.tolist())
 
     def _iterate_served_indices(self, rows: LabelledRows) -> Iterator[NDArray[np.intp]]:
         for gate in self._pair.gates:

@@ -1,0 +1,20 @@
+import dataclasses
+
+import pytest
+
+from cellcascade.core.folding.import_precision import validate_import_precision
+from cellcascade.errors import InputError
+from cellcascade.model.format.rows import encode_rows
+from cellcascade.model.format.tensors import replace_spec
+from tests.model.synthetic import draw_rows
+from tests.model.test_hardware import import_pair
+
+
+def test_import_without_calibration_rows_is_checked_on_the_recent_rows(tmp_path):
+    pair = import_pair(tmp_path, outlier_scale=1000)
+    state = encode_rows(draw_rows(1000), pair.schema)
+    assert validate_import_precision(pair, None, skip_validation=False) is pair
+    assert all(gate.row_encoding for gate in validate_import_precision(pair, state, skip_validation=False).gates)
+    pair = dataclasses.replace(pair, hub=replace_spec(pair.hub, precision="int8"))
+    with pytest.raises(InputError, match="int8 in the hub model changes"):
+        validate_import_precision(pair, state, skip_validation=False)

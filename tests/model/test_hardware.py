@@ -52,7 +52,8 @@ def test_selection_follows_the_cost_and_keeps_the_weights_trainable(tmp_path, mo
     set_costs(monkeypatch, *costs)
     model, _, notes = select_hardware(pair, for_hub, Requirement(4000), None)
     assert (model.spec.device, model.spec.precision) == expected
-    assert model.spec.tensors == pair.tower.spec.tensors and all(tensor.trainable for tensor in model.spec.tensors)
+    assert model.spec.tensors == (pair.hub if for_hub else pair.tower).spec.tensors
+    assert all(tensor.trainable for tensor in model.spec.tensors)
     assert any("of the actions" in note for note in notes) == (expected[1] != "float32")
 
 

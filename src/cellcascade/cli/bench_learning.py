@@ -1,5 +1,6 @@
-"""The `bench sync` and `bench merge` commands."""
+"""The `bench sync`, `bench quality` and `bench merge` commands."""
 
+import itertools
 import sys
 from pathlib import Path
 from typing import Annotated
@@ -12,11 +13,14 @@ from cellcascade.cli.tables import format_table
 _SYNC_COLUMNS = ("patch_ratio", "gain_retained_1", "gain_retained_4", "gain_retained_12", "log_loss_gain_retained_12")
 _MERGE_COLUMNS = ("seconds", "peak_resident_mb", "delta_bytes")
 
+TracesOption = Annotated[Path | None, typer.Option(help="Also measure on this directory of G-NetTrack traces.")]
+SeedsOption = Annotated[int, typer.Option(min=1, max=100, help="Trials to average.")]
+
 
 def run_sync_bench(
-    traces: Annotated[Path | None, typer.Option(help="Also measure on this directory of G-NetTrack traces.")] = None,
+    traces: TracesOption = None,
     towers: Annotated[int, typer.Option(min=1, max=300)] = 16,
-    seeds: Annotated[int, typer.Option(min=1, max=100, help="Trials to average.")] = 3,
+    seeds: SeedsOption = 3,
     as_json: JsonOption = False,
 ) -> None:
     """Compare the size and the retained accuracy gain of the delta codec and its alternatives."""
@@ -29,6 +33,29 @@ def run_sync_bench(
         for codec, figures in result.get(workload, {}).items()
     ]
     print_result(as_json, result, format_table(rows))
+
+
+def run_quality_bench(
+    traces: TracesOption = None,
+    seeds: SeedsOption = 3,
+    processes: Annotated[int, typer.Option(min=1, max=64, help="Trials that run at once.")] = 4,
+    as_json: JsonOption = False,
+) -> None:
+    """Measure the quality of decisions: of the first models, and through drift, faulty towers and a rollback."""
+    from cellcascade.lab.bench.quality.run import run_quality_benchmark
+
+    result = run_quality_benchmark(traces, seeds, processes, _report_progress)
+    tables = []
+    for workload, is_learning_run in itertools.product(("traces", "simulator"), (False, True)):
+        cases = {
+            case: figures
+            for case, figures in result.get(workload, {}).items()
+            if ("tower_log_loss" in figures) == is_learning_run
+        }
+        keys = dict.fromkeys(key for figures in cases.values() for key in figures)
+        if rows := [{workload: key} | {case: figures.get(key) for case, figures in cases.items()} for key in keys]:
+            tables.append(format_table(rows))
+    print_result(as_json, result, "\n\n".join(tables))
 
 
 def run_merge_bench(

@@ -20,6 +20,8 @@ HORIZON_S = 5
 EVALUATION_DAY_STRIDE = 3
 """Every third recording day, counted back from the last, is held out of training."""
 FEATURE_LIMIT = 5.0
+NEIGHBOUR_MARGIN_INDEX, NEIGHBOUR_MARGIN_SCALE_DB = 7, 7
+"""The feature that holds the neighbour cell's RSRP minus the serving cell's."""
 
 Series = NDArray[np.float64]
 
@@ -70,6 +72,13 @@ def label_traces(traces: list[Trace]) -> LabelledRows:
     )
 
 
+def list_serving_cells(traces: list[Trace]) -> Series:
+    """Return the ID of the serving cell, or NaN, for each row of `label_traces`."""
+    labels = np.concatenate([_compute_labels(trace.columns) for trace in traces], axis=1)
+    cell_ids: Series = np.concatenate([trace.columns["RAWCELLID"] for trace in traces])
+    return cell_ids[np.nonzero(~np.isnan(labels))[1]]
+
+
 def _compute_labels(columns: dict[str, Series]) -> Series:
     """Return one series per DecisionType, with NaN where the present second or the horizon is incomplete."""
     cell, snr, rsrp = (_get_future_windows(columns[name]) for name in ("RAWCELLID", "SNR", "RSRP"))
@@ -94,7 +103,7 @@ def _compute_current_features(columns: dict[str, Series]) -> list[Series]:
         (columns["RSSI"] + 78) / 12,
         (columns["NRxRSRP"] + 94) / 13,
         (columns["NRxRSRQ"] + 15) / 5,
-        (columns["NRxRSRP"] - columns["RSRP"]) / 7,
+        (columns["NRxRSRP"] - columns["RSRP"]) / NEIGHBOUR_MARGIN_SCALE_DB,
         (columns["Speed"] - 15) / 20,
         (np.log1p(columns["DL_bitrate"]) - 4) / 4,
         (np.log1p(columns["UL_bitrate"]) - 2) / 2,

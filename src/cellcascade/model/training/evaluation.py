@@ -44,7 +44,9 @@ class PairAnswers:
         self._gate = gate = ConfidenceGate(self._heads, pair.gates, pair.schema)
         features, decision_types = rows.features, rows.decision_types
         with np.errstate(invalid="ignore", over="ignore"):
-            tower, _, is_low = gate.evaluate_tower(compute_all_logits(pair.tower, features), decision_types, features)
+            tower, self.confidence, is_low = gate.evaluate_tower(
+                compute_all_logits(pair.tower, features), decision_types, features
+            )
             hub = gate.compute_hub_probabilities(compute_all_logits(pair.hub, features, for_hub=True), decision_types)
         cascade = np.where(is_low[:, np.newaxis], gate.blend_probabilities(tower, hub, decision_types), tower)
         self.is_escalated: NDArray[np.bool_] = is_low

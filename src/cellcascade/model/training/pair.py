@@ -18,19 +18,19 @@ _MAX_CALIBRATION_ROWS = 16384
 def train_model_pair(
     rows: LabelledRows,
     heads: Sequence[Head],
-    tower_feature_count: int,
+    tower_feature_count: int | None = None,
     *,
     tower_widths: Sequence[int] = (32,),
     hub_widths: Sequence[int] = (256, 256),
     escalation_share: float = 0.05,
-    step_count: int = 2000,
+    step_count: int = 8000,
     seed: int = 0,
     on_step: Callable[[], None] = lambda: None,
 ) -> ModelPair:
     """Train two MLPs with the given hidden widths, and calibrate them on rows that are held out of the training."""
     if len(rows) < 2:
         raise InputError(f"training needs at least 2 rows; got {len(rows)}")
-    tower = create_mlp((tower_feature_count, *tower_widths), heads, seed)
+    tower = create_mlp((tower_feature_count or rows.features.shape[1], *tower_widths), heads, seed)
     hub = create_mlp((rows.features.shape[1], *hub_widths), heads, seed + 1)
     check_rows(rows, tower.spec)
     order = np.random.default_rng(seed).permutation(len(rows))

@@ -28,7 +28,7 @@ from cellcascade.errors import InputError
 from cellcascade.model.format.rows import concatenate_rows, select_rows
 from cellcascade.model.serving.gate import ConfidenceGate
 from cellcascade.model.spec import Gate, Model, ModelPair
-from cellcascade.model.training.calibration import MIN_CALIBRATION_ROWS, calibrate_gates
+from cellcascade.model.training.calibration import MIN_CALIBRATION_ROWS, calibrate_gates, limit_hub_weights
 from cellcascade.model.training.evaluation import compute_model_probabilities, mark_held_out_rows
 from cellcascade.model.training.scores import Scores, merge_scores, score_answers
 
@@ -98,7 +98,9 @@ def build_candidate(
     except Exception as error:  # Divergence or a faulty trainer plug-in must not stop the folding of deltas.
         hub_error = repr(error)
     gates = _recalibrate_gates(ModelPair(tower, hub, parent.gates), recent[is_held_out], new_count, settings)
-    pair = ModelPair(tower, hub, gates)
+    # Only the new rows show drift at once. The new hub model has trained on them, so its parent stands in for it.
+    unseen = recent[: min(new_count, _MAX_VALIDATION_ROWS, compute_row_limit(hub))]
+    pair = ModelPair(tower, hub, limit_hub_weights(ModelPair(tower, parent.hub, gates), unseen.rows, unseen.weights))
     try:
         validate_learned_pair(pair, parent, recent)
         if trusted_rows is not None:

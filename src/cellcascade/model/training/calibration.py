@@ -11,18 +11,20 @@ from cellcascade.model.serving.gate import ConfidenceGate
 from cellcascade.model.serving.heads import HeadSoftmax, compute_row_losses
 from cellcascade.model.serving.runtime import compute_all_logits
 from cellcascade.model.spec import Floats, Gate, LabelledRows, Model, ModelPair
-from cellcascade.model.training.evaluation import compare_losses
+from cellcascade.model.training.evaluation import MIN_COMPARISON_ROWS, compare_losses
 from cellcascade.model.training.mlp import compute_input_scaling
 from cellcascade.model.training.precision import fit_row_encodings
 
 MIN_CALIBRATION_ROWS = 400
 """For each decision type. With 400 rows, a 5% escalation share has a standard error of 1.1 points."""
-HUB_WEIGHTS = (1 / 32, 1 / 8, 1 / 4, 1 / 2, 3 / 4, 7 / 8, 1.0)
-"""At the lowest, no hub model can add more than 0.0016 to the log loss while 5% of the rows escalate."""
+HUB_WEIGHTS = (1 / 32, 1 / 8, 1 / 4, 1 / 2, 3 / 4)
+"""At the lowest, no hub model can add more than 0.0016 to the log loss while 5% of the rows escalate.
+The highest leaves the tower enough weight to limit the harm of drift that the core has not seen yet."""
 
 _TEMPERATURES: list[float] = np.geomspace(0.25, 8, 81).tolist()
-_MIN_BLEND_ROWS = 128
-_MAX_SCORER_FEATURE_COUNT = 0  # The scorer is part of every manifest.
+_MIN_BLEND_ROWS = 64
+_MAX_ESCALATED_LOSS_INCREASE = 0.01
+_MAX_SCORER_FEATURE_COUNT = 256  # The scorer is part of every manifest.
 _MIN_SCORER_GAIN_RATIO = 1.1
 _SCORER_RIDGE = 30.0
 _SCORER_ITERATION_COUNT = 10
@@ -41,19 +43,45 @@ def calibrate_gates(
     With fewer than MIN_CALIBRATION_ROWS rows, a previous gate keeps its temperatures and selection. A decision type
     with neither rows nor a previous gate never escalates.
     """
+    fitters, gates = (
+        _create_fitters(tower, hub, rows, np.ones(len(rows), np.float32) if weights is None else weights),
+        [],
+    )
+    for gate in previous_gates or [Gate(head.decision_type, 0.0, 1.0, 1.0) for head in tower.spec.heads]:
+        if fitter := fitters.get(gate.decision_type):
+            if not previous_gates or fitter.row_count >= MIN_CALIBRATION_ROWS:
+                gate = fitter.fit_selection(fitter.fit_temperatures(gate), escalation_share)
+            if increases := fitter.estimate_loss_increases(gate):
+                gate = replace(gate, hub_weight=min(increases, key=increases.__getitem__))
+        gates.append(gate)
+    return fit_row_encodings(ModelPair(tower, hub, tuple(gates)), rows)
+
+
+def limit_hub_weights(pair: ModelPair, rows: LabelledRows, weights: Floats) -> tuple[Gate, ...]:
+    """Return the gates of `pair`, with each hub weight lowered until escalation does no harm on `rows`."""
+    fitters, gates = _create_fitters(pair.tower, pair.hub, rows, weights), []
+    for gate in pair.gates:
+        if (fitter := fitters.get(gate.decision_type)) and (increases := fitter.estimate_loss_increases(gate)):
+            safe_weights = [
+                weight for weight, increase in increases.items() if increase <= _MAX_ESCALATED_LOSS_INCREASE
+            ]
+            gate = replace(gate, hub_weight=min(gate.hub_weight, max(safe_weights, default=HUB_WEIGHTS[0])))
+        gates.append(gate)
+    return tuple(gates)
+
+
+def _create_fitters(tower: Model, hub: Model, rows: LabelledRows, weights: Floats) -> dict[int, "_GateFitter"]:
+    """Return a fitter for each decision type that has a row which both models answer."""
     tower_logits = compute_all_logits(tower, rows.features)
     hub_logits = compute_all_logits(hub, rows.features, for_hub=True)
     is_finite = np.isfinite(tower_logits).all(axis=1) & np.isfinite(hub_logits).all(axis=1)
-    weights = np.ones(len(rows), np.float32) if weights is None else weights
-    gates = []
-    for gate in previous_gates or [Gate(head.decision_type, 0.0, 1.0, 1.0) for head in tower.spec.heads]:
-        if (mask := is_finite & (rows.decision_types == gate.decision_type)).any():
-            fitter = _GateFitter(hub, select_rows(rows, mask), weights[mask], tower_logits[mask], hub_logits[mask])
-            if not previous_gates or mask.sum() >= MIN_CALIBRATION_ROWS:
-                gate = fitter.fit_selection(fitter.fit_temperatures(gate), escalation_share)
-            gate = fitter.fit_hub_weight(gate)
-        gates.append(gate)
-    return fit_row_encodings(ModelPair(tower, hub, tuple(gates)), rows)
+    return {
+        head.decision_type: _GateFitter(
+            hub, select_rows(rows, mask), weights[mask], tower_logits[mask], hub_logits[mask]
+        )
+        for head in hub.spec.heads
+        if (mask := is_finite & (rows.decision_types == head.decision_type)).any()
+    }
 
 
 class _GateFitter:
@@ -62,6 +90,7 @@ class _GateFitter:
     def __init__(
         self, hub: Model, rows: LabelledRows, weights: Floats, tower_logits: Floats, hub_logits: Floats
     ) -> None:
+        self.row_count = len(rows)
         self._heads = hub.spec.heads
         self._is_integer_column = hub.resolve_schema(rows.features.shape[1]).is_integer_column
         self._rows = rows
@@ -99,19 +128,20 @@ class _GateFitter:
                 gate, highest_gain = replace(gate, scorer=scorer, threshold=threshold), gain
         return gate
 
-    def fit_hub_weight(self, gate: Gate) -> Gate:
-        """Set the weight with the lowest pessimistic estimate of the loss on the least confident rows."""
+    def estimate_loss_increases(self, gate: Gate) -> dict[float, float]:
+        """Return, by hub weight, a pessimistic estimate of what escalation adds to the least confident rows' loss."""
+        if self.row_count < MIN_COMPARISON_ROWS:
+            return {}
         tower, hub, confidence = self._evaluate_gate(gate)
         indices = confidence.argsort(kind="stable")[: max(int((confidence < gate.threshold).sum()), _MIN_BLEND_ROWS)]
         rows, tower, hub = select_rows(self._rows, indices), tower[indices], hub[indices]
-
-        def estimate_increase(candidate: Gate) -> float:
-            blend = ConfidenceGate(self._heads, [candidate]).blend_probabilities(tower, hub, rows.decision_types)
-            losses = (compute_row_losses(probabilities, rows.labels) for probabilities in (blend, tower))
-            comparison = compare_losses(next(losses), next(losses), self._weights[indices])
-            return comparison.increase + comparison.standard_error
-
-        return min([gate, *(replace(gate, hub_weight=weight) for weight in HUB_WEIGHTS)], key=estimate_increase)
+        tower_losses, increases = compute_row_losses(tower, rows.labels), {}
+        for weight in HUB_WEIGHTS:
+            applied_gate = ConfidenceGate(self._heads, [replace(gate, hub_weight=weight)])
+            losses = compute_row_losses(applied_gate.blend_probabilities(tower, hub, rows.decision_types), rows.labels)
+            increase, standard_error = compare_losses(losses, tower_losses, self._weights[indices])
+            increases[weight] = increase + standard_error
+        return increases
 
     def _fit_temperature(self, logits: Floats) -> float:
         softmax = HeadSoftmax(self._heads)

@@ -28,10 +28,6 @@ class LearningSettings(Section, frozen=True):
     """Trainer plug-in for imported tower models, as `module:function`. The default trains dense layers."""
     hub_trainer: TrainerName | None = None
     """Trainer plug-in with which the core trains imported hub models."""
-    # Off, so that towers with small built-in models stay under 60 MB. Turn it on if memory is plentiful: loading on
-    # demand delays a few decisions by up to 10 ms, once (journal/model-runtime.md).
-    preload_onnx_runtime: bool = False
-    """Load ONNX Runtime (35 MB) when a tower starts, instead of in the background when a model first needs it."""
     training_cpu_share: Annotated[float, msgspec.Meta(ge=0.001, le=1)] = 0.1
     """Share of one core that a tower uses while it trains."""
     sample_rows: Annotated[int, msgspec.Meta(ge=0, le=4096)] = 32

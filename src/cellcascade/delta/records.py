@@ -41,6 +41,8 @@ class RefusalReason(StrEnum):
     """The base generation belongs to a lineage that an import or a rollback replaced."""
     INVALID = "invalid"
     """The payload is malformed, not finite, or does not fit the model."""
+    OUTLIER = "outlier"
+    """The tower's labels or features have repeatedly been far outside the range of the hub's other towers."""
 
 
 class Refusal(msgspec.Struct, frozen=True, array_like=True):

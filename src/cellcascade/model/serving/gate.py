@@ -35,7 +35,7 @@ class ConfidenceGate:
         self._action_costs = _build_action_costs(heads, schema, self.class_count)
 
     def evaluate_tower(
-        self, logits: Floats, decision_types: NDArray[np.uint8], features: Floats | None = None
+        self, logits: Floats, decision_types: NDArray[np.uint8], features: Floats
     ) -> tuple[Floats, Floats, NDArray[np.bool_]]:
         """Return each row's probabilities, its confidence, and whether that is below its threshold.
 
@@ -46,18 +46,12 @@ class ConfidenceGate:
         ranked.sort()
         confidence = ranked[:, -1] - ranked[:, -2]
         if self._scorer_weights.size:
-            assert features is not None
             scores = np.vecdot(features, self._scorer_weights.take(decision_types, axis=0))
             scores += self._scorer_biases.take(decision_types)
             confidence -= _ONE
             confidence *= np.exp(np.minimum(scores, _ZERO))
             confidence += _ONE
         return probabilities, confidence, confidence < self.thresholds.take(decision_types)
-
-    def evaluate_tower_row(self, logits: Sequence[float], decision_type: int) -> tuple[list[float], float, bool]:
-        with np.errstate(invalid="ignore"):
-            results = self.evaluate_tower(np.array([logits], np.float32), np.array([decision_type], np.uint8))
-        return results[0][0].tolist(), float(results[1][0]), bool(results[2][0])
 
     def compute_hub_probabilities(self, logits: Floats, decision_types: NDArray[np.uint8]) -> Floats:
         return self._hub.compute_probabilities(logits, decision_types)

@@ -104,7 +104,7 @@ def test_scorer_finds_the_rows_on_which_the_hub_helps():
 
     pair = train_model_pair(draw_switched_rows(0), HEADS, 6, hub_widths=(32, 32), step_count=600)
     answers = PairAnswers(pair, rows := draw_switched_rows(1))
-    assert (rows.features[answers.is_escalated, 7] > 1.3).mean() > 0.7
+    assert (rows.features[answers.is_escalated, 7] > 1.3).mean() > 4 * (rows.features[:, 7] > 1.3).mean()
 
 
 def test_hub_model_that_lost_its_lead_does_no_harm():

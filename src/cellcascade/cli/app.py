@@ -5,7 +5,19 @@ from typing import Annotated
 import typer
 
 from cellcascade import __version__
-from cellcascade.cli import bench, bench_core, bench_learning, deployment, lab, models, plan, releases, simulate, status
+from cellcascade.cli import (
+    bench,
+    bench_core,
+    bench_learning,
+    deployment,
+    evaluation,
+    lab,
+    models,
+    plan,
+    releases,
+    simulate,
+    status,
+)
 
 
 def _print_version(is_requested: bool) -> None:
@@ -37,6 +49,7 @@ def create_app(daemon_help: dict[str, str]) -> typer.Typer:
     lab.lab_app.command("simulate")(simulate.simulate)
     app.add_typer(lab.lab_app, name="lab", rich_help_panel="Lab")
     bench.bench_app.command("sync")(bench_learning.run_sync_bench)
+    bench.bench_app.command("quality")(bench_learning.run_quality_bench)
     bench.bench_app.command("merge")(bench_learning.run_merge_bench)
     bench.bench_app.command("core")(bench_core.run_core_benchmark)
     app.add_typer(bench.bench_app, name="bench", rich_help_panel="Lab")
@@ -45,6 +58,7 @@ def create_app(daemon_help: dict[str, str]) -> typer.Typer:
     app.add_typer(deployment.fleet_app, name="fleet", rich_help_panel="Deployment")
     app.command("train", rich_help_panel="Models")(models.train_models)
     app.command("publish", rich_help_panel="Models")(models.publish_models)
+    app.command("evaluate", rich_help_panel="Models")(evaluation.evaluate_models)
     app.command("export", rich_help_panel="Models")(models.export_models)
     app.command("status", rich_help_panel="Operation")(status.show_status)
     app.command("generations", rich_help_panel="Operation")(releases.list_generations)

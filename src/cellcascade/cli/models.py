@@ -44,7 +44,7 @@ def train_models(
     rows: Annotated[Path | None, typer.Option(help=_ROWS_HELP)] = None,
     simulated: Annotated[bool, typer.Option("--simulated", help="Train on the radio simulator.")] = False,
     tower_features: Annotated[
-        int | None, typer.Option(min=1, help="Leading features that the tower model reads.", show_default="by source")
+        int | None, typer.Option(min=1, help="Leading features that the tower model reads.", show_default="all")
     ] = None,
     tower_widths: Annotated[str, typer.Option(help="Hidden layer widths of the tower model.")] = "32",
     hub_widths: Annotated[str, typer.Option(help="Hidden layer widths of the hub model.")] = "256,256",
@@ -70,7 +70,7 @@ def train_models(
         pair = train_model_pair(
             dataset.training_rows,
             dataset.heads,
-            tower_features or dataset.tower_feature_count,
+            tower_features,
             tower_widths=widths[0],
             hub_widths=widths[1],
             escalation_share=escalation_share,

@@ -21,7 +21,6 @@ _MIN_CSV_ROWS_PER_TYPE = 100
 @dataclass(frozen=True)
 class Dataset:
     heads: tuple[Head, ...]
-    tower_feature_count: int
     training_rows: LabelledRows
     evaluation_rows: LabelledRows
     feature_names: tuple[str, ...] = ()
@@ -34,7 +33,6 @@ def load_dataset(traces_directory: Path | None, csv_path: Path | None, seed: int
     workload: Workload = RadioSimulator() if traces_directory is None else TraceWorkload(traces_directory)
     return Dataset(
         workload.heads,
-        workload.tower_feature_count,
         workload.draw_training_rows(_TRAINING_ROW_COUNT, seed),
         workload.draw_evaluation_rows(_EVALUATION_ROW_COUNT, seed),
     )
@@ -44,15 +42,9 @@ def _split_csv_rows(rows: LabelledRows, feature_names: tuple[str, ...]) -> Datas
     """Hold out the last fifth of each decision type. A random split of correlated rows would overstate quality."""
     heads, is_held_out = [], np.zeros(len(rows), bool)
     for decision_type in map(DecisionType, np.unique(rows.decision_types).tolist()):
-        indexes = np.flatnonzero(rows.decision_types == decision_type)
-        if len(indexes) < _MIN_CSV_ROWS_PER_TYPE:
-            raise InputError(f"training needs {_MIN_CSV_ROWS_PER_TYPE} {decision_type.label} rows; got {len(indexes)}")
-        heads.append(Head(decision_type, max(2, int(rows.labels[indexes].max()) + 1)))
-        is_held_out[indexes[len(indexes) * 4 // 5 :]] = True
-    return Dataset(
-        tuple(heads),
-        rows.features.shape[1],
-        select_rows(rows, ~is_held_out),
-        select_rows(rows, is_held_out),
-        feature_names,
-    )
+        indices = np.flatnonzero(rows.decision_types == decision_type)
+        if len(indices) < _MIN_CSV_ROWS_PER_TYPE:
+            raise InputError(f"training needs {_MIN_CSV_ROWS_PER_TYPE} {decision_type.label} rows; got {len(indices)}")
+        heads.append(Head(decision_type, max(2, int(rows.labels[indices].max()) + 1)))
+        is_held_out[indices[len(indices) * 4 // 5 :]] = True
+    return Dataset(tuple(heads), select_rows(rows, ~is_held_out), select_rows(rows, is_held_out), feature_names)

@@ -48,26 +48,28 @@ def search_step(
     for_hub: bool,
     steps: tuple[float, ...] = STEPS,
 ) -> ModelUpdate:
-    """Shrink the step for as long as that lowers the loss on `validation`, or the loss is above that of `parent`."""
+    """Shrink the step for as long as the loss on `validation` is above that of `parent`, or its upper estimate falls.
+
+    A gain that sampling noise can explain therefore gets a small step. Too few rows to compare get the first step.
+    """
 
     def compute_losses(model: Model) -> Floats:
-        if len(validation) < MIN_COMPARISON_ROWS:
-            return np.zeros(len(validation), np.float32)
         probabilities = compute_model_probabilities(model, gates, validation.rows, for_hub)
         return compute_row_losses(probabilities, validation.rows.labels)
 
-    parent_losses, lowest_increase = compute_losses(parent), math.inf
+    if len(validation) < MIN_COMPARISON_ROWS:
+        patch = build_patch(steps[0])
+        return ModelUpdate(apply_patch(parent, patch), patch, steps[0], is_harmful=False)
+    parent_losses, lowest_estimate = compute_losses(parent), math.inf
     for step in steps:
         patch = build_patch(step)
         model = apply_patch(parent, patch)
         comparison = compare_losses(compute_losses(model), parent_losses, validation.weights)
-        if comparison.increase >= lowest_increase:
+        if comparison.upper_estimate >= lowest_estimate:
             break
         update = ModelUpdate(model, patch, step, comparison.is_significant)
-        if len(validation) < MIN_COMPARISON_ROWS:
-            break
         if not update.is_harmful:
-            lowest_increase = comparison.increase
+            lowest_estimate = comparison.upper_estimate
     return update
 
 

@@ -101,8 +101,8 @@ class _GateFitter:
     def fit_temperatures(self, gate: Gate) -> Gate:
         return replace(
             gate,
-            tower_temperature=self._fit_temperature(self._tower_logits),
-            hub_temperature=self._fit_temperature(self._hub_logits),
+            tower_temperature=self._fit_temperature(self._tower_logits, gate.tower_temperature),
+            hub_temperature=self._fit_temperature(self._hub_logits, gate.hub_temperature),
         )
 
     def fit_selection(self, gate: Gate, escalation_share: float) -> Gate:
@@ -139,18 +139,22 @@ class _GateFitter:
         for weight in HUB_WEIGHTS:
             applied_gate = ConfidenceGate(self._heads, [replace(gate, hub_weight=weight)])
             losses = compute_row_losses(applied_gate.blend_probabilities(tower, hub, rows.decision_types), rows.labels)
-            increase, standard_error = compare_losses(losses, tower_losses, self._weights[indices])
-            increases[weight] = increase + standard_error
+            increases[weight] = compare_losses(losses, tower_losses, self._weights[indices]).upper_estimate
         return increases
 
-    def _fit_temperature(self, logits: Floats) -> float:
+    def _fit_temperature(self, logits: Floats, previous: float) -> float:
+        """Return the best temperature, unless sampling noise can explain its gain over `previous`."""
         softmax = HeadSoftmax(self._heads)
 
-        def compute_loss(temperature: float) -> float:
+        def compute_losses(temperature: float) -> Floats:
             probabilities = softmax.compute_probabilities(logits / np.float32(temperature), self._rows.decision_types)
-            return float(compute_row_losses(probabilities, self._rows.labels) @ self._weights)
+            return compute_row_losses(probabilities, self._rows.labels)
 
-        return min(_TEMPERATURES, key=compute_loss)
+        def estimate_increase(temperature: float) -> float:
+            return compare_losses(compute_losses(temperature), previous_losses, self._weights).upper_estimate
+
+        previous_losses = compute_losses(previous)
+        return min([previous, *_TEMPERATURES], key=estimate_increase)
 
     def _evaluate_gate(self, gate: Gate) -> tuple[Floats, Floats, Floats]:
         """Return the tower's probabilities, the hub's probabilities and the confidence."""

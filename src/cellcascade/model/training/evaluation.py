@@ -31,6 +31,10 @@ class LossComparison(NamedTuple):
     """Infinite for fewer than MIN_COMPARISON_ROWS rows."""
 
     @property
+    def upper_estimate(self) -> float:
+        return self.increase + self.standard_error
+
+    @property
     def is_significant(self) -> bool:
         return self.increase > 2 * self.standard_error
 

@@ -38,13 +38,13 @@ class OutcomeReservoir:
 
     def _sample_pending_rows(self) -> None:
         rows, capacity = concatenate_rows(self._pending), len(self._rows)
-        indexes = np.arange(self._sampled_count, self.added_count)
+        indices = np.arange(self._sampled_count, self.added_count)
         self._pending, self._sampled_count = [], self.added_count
         if self.added_count > capacity:
-            drawn = draw_random_integers(self._random, len(rows)) % (indexes + 1)
-            indexes = np.where(indexes < capacity, indexes, drawn)
-            is_kept = indexes < capacity
-            rows, indexes = select_rows(rows, is_kept), indexes[is_kept]
-        self._rows.decision_types[indexes] = rows.decision_types
-        self._rows.features[indexes] = rows.features
-        self._rows.labels[indexes] = rows.labels
+            drawn = draw_random_integers(self._random, len(rows)) % (indices + 1)
+            indices = np.where(indices < capacity, indices, drawn)
+            is_kept = indices < capacity
+            rows, indices = select_rows(rows, is_kept), indices[is_kept]
+        self._rows.decision_types[indices] = rows.decision_types
+        self._rows.features[indices] = rows.features
+        self._rows.labels[indices] = rows.labels

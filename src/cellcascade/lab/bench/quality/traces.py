@@ -28,6 +28,8 @@ _TOWER_COUNT = 30
 _FAULTY_TOWER_COUNT = 3
 _GENERATION_COUNT = 30
 _MEAN_OUTCOME_COUNT = 1000
+_BLOCK_ROW_COUNT = 300
+"""In the case `new_days`, towers learn from every other block of five minutes of the test days."""
 _HANDOFF_COSTS = ((0.0, 1.0), (5.0, 0.0))
 _ESCALATION_CAP = 0.1
 
@@ -66,6 +68,10 @@ def run_fold(traces: list[Trace], fold_index: int, seed: int) -> FoldResult:
     }
     for name, faulty_count in (("no_drift", 0), ("flipped_labels", _FAULTY_TOWER_COUNT)):
         figures[name] = _run_learning(pair, training_rows, training_towers, rows, faulty_count, seed)
+    is_learned = np.arange(len(rows)) // _BLOCK_ROW_COUNT % 2 == 0
+    figures["new_days"] = _run_learning(
+        pair, select_rows(rows, is_learned), towers[is_learned], select_rows(rows, ~is_learned), 0, seed
+    )
     return FoldResult(rows, probabilities, figures)
 
 

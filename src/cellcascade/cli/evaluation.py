@@ -1,0 +1,67 @@
+"""The `evaluate` command."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from cellcascade.cli.options import (
+    DEFAULT_FLEET_PATH,
+    CredentialsOption,
+    FleetOption,
+    JsonOption,
+    call_core,
+    print_result,
+)
+from cellcascade.cli.tables import format_share, format_table
+from cellcascade.errors import InputError
+
+_ModelOption = Annotated[
+    list[str] | None, typer.Option(metavar="FILE", help="Score these files, given as for `publish`, without a fleet.")
+]
+
+
+def evaluate_models(
+    rows_path: Annotated[Path, typer.Option("--rows", help="A CSV file of labelled rows, as for `train`.")],
+    generation: Annotated[int | None, typer.Argument(min=1, show_default="the released generation")] = None,
+    tower: _ModelOption = None,
+    hub: _ModelOption = None,
+    fleet: FleetOption = DEFAULT_FLEET_PATH,
+    credentials: CredentialsOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Score a generation's tower model, hub model and cascade on labelled rows."""
+    from cellcascade.config.learning import LearningSettings
+    from cellcascade.model.format.files import read_model_pair
+    from cellcascade.model.format.rows import check_rows
+    from cellcascade.model.format.rows_csv import read_rows_csv
+    from cellcascade.model.publication import prepare_model_pair
+    from cellcascade.model.training.evaluation import PairAnswers
+    from cellcascade.model.training.scores import summarize_scores
+
+    if tower and hub and generation is None:
+        pair = prepare_model_pair(*read_model_pair(tower, hub), LearningSettings())
+    elif tower or hub:
+        raise InputError("give either a generation, or both --tower and --hub")
+    else:
+        pair = call_core(fleet, credentials, lambda client: client.fetch_models(generation))
+    rows = read_rows_csv(rows_path, pair.schema)
+    check_rows(rows, pair.hub.spec)
+    answers = PairAnswers(pair, rows)
+    qualities = {
+        name: item for name in answers.probabilities if (item := summarize_scores(answers.compute_scores(name)))
+    }
+    lines = [
+        {"figure": "log loss"} | {name: f"{item.log_loss:.4f}" for name, item in qualities.items()},
+        {"figure": "accuracy"} | {name: format_share(item.accuracy, 1) for name, item in qualities.items()},
+    ]
+    for label in qualities["tower"].recall:
+        for index, class_name in enumerate(pair.schema.get_output(label).class_names):
+            recalls = {name: format_share(item.recall[label][index], 1) for name, item in qualities.items()}
+            lines.append({"figure": f"recall of {label} {class_name}"} | recalls)
+    escalation_share = float(answers.is_escalated.mean())
+    print_result(
+        as_json,
+        {"escalation_share": escalation_share, **qualities},
+        f"{format_table(lines)}\n\n{escalation_share:.1%} of the {len(rows):,} rows escalate.",
+    )

@@ -24,7 +24,7 @@ def screen_period(screening, period, first_tower=None, **other_towers):
     deltas = [
         encode_delta(index, period, **other_towers | (first_tower or {} if index == 0 else {})) for index in range(8)
     ]
-    return [index for index in reversed(range(8)) if any([screening.screen_delta(deltas[index]) for _ in range(2)])]
+    return sorted({index for index in reversed(range(8)) for _ in range(2) if screening.screen_delta(deltas[index])})
 
 
 @pytest.mark.parametrize(

@@ -150,11 +150,9 @@ class _GateFitter:
             probabilities = softmax.compute_probabilities(logits / np.float32(temperature), self._rows.decision_types)
             return compute_row_losses(probabilities, self._rows.labels)
 
-        def estimate_increase(temperature: float) -> float:
-            return compare_losses(compute_losses(temperature), previous_losses, self._weights).upper_estimate
-
-        previous_losses = compute_losses(previous)
-        return min([previous, *_TEMPERATURES], key=estimate_increase)
+        best = min(_TEMPERATURES, key=lambda temperature: float(compute_losses(temperature) @ self._weights))
+        comparison = compare_losses(compute_losses(best), compute_losses(previous), self._weights)
+        return best if comparison.upper_estimate < 0 else previous
 
     def _evaluate_gate(self, gate: Gate) -> tuple[Floats, Floats, Floats]:
         """Return the tower's probabilities, the hub's probabilities and the confidence."""

@@ -22,7 +22,7 @@ from cellcascade.model.format.rows import (
 )
 from cellcascade.model.spec import Floats, LabelledRows, ModelPair
 
-_MAX_WEIGHT_TO_MEDIAN = 32
+_MAX_WEIGHT_TO_MEDIAN = 8
 
 
 @dataclass(frozen=True)

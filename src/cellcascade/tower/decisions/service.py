@@ -36,6 +36,8 @@ from cellcascade.tower.escalation.escalator import EscalationLink, Escalator
 MAX_QUEUED_ROWS = 8192
 _MAX_BATCH_ROWS = 128
 """Rows per model call. Between two calls, the event loop handles hub responses and deadlines."""
+_BATCH_DELAY_SHARE = 0.3
+"""After a batch with several callers, HTTP requests accumulate for this share of the client poll interval."""
 _CONDITION_INTERVAL_S = 1.0
 
 
@@ -64,6 +66,7 @@ class DecisionService:
         self._queued_rows: list[DecisionRow] = []
         self._timer: asyncio.TimerHandle | None = None
         self._timer_ns = math.inf
+        self._batch_at_ns = -math.inf
         self._is_draining = False
         link.on_escalation_response = self._handle_response
 
@@ -188,6 +191,9 @@ class DecisionService:
             if rows[-1].model is not model:
                 rows = list(itertools.takewhile(lambda row: row.model is model, rows))
             del self._queued_rows[: len(rows)]
+            is_concurrent = not self._queued_rows and rows[0].sink != rows[-1].sink
+            delay_ns = _BATCH_DELAY_SHARE * self._poll_policy.get_interval_ns()
+            self._batch_at_ns = self._get_time_ns() + delay_ns if is_concurrent else -math.inf
             uncertain_rows = self._decide_rows(model, rows)
         if self._escalator.get_next_timer_ns() <= self._get_time_ns():
             self._link.receive_datagrams()  # A response that arrived during the model call must not be hedged.
@@ -275,7 +281,7 @@ class DecisionService:
         self._process_batch()
 
     def _schedule_timer(self) -> None:
-        timer_ns = -math.inf if self._queued_rows else self._escalator.get_next_timer_ns()
+        timer_ns = min(self._batch_at_ns if self._queued_rows else math.inf, self._escalator.get_next_timer_ns())
         now_ns = self._get_time_ns()
         if timer_ns >= now_ns + self._listener.poll_timer.interval_ns:
             timer_ns = math.inf  # The next poll precedes it, and most responses arrive before their timer is needed.

@@ -118,7 +118,7 @@ groups:
       - alert: CellcascadeQualityDrop
         # Scores restart with each generation, so the medians ignore its first few outcomes.
         expr: |
-          max by (hub) (
+          max by (hub, model) (
             quantile_over_time(0.5, cellcascade_core_fleet_log_loss[10m])
             / quantile_over_time(0.5, cellcascade_core_fleet_log_loss[1d])
             and max_over_time(cellcascade_core_fleet_scored_rows[10m]) >= 1000
@@ -126,7 +126,7 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "The log loss of the towers of hub {{ $labels.hub }} is {{ $value | humanize }} times its daily median."
+          summary: "The {{ $labels.model }} model's log loss at hub {{ $labels.hub }} is over 25% above its daily median."
 
       - alert: CellcascadeNodeCondition
         expr: max by (hub, condition) (cellcascade_core_fleet_condition_nodes) or cellcascade_core_condition

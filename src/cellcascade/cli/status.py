@@ -127,7 +127,7 @@ def _describe_hub(hub: HubSummary) -> dict[str, object]:
     measurements = {
         "decisions/s": f"{hub.towers.traffic.decisions_per_s:,.0f}",
         "on time": format_share(hub.towers.traffic.on_time_share, 2),
-        **_describe_quality(hub.towers.quality),
+        **_describe_quality(hub.towers),
         "access link": format_share(hub.access_budget_ratio),
         "core link": format_share(hub.core_budget_ratio),
         "software": ",".join(hub.nodes.software_versions),
@@ -150,11 +150,11 @@ def _format_nodes(nodes: TowerList) -> str:
         for node in listed
         for name, explanation in node.conditions.items()
     ]
-    quality = listed[0].quality if len(listed) == 1 else None
+    qualities = {"Tower model": nodes.quality, "Hub model": nodes.hub_quality}
     return _join_sections(
         *(format_table([_describe_node(role, node) for node in group]) for role, group in groups.items() if group),
         f"{nodes.omitted_count:,} more towers match." if nodes.omitted_count else "",
-        f"Tower model: {_format_quality(quality)}" if quality else "",
+        format_fields({name: _format_quality(quality) for name, quality in qualities.items() if quality}),
         format_table(conditions) if conditions else "",
     )
 
@@ -176,7 +176,7 @@ def _describe_node(role: str, node: NodeSummary) -> dict[str, object]:
         fields |= {
             "decisions/s": f"{node.traffic.decisions_per_s:,.0f}",
             "on time": format_share(node.traffic.on_time_share, 2),
-            **_describe_quality(node.quality),
+            **_describe_quality(node),
             "unsent deltas": node.outbox_deltas,
             "errors": _format_rates(node.traffic.errors_per_s),
             "fallbacks": _format_rates(node.traffic.fallbacks_per_s),
@@ -186,10 +186,10 @@ def _describe_node(role: str, node: NodeSummary) -> dict[str, object]:
     return {role: node.id, **fields}
 
 
-def _describe_quality(quality: Quality | None) -> dict[str, object]:
+def _describe_quality(towers: TowerGroup | NodeSummary) -> dict[str, object]:
     return {
-        "log loss": quality and f"{quality.log_loss:.3f}",
-        "accuracy": quality and format_share(quality.accuracy, 1),
+        "tower loss": towers.quality and f"{towers.quality.log_loss:.3f}",
+        "hub loss": towers.hub_quality and f"{towers.hub_quality.log_loss:.3f}",
     }
 
 

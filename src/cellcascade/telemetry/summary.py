@@ -12,7 +12,7 @@ import msgspec
 from cellcascade.config.fleet import Fleet, Hub, Role
 from cellcascade.errors import InputError
 from cellcascade.link.rpc import Empty, Method
-from cellcascade.model.training.scores import Quality, merge_scores, summarize_scores
+from cellcascade.model.training.scores import Quality, Scores, merge_scores, summarize_scores
 from cellcascade.telemetry.messages import CLIENT_ERRORS, COUNTER_NAMES, FALLBACK_REASONS, LINK_COUNTERS, NodeReport
 
 MAX_MATCHED_TOWERS = 500
@@ -66,6 +66,8 @@ class NodeSummary(msgspec.Struct, frozen=True):
     outbox_deltas: int
     quality: Quality | None = None
     """Of the tower model, on the outcomes that were reported since the tower activated `generation`."""
+    hub_quality: Quality | None = None
+    """Of the hub model, on the tower's sample in the last round."""
     conditions: dict[str, str] = {}
     is_degraded: bool = False
     software_version: str | None = None
@@ -98,6 +100,7 @@ class TowerGroup(msgspec.Struct, frozen=True):
     transfer_share: float | None
     outbox_deltas: int
     quality: Quality | None
+    hub_quality: Quality | None
 
 
 class HubSummary(msgspec.Struct, frozen=True):
@@ -144,6 +147,8 @@ class TowerList(msgspec.Struct, frozen=True):
     cores: list[NodeSummary]
     omitted_count: int
     """Matching towers beyond MAX_MATCHED_TOWERS."""
+    quality: Quality | None
+    hub_quality: Quality | None
 
 
 GET_FLEET_SUMMARY = Method("operator.fleet.v2", Empty, FleetSummary, (Role.OPERATOR,))
@@ -154,7 +159,9 @@ LIST_TOWERS = Method("operator.towers.v2", TowerQuery, TowerList, (Role.OPERATOR
 class FleetSummarizer:
     fleet: Fleet
     states: Mapping[str, NodeState]
-    """The connected towers and hub machines."""
+    """The connected nodes."""
+    hub_scores: Mapping[str, Scores]
+    """By tower ID. Empty on a site that has not folded a round."""
 
     def summarize_fleet(self) -> FleetSummary:
         towers = self._summarize_group([tower.id for tower in self.fleet.towers])
@@ -176,12 +183,15 @@ class FleetSummarizer:
         hub_ids = {None if node_id in fleet.cores_by_id else fleet.get_hub(node_id).id for node_id in node_ids}
         hub_id = hub_ids.pop() if len(hub_ids) == 1 else None
         listed_ids = tower_ids if hub_id else tower_ids[:MAX_MATCHED_TOWERS]
+        group = self._summarize_group(listed_ids)
         return TowerList(
             hub_id,
             [self._summarize_node(node_id) for node_id in listed_ids],
             [self._summarize_node(node_id) for node_id in node_ids if node_id in fleet.machines_by_id],
             [self._summarize_node(node_id) for node_id in node_ids if node_id in fleet.cores_by_id],
             omitted_count=len(tower_ids) - len(listed_ids),
+            quality=group.quality,
+            hub_quality=group.hub_quality,
         )
 
     def _find_nodes(self, query: str) -> list[str]:
@@ -268,6 +278,7 @@ class FleetSummarizer:
             transfer_share=_compute_transfer_share(states),
             outbox_deltas=sum(state.report.outbox_deltas for state in states),
             quality=summarize_scores(merge_scores(state.report.scores for state in states)),
+            hub_quality=summarize_scores(merge_scores(self.hub_scores.get(key, ()) for key in connected_ids)),
         )
 
     def _summarize_node(self, node_id: str) -> NodeSummary:
@@ -282,6 +293,7 @@ class FleetSummarizer:
             transfer_share=_compute_transfer_share([state]),
             outbox_deltas=report.outbox_deltas,
             quality=summarize_scores(report.scores),
+            hub_quality=summarize_scores(self.hub_scores.get(node_id, ())),
             conditions=report.conditions,
             is_degraded=self._is_degraded(node_id),
             software_version=report.software_version,

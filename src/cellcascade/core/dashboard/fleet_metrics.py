@@ -50,4 +50,5 @@ def list_hub_samples(hub: HubSummary, totals: Mapping[str, int], released: int) 
         yield Sample("fleet_software_nodes", count, labels | {"version": software_version})
     for settings_version, count in hub.nodes.settings_versions.items():
         yield Sample("fleet_settings_nodes", count, labels | {"version": str(settings_version)})
-    yield from list_quality_samples("fleet_", hub.towers.quality, labels)
+    yield from list_quality_samples("fleet_", hub.towers.quality, labels | {"model": "tower"})
+    yield from list_quality_samples("fleet_", hub.towers.hub_quality, labels | {"model": "hub"})

@@ -126,7 +126,7 @@ class FleetStatus:
         """The result holds an immutable snapshot, so another thread may use it."""
         connected = self.get_connected_nodes().items()
         states = {node_id: NodeState(reports.newest, reports.get_preceding_report()) for node_id, reports in connected}
-        return FleetSummarizer(self._context.fleet, states)
+        return FleetSummarizer(self._context.fleet, states, self.hub_scores)
 
     def store_core_report(self, node_id: str, report: NodeReport) -> None:
         self._store_report(self._connected_machines, node_id, report, asyncio.get_running_loop().time())

@@ -1,7 +1,7 @@
 // The dialog that shows a hub, one node or the result of a search.
 
 import { createElement, createLink, getElement, updateChildren } from "./dom.js";
-import { classifyNode, formatCount, formatLoss, formatRates, formatRecall, formatShare, sumValues } from "./format.js";
+import { classifyNode, formatCount, formatLoss, formatQuality, formatRates, formatShare, sumValues } from "./format.js";
 import { SortableTable } from "./table.js";
 
 // The value of such a column is unknown for a node that does not report.
@@ -24,8 +24,8 @@ const TOWER_COLUMNS = [
   defineReportedColumn("On time", (node) => node.traffic.on_time_share),
   defineReportedColumn("Fallbacks", (node) => sumValues(node.traffic.fallbacks_per_s), (_, node) => formatRates(node.traffic.fallbacks_per_s)),
   defineReportedColumn("Errors", (node) => sumValues(node.traffic.errors_per_s), (_, node) => formatRates(node.traffic.errors_per_s)),
-  defineReportedColumn("Log loss", (node) => node.quality?.log_loss, formatLoss),
-  defineReportedColumn("Accuracy", (node) => node.quality?.accuracy),
+  defineReportedColumn("Tower loss", (node) => node.quality?.log_loss, formatLoss),
+  defineReportedColumn("Hub loss", (node) => node.hub_quality?.log_loss, formatLoss),
   defineReportedColumn("Unsent deltas", (node) => node.outbox_deltas, formatCount),
 ];
 const VERSION_COLUMNS = [
@@ -58,19 +58,22 @@ function listNodeFacts(node, hubId) {
     return [title, value === null ? node.placeholder : formatValue(value, node)];
   });
   if (hubId) facts.unshift(["Hub", createLink(hubId)]);
-  return node.quality ? [...facts, ["Recall by class", formatRecall(node.quality)]] : facts;
+  return [...facts, ...listQualityFacts(node)];
 }
 
-function listHubFacts({ towers: { traffic, quality }, is_unreachable: isUnreachable }) {
-  if (isUnreachable) return [["State", "outage: no machine reports"]];
-  const facts = [["On time", formatShare(traffic.on_time_share, 2)], ["Fallbacks", formatRates(traffic.fallbacks_per_s)], ["Errors", formatRates(traffic.errors_per_s)]];
-  if (quality) facts.push(["Log loss", formatLoss(quality.log_loss)], ["Accuracy", formatShare(quality.accuracy)], ["Recall by class", formatRecall(quality)]);
-  return facts;
+function listHubFacts({ towers, is_unreachable: isUnreachable }) {
+  if (isUnreachable) return [["State", "outage: no machine reports", "wide"]];
+  const { on_time_share: onTimeShare, fallbacks_per_s: fallbacks, errors_per_s: errors } = towers.traffic;
+  return [["On time", formatShare(onTimeShare, 2)], ["Fallbacks", formatRates(fallbacks)], ["Errors", formatRates(errors)], ...listQualityFacts(towers)];
+}
+
+function listQualityFacts({ quality, hub_quality: hubQuality }) {
+  return [["Tower model", quality], ["Hub model", hubQuality]].filter(([, value]) => value).map(([title, value]) => [title, formatQuality(value), "wide"]);
 }
 
 function renderContent(title, facts, listedNodes, nodes) {
   getElement("detail-title").textContent = title;
-  updateChildren(getElement("facts"), facts.map(([name, value]) => createElement("div", "", createElement("dt", "", name), createElement("dd", "", value))));
+  updateChildren(getElement("facts"), facts.map(([name, value, className = ""]) => createElement("div", className, createElement("dt", "", name), createElement("dd", "", value))));
   GROUPS.forEach((group) => tables[group].setRows(listedNodes.filter((node) => node.group === group)));
   conditionTable.setRows(nodes.flatMap(({ id, conditions }) => Object.entries(conditions).map(([name, explanation]) => ({ id, name, explanation }))));
 }

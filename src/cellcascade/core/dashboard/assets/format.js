@@ -22,8 +22,10 @@ export function formatRates(rates) {
   return Object.entries(rates).map(([name, rate]) => `${name} ${formatCount(rate)}/s`).join(", ") || "none";
 }
 
-export function formatRecall(quality) {
-  return Object.entries(quality.recall).map(([type, shares]) => `${type} ${shares.map((share) => formatShare(share, 0)).join(" / ")}`).join("; ");
+export function formatQuality(quality) {
+  const recall = Object.entries(quality.recall).map(([type, shares]) => `${type} ${shares.map((share) => formatShare(share, 0)).join(" / ")}`);
+  const figures = `log loss ${formatLoss(quality.log_loss)}, accuracy ${formatShare(quality.accuracy)}`;
+  return `${figures} on ${formatCount(quality.row_count)} outcomes; recall by class: ${recall.join(", ")}`;
 }
 
 export function formatTime(timestampSeconds, options = { timeStyle: "medium" }) {

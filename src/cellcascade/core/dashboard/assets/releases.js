@@ -2,7 +2,7 @@
 
 import { createChart } from "./chart.js";
 import { createElement, getElement, updateChildren } from "./dom.js";
-import { formatCount, formatLoss, formatRecall, formatShare, formatTime } from "./format.js";
+import { formatLoss, formatQuality, formatShare, formatTime } from "./format.js";
 import { SortableTable } from "./table.js";
 
 const FAILED_VERDICTS = ["rejected", "unhealthy", "rolled_back"];
@@ -29,8 +29,7 @@ function createVerdict(verdict) {
 }
 
 function createQuality(quality) {
-  const title = `${formatShare(quality.accuracy)} accuracy on ${formatCount(quality.row_count)} outcomes. Recall by class: ${formatRecall(quality)}`;
-  return Object.assign(createElement("span", "", formatLoss(quality.log_loss)), { title });
+  return Object.assign(createElement("span", "", formatLoss(quality.log_loss)), { title: formatQuality(quality) });
 }
 
 function describeTrial(trial) {

@@ -81,6 +81,7 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
             *candidates[-retained_count:],
             *released[-2:],
             self._select_healthiest(released),
+            release.rollback_target,
             self.trial_baseline,
             *lineage_heads.values(),
             *release.pinned,

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable
 
+from cellcascade.generation.chain import list_release_generations
 from cellcascade.generation.load_report import LoadReport
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.manifest_store import ManifestStore
@@ -53,6 +54,8 @@ class GenerationInstaller:
         self._download_scope = CancelScope()
         self._download_number = 0
         self._is_download_urgent = False
+        self._staged_number = 0
+        """The last generation that this machine installed for the hub stage, unless towers were given it since."""
         self._scanned_loss_count: int | None = None
         self._last_collection: tuple[int, set[int]] | None = None
 
@@ -60,6 +63,8 @@ class GenerationInstaller:
         """A new release interrupts a background download. Only a rollback interrupts that of a released generation."""
         if not self._is_download_urgent or self._store.find_newest_rollback() > self._download_number:
             self._download_scope.cancel_operation()
+        if self._staged_number in list_release_generations(self._state.release):
+            self._staged_number = 0
         self._release_changed.set()
 
     async def run(self) -> None:
@@ -128,9 +133,14 @@ class GenerationInstaller:
     async def _install_generation(self, manifest: Manifest) -> None:
         release = self._state.release
         self._download_number = manifest.number
-        self._is_download_urgent = release is not None and manifest.number >= release.released
+        staged = release.staged if release else None
+        self._is_download_urgent = release is not None and release.released <= manifest.number != staged
+        # A generation that failed the hub stage may have failed for its size, so the next load frees its memory.
+        abandoned = {self._staged_number} - {staged}
+        if manifest.number == staged:
+            self._staged_number = manifest.number
         if await self._download_scope.run_operation(self._download_models(manifest)):
-            others = self._state.rank_generations(self._state.loaded - {manifest.number})
+            others = self._state.rank_generations(self._state.loaded - {manifest.number} - abandoned)
             await self._load_generations([manifest.number, *others])
             if (report := self.load_reports.get(manifest.number)) and report.error:
                 raise OSError(report.error)

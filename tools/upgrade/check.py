@@ -1,0 +1,175 @@
+"""Upgrades a loaded fleet one node at a time, in the order of docs/upgrade.md, and then rotates its keys.
+
+    python -m tools.upgrade.check OLD/bin/python NEW/bin/python OUTPUT_DIRECTORY
+
+The clients stay on the old version. The exit status is 1 if a phase answers under 99% of escalations on time, a request
+fails outside its tower's restart, an answer changes, or an acknowledged delta or a generation is lost.
+"""
+
+import argparse
+import json
+import subprocess
+import sys
+import time
+from collections import Counter, defaultdict
+from pathlib import Path
+
+import numpy as np
+
+from cellcascade.admin.training_data.radio import RadioSimulator
+from tests.local_fleet import LocalFleet
+from tests.waiting import block_until
+
+SETTINGS = {"learning": {"delta_period_s": 8.0}, "release": {"generation_period_s": 8.0, "canary_duration_s": 2.0}}
+MIN_ON_TIME_SHARE = 0.99
+DEADLINE_S = 0.06
+RECONNECT_S = 9.0
+"""Covers a tower's longest pause between two key exchanges."""
+
+
+class Upgrade:
+    def __init__(self, fleet: LocalFleet, options: argparse.Namespace) -> None:
+        self.fleet = fleet
+        self.options = options
+        self.core_ids = ["north", "south", "witness"][: options.core_count]
+        self.tower_ids = {
+            hub: [f"{hub}-t{index}" for index in range(options.towers_per_hub)] for hub in ("east", "west")
+        }
+        self.rows = RadioSimulator().draw_evaluation_rows(1010, seed=0)
+        self.phase_starts_s: dict[str, float] = {}
+        self.restarts_s: dict[str, tuple[float, float]] = {}
+        self.violations: Counter[str] = Counter()
+
+    def start_phase(self, name: str) -> None:
+        print(name, file=sys.stderr)
+        self.phase_starts_s[name] = time.monotonic()
+
+    def read_generation(self, tower_id: str) -> int:
+        """Wait for the tower's next answered request, and return its generation."""
+        start_s = time.monotonic()
+        requests = block_until(
+            lambda: [item for item in self.read_requests(tower_id, 1) if item[0] > start_s and item[3]]
+        )
+        return requests[0][3][0][1]
+
+    def read_requests(self, tower_id: str, last_count: int = 0) -> list:
+        lines = (self.fleet.directory / f"{tower_id}.jsonl").read_text().split("\n")[:-1]
+        return list(map(json.loads, lines[-last_count:]))
+
+    def list_tower_ids(self) -> list[str]:
+        return [tower_id for tower_ids in self.tower_ids.values() for tower_id in tower_ids]
+
+    def wait_for_generation(self, number: int) -> None:
+        block_until(lambda: min(map(self.read_generation, self.list_tower_ids())) >= number, 120)
+
+    def start_old_fleet(self) -> None:
+        fleet, rows = self.fleet, self.rows
+        fleet.initialize(self.core_ids, self.tower_ids, SETTINGS)
+        fleet.start_nodes("core", "hub", "tower")
+        models = fleet.run_command("train", "--simulated", "--steps=1000", "--output=models")
+        fleet.run_command("publish", "--tower", models["tower"], "--hub", models["hub"])
+        np.savez(fleet.directory / "rows.npz", types=rows.decision_types, features=rows.features, labels=rows.labels)
+        for tower_id in self.list_tower_ids():
+            command = [self.options.old, Path(__file__).with_name("send_load.py"), f"run/{tower_id}.sock", "rows.npz"]
+            with (fleet.directory / f"{tower_id}.jsonl").open("w") as output:
+                fleet.callback(fleet.enter_context(subprocess.Popen(command, cwd=fleet.directory, stdout=output)).kill)
+        self.wait_for_generation(1)
+        self.start_phase("old version")
+        self.wait_for_generation(2)
+
+    def upgrade_nodes(self) -> None:
+        fleet = self.fleet
+        fleet.run_command("pause")
+        generations = fleet.run_command("generations")
+        self.wait_for_generation(generations[0]["number"])
+        self.start_phase("upgrade")
+        fleet.command = (self.options.new, "-m", "cellcascade")
+        fleet.run_command("fleet", "migrate")
+        for hub, tower_ids in self.tower_ids.items():
+            half = len(tower_ids) // 2
+            for node_id in (f"{hub}-a", *tower_ids[:half], f"{hub}-b", *tower_ids[half:], f"{hub}-c"):
+                self.upgrade_node(node_id, None if node_id in tower_ids else "generation_loaded")
+        for node_id in reversed(self.core_ids):
+            self.upgrade_node(node_id, "node_started")
+        hashes = {item["number"]: item["content_hash"] for item in fleet.run_command("generations")}
+        self.violations["lost generations"] = sum(
+            hashes.get(old["number"]) != old["content_hash"] for old in generations
+        )
+        fleet.run_command("resume")
+        self.start_phase("new version")
+        self.wait_for_generation(max(hashes) + 1)
+
+    def upgrade_node(self, node_id: str, ready_event: str | None) -> None:
+        fleet, start_s = self.fleet, time.monotonic()
+        fleet.stop_nodes(node_id)
+        event_count = len(fleet.read_events(ready_event, node_id))
+        fleet.copy_files(node_id)
+        fleet.start_node(node_id)
+        if ready_event:
+            block_until(lambda: len(fleet.read_events(ready_event, node_id)) > event_count)
+            return
+        started_s = time.monotonic()
+        self.read_generation(node_id)
+        end_s = min(item[0] for item in self.read_requests(node_id) if item[0] > started_s and item[3])
+        self.restarts_s[node_id] = (start_s - DEADLINE_S, end_s)
+
+    def rotate_keys(self) -> None:
+        self.start_phase("key rotation")
+        for arguments in (["push"], ["rotate", "ca"], ["rotate", "signing-key"], ["retire-keys"]):
+            start_s, result = time.monotonic(), self.fleet.run_command("fleet", *arguments)
+            print(f"  fleet {' '.join(arguments)}: {time.monotonic() - start_s:.1f} s", file=sys.stderr)
+            self.violations["unconfirmed nodes"] += len(result["disconnected_ids"]) + len(result["problems"])
+        self.wait_for_generation(self.fleet.run_command("rollback", "--to=1")["generation"])
+
+    def check_deltas(self) -> None:
+        """Ask about every delta that was acknowledged before the last node was upgraded."""
+        end_ns = self.phase_starts_s["new version"] * 1e9
+        for event in self.fleet.read_events("delta_acknowledged"):
+            if event["monotonic_ns"] < end_ns:
+                state = self.fleet.run_command("delta", "show", event["delta_id"])["state"]
+                self.violations["unfolded deltas"] += state != "folded"
+        self.violations["crashes"] = len(self.fleet.read_events("node_failed"))
+
+    def check_requests(self) -> dict[str, dict[str, float]]:
+        """Return the on-time share of each phase."""
+        outcomes, first_answers = defaultdict(list), {}
+        for tower_id in self.list_tower_ids():
+            (restart_s, ready_s), newest = self.restarts_s[tower_id], 0
+            for sent_s, latency_s, first, answers in self.read_requests(tower_id):
+                phases = [name for name, start_s in self.phase_starts_s.items() if start_s <= sent_s]
+                if not phases or restart_s <= sent_s < ready_s:
+                    continue
+                self.violations["failed requests"] += not answers
+                for index, (source, generation, probabilities) in enumerate(answers, first):
+                    expected = first_answers.setdefault((generation, index, source == "ESCALATED"), probabilities)
+                    self.violations["changed answers"] += np.abs(np.subtract(expected, probabilities)).max() > 1e-4
+                    self.violations["lower generations"] += generation < newest
+                    newest = generation
+                    if source != "LOCAL":
+                        outcomes[phases[-1]].append(source == "ESCALATED" and latency_s <= DEADLINE_S)
+        return {name: {"count": len(outcomes[name]), "share": np.mean(outcomes[name])} for name in self.phase_starts_s}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    for name in ("old", "new", "output_directory"):
+        parser.add_argument(name, type=lambda text: Path(text).absolute())
+    parser.add_argument("--core-count", type=int, choices=(1, 3), default=3)
+    parser.add_argument("--towers-per-hub", type=int, default=2)
+    options = parser.parse_args()
+    with LocalFleet(options.output_directory, (options.old, "-m", "cellcascade")) as fleet:
+        upgrade = Upgrade(fleet, options)
+        upgrade.start_old_fleet()
+        upgrade.upgrade_nodes()
+        upgrade.rotate_keys()
+        upgrade.check_deltas()
+        on_time = upgrade.check_requests()
+    restart_s = max(end_s - start_s for start_s, end_s in upgrade.restarts_s.values())
+    report = {"on_time": on_time, "violations": upgrade.violations, "max_tower_restart_s": restart_s}
+    print(json.dumps(report, default=int))
+    is_on_time = all(phase["share"] >= MIN_ON_TIME_SHARE for phase in on_time.values())
+    sys.exit(0 if is_on_time and not upgrade.violations.total() else 1)
+
+
+if __name__ == "__main__":
+    main()

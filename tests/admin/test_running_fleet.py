@@ -8,8 +8,9 @@ import pytest
 from cellcascade.client import FallbackReason, Source
 from cellcascade.delta.records import Receipt
 from cellcascade.generation.manifest import Manifest, Signed
-from tests.admin.running_fleet import RunningFleet, format_host
+from tests.admin.running_fleet import RunningFleet
 from tests.certificates import read_certificate
+from tests.local_fleet import format_host
 from tests.waiting import block_until
 
 pytestmark = pytest.mark.cluster
@@ -86,9 +87,7 @@ def test_only_unrevoked_operators_may_command(fleet):
             fleet.run_command(*command, f"--credentials=credentials/{node_id}")
     fleet.run_command("fleet", "add-operator", "second")
     fleet.run_command("status", "--credentials=credentials/second")
-    reload_count = len(fleet.read_events("fleet_reloaded", "core"))
-    fleet.run_command("fleet", "revoke", "second")
-    block_until(lambda: len(fleet.read_events("fleet_reloaded", "core")) > reload_count)
+    assert fleet.run_command("fleet", "revoke", "second", "--push")["confirmed_count"] == 9
     with pytest.raises(RuntimeError, match="is revoked"):
         fleet.run_command("status", "--credentials=credentials/second")
 
@@ -98,7 +97,7 @@ def test_tower_is_added_revoked_reinstated_and_removed(fleet):
         return decision.reason is FallbackReason.HUB_UNREACHABLE
 
     fleet.run_command("fleet", "add-tower", "added", "--hub=west", "--http-port=0")
-    fleet.start_node("tower", "added")
+    fleet.start_node("added")
     fleet.wait_for_decision("added", is_escalated)
     fleet.run_command("fleet", "revoke", "added")
     fleet.wait_for_decision("added", is_disconnected)
@@ -125,7 +124,7 @@ def test_rehomed_tower_escalates_and_learns_through_its_new_hub(fleet):
 def test_replacement_machine_recovers_and_forms_a_quorum(fleet):
     fleet.processes["east-a"].kill()
     fleet.run_command("fleet", "replace-machine", "east-a", "--host", format_host(99))
-    fleet.start_node("hub", "east-a", data_directory="replacement")
+    fleet.start_node("east-a", "--data=replacement", "--run-directory=replacement-run")
     fleet.wait_for_event("recovery_finished", "east-a")
     fleet.processes["east-b"].terminate()
     assert fleet.processes["east-b"].wait() == 0
@@ -141,7 +140,7 @@ def test_replacement_machine_recovers_and_forms_a_quorum(fleet):
         "east-a",
         "east-c",
     }
-    fleet.start_node("hub", "east-b")
+    fleet.start_node("east-b")
     fleet.wait_for_event("recovery_finished", "east-b")
 
 

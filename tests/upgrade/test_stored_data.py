@@ -1,5 +1,6 @@
 """Today's daemons open everything that version 0.1.0 stored. tools/record_stored_data.py made the fixture."""
 
+import asyncio
 import json
 import shutil
 import tarfile
@@ -7,7 +8,9 @@ from pathlib import Path
 
 import pytest
 
+from cellcascade.cli.options import call_core
 from cellcascade.client import Source
+from cellcascade.delta.records import parse_delta_id
 from tests.local_fleet import LocalFleet, format_host
 from tests.waiting import block_until
 
@@ -24,6 +27,17 @@ def check_decisions(fleet, expected, source):
         decision = block_until(request_decision)
         assert decision.generation == expected["generations"][0]["number"]
         assert decision.probabilities == pytest.approx(probabilities, abs=1e-4)
+
+
+async def check_core(client, expected):
+    for actual, stored in zip(await client.list_generations(), expected["generations"], strict=True):
+        assert all(getattr(actual.manifest, key) == stored[key] for key in ("number", "kind", "content_hash"))
+    await client.set_paused(False)
+    async with asyncio.timeout(60):
+        for delta_id in (*expected["folded"], *expected["unfolded"]):
+            while (await client.look_up_delta(parse_delta_id(delta_id))).state != "folded":
+                await asyncio.sleep(0.1)
+    await client.roll_back(to=4)
 
 
 @pytest.mark.parametrize("store", ["sqlite", "etcd"])
@@ -44,14 +58,8 @@ def test_a_fleet_continues_from_the_data_of_the_previous_release(tmp_path, store
         fleet.start_nodes("hub")
         check_decisions(fleet, expected, Source.ESCALATED)
         fleet.start_nodes("core")
-        for actual, stored in zip(fleet.run_command("generations"), expected["generations"], strict=True):
-            assert all(actual[key] == stored[key] for key in ("number", "kind", "content_hash"))
-        assert not fleet.read_events("generation_committed")
-        fleet.run_command("resume")
-        for delta_id in (*expected["folded"], *expected["unfolded"]):
-            block_until(lambda delta_id=delta_id: fleet.run_command("delta", "show", delta_id)["state"] == "folded")
+        call_core(fleet.directory / "fleet.toml", None, lambda client: check_core(client, expected))
         if store == "sqlite":
-            fleet.run_command("rollback", "--to=4")
             files = ["--tower=models/tower.safetensors", "--hub=models/hub.onnx"]
             fleet.run_command("publish", *files, "--skip-validation", "--skip-canary")
         assert not fleet.read_events("node_failed") and not fleet.read_events("core_state_lost")

@@ -23,8 +23,6 @@ from tests.waiting import block_until
 SETTINGS = {"learning": {"delta_period_s": 8.0}, "release": {"generation_period_s": 8.0, "canary_duration_s": 2.0}}
 MIN_ON_TIME_SHARE = 0.99
 DEADLINE_S = 0.06
-RECONNECT_S = 9.0
-"""Covers a tower's longest pause between two key exchanges."""
 
 
 class Upgrade:

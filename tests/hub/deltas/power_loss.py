@@ -17,16 +17,14 @@ from unittest import mock
 from cellcascade.config.fleet import load_fleet
 from cellcascade.lab.checker.archive import Archive
 from cellcascade.lab.checker.violations import Violations
-from tests.admin.running_fleet import RunningFleet, wait_until
+from tests.admin.running_fleet import RunningFleet
+from tests.waiting import block_until
 
-SETTINGS = """
-[learning]
-delta_period_s = 0.1
-[release]
-generation_period_s = 2.0
-[deltas]
-max_unfolded_per_tower = 10000
-"""
+SETTINGS = {
+    "learning": {"delta_period_s": 0.1},
+    "release": {"generation_period_s": 2.0},
+    "deltas": {"max_unfolded_per_tower": 10000},
+}
 
 
 class PowerLossFleet(RunningFleet):
@@ -34,8 +32,9 @@ class PowerLossFleet(RunningFleet):
         super().__init__(directory)
         self._hub_data_directory = hub_data_directory
 
-    def start_node(self, role, node_id):
-        super().start_node(role, node_id, self._hub_data_directory if role == "hub" else "data")
+    def start_node(self, node_id):
+        role, _ = self.list_nodes()[node_id]
+        super().start_node(node_id, "--data", self._hub_data_directory if role == "hub" else "data")
 
 
 def acknowledge_deltas(fleet):
@@ -59,12 +58,12 @@ def check_deltas(fleet):
     print(f"the last acknowledgement was {age_s:.3f} s before the end of the log")
     acknowledged = {(event["delta_id"], event["sha256"]) for event in events}
     unfolded_count = len(acknowledged - count_folds().keys())
-    fleet.start_node("core", "core")
+    fleet.start_node("core")
     for machine_id in load_fleet(fleet.directory / "fleet.toml").machines_by_id:
-        fleet.start_node("hub", machine_id)
+        fleet.start_node(machine_id)
     fleet.run_command("resume")
     with contextlib.suppress(AssertionError):
-        wait_until(lambda: acknowledged <= count_folds().keys())
+        block_until(lambda: acknowledged <= count_folds().keys())
     fold_counts = count_folds()
     failure_count = sum(fold_counts[delta] != 1 for delta in acknowledged)
     print(f"{unfolded_count} acknowledged deltas were unfolded at the power loss; {failure_count} are not folded once")

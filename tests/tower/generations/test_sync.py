@@ -222,3 +222,12 @@ async def test_an_idle_tower_polls_once_per_interval(cluster):
     node.send_request = lambda peer_id, name, *rest: names.append(name) or send_request(peer_id, name, *rest)
     await asyncio.sleep(100)
     assert set(names) == {POLL_HUB.name} and len(names) <= 102
+
+
+@use_cluster
+async def test_a_canary_tower_activates_the_released_generation_before_it_has_the_canary(cluster):
+    cluster.load_delays_s["hub-c"] = 15
+    released = cluster.core.publish_learned()
+    canary = cluster.core.publish_import(canary_rank_limit=1 << 48)
+    await cluster.wait_for_towers(released, 20)
+    await cluster.wait_for_towers(canary, 50)

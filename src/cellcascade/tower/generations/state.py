@@ -34,7 +34,7 @@ class TowerGenerationState:
     def build_poll(self, rehome_count: int, hold_s: float) -> HubPoll:
         pending = list(filter(self.is_target, self._attempts))
         generations = {numbers[-1] for numbers in (self._activations, pending) if numbers}
-        target = max(filter(self.is_target, self._targets), default=0)
+        target = min(filter(self.is_target, (self._get_released(), *self._targets[-1:])), default=0)
         return HubPoll(
             self.release.sequence if self.release else None,
             tuple(sorted(generations)),
@@ -44,6 +44,9 @@ class TowerGenerationState:
             rehome_count=rehome_count,
             hold_ms=int(hold_s * 1000),
         )
+
+    def _get_released(self) -> int:
+        return self.release.released if self.release else 0
 
     def get_active(self) -> int:
         return self._activations[-1] if self._activations else 0
@@ -62,7 +65,9 @@ class TowerGenerationState:
             self.release = release
             target = release.get_target(self._tower_id)
             oldest = min(target, self._chain.find_newest_rollback())
-            targets = sorted(number for number in {*self._targets, target} if oldest <= number <= target)
+            targets = sorted(
+                number for number in {*self._targets, release.released, target} if max(oldest, 1) <= number <= target
+            )
             self._targets = targets[-MAX_PENDING_TARGETS:]
             if self._attempts and self._attempts[-1] in targets[:-MAX_PENDING_TARGETS]:
                 self._targets.insert(0, self._attempts[-1])
@@ -120,11 +125,14 @@ class TowerGenerationState:
 
     def select_activation(self) -> int | None:
         """Return the stored activation once, if it is permitted, and otherwise the newest target that is ready."""
-        if self._lowest_permitted is None:
-            return None
         if self.can_resume():
             self._is_resume_pending = False
             return self._stored_activation
+        return self.find_ready_target()
+
+    def find_ready_target(self) -> int | None:
+        if self._lowest_permitted is None:
+            return None
         return max(filter(self.is_target, self._downloaded.intersection(self._ready)), default=None)
 
     def select_download(self) -> int | None:
@@ -134,6 +142,8 @@ class TowerGenerationState:
         """
         targets = [number for number in self._available if self.is_target(number)]
         candidates: list[int | None] = [max(targets, default=None)]
+        if self._get_released() in targets:  # A canary may take minutes to download, and may be rejected.
+            candidates.insert(0, self._get_released())
         if self._attempts and self._attempts[-1] in targets:
             candidates.insert(0, self._attempts[-1])
         if self.release and not any(map(self.is_target, self._targets)):

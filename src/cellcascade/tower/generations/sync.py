@@ -61,6 +61,8 @@ class TowerGenerationSync:
         self._status_received = asyncio.Event()
         self._download_scope = CancelScope()
         self._download_number = 0
+        self._failed_number = 0
+        """The last generation that could not be activated. It does not interrupt a download."""
         self._patched_model: Model | None = None
         """The result of the last download, kept until the next activation so that it need not be read again."""
 
@@ -132,7 +134,8 @@ class TowerGenerationSync:
         self._responsive_ids.add(machine_id)
         self._unreachable_ids.discard(machine_id)
         self._state.handle_status(machine_id, status, uptime_s, self._list_machine_ids())
-        if self._state.can_resume() or self._state.is_download_obsolete(self._download_number):
+        can_activate = self._state.can_resume() or self._state.find_ready_target() not in (None, self._failed_number)
+        if can_activate or self._state.is_download_obsolete(self._download_number):
             self._download_scope.cancel_operation()
         self._machine_responded.set()
         self._status_received.set()
@@ -168,6 +171,7 @@ class TowerGenerationSync:
                         await self._collect_garbage(unfinished=None)
                     continue
                 except SYNC_ERRORS as error:  # A later generation may be loadable, so downloads continue.
+                    self._failed_number = number
                     record_failure(number, error)
             self._context.set_condition("awaiting_generation", self._state.explain_wait())
             if number := self._state.select_download():

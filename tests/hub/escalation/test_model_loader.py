@@ -29,16 +29,16 @@ def test_damaged_file_changes_no_answer_and_is_not_loaded_again(tmp_path, is_tru
     builder.add_node("Flatten", builder.add_node("Gather", table, indices))
     graph = builder.build_graph("embedding", FEATURE_COUNT, 5).SerializeToString()
     manifest = save_generation(tmp_path, build_model("onnx", FEATURE_COUNT, HEADS, builder.tensors, [], graph))
-    model = ModelLoader(tmp_path, 1, None).load_model(manifest).model
+    model = ModelLoader(tmp_path, 1, 1, None).load_model(manifest).model
 
     with max((tmp_path / "blobs").iterdir(), key=lambda path: path.stat().st_size).open("r+b") as file:
         file.truncate() if is_truncated else file.write(bytes(table.nbytes))
     np.testing.assert_array_equal(model.compute_logits(features), table[features[:, 0].astype(int)])
     with pytest.raises(MissingBlobError):
-        ModelLoader(tmp_path, 1, None).load_model(manifest)
+        ModelLoader(tmp_path, 1, 1, None).load_model(manifest)
 
 
 def test_model_for_a_gpu_is_refused_without_one(tmp_path):
     manifest = save_generation(tmp_path, replace_spec(create_pair(1).hub, device="gpu"))
     with pytest.raises(InputError, match="needs a CUDA GPU"):
-        ModelLoader(tmp_path, 1, None).load_model(manifest)
+        ModelLoader(tmp_path, 1, 1, None).load_model(manifest)

@@ -1,7 +1,6 @@
 """Loads and measures the hub models of one worker process."""
 
 import math
-import os
 import time
 from collections.abc import Hashable
 from pathlib import Path
@@ -15,7 +14,7 @@ from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.model_store import load_spec
 from cellcascade.model.format.tensors import assemble_model
-from cellcascade.model.serving.cost import HUB_CALL_S, ModelCost, measure_cost
+from cellcascade.model.serving.cost import ModelCost, measure_cost
 from cellcascade.model.serving.runtime import RuntimeOptions
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import Model, ModelSpec
@@ -23,8 +22,10 @@ from cellcascade.storage.blob_ref import BlobRef
 from cellcascade.storage.blob_store import BlobStore
 from cellcascade.storage.file_disk import FileDisk
 
-_MAX_FIXED_COST_S = HUB_CALL_S / 8
-"""Threads divide the time in which a call reads the weights. A model gets as many as bring it below this."""
+_TYPICAL_CALL_ROWS = 12
+_CALL_S_PER_THREAD = 0.002
+"""With less work than this for each thread, synchronization takes most of the gain (journal/dense-models.md)."""
+_MIN_THREAD_SPEEDUP = 1.2
 
 
 class LoadedModel(NamedTuple):
@@ -42,9 +43,10 @@ def get_structure(spec: ModelSpec) -> Hashable:
 class ModelLoader:
     """Hashes each blob after copying it into private memory, so no damage to a file can change an answer."""
 
-    def __init__(self, data_directory: Path, worker_count: int, gpu_device: str | None) -> None:
+    def __init__(self, data_directory: Path, worker_count: int, core_count: float, gpu_device: str | None) -> None:
         self._blobs = BlobStore(FileDisk(data_directory))
         self._worker_count = worker_count
+        self._core_count = core_count
         self._gpu_device = gpu_device
         self._copies: WeakValueDictionary[BlobRef, NDArray[np.uint8]] = WeakValueDictionary()
         """Generations share the tensors that their runtimes read in place."""
@@ -59,10 +61,11 @@ class ModelLoader:
         loaded = self._measure_model(manifest, model, self._thread_counts.get(structure, 1))
         if structure not in self._thread_counts and spec.device == "cpu":
             self._thread_counts[structure] = 1
-            thread_count = min(math.ceil(loaded.cost.fixed_s / _MAX_FIXED_COST_S), len(os.sched_getaffinity(0)))
+            useful_count = math.ceil(loaded.cost.predict_duration_s(_TYPICAL_CALL_ROWS) / _CALL_S_PER_THREAD)
+            thread_count = min(useful_count, int(self._core_count / self._worker_count))
             if thread_count > 1:
                 threaded = self._measure_model(manifest, model, thread_count)
-                if threaded.rows_per_s > loaded.rows_per_s:
+                if threaded.rows_per_s > _MIN_THREAD_SPEEDUP * loaded.rows_per_s:
                     self._thread_counts[structure], loaded = thread_count, threaded
         return loaded
 
@@ -72,7 +75,7 @@ class ModelLoader:
         is_on_gpu = model.spec.device == "gpu"
         get_time_s = time.perf_counter if is_on_gpu or thread_count > 1 else time.thread_time
         cost = measure_cost(served.compute_logits, served.feature_count, get_time_s)
-        concurrency = 1 if is_on_gpu else min(self._worker_count, len(os.sched_getaffinity(0)) / thread_count)
+        concurrency = 1 if is_on_gpu else min(self._worker_count, self._core_count)
         return LoadedModel(served, cost, concurrency * cost.compute_hub_rows_per_s())
 
     def _copy_blob(self, ref: BlobRef) -> memoryview:

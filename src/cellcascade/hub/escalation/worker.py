@@ -17,6 +17,7 @@ import numpy as np
 
 from cellcascade.generation.load_report import LoadReport
 from cellcascade.generation.manifest import Manifest
+from cellcascade.hub.escalation.cores import count_cores
 from cellcascade.hub.escalation.endpoint import EscalationEndpoint
 from cellcascade.hub.escalation.model_loader import LoadedModel, ModelLoader
 from cellcascade.hub.escalation.serving_loop import ServingLoop
@@ -50,9 +51,10 @@ class Worker:
         descriptor = arguments.socket_descriptor
         udp_socket = socket.socket(type=socket.SOCK_DGRAM) if descriptor is None else socket.socket(fileno=descriptor)
         self._endpoint = EscalationEndpoint(udp_socket, arguments.index, arguments.max_datagram_bytes)
-        has_spare_core = len(os.sched_getaffinity(0)) >= 2 * arguments.worker_count
+        core_count = count_cores()
+        has_spare_core = core_count >= 2 * arguments.worker_count
         self.loop = ServingLoop(self._endpoint, has_spare_core or gpu_device is not None)
-        self._loader = ModelLoader(Path(arguments.data_directory), arguments.worker_count, gpu_device)
+        self._loader = ModelLoader(Path(arguments.data_directory), arguments.worker_count, core_count, gpu_device)
         self._loader_thread = ThreadPoolExecutor(1)
         self._models: dict[int, LoadedModel] = {}
 

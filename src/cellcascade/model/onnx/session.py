@@ -57,7 +57,7 @@ class OnnxSession:
         options.intra_op_num_threads = thread_count
         options.log_severity_level = _FATAL_LOG_SEVERITY
         options.enable_mem_pattern = False  # It would cache one allocation plan for each batch size.
-        options.add_session_config_entry("session.intra_op.allow_spinning", "0")
+        options.add_session_config_entry("session.force_spinning_stop", "1")  # Threads spin only during a call.
         options.add_external_initializers(list(constants), list(constants.values()))
         self._output_names = [output.name for output in graph.graph.output]
         if is_pacing_enabled():  # Repacking the weights is one long call, so a tower makes it at a lower priority.

@@ -1,0 +1,12 @@
+import os
+
+from cellcascade.hub.escalation.cores import count_cores
+
+
+def test_quota_of_an_ancestor_group_limits_the_core_count(tmp_path):
+    (tmp_path / "cgroup").write_text("0::/slice/unit\n")
+    (tmp_path / "slice/unit").mkdir(parents=True)
+    (tmp_path / "slice/unit/cpu.max").write_text("max 100000\n")
+    assert count_cores(tmp_path / "cgroup", tmp_path) == len(os.sched_getaffinity(0))
+    (tmp_path / "slice/cpu.max").write_text("50000 100000\n")
+    assert count_cores(tmp_path / "cgroup", tmp_path) == 0.5

@@ -105,7 +105,7 @@ class TrialEvaluator:
         )
 
     def _evaluate_machines(self, fleet: Fleet, machines: Reports, reports: Reports) -> Evidence:
-        problems, passed_count = [], 0
+        problems, passed_loads = [], []
         for machine_id, machine in machines.items():
             if (load := machine.newest.loads.get(self.trial.generation)) is None:
                 continue
@@ -115,12 +115,14 @@ class TrialEvaluator:
             if problem:
                 problems.append(f"{problem} ({machine_id})")
             else:
-                passed_count += 1
+                passed_loads.append(load)
+        passed_count = len(passed_loads)
         counts = len(machines), passed_count, len(problems)
         if 2 * len(problems) > len(machines):
             return Evidence("failed", f"on {len(problems)} of {len(machines)} hub machines, {problems[0]}", *counts)
         if 2 * passed_count > len(machines):
-            return Evidence("passed", f"{passed_count} of {len(machines)} hub machines serve it", *counts)
+            speed = f"{passed_loads[0].min_latency_ms:.1f} ms per call and {passed_loads[0].rows_per_s:.0f} rows/s"
+            return Evidence("passed", f"{passed_count} of {len(machines)} hub machines serve it, at {speed}", *counts)
         return Evidence(
             "split" if passed_count + len(problems) == len(machines) else "pending",
             f"{passed_count} of {len(machines)} connected hub machines have loaded the hub model",

@@ -117,11 +117,14 @@ class GenerationInstaller:
 
     async def _install_missing_generations(self) -> None:
         state, loss_count = self._state, self._blobs.lost_blob_count
-        for number in state.select_resident_generations(self._context.fleet.distribution.resident_generation_limit):
+        limit = self._context.fleet.distribution.resident_generation_limit
+        for number in state.select_resident_generations(limit):
             # Workers must unmap a damaged blob before it is downloaded again.
             if self._release_changed.is_set() or self._blobs.lost_blob_count != loss_count:
                 return
             if number in state.loaded & state.available or number not in self._store.manifests:
+                continue
+            if number not in state.select_resident_generations(limit):  # An earlier iteration unloaded it.
                 continue
             try:
                 await self._install_generation(self._store.manifests[number])

@@ -33,8 +33,8 @@ from cellcascade.config.fleet import Hub, Role, Tower
 from cellcascade.config.release import ReleaseSettings
 from cellcascade.delta.content import build_delta_content
 from cellcascade.delta.records import Delta, DeltaContent, DeltaId
-from cellcascade.hub.deltas.ledger import DeltaLedger, DeltaState, LedgerEntry
 from cellcascade.hub.deltas.service import DeltaService
+from cellcascade.hub.deltas.verdicts import DeltaState, VerdictEntry, VerdictTable
 from cellcascade.hub.generations.sync import HubGenerationSync
 from cellcascade.lab.bench.core import build_fleet, read_peak_bytes
 from cellcascade.lab.bench.core_processes import CoreProcesses
@@ -110,7 +110,9 @@ async def run_tower(tower_id: str, machines: list[Machine], content: DeltaConten
             payload = compute_blob_ref(data := msgspec.msgpack.encode(delta))
             for store in (machine.deltas.store for machine in machines):
                 await store.write_copy(delta.id, payload, data)
-                store.ledger.merge_peer(DeltaLedger(open_entries={delta.id: LedgerEntry(DeltaState.ACCEPTED, payload)}))
+                store.verdicts.merge_peer(
+                    VerdictTable(open_entries={delta.id: VerdictEntry(DeltaState.ACCEPTED, payload)})
+                )
         await asyncio.sleep(interval_s)
 
 

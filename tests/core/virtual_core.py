@@ -8,14 +8,15 @@ import msgspec
 
 from cellcascade.admin.core_client import CoreClient
 from cellcascade.core.service import CoreService
-from cellcascade.delta.messages import OFFER_BATCH, SUBMIT_BATCH, BatchChunk, BatchOffer, Overlap
+from cellcascade.delta.messages import OFFER_BATCH, SUBMIT_BATCH, BatchHeader, BatchOffer, Overlap
 from cellcascade.delta.records import Receipt
 from cellcascade.lab.simulation.daemons import KEYRING
 from cellcascade.lab.simulation.loop import VirtualLoop
 from cellcascade.lab.simulation.network import VirtualNetwork
-from cellcascade.lab.simulation.store import VirtualStore
+from cellcascade.lab.simulation.store import start_virtual_store
+from cellcascade.link.upload import UploadChunk, upload_payload
 from cellcascade.storage.blob_ref import compute_blob_ref
-from tests.core.support import MACHINE_IDS, build_batch, build_fleet, build_pair, wait_until
+from tests.core.support import build_batch, build_fleet, build_pair, wait_until
 
 PERIOD_S = 20
 
@@ -26,14 +27,18 @@ async def run_idle_node(node):
 
 class VirtualCore:
     def __init__(self, loop, fleet, run_hub):
-        self.events, self.registers, self.services, self.triggers = [], {}, {}, {}
+        self.events, self.clusters, self.services, self.triggers = [], {}, {}, {}
         self.network = VirtualNetwork(loop, fleet, self._record_event)
         self.nodes = self.network.nodes
         for core in fleet.cores:
             self.network.add_node(core.id, self._run_core)
-        for machine_id in MACHINE_IDS:
+        for machine_id in fleet.machines_by_id:
             self.network.add_node(machine_id, run_hub)
         self.client = CoreClient(fleet, self.network.add_node("admin", run_idle_node))
+
+    @property
+    def registers(self):
+        return list(self.clusters.values())[-1].registers
 
     async def get_leader_id(self):
         while (status := await self.client.get_status()).suspension:
@@ -43,14 +48,15 @@ class VirtualCore:
     async def get_release(self):
         return (await self.client.get_status()).release
 
-    async def submit_batch(self, batch, site_id=None, machine_id="m0"):
+    async def submit_batch(self, batch, site_id=None, machine_id="m0", horizon=0):
         site_id = site_id or await self.get_leader_id()
-        data, offset = msgspec.msgpack.encode(batch), 0
-        while offset < len(data):
-            chunk = BatchChunk(compute_blob_ref(data), offset, data[offset : offset + len(data) // 2])
-            progress = await self.nodes[machine_id].call_method(site_id, SUBMIT_BATCH, chunk)
-            offset = progress.next_offset
-        return progress.overlap
+        data = msgspec.msgpack.encode(batch)
+
+        async def send_chunk(offset, part):
+            chunk = UploadChunk(BatchHeader(compute_blob_ref(data), horizon), offset, part)
+            return await self.nodes[machine_id].call_method(site_id, SUBMIT_BATCH, chunk)
+
+        return await upload_payload(send_chunk, data, len(data) // 2)
 
     async def offer_deltas(self, *deltas, refusals=()):
         offer = BatchOffer([delta.id for delta in deltas], list(refusals))
@@ -88,7 +94,7 @@ class VirtualCore:
             trigger(self.nodes[event["node"]])
 
     async def _run_core(self, node):
-        service = CoreService(node.context, node, node.router, VirtualStore(node, self.registers), KEYRING)
+        service = CoreService(node.context, node, node.router, start_virtual_store(node, self.clusters), KEYRING)
         self.services[node.context.node_id] = service
         await service.run()
 

@@ -13,7 +13,7 @@ ALL_IDS = [DeltaId("t", boot * 16, sequence) for boot in "ab" for sequence in ra
 def build_set(delta_ids):
     id_set = DeltaIdSet()
     for delta_id in delta_ids:
-        id_set.add_id(delta_id)
+        id_set.add_id(delta_id, delta_id.sequence)
     return id_set
 
 
@@ -27,7 +27,16 @@ def test_update_matches_the_builtin_set(left_ids, right_ids):
 
 @given(st.permutations(ALL_IDS))
 def test_consecutive_ids_form_one_range_in_any_order(delta_ids):
-    assert list(build_set(delta_ids).ranges.values()) == [((0, 12),)] * 2
+    assert list(build_set(delta_ids).ranges.values()) == [((0, 12, 11),)] * 2
+
+
+@given(st.lists(st.sampled_from(ALL_IDS)), st.integers(0, 13))
+def test_horizon_keeps_every_later_id_and_an_old_copy_restores_none(delta_ids, horizon):
+    id_set = build_set(delta_ids)
+    id_set.raise_horizon(horizon)
+    assert all(delta_id in id_set for delta_id in delta_ids if delta_id.sequence >= horizon)
+    assert all(end > horizon for ranges in id_set.ranges.values() for _, end, _ in ranges)
+    assert not id_set.update(build_set(delta_ids))
 
 
 def test_parse_delta_id_inverts_str():

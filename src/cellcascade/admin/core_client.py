@@ -7,6 +7,7 @@ import tempfile
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
+from typing import TypeVar
 
 from cellcascade.config.fleet import Fleet
 from cellcascade.delta.records import DeltaId
@@ -14,8 +15,9 @@ from cellcascade.errors import InputError
 from cellcascade.generation import operator_messages as messages
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.model_store import list_model_blobs, load_model, load_spec
+from cellcascade.generation.recovery_messages import CONFIRM_REQUEST, DECLARE_NEW_FLEET
 from cellcascade.generation.transfer import PeerSource, download_blob
-from cellcascade.generation.upload import compute_disk_timeout_s, upload_chunk
+from cellcascade.generation.upload import compute_disk_timeout_s, upload_blob
 from cellcascade.link.http.transport import HttpTransport
 from cellcascade.link.identity.credentials import Credentials
 from cellcascade.link.rpc import Empty, Method, RequestT, ResponseT, RetryLaterError, Transport, UnreachableError
@@ -31,6 +33,7 @@ ARCHIVE_TIMEOUT_S = 1800.0
 """A generation from the archive is copied to a second core node before its commit."""
 RETRY_INTERVAL_S = 0.1
 
+CommandT = TypeVar("CommandT", messages.RollbackRequest, messages.PauseRequest, messages.PinRequest)
 ProgressCallback = Callable[[int, int], None]
 """Receives the number of bytes that are transferred, and the total."""
 
@@ -39,16 +42,14 @@ class CoreClient:
     """A call raises UnreachableError once it has failed on every site for `timeout_s`, which covers a failover."""
 
     def __init__(self, fleet: Fleet, transport: Transport, timeout_s: float = DEFAULT_TIMEOUT_S) -> None:
-        self._transport = transport
+        self.transport = transport
         self._timeout_s = timeout_s
         self._site_ids = deque(fleet.site_ids)
 
     async def call_leader(
         self, method: Method[RequestT, ResponseT], request: RequestT, timeout_s: float = CALL_TIMEOUT_S
     ) -> ResponseT:
-        return await self._run_on_leader(
-            lambda site_id: self._transport.call_method(site_id, method, request, timeout_s)
-        )
+        return await self.run_on_leader(lambda site_id: self.transport.call_method(site_id, method, request, timeout_s))
 
     async def get_status(self) -> messages.CoreStatus:
         return await self.call_leader(messages.GET_STATUS, Empty())
@@ -63,13 +64,13 @@ class CoreClient:
         request = messages.RollbackRequest(secrets.token_hex(16), to)
         is_archived = to is not None and await self._find_retained_manifest(to) is None
         timeout_s = ARCHIVE_TIMEOUT_S if is_archived else CALL_TIMEOUT_S
-        return (await self.call_leader(messages.ROLL_BACK, request, timeout_s)).generation
+        return (await self._run_command(messages.ROLL_BACK, request, timeout_s)).generation
 
     async def set_paused(self, paused: bool) -> None:
-        await self.call_leader(messages.SET_PAUSED, messages.PauseRequest(secrets.token_hex(16), paused))
+        await self._run_command(messages.SET_PAUSED, messages.PauseRequest(secrets.token_hex(16), paused))
 
     async def set_pinned(self, generation: int, pinned: bool) -> None:
-        await self.call_leader(messages.SET_PINNED, messages.PinRequest(secrets.token_hex(16), generation, pinned))
+        await self._run_command(messages.SET_PINNED, messages.PinRequest(secrets.token_hex(16), generation, pinned))
 
     async def look_up_delta(self, delta_id: DeltaId) -> messages.DeltaReport:
         return await self.call_leader(messages.LOOK_UP_DELTA, delta_id)
@@ -80,8 +81,12 @@ class CoreClient:
         skip_validation: bool = False,
         skip_canary: bool = False,
         progress: ProgressCallback | None = None,
+        may_be_first: bool = True,
     ) -> int:
-        """Upload the blobs of `pair` that the core lacks, and return the number of the new generation."""
+        """Upload the blobs of `pair` that the core lacks, and return the number of the new generation.
+
+        With `may_be_first`, an empty core creates generation 1 without waiting for the hubs.
+        """
         contents = collect_blobs(pair.tower) | collect_blobs(pair.hub)
         spec_refs = compute_spec_ref(pair.tower.spec), compute_spec_ref(pair.hub.spec)
         request = messages.PublishRequest(secrets.token_hex(16), *spec_refs, pair.gates, skip_validation, skip_canary)
@@ -89,21 +94,25 @@ class CoreClient:
         timeout_s = compute_disk_timeout_s(total_bytes)
 
         async def advance_import(site_id: str) -> int | None:
-            await self._transport.call_method(site_id, messages.GET_STATUS, Empty())  # Detects a dead site quickly.
-            response = await self._transport.call_method(site_id, messages.PUBLISH, request, timeout_s)
+            # The short timeout of this call detects a dead site quickly.
+            if not (await self.transport.call_method(site_id, messages.GET_STATUS, Empty())).release and may_be_first:
+                await self.transport.call_method(site_id, DECLARE_NEW_FLEET, Empty())
+            response = await self.transport.call_method(site_id, messages.PUBLISH, request, timeout_s)
             remaining_bytes = sum(ref.size_bytes for ref in response.missing)
             has_specs = not set(spec_refs) & set(response.missing)  # Until then, the core cannot list the tensors.
+
+            def report_offset(offset: int) -> None:
+                if progress and has_specs:
+                    progress(total_bytes - remaining_bytes + offset, total_bytes)
+
             for ref in response.missing:
-                offset = -1
-                while offset < ref.size_bytes:
-                    offset = await upload_chunk(self._transport, site_id, ref, contents[ref], max(offset, 0))
-                    if progress and has_specs:
-                        progress(total_bytes - remaining_bytes + offset, total_bytes)
+                await upload_blob(self.transport, site_id, ref, contents[ref], report_offset)
                 remaining_bytes -= ref.size_bytes
             return response.generation
 
-        while (generation := await self._run_on_leader(advance_import)) is None:
+        while (generation := await self.run_on_leader(advance_import)) is None:
             pass
+        await self.call_leader(CONFIRM_REQUEST, request.request_id)
         if progress:
             progress(total_bytes, total_bytes)
         return generation
@@ -118,7 +127,7 @@ class CoreClient:
             raise InputError(f"generation {number} does not exist; the head is {release.head}")
         if (manifest := await self._find_retained_manifest(number)) is None:
             raise InputError(f"generation {number} is no longer retained; see release.retained_generations")
-        source, models = PeerSource(self._transport, self._site_ids), []
+        source, models = PeerSource(self.transport, self._site_ids), []
         with tempfile.TemporaryDirectory(prefix="cellcascade-") as directory:  # Memory maps outlive their files.
             blobs = BlobStore(FileDisk(Path(directory)))
             for spec_ref in (manifest.tower.spec, manifest.hub.spec):
@@ -137,7 +146,7 @@ class CoreClient:
         release = (await self.get_status()).release
         if not (release and release.released and (manifest := await self._find_retained_manifest(release.released))):
             return None
-        spec_ref, source = manifest.hub.spec, PeerSource(self._transport, self._site_ids)
+        spec_ref, source = manifest.hub.spec, PeerSource(self.transport, self._site_ids)
         with tempfile.TemporaryDirectory(prefix="cellcascade-") as directory:
             blobs = BlobStore(FileDisk(Path(directory)))
             await download_blob(blobs, source, spec_ref)
@@ -146,7 +155,14 @@ class CoreClient:
             await download_blob(blobs, source, spec.schema)
             return decode_schema(blobs.read_blob(spec.schema))
 
-    async def _run_on_leader(self, operation: Callable[[str], Awaitable[ResponseT]]) -> ResponseT:
+    async def _run_command(
+        self, method: Method[CommandT, ResponseT], request: CommandT, timeout_s: float = CALL_TIMEOUT_S
+    ) -> ResponseT:
+        response = await self.call_leader(method, request, timeout_s)
+        await self.call_leader(CONFIRM_REQUEST, request.request_id)
+        return response
+
+    async def run_on_leader(self, operation: Callable[[str], Awaitable[ResponseT]]) -> ResponseT:
         loop = asyncio.get_running_loop()
         errors: dict[str, str] = {}
         deadline_s = None

@@ -36,6 +36,8 @@ FLEET_FILE = "fleet.toml"
 HUBS_DIRECTORY = "hubs"
 AUTHORITY_DIRECTORY = "authority"
 CREDENTIALS_DIRECTORY = "credentials"
+UNPUBLISHED_FILE = "unpublished"
+"""Exists until the first `publish`, which alone may create generation 1 without asking the hubs."""
 ISSUED_FILE = f"{AUTHORITY_DIRECTORY}/issued.v1.json"
 DEFAULT_OPERATOR_ID = "operator"
 HUB_FILE_HEADER = b"# Generated. Edit the deployment's fleet.toml, and run `cellcascade fleet split`.\n"
@@ -61,6 +63,7 @@ def create_deployment(directory: Path, fleet: Fleet) -> None:
             (directory / subdirectory / name).write_text(text)
     create_authority(directory / AUTHORITY_DIRECTORY)
     (directory / ISSUED_FILE).write_text("[]")
+    (directory / UNPUBLISHED_FILE).touch()
     (directory / FLEET_FILE).write_text(tomlkit.dumps(_convert_to_tables(fleet)))
     with open_deployment(directory / FLEET_FILE) as deployment:
         deployment.renew_credentials(fleet.node_ids)

@@ -14,6 +14,7 @@ from cellcascade.cli import (
     lab,
     models,
     plan,
+    recovery,
     releases,
     simulate,
     status,
@@ -68,4 +69,7 @@ def create_app(daemon_help: dict[str, str]) -> typer.Typer:
     app.command("pin", rich_help_panel="Operation")(releases.pin_generation)
     app.command("unpin", rich_help_panel="Operation")(releases.unpin_generation)
     app.add_typer(releases.delta_app, name="delta", rich_help_panel="Operation")
+    app.command("backup", rich_help_panel="Recovery")(recovery.back_up_core)
+    app.command("restore", rich_help_panel="Recovery")(recovery.restore_core)
+    app.command("exclude", rich_help_panel="Recovery")(recovery.exclude_hubs)
     return app

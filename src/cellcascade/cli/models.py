@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
+from cellcascade.admin.deployment import UNPUBLISHED_FILE
 from cellcascade.cli.options import (
     DEFAULT_FLEET_PATH,
     CredentialsOption,
@@ -144,9 +145,13 @@ def publish_models(
         def show_upload(sent_bytes: int, total_bytes: int) -> None:
             progress.update(task, description="Uploading", completed=sent_bytes, total=total_bytes)
 
+        marker = fleet.with_name(UNPUBLISHED_FILE)
         generation = call_core(
-            fleet, credentials, lambda client: client.publish_models(pair, skip_validation, skip_canary, show_upload)
+            fleet,
+            credentials,
+            lambda client: client.publish_models(pair, skip_validation, skip_canary, show_upload, marker.exists()),
         )
+        marker.unlink(missing_ok=True)
     thresholds = {gate.decision_type.label: round(gate.threshold, 4) for gate in pair.gates}
     counts = {"tower": pair.tower.spec.parameter_count, "hub": pair.hub.spec.parameter_count}
     bit_count = max((gate.row_encoding.bit_count for gate in pair.gates if gate.row_encoding), default=32)

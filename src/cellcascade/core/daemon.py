@@ -1,18 +1,20 @@
 """The core daemon: a site or the witness."""
 
 import contextlib
+import time
 from pathlib import Path
 
 from cellcascade.core.dashboard.server import Dashboard
 from cellcascade.core.heap_trimmer import HeapTrimmer
 from cellcascade.core.service import CoreService
 from cellcascade.core.settings_service import CoreSettingsService
-from cellcascade.core.store.etcd.process import CLIENT_SOCKET_NAME, find_etcd, open_socket_directory
-from cellcascade.core.store.etcd.store import EtcdStore
+from cellcascade.core.store.checkpoint import CheckpointFile
+from cellcascade.core.store.etcd.member import EtcdMember
+from cellcascade.core.store.etcd.process import find_etcd, open_socket_directory
 from cellcascade.core.store.etcd.supervisor import EtcdSupervisor
 from cellcascade.core.store.etcd.tunnel import PeerTunnel
 from cellcascade.core.store.interface import Store
-from cellcascade.core.store.sqlite import SqliteStore
+from cellcascade.core.store.local import LocalStore
 from cellcascade.errors import InputError
 from cellcascade.link.http.server import HttpServer
 from cellcascade.link.http.transport import HttpTransport
@@ -40,19 +42,19 @@ async def run_core(
     store: Store
     async with contextlib.AsyncExitStack() as stack:
         transport = await stack.enter_async_context(HttpTransport(context, credentials))
+        file = CheckpointFile(context)
+        await file.import_old_store(context, data_directory)
         if len(context.fleet.cores) == 1:
-            store = SqliteStore(data_directory / "core.sqlite")
-            if store.discard_if_corrupt():
-                context.log.emit_event("store_corrupt", "error")
+            store = LocalStore(file, time.time())
         else:
             find_etcd()
             socket_directory = stack.enter_context(open_socket_directory(data_directory / "etcd" / "sockets"))
-            store = EtcdStore(f"{socket_directory}/{CLIENT_SOCKET_NAME}")
-            stack.push_async_callback(store.aclose)
-            components += [
-                PeerTunnel(context, credentials, socket_directory),
-                EtcdSupervisor(context, transport, router, store, data_directory / "etcd", socket_directory),
-            ]
+            log_directory = data_directory / "etcd" / "data"
+            member = EtcdMember(context.node_id, context.fleet.cores_by_id, log_directory, socket_directory)
+            stack.push_async_callback(member.aclose)
+            supervisor = EtcdSupervisor(context, transport, router, member, file, time.time)
+            store = supervisor.store
+            components += [PeerTunnel(context, credentials, socket_directory), supervisor]
         service = CoreService(context, transport, router, store, credentials.keyring)
         components.append(CoreSettingsService(context, transport, router, settings, service.fleet_status))
         if context.fleet.cores_by_id[context.node_id].witness:

@@ -5,11 +5,16 @@ from functools import partial
 
 from cellcascade.core.dashboard.fleet_status import FleetStatus
 from cellcascade.core.folding.batch_intake import BatchIntake
+from cellcascade.core.folding.ledger_service import LedgerService
 from cellcascade.core.folding.round_committer import RoundCommitter
+from cellcascade.core.recovery.backup import BackupService
+from cellcascade.core.recovery.coordinator import RecoveryCoordinator
+from cellcascade.core.recovery.hub_reports import HubReports
+from cellcascade.core.relay import add_relay_handlers
 from cellcascade.core.release.importer import Importer
 from cellcascade.core.release.operator_service import OperatorService
 from cellcascade.core.release.releaser import Releaser
-from cellcascade.core.release.server import ReleaseServer
+from cellcascade.core.release.server import add_release_handlers
 from cellcascade.core.release.validation_set import ValidationSetService
 from cellcascade.core.release.watch import add_watch_handler
 from cellcascade.core.store.interface import Store
@@ -40,10 +45,15 @@ class CoreService:
         ValidationSetService(context, site_router, replica, leadership)
         add_watch_handler(site_router, replica)
         if not is_witness:
+            reports = HubReports(context, transport, router, replica)
+            add_release_handlers(router, replica, reports, keyring)
+            add_relay_handlers(context, transport, router)
+            BackupService(context, router, replica, leadership, keyring)
+            LedgerService(context, router, replica, leadership)
             self._runners += [
                 leadership.run,
                 importer.run,
-                ReleaseServer(context, transport, site_router, replica, leadership, keyring).run,
+                RecoveryCoordinator(context, transport, router, replica, leadership, reports, keyring).run,
                 RoundCommitter(context, replica, leadership, self.fleet_status, intake, importer, releaser).run,
                 releaser.run,
             ]

@@ -43,6 +43,8 @@ class RefusalReason(StrEnum):
     """The payload is malformed, not finite, or does not fit the model."""
     OUTLIER = "outlier"
     """The tower's labels or features have repeatedly been far outside the range of the hub's other towers."""
+    EXPIRED = "expired"
+    """The hub no longer keeps verdicts of this age. An earlier upload of the delta may have been folded."""
 
 
 class Refusal(msgspec.Struct, frozen=True, array_like=True):

@@ -1,52 +1,50 @@
-"""Both ends of a resumable blob upload to a core node, from an operator or from the leading site."""
+"""Both ends of a blob upload to a core node, from an operator or from the leading site."""
 
-from typing import Annotated
-
-import msgspec
+from collections.abc import Callable
 
 from cellcascade.config.fleet import Role
 from cellcascade.link.rpc import Method, Priority, RetryLaterError, Transport
+from cellcascade.link.upload import UploadChunk, UploadProgress, upload_payload
 from cellcascade.storage.blob_ref import BlobRef
 from cellcascade.storage.blob_store import BlobStore
 
 MIN_DISK_BYTES_PER_S = 20e6
 """Sizes the timeout of a call that hashes and syncs whole blobs."""
 
-
-class UploadChunk(msgspec.Struct, frozen=True):
-    blob: BlobRef
-    offset: Annotated[int, msgspec.Meta(ge=0)]
-    data: bytes
-
-
-class UploadProgress(msgspec.Struct, frozen=True):
-    next_offset: int
-    """The offset that the core expects next, or the blob's size once it is durable."""
-
-
-UPLOAD_BLOB = Method("blob.upload.v1", UploadChunk, UploadProgress, (Role.OPERATOR, Role.CORE), Priority.SYNC)
+UPLOAD_BLOB = Method(
+    "blob.upload.v2", UploadChunk[BlobRef], UploadProgress[None], (Role.OPERATOR, Role.CORE), Priority.SYNC
+)
 
 
 def compute_disk_timeout_s(size_bytes: int) -> float:
     return 5.0 + size_bytes / MIN_DISK_BYTES_PER_S
 
 
-async def upload_chunk(transport: Transport, peer_id: str, ref: BlobRef, data: memoryview, offset: int) -> int:
-    """Send the chunk of `data` at `offset`, and return the offset to continue from."""
-    chunk = UploadChunk(ref, offset, bytes(data[offset : offset + transport.chunk_bytes]))
-    is_last = offset + len(chunk.data) == ref.size_bytes
-    timeout_s = compute_disk_timeout_s(ref.size_bytes if is_last else len(chunk.data))
-    return (await transport.call_method(peer_id, UPLOAD_BLOB, chunk, timeout_s)).next_offset
+async def upload_blob(
+    transport: Transport, peer_id: str, ref: BlobRef, data: memoryview, on_progress: Callable[[int], None] | None = None
+) -> None:
+    """Return once `peer_id` holds the blob durably. `on_progress` receives the number of bytes that it holds."""
+
+    async def send_chunk(offset: int, part: bytes) -> UploadProgress[None]:
+        is_last = offset + len(part) == ref.size_bytes
+        timeout_s = compute_disk_timeout_s(ref.size_bytes if is_last else len(part))
+        progress = await transport.call_method(peer_id, UPLOAD_BLOB, UploadChunk(ref, offset, part), timeout_s)
+        if on_progress:
+            on_progress(ref.size_bytes if progress.next_offset is None else progress.next_offset)
+        return progress
+
+    await upload_payload(send_chunk, data, transport.chunk_bytes)
 
 
-def store_chunk(blobs: BlobStore, chunk: UploadChunk) -> UploadProgress:
+def store_chunk(blobs: BlobStore, chunk: UploadChunk[BlobRef]) -> UploadProgress[None]:
     """Append `chunk` if it continues the partial blob, and verify the blob after its last chunk. This blocks."""
-    ref = chunk.blob
+    ref = chunk.header
     if blobs.has_blob(ref):
-        return UploadProgress(ref.size_bytes)
+        return UploadProgress()
     if chunk.offset <= blobs.get_partial_size(ref.sha256):
         blobs.append_partial(ref.sha256, chunk.offset, chunk.data)
-    size_bytes = blobs.get_partial_size(ref.sha256)
-    if size_bytes >= ref.size_bytes and not blobs.commit_partial(ref.sha256):
+    if (size_bytes := blobs.get_partial_size(ref.sha256)) < ref.size_bytes:
+        return UploadProgress(size_bytes)
+    if not blobs.commit_partial(ref.sha256):
         raise RetryLaterError(f"the {size_bytes} bytes uploaded for blob {ref.sha256} have a different hash")
-    return UploadProgress(size_bytes)
+    return UploadProgress()

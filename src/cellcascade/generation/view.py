@@ -16,6 +16,9 @@ class GenerationView(Protocol):
     def get_released(self) -> int:
         """Return the generation that is released to all towers, or 0. It is below the head during a canary trial."""
 
+    def get_stored_generation(self) -> int:
+        """Return the newest generation whose models and ledger are on the machine's disk, or 0."""
+
     def get_core_contact_age_s(self) -> float:
         """Return an upper bound on the time since the core had no generation above `get_head()`; may be infinite."""
 

@@ -19,11 +19,12 @@ ORPHAN_AGE_S = 600
 class FileDisk:
     """Safe for concurrent use by several threads and processes."""
 
-    def __init__(self, root: Path) -> None:
+    def __init__(self, root: Path, is_read_only: bool = False) -> None:
         self.root = root.absolute()
         self._durable_directories: set[Path] = set()
-        self._create_directory(self.root / TEMPORARY_DIRECTORY)
-        self.delete_temporary_files(time.time() - ORPHAN_AGE_S)
+        if not is_read_only:
+            self._create_directory(self.root / TEMPORARY_DIRECTORY)
+            self.delete_temporary_files(time.time() - ORPHAN_AGE_S)
 
     def delete_temporary_files(self, before_unix_s: float = math.inf) -> None:
         for path in (self.root / TEMPORARY_DIRECTORY).iterdir():

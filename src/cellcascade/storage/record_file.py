@@ -1,4 +1,4 @@
-"""Files that hold one MessagePack record, preceded by its SHA-256 digest."""
+"""Files that hold one MessagePack record: a magic number, a format version, the SHA-256 digest and the record."""
 
 import hashlib
 from typing import TypeVar
@@ -11,32 +11,48 @@ from cellcascade.storage.disk import Disk
 RecordT = TypeVar("RecordT")
 
 DIGEST_BYTES = 32
+MAGIC = b"ccrecord"
+HEADER = MAGIC + b"\x02"
+"""Files of format version 1 have no header."""
 
 
-def encode_record(record: object) -> bytes:
+def encode_record(record: object, header: bytes = b"") -> bytes:
     body = msgspec.msgpack.encode(record)
-    return hashlib.sha256(body).digest() + body
+    return header + _compute_digest(header, body) + body
 
 
 def verify_digest(data: bytes) -> memoryview | None:
     """Return the MessagePack body of an encoded record, or None if it does not match its digest."""
-    body = memoryview(data)[DIGEST_BYTES:]
-    return body if hashlib.sha256(body).digest() == data[:DIGEST_BYTES] else None
+    header = _get_header(data)
+    body = memoryview(data)[len(header) + DIGEST_BYTES :]
+    return body if data.startswith(_compute_digest(header, body), len(header)) else None
 
 
 def write_record(disk: Disk, name: str, record: object) -> None:
-    disk.write_file(name, encode_record(record))
+    disk.write_file(name, encode_record(record, HEADER))
 
 
 def read_record(disk: Disk, name: str, record_type: type[RecordT]) -> RecordT | None:
     """Return None if the file is missing or corrupt. Raise InputError if it is intact but has another format."""
     try:
-        body = verify_digest(disk.read_file(name))
+        data = disk.read_file(name)
     except FileNotFoundError:
         return None
-    if body is None:
+    if (body := verify_digest(data)) is None:
         return None
+    if (header := _get_header(data)) > HEADER:
+        raise InputError(f"{name} has format version {header[-1]}; this release reads versions up to {HEADER[-1]}")
     try:
         return msgspec.msgpack.decode(body, type=record_type)
     except msgspec.DecodeError as error:
         raise InputError(f"{name} has a format that this release cannot read: {error}") from error
+
+
+def _get_header(data: bytes) -> bytes:
+    return data[: len(HEADER)] if data.startswith(MAGIC) else b""
+
+
+def _compute_digest(header: bytes, body: bytes | memoryview) -> bytes:
+    digest = hashlib.sha256(header)
+    digest.update(body)
+    return digest.digest()

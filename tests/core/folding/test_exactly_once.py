@@ -10,9 +10,10 @@ from msgspec.structs import replace
 from cellcascade.core.release.rollback import commit_rollback
 from cellcascade.core.store.leadership import Heartbeat
 from cellcascade.delta.fold import recompute_tower_patch
-from cellcascade.delta.messages import SUBMIT_BATCH, BatchChunk, Overlap
+from cellcascade.delta.messages import SUBMIT_BATCH, BatchHeader, Overlap
 from cellcascade.delta.records import MAX_STALENESS
 from cellcascade.link.rpc import CallError, RejectedError, RetryLaterError
+from cellcascade.link.upload import UploadChunk
 from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
 from tests.core.support import CORE_IDS, MACHINE_IDS, SITE_IDS, build_batch, build_delta, build_pair, wait_until
 from tests.core.virtual_core import PERIOD_S, run_on_core
@@ -107,10 +108,14 @@ async def test_invalid_batches_are_refused_and_leave_the_round_intact(core):
         with pytest.raises(RejectedError, match=message):
             await core.submit_batch(invalid)
     with pytest.raises(RejectedError, match="the limit for the tower models"):
-        await core.nodes["m0"].call_method(leader_id, SUBMIT_BATCH, BatchChunk(BlobRef("0" * 64, 1 << 40), 0, b"x"))
+        await core.nodes["m0"].call_method(
+            leader_id, SUBMIT_BATCH, UploadChunk(BatchHeader(BlobRef("0" * 64, 1 << 40)), 0, b"x")
+        )
     data = msgspec.msgpack.encode(batch)
     with pytest.raises(RetryLaterError, match="different hash"):
-        await core.nodes["m0"].call_method(leader_id, SUBMIT_BATCH, BatchChunk(compute_blob_ref(data), 0, data[::-1]))
+        await core.nodes["m0"].call_method(
+            leader_id, SUBMIT_BATCH, UploadChunk(BatchHeader(compute_blob_ref(data)), 0, data[::-1])
+        )
 
     await core.wait_for_head(2)
     assert_patch_matches(core, 2, [build_delta(0)])

@@ -114,7 +114,10 @@ async def test_state_of_format_version_1_keeps_its_generations_and_lineages(core
         )
     state = {"format_version": 1, "release": [1, 9, 2, 2, None, 0, 1, 0], "manifests": ref, "samples": None}
     state |= {"retained": [1, 2], "release_history": [1, 2], "paused": False, "requests": []}
-    core.registers["state"] = replace(core.registers["state"], value=msgspec.msgpack.encode(state))
+    core.registers["state"] = replace(
+        snapshot.record, version=snapshot.record.version + 9, value=msgspec.msgpack.encode(state)
+    )
+    await asyncio.sleep(1)
     for core_id in CORE_IDS:
         core.nodes[core_id].process.kill()
         core.nodes[core_id].restart()

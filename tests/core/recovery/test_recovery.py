@@ -1,7 +1,9 @@
 import asyncio
+from unittest import mock
 
 import pytest
 
+from cellcascade.core.recovery.hub_recovery import MIN_SKIPPED_GENERATIONS
 from cellcascade.core.store.interface import StoreUnavailableError
 from cellcascade.delta.messages import Overlap
 from cellcascade.generation.messages import POLL_CORE, READ_MANIFESTS, CorePoll, ManifestRequest
@@ -33,16 +35,16 @@ async def test_generation_survives_the_loss_of_the_leader_at_its_commit(core):
 
 
 @run_on_core()
-async def test_nothing_is_committed_or_served_before_a_second_node_holds_it(core):
+async def test_nothing_is_committed_or_served_before_a_second_node_holds_it(core, monkeypatch):
     leader_id = await core.get_leader_id()
     for core_id in set(CORE_IDS) - {leader_id}:
-        core.nodes[core_id].disk.is_full = True
+        monkeypatch.setattr(core.nodes[core_id].disk, "append_file", mock.Mock(side_effect=OSError("disk full")))
 
     with pytest.raises(UnreachableError, match="no other core node stored the generation"):
         await core.client.publish_models(build_pair(1))
 
     assert (await core.nodes["m0"].call_method(leader_id, READ_MANIFESTS, ManifestRequest(2, 1))).manifests == []
-    core.nodes["witness"].disk.is_full = False
+    monkeypatch.undo()
     assert await core.client.publish_models(build_pair(1)) == 2
 
 
@@ -112,7 +114,7 @@ async def test_corrupt_files_are_fetched_from_the_other_nodes(core):
     leader.restart()
     await wait_until(lambda: len(core.list_events("recovery_finished")) == 4)
 
-    assert leader.disk.files == expected
+    assert leader.disk.files == expected | {"checkpoint": mock.ANY}
 
 
 @run_on_core(generation_period_s=1, retained_generations=3)
@@ -132,7 +134,7 @@ async def test_disk_use_is_bounded_and_the_archive_is_complete(core):
 @run_on_core(run_simulated_hub, core_ids=("east",))
 async def test_single_site_recovers_from_the_hubs(core, damage):
     site = core.nodes["east"]
-    old_files, old_registers = dict(site.disk.files), dict(core.registers)
+    old_files = dict(site.disk.files)
     await core.fold_deltas(build_delta(0))
     await asyncio.sleep(10)
     lost = core.get_snapshot()
@@ -145,20 +147,19 @@ async def test_single_site_recovers_from_the_hubs(core, damage):
             site.disk.corrupt_file(name, core.network.loop.random)
     else:
         site.disk.restore_files(old_files if damage == "old" else {})
-        core.registers = old_registers if damage == "old" else {}
     site.restart()
 
     with pytest.raises(UnreachableError, match="may hold a newer generation"):
-        await core.client.publish_models(build_pair(1))
+        await core.client.publish_models(build_pair(1), may_be_first=False)
     core.network.blocked_pairs.clear()
     await core.wait_for_head(3)
 
     head = (await core.client.list_generations())[0].manifest
-    assert (head.number, head.content_hash) == (3, lost.head.content_hash)
+    assert head.number > MIN_SKIPPED_GENERATIONS and head.content_hash == lost.head.content_hash
     assert head.parent_hash == compute_manifest_hash(lost.signed_manifests[2])
     assert await core.submit_batch(build_batch(build_delta(0))) == Overlap(folded=[build_delta(0).id])
     await core.fold_deltas(build_delta(1))
-    await wait_until(lambda: core.list_events("generation_loaded")[-1]["generation"] == 4)
+    await wait_until(lambda: core.list_events("generation_loaded")[-1]["generation"] == head.number + 1)
 
 
 @run_on_core(run_simulated_hub, core_ids=("east",))

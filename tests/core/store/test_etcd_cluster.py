@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import functools
 import os
 import random
 import shutil
@@ -8,8 +9,7 @@ import signal
 import psutil
 import pytest
 
-from cellcascade.core.store.etcd.process import CLIENT_SOCKET_NAME
-from cellcascade.core.store.etcd.store import EtcdStore
+from cellcascade.core.store.etcd.member import EtcdMember
 from cellcascade.core.store.interface import Record
 from cellcascade.generation.messages import POLL_CORE, CorePoll
 from cellcascade.lab.bench.core import measure_core
@@ -38,6 +38,8 @@ async def test_other_site_publishes_after_the_leader_loses_its_disk(core):
     core.damage_disk(leader_id, "empty")
 
     assert await core.client.publish_models(build_pair(1)) == 2
+    core.kill_nodes("witness")
+    core.start_nodes("witness")
     assert await core.client.roll_back() == 3
     successor_id = (await core.client.get_status()).leader_id
     core.start_nodes(leader_id)
@@ -63,14 +65,14 @@ async def test_commit_survives_a_crash_of_all_nodes_and_one_bad_disk(core, damag
     core.kill_nodes("west")
     await core.client.publish_models(build_pair(1))
     core.kill_nodes("east", "witness")
-    (core.get_data_directory("witness") / "etcd" / "checkpoint").unlink()  # So only the log holds the commit.
     core.damage_disk("east", damage, old_disk)
 
     core.start_nodes("east", "west")
-    await wait_until(lambda: all(core.list_events(site_id, "etcd_awaiting_all_nodes") for site_id in core.processes))
-    await asyncio.sleep(1)
-    assert not core.list_events("east", "etcd_started") + core.list_events("west", "etcd_started")
-    core.start_nodes("witness")
+    if damage != "none":
+        await wait_until(lambda: all(core.list_events(site_id, "node_started") for site_id in core.processes))
+        await asyncio.sleep(3)
+        assert not core.list_events("east", "etcd_started") + core.list_events("west", "etcd_started")
+        core.start_nodes("witness")
     await core.wait_for_recovery()
 
     assert (await core.client.fetch_models()).tower.spec == build_pair(1).tower.spec
@@ -130,9 +132,10 @@ async def test_site_without_a_quorum_serves_no_release_until_its_peers_return(co
 
 async def test_node_rejoins_from_a_snapshot_after_the_log_is_compacted(core):
     descriptor = os.open(core.get_data_directory("east") / "etcd" / "sockets", os.O_RDONLY)
-    async with contextlib.aclosing(EtcdStore(f"/proc/self/fd/{descriptor}/{CLIENT_SOCKET_NAME}")) as store:
+    async with contextlib.aclosing(EtcdMember("east", CORE_IDS, None, f"/proc/self/fd/{descriptor}")) as member:
+        put_state = functools.partial(member.put_record, "state", Record())
         for _ in range(150):  # etcd keeps 5,000 entries behind its last snapshot.
-            await asyncio.gather(*(retry_until_available(store.seed_state, Record(1)) for _ in range(50)))
+            await asyncio.gather(*(retry_until_available(put_state, Record(1)) for _ in range(50)))
     os.close(descriptor)
 
     for core_id in ("witness", "west", "witness"):

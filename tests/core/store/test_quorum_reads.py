@@ -1,15 +1,15 @@
 import asyncio
 from unittest import mock
 
+from cellcascade.core.store.etcd.store import EtcdStore
 from cellcascade.generation.messages import POLL_CORE, CorePoll
-from cellcascade.lab.simulation.store import VirtualStore
 from tests.core.support import SITE_IDS, build_pair
 from tests.core.virtual_core import run_on_core
 
 
 @run_on_core()
 async def test_frequent_polls_share_quorum_reads(core):
-    with mock.patch.object(VirtualStore, "read_record", autospec=True, side_effect=VirtualStore.read_record) as spy:
+    with mock.patch.object(EtcdStore, "read_record", autospec=True, side_effect=EtcdStore.read_record) as spy:
         async with asyncio.TaskGroup() as tasks:
             for _ in range(200):
                 tasks.create_task(core.nodes["m0"].call_method(SITE_IDS[0], POLL_CORE, CorePoll(None)))

@@ -12,12 +12,13 @@ from cellcascade.config.deltas import DeltaSettings
 from cellcascade.config.fleet import CoreNode, Fleet, Hub, HubMachine, Tower
 from cellcascade.config.release import ReleaseSettings
 from cellcascade.delta.content import build_delta_content
-from cellcascade.delta.messages import OFFER_BATCH, SUBMIT_BATCH, BatchProgress, Overlap
+from cellcascade.delta.messages import OFFER_BATCH, REPORT_FOLDED, SUBMIT_BATCH, LedgerStatus, Overlap
 from cellcascade.delta.records import Batch, Delta, DeltaId
-from cellcascade.delta.upload import UPLOAD_DELTA, DeltaHeader, UploadChunk
+from cellcascade.delta.upload import UPLOAD_DELTA, DeltaHeader
 from cellcascade.hub.deltas.service import DeltaService
 from cellcascade.lab.simulation.loop import VirtualLoop
 from cellcascade.lab.simulation.network import VirtualNetwork
+from cellcascade.link.upload import UploadChunk, UploadProgress
 from cellcascade.model.serving.mlp import create_mlp
 from cellcascade.model.spec import DecisionType, Head, LabelledRows
 from cellcascade.storage.blob_ref import compute_blob_ref
@@ -45,6 +46,7 @@ class StubView:
     def __init__(self):
         self.head = 10
         self.core_contact_age_s = 0.0
+        self.stored_generation = None
         self.rolled_back = set()
         self.imports = [1]
         self.is_head_canary = False
@@ -54,6 +56,9 @@ class StubView:
 
     def get_head(self):
         return self.head
+
+    def get_stored_generation(self):
+        return self.stored_generation or self.head
 
     def get_released(self):
         return self.head - self.is_head_canary
@@ -88,6 +93,7 @@ class DeltaCluster:
         )
         self.events, self.batches, self.refusals, self.senders = [], [], [], {}
         self.core_head = 10
+        self.core_horizon = 0
         self.offered_ids = []
         self.upload_duration_s = 0
         self.is_downloading = False
@@ -152,11 +158,17 @@ class DeltaCluster:
 
         async def handle_chunk(peer, chunk):
             partial_batches[peer] = data = partial_batches.get(peer, b"")[: chunk.offset] + chunk.data
-            if compute_blob_ref(data) == chunk.batch:
-                await asyncio.sleep(self.upload_duration_s)
-                self.batches.append(msgspec.msgpack.decode(data, type=Batch))
-            return BatchProgress(len(data))
+            if compute_blob_ref(data) != chunk.header.batch:
+                return UploadProgress(len(data))
+            await asyncio.sleep(self.upload_duration_s)
+            self.batches.append(msgspec.msgpack.decode(data, type=Batch))
+            return UploadProgress(result=Overlap())
 
+        async def handle_folded_ids(peer, folded):
+            self.core_horizon = max(self.core_horizon, folded.horizon)
+            return LedgerStatus(self.core_horizon, 1)
+
+        node.router.add_handler(REPORT_FOLDED, handle_folded_ids)
         node.router.add_handler(OFFER_BATCH, handle_offer)
         node.router.add_handler(SUBMIT_BATCH, handle_chunk)
 

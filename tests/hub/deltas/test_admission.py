@@ -4,20 +4,20 @@ import msgspec
 import pytest
 
 from cellcascade.delta.records import Refusal, RefusalReason
-from cellcascade.delta.upload import UploadChunk, UploadStatus
 from cellcascade.link.rpc import RejectedError, RetryLaterError
+from cellcascade.link.upload import UploadChunk, UploadProgress
 from cellcascade.storage.blob_ref import compute_blob_ref
 from tests.hub.deltas.delta_cluster import MACHINE_IDS, PERIOD_S, build_chunk, run_on_cluster
 
-ACKNOWLEDGED = UploadStatus()
-ADMITTED = UploadStatus(next_offset=0)
+ACKNOWLEDGED = UploadProgress()
+ADMITTED = UploadProgress(next_offset=0)
 
 
 @run_on_cluster
 async def test_staleness_3_is_admitted_and_4_is_refused_before_the_payload(cluster):
     assert await cluster.send_header("a", build_chunk(7)) == ADMITTED
     stale = build_chunk(6, sequence=1)
-    assert await cluster.send_header("a", stale) == UploadStatus(refusal_reason=RefusalReason.STALE)
+    assert await cluster.send_header("a", stale) == UploadProgress(result=RefusalReason.STALE)
     await asyncio.sleep(PERIOD_S)
     assert cluster.refusals == [Refusal(stale.header.id, RefusalReason.STALE)]
 
@@ -35,7 +35,7 @@ async def test_staleness_is_judged_once_at_admission(cluster):
 @run_on_cluster
 async def test_staleness_uses_the_newest_head_that_any_machine_knows(cluster):
     cluster.views["c"].head = 11
-    assert (await cluster.send_header("a", build_chunk(7))).refusal_reason is RefusalReason.STALE
+    assert (await cluster.send_header("a", build_chunk(7))).result is RefusalReason.STALE
 
 
 @run_on_cluster
@@ -44,7 +44,7 @@ async def test_hub_without_core_contact_counts_each_period_as_a_generation(clust
     assert await cluster.send_header("a", build_chunk(9)) == ADMITTED
     with pytest.raises(RetryLaterError, match="may be stale"):
         await cluster.send_header("a", build_chunk(8, sequence=1))
-    assert (await cluster.send_header("a", build_chunk(6, sequence=2))).refusal_reason is RefusalReason.STALE
+    assert (await cluster.send_header("a", build_chunk(6, sequence=2))).result is RefusalReason.STALE
 
 
 @run_on_cluster
@@ -58,8 +58,8 @@ async def test_machine_that_has_not_learned_the_head_admits_nothing(cluster):
 async def test_rolled_back_and_replaced_bases_are_refused(cluster):
     cluster.views["a"].rolled_back = {9}
     cluster.views["a"].imports = [1, 8]
-    assert (await cluster.send_header("a", build_chunk(9))).refusal_reason is RefusalReason.ROLLED_BACK
-    assert (await cluster.send_header("a", build_chunk(7, sequence=1))).refusal_reason is RefusalReason.REPLACED
+    assert (await cluster.send_header("a", build_chunk(9))).result is RefusalReason.ROLLED_BACK
+    assert (await cluster.send_header("a", build_chunk(7, sequence=1))).result is RefusalReason.REPLACED
 
 
 @run_on_cluster
@@ -73,8 +73,8 @@ async def test_delta_of_the_released_lineage_is_admitted_while_an_import_is_in_t
 @run_on_cluster
 async def test_invalid_payload_is_refused_permanently(cluster, changes):
     chunk = build_chunk(10, **changes)
-    assert (await cluster.send_chunk("a", chunk)).refusal_reason is RefusalReason.INVALID
-    assert (await cluster.send_header("b", chunk)).refusal_reason is RefusalReason.INVALID
+    assert (await cluster.send_chunk("a", chunk)).result is RefusalReason.INVALID
+    assert (await cluster.send_header("b", chunk)).result is RefusalReason.INVALID
     assert cluster.list_holders(chunk) == []
 
 
@@ -97,7 +97,7 @@ async def test_mutated_payloads_are_refused_or_folded(cluster):
 @run_on_cluster
 async def test_oversized_delta_is_refused_before_the_payload(cluster):
     cluster.set_settings(max_delta_bytes=100)
-    assert (await cluster.send_header("a", build_chunk(10))).refusal_reason is RefusalReason.INVALID
+    assert (await cluster.send_header("a", build_chunk(10))).result is RefusalReason.INVALID
 
 
 @run_on_cluster
@@ -126,7 +126,7 @@ async def test_concurrent_uploads_are_limited_and_idle_ones_expire(cluster):
     with pytest.raises(RetryLaterError, match="serving 2 uploads"):
         await cluster.send_header("a", chunks[2])
     stale = build_chunk(1, sequence=1, tower_id="t2")
-    assert (await cluster.send_header("a", stale)).refusal_reason is RefusalReason.STALE
+    assert (await cluster.send_header("a", stale)).result is RefusalReason.STALE
     await asyncio.sleep(5)
     assert await cluster.send_header("a", chunks[2]) == ADMITTED
 

@@ -6,13 +6,13 @@ import pytest
 from cellcascade.config.fleet import Role
 from cellcascade.config.release import ReleaseSettings
 from cellcascade.delta.records import RefusalReason
-from cellcascade.delta.upload import UploadStatus
 from cellcascade.hub.deltas.peer_messages import READ_STATE, StateRequest
 from cellcascade.link.rpc import Peer, RejectedError, RetryLaterError
+from cellcascade.link.upload import UploadProgress
 from tests.hub.deltas.delta_cluster import MACHINE_IDS, PERIOD_S, build_chunk, run_on_cluster
 
-ACKNOWLEDGED = UploadStatus()
-STALE = UploadStatus(refusal_reason=RefusalReason.STALE)
+ACKNOWLEDGED = UploadProgress()
+STALE = UploadProgress(result=RefusalReason.STALE)
 
 
 @run_on_cluster
@@ -108,7 +108,7 @@ async def test_recovery_restores_copies_and_verdicts(cluster, fault):
     node.restart()
     await asyncio.sleep(1)
     assert cluster.list_holders(fresh) == ["a", "b", "c"]
-    assert (await cluster.send_header("a", rolled_back)).refusal_reason is RefusalReason.ROLLED_BACK
+    assert (await cluster.send_header("a", rolled_back)).result is RefusalReason.ROLLED_BACK
 
 
 @run_on_cluster
@@ -162,7 +162,7 @@ async def test_payload_is_requested_again_if_its_only_copy_is_corrupt(cluster):
     cluster.set_head(20)
     await asyncio.sleep(10)
     assert node.disk.list_files("deltas") == []
-    assert await cluster.send_header("b", chunk) == UploadStatus(next_offset=0)
+    assert await cluster.send_header("b", chunk) == UploadProgress(next_offset=0)
     assert await cluster.send_chunk("b", chunk) == ACKNOWLEDGED
 
 

@@ -1,9 +1,11 @@
 """Each function removes one safety mechanism from the production code."""
 
+from cellcascade.core.store.checkpoint import Checkpoint
 from cellcascade.delta.id_set import DeltaIdSet
 from cellcascade.hub.deltas.replica import DeltaReplica
 from cellcascade.hub.deltas.store import COPY_DIRECTORY, DeltaStore
 from cellcascade.hub.escalation.request_batch import answer_payload
+from cellcascade.storage.watermarked_file import Freshness, WatermarkedFile
 
 
 def remove_deduplication(monkeypatch):
@@ -44,7 +46,20 @@ def remove_generation_pin(monkeypatch):
     monkeypatch.setattr("cellcascade.lab.simulation.daemons.answer_payload", answer_with_newest_model)
 
 
+def remove_core_watermark(monkeypatch):
+    """A restarted core trusts its own disks."""
+    read_record = WatermarkedFile.read_record
+
+    def trust_record(self):
+        if isinstance(record := read_record(self), Checkpoint):
+            self.freshness = Freshness.CURRENT
+        return record
+
+    monkeypatch.setattr(WatermarkedFile, "read_record", trust_record)
+
+
 VIOLATED_PROMISES = {
+    remove_core_watermark: "content_hash",
     remove_deduplication: "exactly_once",
     remove_second_fsync: "delta_durability",
     remove_catch_up: "staleness",

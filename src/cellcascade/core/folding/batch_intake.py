@@ -11,11 +11,12 @@ import msgspec
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
 from cellcascade.delta.merge import BatchSum
-from cellcascade.delta.messages import OFFER_BATCH, SUBMIT_BATCH, BatchChunk, BatchOffer, BatchProgress, Overlap
+from cellcascade.delta.messages import OFFER_BATCH, SUBMIT_BATCH, BatchHeader, BatchOffer, Overlap
 from cellcascade.delta.records import Batch, DeltaId, ReceiptEntry
 from cellcascade.errors import InputError
 from cellcascade.generation.operator_messages import DeltaReport
 from cellcascade.link.rpc import Peer, RetryLaterError, Router
+from cellcascade.link.upload import UploadChunk, UploadProgress
 from cellcascade.model.format.tensors import decode_spec
 from cellcascade.model.spec import ModelSpec
 from cellcascade.node.context import NodeContext
@@ -37,6 +38,8 @@ class Round:
     lineage: int
     batch_sum: BatchSum | None
     """None if the core has lost the weights of `lineage`."""
+    first_head: int
+    """The head when the round opened. No generation up to it has folded any of `entries`."""
     entries: dict[DeltaId, ReceiptEntry] = field(default_factory=dict)
 
 
@@ -125,29 +128,29 @@ class BatchIntake:
             self._hub_reports.popitem(last=False)
         return msgspec.structs.replace(overlap, head_generation=self._replica.snapshot.state.release.head)
 
-    async def _handle_chunk(self, peer: Peer, chunk: BatchChunk) -> BatchProgress:
+    async def _handle_chunk(self, peer: Peer, chunk: UploadChunk[BatchHeader]) -> UploadProgress[Overlap]:
         self._leadership.check_can_commit()
         disk, name = self._context.disk, f"batches/{peer.node_id}"
         upload = self._uploads.setdefault(peer.node_id, _Upload())
         async with upload.lock:
-            if upload.batch != chunk.batch:
-                await self._check_batch_size(chunk.batch.size_bytes)
-                upload.batch, upload.size_bytes = chunk.batch, 0
+            if upload.batch != chunk.header.batch:
+                await self._check_batch_size(chunk.header.batch.size_bytes)
+                upload.batch, upload.size_bytes = chunk.header.batch, 0
             if chunk.offset != upload.size_bytes:
-                return BatchProgress(upload.size_bytes)
+                return UploadProgress(upload.size_bytes)
             upload.batch = None  # Any failure from here on restarts the upload.
             with self._leadership.resign_on_disk_error():
                 if chunk.offset == 0:
                     await asyncio.to_thread(disk.delete_file, name)
                 await asyncio.to_thread(disk.append_file, name, chunk.data)
             upload.size_bytes += len(chunk.data)
-            if upload.size_bytes < chunk.batch.size_bytes:
-                upload.batch = chunk.batch
-                return BatchProgress(upload.size_bytes)
+            if upload.size_bytes < chunk.header.batch.size_bytes:
+                upload.batch = chunk.header.batch
+                return UploadProgress(upload.size_bytes)
             try:
                 async with self._memory_slots:
-                    loading = asyncio.to_thread(self._load_batch, name, chunk.batch, peer.node_id)
-                    return BatchProgress(chunk.batch.size_bytes, await self._add_batch(await loading))
+                    loading = asyncio.to_thread(self._load_batch, name, chunk.header.batch, peer.node_id)
+                    return UploadProgress(result=await self._add_batch(await loading, chunk.header.horizon))
             finally:  # The file is unmapped by now, so its pages are freed here and not in the event loop's thread.
                 await asyncio.to_thread(disk.delete_file, name)
 
@@ -182,16 +185,21 @@ class BatchIntake:
             raise InputError(f"{machine_id} may submit only the deltas of hub {hub_id}")
         return batch
 
-    async def _add_batch(self, batch: Batch) -> Overlap:
+    async def _add_batch(self, batch: Batch, horizon: int) -> Overlap:
         spec = await self._read_tower_spec(batch.lineage)
         async with self._round_lock:
+            snapshot = self._replica.snapshot
+            if any(horizon < snapshot.ledger.get_horizon(entry.hub_id) for entry in batch.entries):
+                raise RetryLaterError(f"the ledger has forgotten deltas above the batch's horizon, {horizon}")
             overlap = self._find_overlap([entry.id for entry in batch.entries])
             if overlap.folded or overlap.queued:
                 self._context.metrics["batches_total:overlapping"] += 1
                 return overlap
             round_ = self._open_rounds.get(batch.lineage)
             if round_ is None:
-                round_ = Round(batch.lineage, BatchSum(spec, batch.lineage) if spec else None)
+                round_ = Round(
+                    batch.lineage, BatchSum(spec, batch.lineage) if spec else None, snapshot.state.release.head
+                )
             if len(round_.entries) + len(batch.entries) > MAX_ROUND_DELTA_COUNT:
                 raise RetryLaterError(f"the round is full: it holds {len(round_.entries)} deltas")
             try:

@@ -94,10 +94,11 @@ class RoundCommitter:
 
     async def _commit_round(self, round_: Round) -> None:
         base, lineage = await self._replica.read_snapshot(), round_.lineage
+        is_expired = any(ids.horizon > round_.first_head for ids in base.ledger.hubs.values())
+        if is_expired or any(delta_id in base.ledger for delta_id in round_.entries):
+            raise RetryLaterError("discarded the round: another commit folded some of its deltas")
         if self._is_held(base.state):
             raise RetryLaterError("discarded the round: releases were paused, or another generation was published")
-        if any(delta_id in base.ledger for delta_id in round_.entries):
-            raise RetryLaterError("discarded the round: another commit folded some of its deltas")
         if parent := base.find_lineage_heads().get(lineage):
             if round_.batch_sum is None:
                 raise RetryLaterError(f"discarded the round: the weights of lineage {lineage} were just recovered")

@@ -144,7 +144,10 @@ class OperatorService:
             return self._intake.report_unfolded_delta(delta_id)
         encoded_id = msgspec.msgpack.encode(delta_id)
         for number in reversed(snapshot.state.retained):
-            data = await self._replica.blobs.read_blob(snapshot.manifests[number].receipt)
+            ref = snapshot.manifests[number].receipt
+            if number < snapshot.state.min_generation and await self._replica.blobs.list_missing([ref]):
+                continue  # The core recovered this generation without its receipt.
+            data = await self._replica.blobs.read_blob(ref)
             if encoded_id not in data:
                 continue
             receipt = await asyncio.to_thread(msgspec.msgpack.Decoder(Receipt).decode, data)

@@ -6,9 +6,13 @@ import msgspec
 
 from cellcascade.link.rpc import RetryLaterError
 from cellcascade.storage.record_file import verify_digest
+from cellcascade.storage.watermarked_file import Freshness
 
-Key = Literal["state", "leader"]
-"""`state` is the committed CoreState. `leader` is a heartbeat, which a store may lose without harm."""
+Key = Literal["state", "leader", "seed"]
+"""`state` is the committed CoreState. `leader` is a heartbeat, which a store may lose without harm. `seed` holds the
+freshness of an etcd cluster's first state."""
+
+VERSIONS_PER_EPOCH = 1 << 32
 
 
 class Record(msgspec.Struct, frozen=True, order=True, array_like=True):
@@ -16,6 +20,17 @@ class Record(msgspec.Struct, frozen=True, order=True, array_like=True):
 
     version: int = 0
     value: bytes = b""
+    freshness: Freshness = Freshness.CURRENT
+    """Not CURRENT if the core may have lost later writes. Only recovery, which asks the hubs, may replace it then."""
+
+    @property
+    def epoch(self) -> int:
+        """Rises each time that the store starts again from checkpoints."""
+        return self.version // VERSIONS_PER_EPOCH
+
+    def check_replaceable(self) -> None:
+        if self.freshness is not Freshness.CURRENT:
+            raise StoreUnavailableError("the core's state may be old, and is not yet compared with the hubs")
 
 
 class StoreUnavailableError(RetryLaterError):
@@ -35,7 +50,7 @@ class Store(Protocol):
 
 
 def decode_record(data: bytes) -> Record:
-    """Records carry a digest, because neither SQLite nor etcd's database file detects a damaged value."""
+    """Records carry a digest, because etcd's database file does not detect a damaged value."""
     if (body := verify_digest(data)) is None:
         raise CorruptStoreError("a stored record does not match its digest")
     return msgspec.msgpack.decode(body, type=Record)

@@ -1,19 +1,22 @@
 """Keeps a core node's disk equal to the committed state: repair, scrubbing, archiving and garbage collection."""
 
 import asyncio
+import dataclasses
 
 import msgspec
 
 from cellcascade.core.polling import repeat_step
 from cellcascade.core.store.replica import Replica
-from cellcascade.core.store.replicated_blobs import list_generation_blobs
+from cellcascade.core.store.replicated_blobs import list_audit_blobs, list_generation_blobs, list_pair_blobs
 from cellcascade.core.store.state import Snapshot
 from cellcascade.generation.manifest import Signed
 from cellcascade.generation.signing import compute_manifest_hash
+from cellcascade.generation.transfer import BlobUnavailableError
 from cellcascade.link.rpc import CallError, RetryLaterError
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.blob_ref import BlobRef
 from cellcascade.storage.disk import Disk
+from cellcascade.storage.watermarked_file import Freshness
 
 SCRUB_INTERVAL_S = 6 * 3600
 MAX_CONCURRENT_FETCHES = 6
@@ -37,7 +40,7 @@ class Maintenance:
     async def _synchronize_disk(self) -> None:
         snapshot = await self._replica.read_snapshot()
         inputs = (snapshot.record.version, self._blobs.pin_count, self._blobs.local.lost_blob_count)
-        if inputs == self._completed_inputs:
+        if inputs == self._completed_inputs or (snapshot.head and snapshot.record.freshness is not Freshness.CURRENT):
             return
         if snapshot.head is not None:  # Without a head, the blobs on disk are pre-seeded or await a recovery.
             await self._collect_garbage(snapshot)
@@ -58,20 +61,24 @@ class Maintenance:
             lambda: [ref for manifest in manifests for ref in list_generation_blobs(self._blobs.local, manifest)]
         )
         if self._blobs.local.lost_blob_count == lost_blob_count:
-            await self._blobs.collect_garbage(snapshot.record.version, [*refs, *_list_state_blobs(snapshot)])
+            await self._blobs.collect_garbage(snapshot.record.version, [*refs, *list_state_blobs(snapshot)])
 
     async def _repair_blobs(self, snapshot: Snapshot) -> None:
         """Fetch every missing blob, newest generation first, and archive each generation once it is complete."""
-        missing_count = await self._fetch_missing(_list_state_blobs(snapshot))
+        missing_count = await self._fetch_missing(list_state_blobs(snapshot))
         self._archived_numbers &= set(snapshot.state.retained)
         is_witness = self._context.fleet.cores_by_id[self._context.node_id].witness
         archive = None if is_witness else self._context.archive
         for number in reversed(snapshot.state.retained):
             manifest = snapshot.manifests[number]
             failure_count = await self._fetch_missing([manifest.tower.spec, manifest.hub.spec])
-            refs = await asyncio.to_thread(list_generation_blobs, self._blobs.local, manifest)
+            refs = await asyncio.to_thread(list_pair_blobs, self._blobs.local, manifest)
             failure_count += await self._fetch_missing(refs)
             missing_count += failure_count
+            if audit_failure_count := await self._fetch_missing(list_audit_blobs(manifest)):
+                missing_count += audit_failure_count if number >= snapshot.state.min_generation else 0
+                continue
+            refs += list_audit_blobs(manifest)
             if archive is not None and failure_count == 0 and number not in self._archived_numbers:
                 await asyncio.to_thread(self._write_archive, archive, number, snapshot.signed_manifests[number], refs)
                 self._archived_numbers.add(number)
@@ -80,9 +87,20 @@ class Maintenance:
             raise RetryLaterError(
                 f"cannot fetch {missing_count} blobs of retained generations: {self._last_fetch_error}"
             )
-        if missing_count:  # A single site has no other copy. It continues with the head's models, which hubs hold.
+        if missing_count:  # A single site has no other copy. It reads the models in use back from the hubs.
             self._context.log.emit_event("blobs_lost", "warning", blob_count=missing_count)
-            await self._blobs.fetch_models(snapshot.manifests[snapshot.state.release.head])
+            try:
+                for number in sorted(
+                    {
+                        snapshot.state.release.released,
+                        *snapshot.find_lineage_heads().values(),
+                        snapshot.state.release.head,
+                    }
+                ):
+                    await self._blobs.fetch_models(snapshot.manifests[number])
+            except BlobUnavailableError:  # Recovery selects the generations that the hubs do hold.
+                record = msgspec.structs.replace(self._replica.snapshot.record, freshness=Freshness.OUTDATED)
+                self._replica.snapshot = dataclasses.replace(self._replica.snapshot, record=record)
 
     async def _fetch_missing(self, refs: list[BlobRef]) -> int:
         """Return the number of blobs that could not be fetched. Small blobs go first: hubs are waiting for patches."""
@@ -117,7 +135,7 @@ class Maintenance:
             await asyncio.to_thread(self._blobs.local.verify_blob, sha256)
 
 
-def _list_state_blobs(snapshot: Snapshot) -> list[BlobRef]:
+def list_state_blobs(snapshot: Snapshot) -> list[BlobRef]:
     ledger = snapshot.head.ledger if snapshot.head else None
     state = snapshot.state
     return [ref for ref in (state.manifests, ledger, state.samples, state.validation_rows) if ref is not None]

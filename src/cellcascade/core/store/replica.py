@@ -10,6 +10,7 @@ import msgspec
 from msgspec.structs import replace
 
 from cellcascade.core.store.interface import Record, Store
+from cellcascade.core.store.ledger import Ledger, decode_ledger
 from cellcascade.core.store.replicated_blobs import PIN_PROPOSAL, MissingBlobs, Proposal, ReplicatedBlobs
 from cellcascade.core.store.state import CoreState, Snapshot
 from cellcascade.delta.id_set import DeltaIdSet
@@ -19,6 +20,7 @@ from cellcascade.generation.history import ReleaseRecord
 from cellcascade.generation.manifest import GenerationKind, Manifest, ModelRef, Release, Signed
 from cellcascade.generation.model_store import save_model
 from cellcascade.generation.signing import compute_manifest_hash, sign_record
+from cellcascade.generation.transfer import BlobUnavailableError
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import CallError, Peer, RetryLaterError, Router, Transport
 from cellcascade.model.format.tensors import compute_spec_ref
@@ -27,6 +29,7 @@ from cellcascade.node.context import NodeContext
 from cellcascade.node.notifier import Notifier
 from cellcascade.storage.blob_ref import compute_blob_ref
 from cellcascade.storage.blob_store import MissingBlobError
+from cellcascade.storage.watermarked_file import Freshness
 
 RECENT_MANIFEST_COUNT = 256
 MIN_READ_INTERVAL_S = 0.1
@@ -38,6 +41,15 @@ class _ManifestList(msgspec.Struct, frozen=True):
 
     manifests: list[Signed]
     format_version: Literal[2] = 2
+
+
+def encode_manifest_list(manifests: list[Signed]) -> bytes:
+    return msgspec.msgpack.encode(_ManifestList(manifests))
+
+
+def decode_manifest_list(data: bytes) -> list[Signed]:
+    stored: _ManifestList | list[Signed] = msgspec.msgpack.decode(data, type=_ManifestList | list[Signed])
+    return stored if isinstance(stored, list) else stored.manifests
 
 
 class ConflictError(RetryLaterError):
@@ -75,9 +87,11 @@ class Replica:
         store: Store,
         keyring: Keyring,
     ) -> None:
-        self.snapshot = Snapshot(Record(), CoreState(), None, {}, {}, DeltaIdSet())
+        self.snapshot = Snapshot(Record(), CoreState(), None, {}, {}, Ledger())
         """The newest version that this node has read. It is committed, but may be out of date."""
         self.snapshot_changed = Notifier()
+        self.ledger_updates: dict[str, DeltaIdSet] = {}
+        """By hub ID: the horizon and the recovered IDs for the next ledger."""
         self.blobs = ReplicatedBlobs(context, transport, router)
         self._context = context
         self._store = store
@@ -165,10 +179,8 @@ class Replica:
     def _build_successor(self, base: Snapshot, successor: Successor) -> tuple[Manifest, CoreState, list[bytes]]:
         """Return the manifest, the state, and the content of every blob of theirs except the two models'."""
         fleet, parent, number = self._context.fleet, base.head, base.state.next_generation
-        ledger = base.ledger.copy()
-        for entry in (*successor.receipt.entries, *successor.receipt.lost):
-            assert entry.id not in ledger, f"generation {number} would fold delta {entry.id} a second time"
-            ledger.add_id(entry.id)
+        entries = (*successor.receipt.entries, *successor.receipt.lost)
+        ledger = base.ledger.add_generation(number, entries, self.ledger_updates, [hub.id for hub in fleet.hubs])
         receipt_data, ledger_data = msgspec.msgpack.encode(successor.receipt), msgspec.msgpack.encode(ledger)
         patch_base = successor.patch_base
         manifest = Manifest(
@@ -199,7 +211,7 @@ class Replica:
             state = state.add_request(successor.request_id)
         listed = {*sorted(base.signed_manifests)[1 - RECENT_MANIFEST_COUNT :], *state.retained}
         older = [signed for old, signed in base.signed_manifests.items() if old in listed]
-        manifests_data = msgspec.msgpack.encode(_ManifestList([*older, sign_record(manifest, self._keyring)]))
+        manifests_data = encode_manifest_list([*older, sign_record(manifest, self._keyring)])
         samples_ref = None if successor.samples is None else compute_blob_ref(successor.samples)
         state = replace(state, manifests=compute_blob_ref(manifests_data), samples=samples_ref)
         contents = (
@@ -223,27 +235,26 @@ class Replica:
             return
         state = msgspec.msgpack.decode(record.value, type=CoreState) if record.value else CoreState()
         try:
-            snapshot = await self._build_snapshot(record, state)
+            snapshot = await self.build_snapshot(record, state)
         except CallError as error:
-            if self.blobs.has_peers:
+            is_lost = record.freshness is not Freshness.CURRENT and isinstance(error, BlobUnavailableError)
+            if self.blobs.has_peers and not is_lost:
                 raise
-            # A single site has no other copy, so it recovers from the hubs as if its disk were empty.
+            record = replace(record, freshness=Freshness.OUTDATED)  # No copy is left, so recover as from empty disks.
             self._context.log.emit_event("store_corrupt", "error", error=str(error))
-            snapshot = await self._build_snapshot(record, CoreState(paused=state.paused))
+            snapshot = await self.build_snapshot(record, CoreState(paused=state.paused))
         if record.version > self.snapshot.record.version:
             self.snapshot = snapshot
             self.snapshot_changed.notify_waiters()
 
-    async def _build_snapshot(self, record: Record, state: CoreState) -> Snapshot:
-        manifests, signed_manifests, ledger = {}, {}, DeltaIdSet()
+    async def build_snapshot(self, record: Record, state: CoreState) -> Snapshot:
+        manifests, signed_manifests, ledger = {}, {}, Ledger()
         if state.manifests is not None:
-            data = await self.blobs.read_blob(state.manifests)
-            stored = msgspec.msgpack.decode(data, type=_ManifestList | list[Signed])
-            for signed in stored if isinstance(stored, list) else stored.manifests:
+            for signed in decode_manifest_list(await self.blobs.read_blob(state.manifests)):
                 manifest = msgspec.msgpack.decode(signed.body, type=Manifest)
                 manifests[manifest.number], signed_manifests[manifest.number] = manifest, signed
             if ledger_ref := manifests[state.release.head].ledger:
-                ledger = msgspec.msgpack.decode(await self.blobs.read_blob(ledger_ref), type=DeltaIdSet)
+                ledger = decode_ledger(await self.blobs.read_blob(ledger_ref), state.release.head)
         signed_release = sign_record(state.release, self._keyring) if manifests and self._keyring.signing_key else None
         return Snapshot(record, state, signed_release, manifests, signed_manifests, ledger)
 

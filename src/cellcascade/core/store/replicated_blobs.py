@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import deque
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 
 import msgspec
 
@@ -13,14 +13,13 @@ from cellcascade.generation.model_store import list_model_blobs, load_model
 from cellcascade.generation.transfer import PeerSource, add_blob_handler, download_blob
 from cellcascade.generation.upload import (
     UPLOAD_BLOB,
-    UploadChunk,
-    UploadProgress,
     compute_disk_timeout_s,
     store_chunk,
-    upload_chunk,
+    upload_blob,
 )
 from cellcascade.generation.waiting import cancel_tasks
 from cellcascade.link.rpc import CallError, Method, Peer, RetryLaterError, Router, Transport
+from cellcascade.link.upload import UploadChunk, UploadProgress
 from cellcascade.model.spec import ModelPair
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.blob_ref import BlobRef
@@ -48,12 +47,18 @@ def list_peer_ids(context: NodeContext) -> list[str]:
     return [core.id for core in context.fleet.cores if core.id != context.node_id]
 
 
+def list_pair_blobs(blobs: BlobStore, manifest: Manifest) -> list[BlobRef]:
+    """Return the two specs and, if `blobs` holds them, the tensors. This blocks."""
+    return list_model_blobs(blobs, manifest.tower.spec) + list_model_blobs(blobs, manifest.hub.spec)
+
+
+def list_audit_blobs(manifest: Manifest) -> list[BlobRef]:
+    """Return the receipt and the patches. A generation that was recovered from the hubs may lack them."""
+    return [ref for ref in (manifest.receipt, manifest.tower.patch, manifest.hub.patch) if ref]
+
+
 def list_generation_blobs(blobs: BlobStore, manifest: Manifest) -> list[BlobRef]:
-    """Return the receipt, the patches, the specs and, if `blobs` holds the specs, the tensors. This blocks."""
-    refs = [manifest.receipt]
-    for model in (manifest.tower, manifest.hub):
-        refs += ([model.patch] if model.patch else []) + list_model_blobs(blobs, model.spec)
-    return refs
+    return list_audit_blobs(manifest) + list_pair_blobs(blobs, manifest)
 
 
 class ReplicatedBlobs:
@@ -109,7 +114,7 @@ class ReplicatedBlobs:
                 self._proposals.append(proposal)
                 self.pin_count += 1
 
-    async def pin_import(self, request_id: str, refs: Sequence[BlobRef]) -> None:
+    async def pin_import(self, request_id: str, refs: Iterable[BlobRef]) -> None:
         """Protect the blobs that an operator uploads, until `unpin_import` or until newer imports displace them."""
         async with self._collection_lock:
             others = [item for item in self._imports.items() if item[0] != request_id]
@@ -147,16 +152,14 @@ class ReplicatedBlobs:
             # The last call confirms all blobs at once, because a peer that restarts between uploads loses its pins.
             while missing := (await self._transport.call_method(peer_id, PIN_PROPOSAL, proposal, timeout_s)).refs:
                 for ref in missing:
-                    data, offset = await asyncio.to_thread(self.local.map_blob, ref), 0
-                    while (offset := await upload_chunk(self._transport, peer_id, ref, data, offset)) < ref.size_bytes:
-                        pass
+                    await upload_blob(self._transport, peer_id, ref, await asyncio.to_thread(self.local.map_blob, ref))
         except (CallError, OSError) as error:
             return f"{peer_id}: {error}"
         return None
 
-    async def _handle_upload(self, peer: Peer, chunk: UploadChunk) -> UploadProgress:
-        if chunk.blob not in self._get_pinned_refs():
-            raise RetryLaterError(f"no pending commit or import names blob {chunk.blob.sha256}")
+    async def _handle_upload(self, peer: Peer, chunk: UploadChunk[BlobRef]) -> UploadProgress[None]:
+        if chunk.header not in self._get_pinned_refs():
+            raise RetryLaterError(f"no pending commit or import names blob {chunk.header.sha256}")
         return await asyncio.to_thread(store_chunk, self.local, chunk)
 
     def _get_pinned_refs(self) -> frozenset[BlobRef]:

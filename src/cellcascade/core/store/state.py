@@ -11,7 +11,7 @@ import msgspec
 from msgspec.structs import replace
 
 from cellcascade.core.store.interface import Record
-from cellcascade.delta.id_set import DeltaIdSet
+from cellcascade.core.store.ledger import Ledger
 from cellcascade.errors import InputError
 from cellcascade.generation.history import ReleaseRecord, Stage, Verdict
 from cellcascade.generation.manifest import Manifest, Release, Signed
@@ -172,7 +172,7 @@ class Snapshot:
     signed_release: Signed | None
     manifests: dict[int, Manifest]
     signed_manifests: dict[int, Signed]
-    ledger: DeltaIdSet
+    ledger: Ledger
 
     @property
     def head(self) -> Manifest | None:

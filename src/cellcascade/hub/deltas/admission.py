@@ -1,21 +1,24 @@
-"""Receives deltas from towers: limits concurrent uploads, judges staleness, validates payloads and votes."""
+"""Receives deltas from towers: limits concurrent uploads, checks staleness, validates payloads and votes."""
 
 import asyncio
+import contextlib
 from collections import deque
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 import msgspec
 
 from cellcascade.delta.content import validate_delta
-from cellcascade.delta.records import MAX_STALENESS, Delta, DeltaId, Refusal, RefusalReason
-from cellcascade.delta.upload import UPLOAD_DELTA, DeltaHeader, UploadChunk, UploadStatus
+from cellcascade.delta.records import MAX_STALENESS, Delta, Refusal, RefusalReason
+from cellcascade.delta.upload import LIST_INCARNATIONS, UPLOAD_DELTA, DeltaHeader, IncarnationList
 from cellcascade.errors import InputError
 from cellcascade.generation.view import GenerationView
-from cellcascade.hub.deltas.ledger import DeltaState, LedgerEntry
 from cellcascade.hub.deltas.replica import DeltaReplica
 from cellcascade.hub.deltas.store import DeltaStore
+from cellcascade.hub.deltas.verdicts import DeltaState, VerdictEntry
 from cellcascade.hub.topology import check_hub_member
-from cellcascade.link.rpc import Peer, RejectedError, RetryLaterError, Router
+from cellcascade.link.rpc import Empty, Peer, RejectedError, RetryLaterError, Router
+from cellcascade.link.upload import UploadChunk, UploadProgress
 from cellcascade.model.spec import ModelSpec
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.blob_ref import compute_blob_ref
@@ -33,7 +36,7 @@ class Upload:
     data: bytearray = field(default_factory=bytearray)
 
 
-def judge_base(base_generation: int, head: int, view: GenerationView, period_s: float) -> RefusalReason | None:
+def find_refusal_reason(base_generation: int, head: int, view: GenerationView, period_s: float) -> RefusalReason | None:
     """Return why a new delta on `base_generation` is refused, or None. Raise RetryLaterError if that is uncertain."""
     if head - base_generation > MAX_STALENESS:
         return RefusalReason.STALE
@@ -84,40 +87,65 @@ class DeltaAdmission:
         self._uploads: dict[str, Upload] = {}
         """By tower ID."""
         self._calling_tower_ids: set[str] = set()
+        replica.list_upload_bases = lambda: [upload.header.base_generation for upload in self._uploads.values()]
+        router.add_handler(LIST_INCARNATIONS, self._list_incarnations)
         router.add_handler(UPLOAD_DELTA, self._handle_chunk)
 
-    async def _handle_chunk(self, peer: Peer, chunk: UploadChunk) -> UploadStatus:
+    async def _list_incarnations(self, peer: Peer, request: Empty) -> IncarnationList:
+        check_hub_member(self._context, peer)
+        return IncarnationList(await self._replica.list_incarnations())
+
+    async def _handle_chunk(self, peer: Peer, chunk: UploadChunk[DeltaHeader]) -> UploadProgress[RefusalReason]:
+        """Admit the delta, collect and store its payload, and replicate the vote."""
+        header = chunk.header
+        with self._serialize_calls(peer, header):
+            upload = self._uploads.get(peer.node_id)
+            if upload is None or (upload.header.id, upload.header.payload) != (header.id, header.payload):
+                head = await self._replica.refresh_delta(header)
+                if self._is_expired(header, head):
+                    return UploadProgress(result=RefusalReason.EXPIRED)
+                upload = await self._admit_delta(header, head)
+            if upload is not None:
+                if chunk.offset == len(upload.data):
+                    upload.data += chunk.data
+                if len(upload.data) < header.payload.size_bytes:
+                    upload.last_chunk_s = asyncio.get_running_loop().time()
+                    return UploadProgress(len(upload.data))
+                await self._vote_on_payload(upload)
+            self._uploads.pop(peer.node_id, None)
+            reason = (await self._replica.replicate_delta(header.id)).reason
+        if reason:
+            self._refusals.append(Refusal(header.id, reason))
+            self._context.metrics[f"deltas_refused_total:{reason}"] += 1
+        else:
+            self._context.log.emit_event("delta_saved", delta_id=str(header.id))
+            self._context.metrics["deltas_saved_total"] += 1
+        return UploadProgress(result=reason)
+
+    @contextlib.contextmanager
+    def _serialize_calls(self, peer: Peer, header: DeltaHeader) -> Iterator[None]:
+        """Authorize the tower, and allow it one call at a time. A failed call drops its partial upload."""
         tower_id = peer.node_id
         check_hub_member(self._context, peer)
-        if chunk.header.id.tower_id != tower_id:
-            raise RejectedError(f"{tower_id} may not upload delta {chunk.header.id}")
-        if not self._replica.recovered.is_set():
-            raise RetryLaterError(f"{self._context.node_id} is recovering and must read both of its peers")
+        if header.id.tower_id != tower_id:
+            raise RejectedError(f"{tower_id} may not upload delta {header.id}")
         if tower_id in self._calling_tower_ids:
             raise RetryLaterError(f"an earlier call of {tower_id} is in progress")
         self._drop_idle_uploads()
         self._calling_tower_ids.add(tower_id)
-        status = None
         try:
-            status = await self._process_chunk(chunk)
-            return status
+            yield
+        except BaseException:
+            self._uploads.pop(tower_id, None)
+            raise
         finally:
             self._calling_tower_ids.remove(tower_id)
-            if status is None or status.next_offset is None:
-                self._uploads.pop(tower_id, None)
 
-    async def _process_chunk(self, chunk: UploadChunk) -> UploadStatus:
-        upload = self._uploads.get(chunk.header.id.tower_id)
-        if upload is None or upload.header != chunk.header:
-            upload = await self._admit_delta(chunk.header)
-        if upload is not None:
-            if chunk.offset == len(upload.data):
-                upload.data += chunk.data
-            if len(upload.data) < upload.header.payload.size_bytes:
-                upload.last_chunk_s = asyncio.get_running_loop().time()
-                return UploadStatus(next_offset=len(upload.data))
-            await self._vote_on_payload(upload)
-        return await self._finalize_verdict(chunk.header.id)
+    def _is_expired(self, header: DeltaHeader, head: int) -> bool:
+        if self._store.get_missing_payload(header.id):  # A peer may be raising the horizon past a lost payload.
+            return header.base_generation < head - self._context.fleet.deltas.verdict_retention_generations
+        is_unknown = self._store.verdicts.get_entry(header.id).state is DeltaState.UNKNOWN
+        return is_unknown and header.base_generation < self._store.verdicts.folded.horizon
 
     def _drop_idle_uploads(self) -> None:
         oldest_s = asyncio.get_running_loop().time() - self._context.fleet.deltas.upload_idle_timeout_s
@@ -130,32 +158,31 @@ class DeltaAdmission:
     def _start_upload(self, header: DeltaHeader, lineage: int = 0) -> Upload:
         settings, tower_id = self._context.fleet.deltas, header.id.tower_id
         self._uploads.pop(tower_id, None)
-        if settings.admission_control and len(self._uploads) >= settings.max_concurrent_uploads:
+        if len(self._uploads) >= settings.max_concurrent_uploads:
             self._context.metrics["uploads_deferred_total"] += 1
             raise RetryLaterError(f"{self._context.node_id} is serving {len(self._uploads)} uploads")
         self._uploads[tower_id] = Upload(header, lineage)
         return self._uploads[tower_id]
 
     def _check_id_reuse(self, header: DeltaHeader) -> None:
-        if self._store.ledger.get_entry(header.id).payload not in (None, header.payload):
+        if self._store.verdicts.get_entry(header.id).payload not in (None, header.payload):
             raise RejectedError(f"delta ID {header.id} was already used for another payload")
 
-    async def _admit_delta(self, header: DeltaHeader) -> Upload | None:
+    async def _admit_delta(self, header: DeltaHeader, head: int) -> Upload | None:
         """Return an upload if this machine needs the payload, or None if it has voted without it."""
-        head = await self._replica.refresh_delta(header.id)
         self._check_id_reuse(header)
-        if self._store.ledger.get_entry(header.id).state is not DeltaState.UNKNOWN:
+        if self._store.verdicts.get_entry(header.id).state is not DeltaState.UNKNOWN:
             return self._start_upload(header) if self._store.get_missing_payload(header.id) else None
         fleet = self._context.fleet
-        reason = judge_base(header.base_generation, head, self._view, fleet.release.generation_period_s)
+        reason = find_refusal_reason(header.base_generation, head, self._view, fleet.release.generation_period_s)
         if reason or header.payload.size_bytes > fleet.deltas.max_delta_bytes:
-            self._vote_to_refuse(header.id, reason or RefusalReason.INVALID)
+            self._vote_to_refuse(header, reason or RefusalReason.INVALID)
             return None
-        unfolded_count = sum(other.tower_id == header.id.tower_id for other in self._store.ledger.open_entries)
+        unfolded_count = sum(other.tower_id == header.id.tower_id for other in self._store.verdicts.open_entries)
         if unfolded_count >= fleet.deltas.max_unfolded_per_tower:
             raise RetryLaterError(f"the hub already stores {unfolded_count} unfolded deltas of {header.id.tower_id}")
         manifest = self._view.get_manifest(header.base_generation)
-        assert manifest, "judge_base admitted a delta without its base manifest"
+        assert manifest, "find_refusal_reason admitted a delta without its base manifest"
         upload = self._start_upload(header, manifest.lineage)
         self._context.log.emit_event(
             "delta_admitted", delta_id=str(header.id), base_generation=header.base_generation, head_generation=head
@@ -169,21 +196,17 @@ class DeltaAdmission:
             await asyncio.to_thread(check_payload, upload, data)
         except InputError as error:
             self._context.log.emit_event("delta_invalid", "warning", delta_id=str(header.id), error=str(error))
-            self._vote_to_refuse(header.id, RefusalReason.INVALID)
+            self._vote_to_refuse(header, RefusalReason.INVALID)
             return
         self._check_id_reuse(header)
+        if upload.spec and (explanation := self._store.screening.screen_delta(data)):
+            self._context.log.emit_event("delta_outlier", "warning", delta_id=str(header.id), explanation=explanation)
+            self._vote_to_refuse(header, RefusalReason.OUTLIER)
+            return
         await self._store.write_copy(header.id, header.payload, data)
-        self._store.ledger.cast_vote(header.id, LedgerEntry(DeltaState.PENDING, header.payload))
+        vote = VerdictEntry(DeltaState.PENDING, header.payload, base_generation=header.base_generation)
+        self._store.verdicts.cast_vote(header.id, vote)
 
-    def _vote_to_refuse(self, delta_id: DeltaId, reason: RefusalReason) -> None:
-        self._store.ledger.cast_vote(delta_id, LedgerEntry(DeltaState.REFUSING, reason=reason))
-
-    async def _finalize_verdict(self, delta_id: DeltaId) -> UploadStatus:
-        verdict = await self._replica.replicate_delta(delta_id)
-        if verdict.reason:
-            self._refusals.append(Refusal(delta_id, verdict.reason))
-            self._context.metrics[f"deltas_refused_total:{verdict.reason}"] += 1
-        else:
-            self._context.log.emit_event("delta_saved", delta_id=str(delta_id))
-            self._context.metrics["deltas_saved_total"] += 1
-        return UploadStatus(refusal_reason=verdict.reason)
+    def _vote_to_refuse(self, header: DeltaHeader, reason: RefusalReason) -> None:
+        vote = VerdictEntry(DeltaState.REFUSING, reason=reason, base_generation=header.base_generation)
+        self._store.verdicts.cast_vote(header.id, vote)

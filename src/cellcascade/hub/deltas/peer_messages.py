@@ -6,17 +6,18 @@ import msgspec
 
 from cellcascade.config.fleet import Role
 from cellcascade.delta.records import DeltaId
+from cellcascade.delta.upload import Incarnations
 from cellcascade.generation.messages import BlobChunk
-from cellcascade.hub.deltas.ledger import DeltaLedger
+from cellcascade.hub.deltas.verdicts import VerdictTable
 from cellcascade.link.rpc import Method, Priority
 from cellcascade.storage.blob_ref import BlobRef
 
 
 class StateRequest(msgspec.Struct, frozen=True):
-    delta_ids: list[DeltaId] | None = None
-    """None requests the state of all deltas."""
+    deltas: dict[DeltaId, Incarnations] | None = None
+    """The requested deltas, each with the incarnations from its header. None requests all deltas."""
     known_version: str | None = None
-    """If this is the peer's current `version`, the response omits the ledger and the copies."""
+    """If this is the peer's current `version`, the response omits the verdicts and the copies."""
     incarnations: dict[str, int] = {}
     """From a recovering machine: the incarnation that it knows of each machine, itself included."""
 
@@ -25,10 +26,16 @@ class ReplicaState(msgspec.Struct, frozen=True, kw_only=True):
     incarnation: int
     """A random number that identifies the machine's process."""
     version: str
-    is_voting: bool
-    """False if the machine is recovering or could not make `ledger` durable. Only recovery uses such a state."""
+    is_durable: bool
+    """False if the machine could not write `verdicts`. Only recovery uses such a state."""
+    votable_ids: list[DeltaId] | None
+    """None once the machine has recovered. Until then, its votes and refusals count only for these deltas."""
     head_generation: int
-    ledger: DeltaLedger
+    stored_generation: int
+    """See `GenerationView.get_stored_generation`."""
+    max_horizon: int
+    """The machine will take no payload with an older base generation from a tower."""
+    verdicts: VerdictTable
     copies: dict[DeltaId, BlobRef]
 
 
@@ -37,7 +44,7 @@ class CopyRequest(msgspec.Struct, frozen=True):
     offset: Annotated[int, msgspec.Meta(ge=0, lt=1 << 48)]
 
 
-READ_STATE = Method("delta.read_state.v1", StateRequest, ReplicaState, (Role.HUB,))
+READ_STATE = Method("delta.read_state.v2", StateRequest, ReplicaState, (Role.HUB,))
 READ_COPY = Method("delta.read_copy.v1", CopyRequest, BlobChunk, (Role.HUB,), Priority.SYNC)
-REPLICATE_DELTA = Method("delta.replicate.v1", StateRequest, ReplicaState, (Role.HUB,))
+REPLICATE_DELTA = Method("delta.replicate.v2", StateRequest, ReplicaState, (Role.HUB,))
 """The peer reads the deltas' state and payloads from the caller, then responds with its own state."""

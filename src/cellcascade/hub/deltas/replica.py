@@ -2,15 +2,18 @@
 
 import asyncio
 import contextlib
+from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass
 from functools import partial
 
+import msgspec
+
 from cellcascade.delta.records import DeltaId
+from cellcascade.delta.upload import DeltaHeader, Incarnations
 from cellcascade.generation.messages import BlobChunk
 from cellcascade.generation.view import GenerationView
 from cellcascade.generation.waiting import SYNC_ERRORS
 from cellcascade.hub.deltas.coalescer import Coalescer
-from cellcascade.hub.deltas.ledger import DeltaLedger, DeltaState, LedgerEntry
 from cellcascade.hub.deltas.peer_messages import (
     READ_COPY,
     READ_STATE,
@@ -20,6 +23,7 @@ from cellcascade.hub.deltas.peer_messages import (
     StateRequest,
 )
 from cellcascade.hub.deltas.store import DeltaStore
+from cellcascade.hub.deltas.verdicts import DeltaState, VerdictEntry, VerdictTable
 from cellcascade.hub.topology import check_hub_member, list_peer_ids
 from cellcascade.link.rpc import CallError, Method, Peer, RetryLaterError, Router, Transport
 from cellcascade.node.context import NodeContext
@@ -27,6 +31,8 @@ from cellcascade.node.log import FailureLog
 from cellcascade.storage.blob_ref import compute_blob_ref
 
 FETCH_CONCURRENCY = 8
+MAX_VOTABLE_ID_COUNT = 100_000
+RECOVERY_CONDITION = "awaiting_hub_peers"
 
 StateMethod = Method[StateRequest, ReplicaState]
 
@@ -34,7 +40,7 @@ StateMethod = Method[StateRequest, ReplicaState]
 @dataclass
 class PeerStatus:
     is_live: bool = True
-    """Whether the last call found the peer voting. Uploads do not wait for a peer that is not live."""
+    """Whether the last call found the peer able to write. Uploads do not wait for a peer that is not live."""
     incarnation: int | None = None
     fence_count: int = 0
     """Increases whenever `incarnation` changes. The response to a call that spans a change is discarded."""
@@ -51,13 +57,18 @@ class DeltaReplica:
     def __init__(
         self, context: NodeContext, transport: Transport, router: Router, view: GenerationView, store: DeltaStore
     ) -> None:
-        self.recovered = asyncio.Event()
+        self.loaded = asyncio.Event()
+        self.max_horizon = 0
+        """Set by the submitter: the horizon that the retention period permits."""
+        self.list_upload_bases: Callable[[], Iterable[int]] = tuple
+        """Set by admission: returns the base generations of the payloads that are arriving."""
         self._context = context
         self._transport = transport
         self._view = view
         self._store = store
         self._incarnation = context.random.getrandbits(63)
-        self._is_loaded = False
+        self._votable_ids: set[DeltaId] | None = set()
+        """Until recovery has finished: the deltas that no earlier process of this machine can have voted on."""
         self._peers: dict[str, PeerStatus] = {}
         self._reads = Coalescer(partial(self._call_live_peers, READ_STATE))
         self._replications = Coalescer(partial(self._call_live_peers, REPLICATE_DELTA))
@@ -66,22 +77,16 @@ class DeltaReplica:
         router.add_handler(REPLICATE_DELTA, self._handle_replicate)
 
     async def run(self) -> None:
-        failures = FailureLog(self._context.log, "delta_recovery_failed")
-        while True:
-            try:
-                await self._recover_state()
-                break
-            except SYNC_ERRORS as error:
-                failures.record_failure(error)
-            await asyncio.sleep(self._context.fleet.deltas.repair_interval_s * self._context.random.uniform(0.1, 0.5))
-        self.recovered.set()
-        self._context.log.emit_event("recovery_finished", component="deltas")
+        await self._repeat_until_success(self._load_state)
+        self.loaded.set()
         async with asyncio.TaskGroup() as tasks:
             for peer_index in range(len(self.get_peers())):
                 tasks.create_task(self._run_repair(peer_index))
             tasks.create_task(self._store.run_scrubber())
             tasks.create_task(self._reads.run())
             tasks.create_task(self._replications.run())
+            await self._repeat_until_success(self._recover_state)
+            self._context.log.emit_event("recovery_finished", component="deltas")
 
     def get_peers(self) -> dict[str, PeerStatus]:
         """Return the status of the other machines that the fleet file lists for this hub."""
@@ -90,56 +95,129 @@ class DeltaReplica:
             self._peers = {peer_id: self._peers.get(peer_id) or PeerStatus() for peer_id in peer_ids}
         return self._peers
 
-    async def refresh_delta(self, delta_id: DeltaId) -> int:
-        """Learn what the live peers hold for `delta_id`. Return the newest generation that any of the hub knows."""
-        if not (states := await self._reads.submit_item(delta_id)):
-            raise RetryLaterError(f"no peer of {self._context.node_id} is voting")
+    def get_replicated_generation(self) -> int:
+        """Return the newest generation that two machines could return to a core that has lost its disks, or 0."""
+        numbers = [peer.state.stored_generation for peer in self.get_peers().values() if peer.state and peer.is_live]
+        return sorted([0, self._view.get_stored_generation(), *numbers])[-2]
+
+    async def list_incarnations(self) -> Incarnations:
+        """Return the incarnations of this machine and of its live peers."""
+        return self._incarnation, *(state.incarnation for state in (await self._read_live_peers({})).values())
+
+    async def refresh_delta(self, header: DeltaHeader) -> int:
+        """Learn what the live peers hold for the delta. Return the newest generation that any of the hub knows."""
+        delta_id, deltas = header.id, {header.id: header.incarnations}
+        self._add_votable_ids(deltas)
+        states = await self._read_live_peers(deltas)
+        if not self._is_votable(delta_id) and self._store.verdicts.get_entry(delta_id).state < DeltaState.ACCEPTED:
+            raise RetryLaterError(
+                f"{self._context.node_id} may have lost a vote on {delta_id} and must read both peers"
+            )
         for peer_id, state in states.items():
             if delta_id in state.copies:
                 await self._fetch_copy(peer_id, delta_id)
         return max([self._view.get_head(), *(state.head_generation for state in states.values())])
 
-    async def replicate_delta(self, delta_id: DeltaId) -> LedgerEntry:
+    async def replicate_delta(self, delta_id: DeltaId) -> VerdictEntry:
         """Return the verdict on `delta_id` once it is durable on two machines; otherwise raise RetryLaterError."""
-        if self._store.ledger.get_entry(delta_id).state is DeltaState.FOLDED:
-            return LedgerEntry(DeltaState.FOLDED)
-        states = await self._replications.submit_item(delta_id)
-        verdict = self._store.ledger.get_entry(delta_id)
-        if len(self.list_holders(delta_id, states)) < 2 or not await self._store.flush_ledger():
+        if self._store.verdicts.get_entry(delta_id).state is DeltaState.FOLDED:
+            return VerdictEntry(DeltaState.FOLDED)
+        states = await self._replications.submit_item({delta_id: ()})
+        verdict = self._store.verdicts.get_entry(delta_id)
+        if len(self.list_holders(delta_id, states)) < 2 or not await self._store.flush_verdicts():
             raise RetryLaterError(f"no verdict on {delta_id} is durable on two machines yet")
         return verdict
 
     def list_holders(self, delta_id: DeltaId, states: dict[str, ReplicaState] | None = None) -> tuple[str, ...]:
         """Return the machines that have this machine's verdict on `delta_id` and, if it is accepted, a copy.
 
-        `states` defaults to the peers' last known states. The caller flushes this machine's ledger.
+        `states` defaults to the peers' last known states. The caller flushes this machine's verdicts.
         """
-        verdict = self._store.ledger.get_entry(delta_id)
+        verdict = self._store.verdicts.get_entry(delta_id)
         if verdict.state < DeltaState.REFUSED:
             return ()
         if states is None:
             states = {peer_id: peer.state for peer_id, peer in self.get_peers().items() if peer.state}
+        if verdict.state is DeltaState.REFUSED:  # Unlike an acceptance, a refusal on an old disk may be overruled.
+            states = {
+                peer_id: state
+                for peer_id, state in states.items()
+                if self._is_votable(delta_id) and (state.votable_ids is None or delta_id in state.votable_ids)
+            }
         replicas: dict[str, ReplicaState | DeltaStore] = {self._context.node_id: self._store, **states}
         return tuple(
             machine_id
             for machine_id, replica in replicas.items()
-            if replica.ledger.get_entry(delta_id).state is verdict.state
+            if replica.verdicts.get_entry(delta_id).state is verdict.state
             and verdict.payload in (None, replica.copies.get(delta_id))
         )
 
-    async def _recover_state(self) -> None:
-        if not self._is_loaded:
-            await self._store.load_ledger()
-            await self._store.adopt_files()
-            self._is_loaded = True
-        states = await self._read_both_peers()
-        self._store.ledger.recover_from_peers([state.ledger for state in states.values()])
+    async def _repeat_until_success(self, step: Callable[[], Awaitable[None]]) -> None:
+        failures = FailureLog(self._context.log, "delta_recovery_failed")
+        while True:
+            try:
+                await step()
+                self._context.conditions.pop(RECOVERY_CONDITION, None)
+                return
+            except SYNC_ERRORS as error:
+                failures.record_failure(error)
+                absent_ids = " and ".join(peer_id for peer_id, peer in self.get_peers().items() if not peer.is_live)
+                cause = f"waiting for {absent_ids}" if absent_ids and isinstance(error, CallError) else error
+                self._context.conditions[RECOVERY_CONDITION] = f"may lack votes or copies of earlier deltas: {cause}"
+            await asyncio.sleep(self._context.fleet.deltas.repair_interval_s * self._context.random.uniform(0.1, 0.5))
+
+    async def _load_state(self) -> None:
+        await self._store.load_verdicts()
         await self._store.adopt_files()
-        await self._store.delete_files(include_orphans=True)
+        if self._store.has_watermark():
+            self._votable_ids = None
+
+    async def _recover_state(self) -> None:
+        """Restore from both peers what the disk lacks or may lack."""
+        store, states = self._store, {}
+        if self._votable_ids is not None or any(map(store.get_missing_payload, store.verdicts.open_entries)):
+            states = await self._read_both_peers()
+        if self._votable_ids is not None:
+            store.verdicts.recover_from_peers([state.verdicts for state in states.values()], self._votable_ids)
+            await store.adopt_files()
+        await store.delete_files(include_orphans=True)
         for peer_id, state in states.items():
             await self._fetch_missing_copies(peer_id, state)
-        if not await self._store.flush_ledger():
-            raise RetryLaterError("the delta ledger cannot be written")
+        await store.set_watermark()
+        self._votable_ids = None
+        for peer in self.get_peers().values():
+            peer.state = None  # It was merged only in part.
+
+    def _is_votable(self, delta_id: DeltaId) -> bool:
+        return self._votable_ids is None or delta_id in self._votable_ids
+
+    def _add_votable_ids(self, deltas: dict[DeltaId, Incarnations]) -> None:
+        if self._votable_ids is not None:
+            if len(self._votable_ids) > MAX_VOTABLE_ID_COUNT:  # A repeated upload adds its ID again.
+                self._votable_ids &= self._store.verdicts.open_entries.keys()
+            self._votable_ids |= {delta_id for delta_id in deltas if self._incarnation in deltas[delta_id]}
+
+    def _raise_horizon(self) -> None:
+        """Forget the verdicts that are older than every delta that any of the three machines may still acknowledge."""
+        peers = self.get_peers().values()
+        states = [peer.state for peer in peers if peer.state and peer.state.votable_ids is None]
+        horizon = min([self._get_max_horizon(), *(state.max_horizon for state in states)])
+        verdicts = self._store.verdicts
+        if self._votable_ids is not None or len(states) < len(peers) or horizon <= verdicts.folded.horizon:
+            return
+        for delta_id, entry in verdicts.open_entries.items():
+            is_lost = all(delta_id in state.verdicts.open_entries and delta_id not in state.copies for state in states)
+            if delta_id in self._store.copies or not is_lost:
+                horizon = min(horizon, entry.base_generation)
+        verdicts.raise_horizon(horizon)
+
+    def _get_max_horizon(self) -> int:
+        return min([self.max_horizon, *self.list_upload_bases()])
+
+    async def _read_live_peers(self, deltas: dict[DeltaId, Incarnations]) -> dict[str, ReplicaState]:
+        if not self.loaded.is_set() or not (states := await self._reads.submit_item(deltas)):
+            raise RetryLaterError(f"{self._context.node_id} is starting, or none of its peers is voting")
+        return states
 
     async def _read_both_peers(self) -> dict[str, ReplicaState]:
         """Return both peers' states, read after each has fenced the earlier incarnations of both other machines."""
@@ -169,7 +247,10 @@ class DeltaReplica:
                 state = await self._merge_response(peer_id, READ_STATE, StateRequest(known_version=known_version))
                 if state.version != known_version:
                     peer.state = state
+                elif peer.state:
+                    peer.state = msgspec.structs.replace(state, verdicts=peer.state.verdicts, copies=peer.state.copies)
                 if peer.state:
+                    self._raise_horizon()
                     await self._fetch_missing_copies(peer_id, peer.state)
             await asyncio.sleep(self._context.fleet.deltas.repair_interval_s)
 
@@ -185,23 +266,32 @@ class DeltaReplica:
             raise
         if peer.fence_count != fence_count or self.get_peers().get(peer_id) is not peer:
             raise RetryLaterError(f"{peer_id} restarted during {method.name}")
-        peer.is_live = state.is_voting
+        peer.is_live = state.is_durable
         return state
 
     async def _merge_response(self, peer_id: str, method: StateMethod, request: StateRequest) -> ReplicaState:
         state = await self._call_peer(peer_id, method, request)
-        if not state.is_voting:
-            raise RetryLaterError(f"{peer_id} is recovering or cannot write to its disk")
-        self._store.ledger.merge_peer(state.ledger)
+        if not state.is_durable:
+            raise RetryLaterError(f"{peer_id} cannot write to its disk")
+        verdicts = state.verdicts
+        if self._votable_ids is not None or state.votable_ids is not None:
+            listed_ids = request.deltas or verdicts.open_entries
+            candidate_ids = list(listed_ids) if state.votable_ids is None else state.votable_ids
+            # An acceptance is final on any disk. A vote counts only if neither machine can have lost one on that delta.
+            verdicts = verdicts.copy_entries([*verdicts.list_accepted_ids(), *filter(self._is_votable, candidate_ids)])
+            verdicts.folded = state.verdicts.folded
+        self._store.verdicts.merge_peer(verdicts)
         return state
 
-    async def _call_live_peers(self, method: StateMethod, delta_ids: list[DeltaId]) -> dict[str, ReplicaState]:
+    async def _call_live_peers(
+        self, method: StateMethod, requests: list[dict[DeltaId, Incarnations]]
+    ) -> dict[str, ReplicaState]:
         """Merge and return the states of the peers that respond."""
-        states = {}
+        states, request = {}, StateRequest(dict(item for deltas in requests for item in deltas.items()))
 
         async def collect_state(peer_id: str) -> None:
             with contextlib.suppress(CallError):
-                states[peer_id] = await self._merge_response(peer_id, method, StateRequest(delta_ids))
+                states[peer_id] = await self._merge_response(peer_id, method, request)
 
         peers = self.get_peers()
         await asyncio.gather(*map(collect_state, [peer_id for peer_id in peers if peers[peer_id].is_live] or peers))
@@ -237,17 +327,27 @@ class DeltaReplica:
         for peer_id, status in self.get_peers().items():
             if peer_id in request.incarnations:
                 status.set_incarnation(request.incarnations[peer_id])
-        version = f"{self._incarnation}.{self._store.ledger.revision}.{self._store.copies_revision}"
-        ledger, copies = DeltaLedger(), {}
+        self._add_votable_ids(request.deltas or {})
+        store, votable_ids = self._store, None
+        if self._votable_ids is not None:
+            listed_ids = store.verdicts.open_entries if request.deltas is None else request.deltas
+            votable_ids = list(filter(self._is_votable, listed_ids))
+        version = f"{self._incarnation}.{store.verdicts.revision}.{store.copies_revision}.{votable_ids is None}"
+        verdicts, copies, max_horizon = VerdictTable(), {}, self._get_max_horizon()
         if version != request.known_version:
-            ledger = self._store.ledger.copy_entries(request.delta_ids)
-            copies = {key: self._store.copies[key] for key in ledger.open_entries if key in self._store.copies}
+            verdicts = store.verdicts.copy_entries(request.deltas)
+            copies = {key: store.copies[key] for key in verdicts.open_entries if key in store.copies}
+        if not (is_durable := await store.flush_verdicts()) and store.has_watermark():
+            raise RetryLaterError(f"{self._context.node_id} can write neither its verdicts nor its watermark")
         return ReplicaState(
             incarnation=self._incarnation,
             version=version,
-            is_voting=self.recovered.is_set() and await self._store.flush_ledger(),
+            is_durable=is_durable,
+            votable_ids=votable_ids,
             head_generation=self._view.get_head(),
-            ledger=ledger,
+            stored_generation=self._view.get_stored_generation(),
+            max_horizon=max_horizon,
+            verdicts=verdicts,
             copies=copies,
         )
 
@@ -257,12 +357,11 @@ class DeltaReplica:
 
     async def _handle_replicate(self, peer: Peer, request: StateRequest) -> ReplicaState:
         self._check_caller(peer)
-        if self.recovered.is_set():
-            state = await self._merge_response(peer.node_id, READ_STATE, request)
-            await self._fetch_missing_copies(peer.node_id, state)
+        state = await self._merge_response(peer.node_id, READ_STATE, request)
+        await self._fetch_missing_copies(peer.node_id, state)
         return await self._handle_read_state(peer, request)
 
     def _check_caller(self, peer: Peer) -> None:
         check_hub_member(self._context, peer)
-        if not self._is_loaded:
-            raise RetryLaterError(f"{self._context.node_id} is loading its ledger")
+        if not self.loaded.is_set():
+            raise RetryLaterError(f"{self._context.node_id} is loading its verdicts")

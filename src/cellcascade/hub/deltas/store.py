@@ -1,31 +1,40 @@
-"""A hub machine's delta ledger and delta copies on its disk."""
+"""A hub machine's verdict table and delta copies on its disk."""
 
 import asyncio
 import contextlib
+import weakref
 
 from cellcascade.delta.records import DeltaId, parse_delta_id
 from cellcascade.errors import InputError
 from cellcascade.hub.deltas.coalescer import Coalescer
-from cellcascade.hub.deltas.ledger import DeltaLedger, DeltaState
+from cellcascade.hub.deltas.screening import TowerScreening
+from cellcascade.hub.deltas.verdicts import DeltaState, VerdictTable, VerdictTableV1
+from cellcascade.link.rpc import RetryLaterError
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import FailureLog
 from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
-from cellcascade.storage.record_file import read_record, write_record
+from cellcascade.storage.record_file import read_record
+from cellcascade.storage.watermarked_file import Freshness, WatermarkedFile
 
-LEDGER_NAME = "delta_ledger"
+VERDICTS_NAME = "verdicts"
+VERDICTS_V1_NAME = "delta_ledger"
 COPY_DIRECTORY = "deltas"
 
 
 class DeltaStore:
     def __init__(self, context: NodeContext) -> None:
-        self.ledger = DeltaLedger()
+        self.verdicts = VerdictTable()
         self.copies: dict[DeltaId, BlobRef] = {}
         """The durable copies, least recently verified first."""
         self.copies_revision = 0
+        self.screening = TowerScreening(context.conditions)
         self._context = context
-        self._durable_revision = -1  # A loaded ledger is rewritten: its writer may have been killed before the fsync.
-        self._writer = Coalescer[None, bool](lambda _: self._write_ledger())
-        self._write_failures = FailureLog(context.log, "delta_ledger_write_failed")
+        self._file = WatermarkedFile(context.disk, context.watermark, VERDICTS_NAME, VerdictTable, context.random)
+        self._copy_locks = weakref.WeakValueDictionary[DeltaId, asyncio.Lock]()
+        self._is_current = False
+        self._durable_revision = -1  # A loaded table is rewritten: its writer may have been killed before the fsync.
+        self._writer = Coalescer[None, bool](lambda _: self._write_verdicts())
+        self._write_failures = FailureLog(context.log, "verdict_write_failed")
 
     async def run_writer(self) -> None:
         await self._writer.run()
@@ -35,7 +44,7 @@ class DeltaStore:
         scrubbed_revisions = None
         while True:
             await asyncio.sleep(self._context.fleet.deltas.repair_interval_s)
-            if (revisions := (self.ledger.revision, self.copies_revision)) != scrubbed_revisions:
+            if (revisions := (self.verdicts.revision, self.copies_revision)) != scrubbed_revisions:
                 with contextlib.suppress(OSError):
                     await self.delete_files()
                     scrubbed_revisions = revisions
@@ -43,23 +52,39 @@ class DeltaStore:
                 await self.read_copy(next(iter(self.copies)))
             self._context.metrics["unfolded_deltas"] = len(self.copies)
 
-    async def load_ledger(self) -> None:
-        ledger = await asyncio.to_thread(read_record, self._context.disk, LEDGER_NAME, DeltaLedger)
-        self.ledger = ledger or DeltaLedger()
+    async def load_verdicts(self) -> None:
+        verdicts = await asyncio.to_thread(self._file.read_record)
+        if verdicts is None:
+            old = await asyncio.to_thread(read_record, self._context.disk, VERDICTS_V1_NAME, VerdictTableV1)
+            verdicts = old.migrate_table() if old else VerdictTable()
+        self.verdicts, self._is_current = verdicts, self.has_watermark()
 
-    async def flush_ledger(self) -> bool:
-        """Make every earlier change of the ledger durable. Return False if the disk refuses the write."""
-        return self.ledger.revision == self._durable_revision or await self._writer.submit_item(None)
+    def has_watermark(self) -> bool:
+        """Return whether a restarted process would take the stored table as current."""
+        return self._file.freshness is Freshness.CURRENT
+
+    async def set_watermark(self) -> None:
+        """Cover this and every later version of `verdicts` with the watermark."""
+        self._is_current = True
+        self.verdicts.revision += 1
+        if not await self.flush_verdicts():
+            raise RetryLaterError("the verdict table or its watermark cannot be written")
+
+    async def flush_verdicts(self) -> bool:
+        """Make every earlier change of `verdicts` durable. Return False if the disk refuses the write."""
+        return self.verdicts.revision == self._durable_revision or await self._writer.submit_item(None)
 
     def get_missing_payload(self, delta_id: DeltaId) -> BlobRef | None:
         """Return the payload that this machine should hold for `delta_id` and does not."""
-        payload = self.ledger.get_entry(delta_id).payload
+        payload = self.verdicts.get_entry(delta_id).payload
         return None if self.copies.get(delta_id) == payload else payload
 
     async def write_copy(self, delta_id: DeltaId, payload: BlobRef, data: bytes) -> None:
         """Store `data`, which the caller has verified against `payload`."""
-        await asyncio.to_thread(self._context.disk.write_file, f"{COPY_DIRECTORY}/{delta_id}", data)
-        self._add_copy(delta_id, payload)
+        async with self._copy_locks.setdefault(delta_id, asyncio.Lock()):
+            await asyncio.to_thread(self._context.disk.write_file, f"{COPY_DIRECTORY}/{delta_id}", data)
+            self._add_copy(delta_id, payload)
+        self.screening.screen_delta(data)  # So that it also sees the deltas that a peer admitted.
 
     async def read_copy(self, delta_id: DeltaId) -> bytes | None:
         """Return the verified copy. A corrupt one is removed from `copies`, so that it is repaired."""
@@ -83,8 +108,8 @@ class DeltaStore:
             return None
 
     async def adopt_files(self) -> None:
-        """Add to `copies` the intact files that an earlier process left for the ledger's entries."""
-        for delta_id in list(self.ledger.open_entries):
+        """Add to `copies` the intact files that an earlier process left for the open entries."""
+        for delta_id in list(self.verdicts.open_entries):
             if (payload := self.get_missing_payload(delta_id)) is None:
                 continue
             data = await asyncio.to_thread(self._read_verified_file, delta_id, payload)
@@ -94,36 +119,43 @@ class DeltaStore:
                 self._add_copy(delta_id, payload)
 
     async def delete_files(self, include_orphans: bool = False) -> None:
-        """Delete the files of refused and folded deltas.
+        """Delete the files of refused, folded and expired deltas.
 
-        An orphan is a file that is not in `copies`. Only recovery may delete it, because no write is in progress then.
+        An orphan is a file that is not in `copies`. Recovery deletes it after the last `adopt_files`.
         """
         for name in await asyncio.to_thread(self._context.disk.list_files, COPY_DIRECTORY):
             try:
                 delta_id = parse_delta_id(name)
             except InputError:
                 continue
-            is_closed = self.ledger.get_entry(delta_id).state in (DeltaState.REFUSED, DeltaState.FOLDED)
-            if is_closed or (include_orphans and delta_id not in self.copies):
-                self.copies.pop(delta_id, None)
-                await asyncio.to_thread(self._context.disk.delete_file, f"{COPY_DIRECTORY}/{name}")
+            async with self._copy_locks.setdefault(delta_id, asyncio.Lock()):
+                state = self.verdicts.get_entry(delta_id).state
+                is_obsolete = (
+                    self._is_current if state is DeltaState.UNKNOWN else delta_id not in self.verdicts.open_entries
+                )
+                if is_obsolete or (include_orphans and delta_id not in self.copies):
+                    self.copies.pop(delta_id, None)
+                    await asyncio.to_thread(self._context.disk.delete_file, f"{COPY_DIRECTORY}/{name}")
 
     def _add_copy(self, delta_id: DeltaId, payload: BlobRef) -> None:
         self.copies[delta_id] = payload
         self.copies_revision += 1
         self._context.log.emit_event("delta_stored", delta_id=str(delta_id), sha256=payload.sha256)
 
-    async def _write_ledger(self) -> bool:
-        if self.ledger.revision == self._durable_revision:
+    async def _write_verdicts(self) -> bool:
+        if self.verdicts.revision == self._durable_revision:
             return True
-        ledger = self.ledger.copy_entries()
+        verdicts = self.verdicts.copy_entries()
         try:
-            await asyncio.to_thread(write_record, self._context.disk, LEDGER_NAME, ledger)
+            await asyncio.to_thread(self._file.write_record, verdicts, self._is_current)
         except OSError as error:
             self._write_failures.record_failure(error)
+            if self.has_watermark():  # A recovering peer may read the votes that are only in memory.
+                with contextlib.suppress(OSError):
+                    await asyncio.to_thread(self._file.clear_watermark)
             return False
         self._write_failures.record_success()
-        self._durable_revision = ledger.revision
+        self._durable_revision = verdicts.revision
         return True
 
     def _read_verified_file(self, delta_id: DeltaId, payload: BlobRef) -> bytes | None:

@@ -4,25 +4,30 @@ Every machine of a hub does this, because the core rejects duplicates. Staggered
 """
 
 import asyncio
+import itertools
 from collections import deque
 
 import msgspec
 
+from cellcascade.delta.id_set import DeltaIdSet
 from cellcascade.delta.merge import BatchBuilder
 from cellcascade.delta.messages import (
     MAX_BATCH_DELTA_COUNT,
     MAX_OFFER_COUNT,
     OFFER_BATCH,
+    REPORT_FOLDED,
     SUBMIT_BATCH,
-    BatchChunk,
+    BatchHeader,
     BatchOffer,
+    Overlap,
 )
 from cellcascade.delta.records import Delta, DeltaId, Refusal
 from cellcascade.generation.view import GenerationView
-from cellcascade.hub.deltas.ledger import DeltaState
 from cellcascade.hub.deltas.replica import DeltaReplica
 from cellcascade.hub.deltas.store import DeltaStore
+from cellcascade.link.relay import RelayTransport
 from cellcascade.link.rpc import CallError, RetryLaterError, Transport
+from cellcascade.link.upload import UploadChunk, UploadProgress, upload_payload
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import FailureLog
 from cellcascade.storage.blob_ref import compute_blob_ref
@@ -45,7 +50,7 @@ class DeltaSubmitter:
         self.refusals: deque[Refusal] = deque(maxlen=MAX_UNSENT_REFUSAL_COUNT)
         """Refusals that are not yet forwarded to the core. Overflow drops the oldest."""
         self._context = context
-        self._transport = transport
+        self._direct_transport = self._transport = transport
         self._view = view
         self._store = store
         self._replica = replica
@@ -53,36 +58,62 @@ class DeltaSubmitter:
         """For each accepted delta that the core does not have: when this machine first saw that."""
         self._offered_ids: set[DeltaId] = set()
         """The deltas for which the core's last answer still counts."""
-        self._answer_source = ("", 0)
+        self._answer_source = ("", 0, 0)
         self._answers_expire_s = 0.0
         self._arrival_heads: dict[DeltaId, int] = {}
         """For each unfolded delta, a lower bound of this machine's head when it arrived."""
         self._previous_head = 0
+        self._folded_report: tuple[str, int] = ("", 1)
+        """The site and the `min_generation` for which this process has reported all folded IDs."""
 
     async def run(self) -> None:
-        await self._replica.recovered.wait()
-        failures = FailureLog(self._context.log, "batch_submission_failed")
-        site_index = 0
+        await self._replica.loaded.wait()
+        loop, failures = asyncio.get_running_loop(), FailureLog(self._context.log, "batch_submission_failed")
         while True:
-            fleet, start_s = self._context.fleet, asyncio.get_running_loop().time()
+            fleet, start_s = self._context.fleet, loop.time()
             await asyncio.sleep(max(fleet.deltas.offer_interval_s, fleet.release.generation_period_s / 100))
-            site_ids = self._context.fleet.site_ids
-            site_id = site_ids[site_index % len(site_ids)]
             self._update_drained_generation()
-            try:
-                await self._offer_deltas(site_id)
-                if self._is_batch_due():
-                    for builder in await self._merge_deltas():
-                        await self._submit_batch(site_id, builder)
-                failures.record_success()
-            except (CallError, OSError) as error:
-                site_index += 1
-                failures.record_failure(error, site=site_id)
-                self._postpone_takeover(start_s)
+            for site_id, transport in self._list_routes():
+                self._transport = transport
+                try:
+                    await self._offer_deltas(site_id)
+                    if self._is_batch_due():
+                        horizon = self._store.verdicts.folded.horizon
+                        for builder in await self._merge_deltas():
+                            await self._submit_batch(site_id, builder, horizon)
+                    failures.record_success()
+                    break
+                except (CallError, OSError) as error:
+                    failures.record_failure(error, site=site_id)
+                    self._postpone_takeover(start_s)
+                    self._answers_expire_s = start_s = loop.time()
+
+    def _list_routes(self) -> list[tuple[str, Transport]]:
+        """Return each site directly, starting with the last leader, and then each through the other."""
+        site_ids = sorted(self._context.fleet.site_ids, key=self._answer_source[0].__ne__)
+        routes = [(site_id, self._direct_transport) for site_id in site_ids]
+        for site_id, relay_id in itertools.permutations(site_ids, 2):
+            routes.append((site_id, RelayTransport(self._direct_transport, relay_id)))
+        return routes
+
+    async def _exchange_horizon(self, site_id: str) -> None:
+        """Merge the hub's horizon with the core's. A core that has lost state first gets the folded IDs."""
+        verdicts, head = self._store.verdicts, self._view.get_head()
+        status = await self._transport.call_method(site_id, REPORT_FOLDED, DeltaIdSet(horizon=verdicts.folded.horizon))
+        verdicts.raise_horizon(status.horizon)
+        max_horizon = head - self._context.fleet.deltas.verdict_retention_generations
+        if max_horizon >= status.min_generation:  # Skipped generation numbers do not count.
+            self._replica.max_horizon = max_horizon
+        elif status.min_generation > 1 and self._folded_report != (site_id, status.min_generation):
+            items = list(verdicts.folded.ranges.items())
+            for start in range(0, len(items), MAX_OFFER_COUNT):
+                page = DeltaIdSet(dict(items[start : start + MAX_OFFER_COUNT]))
+                await self._transport.call_method(site_id, REPORT_FOLDED, page)
+            self._folded_report = site_id, status.min_generation
 
     def _update_drained_generation(self) -> None:
         """The core retains the weights of a replaced lineage until this gauge shows that none of its deltas remain."""
-        heads = {key: self._arrival_heads.get(key, self._previous_head) for key in self._store.ledger.open_entries}
+        heads = {key: self._arrival_heads.get(key, self._previous_head) for key in self._store.verdicts.open_entries}
         self._context.metrics["drained_generation"] = min(heads.values(), default=self._previous_head)
         self._arrival_heads, self._previous_head = heads, self._view.get_head()
 
@@ -99,22 +130,24 @@ class DeltaSubmitter:
 
         Most offers name only new deltas. Repeating every ID each time would saturate the core of a large fleet.
         """
-        ledger, now_s = self._store.ledger, asyncio.get_running_loop().time()
-        source = (site_id, self._view.get_head())
+        verdicts, now_s = self._store.verdicts, asyncio.get_running_loop().time()
+        source = (site_id, self._view.get_head(), self._replica.get_replicated_generation())
+        if source != self._answer_source or self._is_batch_due():
+            await self._exchange_horizon(site_id)
         if source != self._answer_source or now_s >= self._answers_expire_s or self._is_batch_due():
             self._offered_ids.clear()
             self._answer_source, self._answers_expire_s = source, now_s + self._get_batch_interval_s()
-        accepted_ids = [key for key, entry in ledger.open_entries.items() if entry.state is DeltaState.ACCEPTED]
+        accepted_ids = verdicts.list_accepted_ids()
         new_ids = [key for key in accepted_ids if key not in self._offered_ids]
         known_ids = self._offered_ids - self._unqueued_since_s.keys()
         for start in range(0, max(len(new_ids), len(self.refusals)), MAX_OFFER_COUNT):
             offer = BatchOffer(new_ids[start : start + MAX_OFFER_COUNT], list(self.refusals)[:MAX_OFFER_COUNT])
             overlap = await self._transport.call_method(site_id, OFFER_BATCH, offer)
             known_ids.update(overlap.folded, overlap.queued)
-            # A core that loses all its disks recovers only the generations that a hub holds.
-            if overlap.head_generation <= self._view.get_head():
+            # A core that loses all its disks recovers only the generations that a hub stores.
+            if overlap.head_generation <= source[2]:
                 for delta_id in overlap.folded:
-                    ledger.mark_folded(delta_id)
+                    verdicts.mark_folded(delta_id)
             for _ in offer.refusals:
                 self.refusals.popleft()
         self._offered_ids = set(accepted_ids)
@@ -145,8 +178,8 @@ class DeltaSubmitter:
         hub_id = fleet.get_hub(self._context.node_id).id
         holders = {delta_id: self._replica.list_holders(delta_id) for delta_id in self._unqueued_since_s}
         saved_ids = [delta_id for delta_id in holders if len(holders[delta_id]) >= 2]
-        if not await self._store.flush_ledger():
-            raise RetryLaterError("the delta ledger cannot be written")
+        if not await self._store.flush_verdicts():
+            raise RetryLaterError("the verdict table cannot be written")
         builders: dict[int, BatchBuilder] = {}
 
         def add_delta(data: bytes, machine_ids: tuple[str, ...]) -> None:
@@ -160,18 +193,17 @@ class DeltaSubmitter:
                 await asyncio.to_thread(add_delta, data, holders[delta_id])
         return list(builders.values())
 
-    async def _submit_batch(self, site_id: str, builder: BatchBuilder) -> None:
+    async def _submit_batch(self, site_id: str, builder: BatchBuilder, horizon: int) -> None:
         batch = await asyncio.to_thread(builder.build_batch)
         data = msgspec.msgpack.encode(batch)
-        batch_ref = await asyncio.to_thread(compute_blob_ref, data)
-        offset = 0
-        while offset < len(data):
-            chunk = BatchChunk(batch_ref, offset, data[offset : offset + self._transport.chunk_bytes])
-            progress = await self._transport.call_method(site_id, SUBMIT_BATCH, chunk, SUBMIT_TIMEOUT_S)
-            if progress.next_offset <= offset:
-                raise RetryLaterError(f"{site_id} dropped the partial batch at offset {offset}")
-            offset = progress.next_offset
-        overlap_count = len(progress.overlap.folded) + len(progress.overlap.queued)
+        header = BatchHeader(await asyncio.to_thread(compute_blob_ref, data), horizon)
+
+        async def send_chunk(offset: int, part: bytes) -> UploadProgress[Overlap]:
+            chunk = UploadChunk(header, offset, part)
+            return await self._transport.call_method(site_id, SUBMIT_BATCH, chunk, SUBMIT_TIMEOUT_S)
+
+        overlap = await upload_payload(send_chunk, data, self._transport.chunk_bytes) or Overlap()
+        overlap_count = len(overlap.folded) + len(overlap.queued)
         self._context.log.emit_event(
             "batch_submitted", delta_count=len(batch.entries), size_bytes=len(data), overlap_count=overlap_count
         )

@@ -203,7 +203,9 @@ class GenerationInstaller:
         await self._store.prune_manifests(lambda number: number > oldest or number in numbers)
         history = [manifests[number] for number in sorted(manifests)]
         refs = [ref for entry in history for ref in (entry.tower.spec, entry.tower.patch) if ref]
-        refs += [entry.ledger for entry in history[-2:] if entry.ledger]
+        refs += [
+            entry.ledger for entry in history if entry.ledger and (entry.number in numbers or entry is history[-1])
+        ]
         pending_numbers = numbers - (state.loaded & state.available)
 
         def delete_blobs() -> None:

@@ -186,6 +186,7 @@ class ReleaseTracker:
             await self._store.fetch_manifests(self._transport, source_id, numbers)
             if self._set_release(release, signed):
                 await self._save_release()
+                self._site_has_news.set()  # An operator's command waits for the poll that reports its release.
         return release
 
     def _is_newer(self, release: Release) -> bool:
@@ -195,7 +196,9 @@ class ReleaseTracker:
         if not self._is_newer(release):
             return False
         # Delta admission must see every rollback that follows an admissible base generation.
-        required = {*range(max(1, release.head - MAX_STALENESS), release.head + 1), release.released, release.canary}
+        # Numbers below the oldest manifest may not exist, because a recovered core skips numbers.
+        oldest = min(self._store.manifests.keys() & range(release.head - MAX_STALENESS, release.head) | {release.head})
+        required = {*range(oldest, release.head + 1), release.released, release.canary}
         if missing := sorted(number for number in required if number and number not in self._store.manifests):
             raise RetryLaterError(f"release {release.sequence} needs the manifests of generations {missing}")
         previous = self._state.release

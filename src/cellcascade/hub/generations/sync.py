@@ -75,6 +75,12 @@ class HubGenerationSync:
     def get_released(self) -> int:
         return self._state.release.released if self._state.release else 0
 
+    def get_stored_generation(self) -> int:
+        for number in sorted(self._state.loaded & self._state.available & self._store.manifests.keys(), reverse=True):
+            if (ledger := self._store.manifests[number].ledger) and not self._blobs.count_missing_bytes(ledger):
+                return number
+        return 0
+
     def get_core_contact_age_s(self) -> float:
         return asyncio.get_running_loop().time() - self._state.core_contact_time
 

@@ -25,11 +25,12 @@ from cellcascade.core.store.etcd.process import find_etcd
 from cellcascade.delta.content import build_delta_content
 from cellcascade.delta.fold import fold_sum
 from cellcascade.delta.merge import BatchBuilder, BatchSum
-from cellcascade.delta.messages import SUBMIT_BATCH, BatchChunk
+from cellcascade.delta.messages import SUBMIT_BATCH, BatchHeader
 from cellcascade.delta.records import Batch, Delta, DeltaId, Receipt
 from cellcascade.lab.bench.core_processes import CoreProcesses
 from cellcascade.lab.scenario.topology import reserve_address_block
 from cellcascade.link.http.transport import OPERATOR_CHUNK_BYTES, HttpTransport
+from cellcascade.link.upload import UploadChunk
 from cellcascade.model.spec import ModelPair, ModelSpec
 from cellcascade.model.training.pair import train_model_pair
 from cellcascade.storage.blob_ref import compute_blob_ref
@@ -163,7 +164,7 @@ async def _measure_round(core: CoreProcesses, client: CoreClient, leader_id: str
     return RoundResult(round(last_chunk_s - start_s, 2), round(commit_s - last_chunk_s, 2), round(cpu_s, 2))
 
 
-def _split_batches(batches: list[Batch]) -> list[list[BatchChunk]]:
+def _split_batches(batches: list[Batch]) -> list[list[UploadChunk[BatchHeader]]]:
     """Return the chunks of each batch. Batches of one template share the memory of all chunks after the entries."""
     chunk_lists, distinct_parts = [], dict[bytes, bytes]()
     for batch in batches:
@@ -171,18 +172,23 @@ def _split_batches(batches: list[Batch]) -> list[list[BatchChunk]]:
         ref, ends = compute_blob_ref(data), reversed(range(len(data), 0, -OPERATOR_CHUNK_BYTES))
         parts = {start: data[start:end] for start, end in itertools.pairwise([0, *ends])}
         chunk_lists.append(
-            [BatchChunk(ref, start, distinct_parts.setdefault(part, part)) for start, part in parts.items()]
+            [
+                UploadChunk(BatchHeader(ref), start, distinct_parts.setdefault(part, part))
+                for start, part in parts.items()
+            ]
         )
     return chunk_lists
 
 
-async def _upload_batch(core: CoreProcesses, machine_id: str, leader_id: str, chunks: list[BatchChunk]) -> float:
+async def _upload_batch(
+    core: CoreProcesses, machine_id: str, leader_id: str, chunks: list[UploadChunk[BatchHeader]]
+) -> float:
     """Return the time at which the last chunk was sent."""
     async with HttpTransport.for_operator(core.fleet, core.load_credentials(machine_id)) as transport:
         for chunk in chunks:
             sent_s = time.monotonic()
             progress = await transport.call_method(leader_id, SUBMIT_BATCH, chunk, _TIMEOUT_S)
-            assert progress.next_offset == chunk.offset + len(chunk.data)
+            assert progress.next_offset == (None if chunk is chunks[-1] else chunk.offset + len(chunk.data))
     return sent_s
 
 

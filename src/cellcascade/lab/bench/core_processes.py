@@ -34,6 +34,7 @@ class CoreProcesses:
     def start_nodes(self, *core_ids: str) -> None:
         for core_id in core_ids:
             arguments = f"-m cellcascade core --fleet fleet.toml --id {core_id} --data data --credentials credentials"
+            arguments += " --run-directory run"
             with (self.directory / f"{core_id}.log").open("wb") as log:
                 self.processes[core_id] = subprocess.Popen(
                     [sys.executable, *arguments.split()], cwd=self.directory, stderr=log, process_group=0

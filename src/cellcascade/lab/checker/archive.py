@@ -5,6 +5,7 @@ from pathlib import Path
 
 import msgspec
 
+from cellcascade.core.recovery.hub_recovery import MIN_SKIPPED_GENERATIONS
 from cellcascade.delta.records import Delta, Receipt, ReceiptEntry
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest
@@ -23,6 +24,8 @@ class Archive:
     def __init__(self, directories: Sequence[Path], violations: Violations) -> None:
         self._roots = {str(path.relative_to(root)): root for root in directories for path in root.glob("*/*")}
         self._verified: set[tuple[str, str]] = set()
+        self.lost_numbers: set[int] = set()
+        """The generations that a recovered core did not continue from. Their deltas must be folded again."""
         self.manifests = self._read_chain(violations)
         self.receipts: dict[int, Receipt] = {}
         for number, manifest in self.manifests.items():
@@ -51,7 +54,7 @@ class Archive:
         return next((item for item in earlier if (item.lineage, item.tower.spec, item.hub.spec) == expected), None)
 
     def list_folded(self, number: int) -> list[ReceiptEntry]:
-        return self.receipts[number].entries
+        return [] if number in self.lost_numbers else self.receipts[number].entries
 
     def _read_file(self, name: str, sha256: str) -> memoryview:
         if name not in self._roots:
@@ -71,6 +74,9 @@ class Archive:
             if manifests.setdefault(manifest.number, manifest) is not manifest:
                 violations.add_violation("content_hash", f"generation {manifest.number} has two different manifests")
             parent = by_hash.get(manifest.parent_hash or "")
-            if manifest.number != (parent.number if parent else 0) + 1:
+            next_number = (parent.number if parent else 0) + 1
+            if parent and manifest.kind == "rollback" and manifest.number > max(next_number, MIN_SKIPPED_GENERATIONS):
+                self.lost_numbers |= {number for number in manifests if next_number <= number < manifest.number}
+            elif manifest.number != next_number:
                 violations.add_violation("content_hash", f"generation {manifest.number} does not link to its parent")
         return manifests

@@ -9,7 +9,6 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from cellcascade.config.fleet import Role
 from cellcascade.core.service import CoreService
-from cellcascade.core.store.interface import Key, Record
 from cellcascade.generation.load_report import LoadReport
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.model_store import load_model
@@ -20,7 +19,7 @@ from cellcascade.hub.generations.sync import HubGenerationSync
 from cellcascade.lab.simulation.checker import SimulationChecker
 from cellcascade.lab.simulation.loop import is_caller_alive
 from cellcascade.lab.simulation.network import VirtualNode
-from cellcascade.lab.simulation.store import VirtualStore
+from cellcascade.lab.simulation.store import Clusters, start_virtual_store
 from cellcascade.lab.simulation.workload import draw_rows
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import CallError, Method, Peer
@@ -167,6 +166,6 @@ async def run_simulated_hub(node: VirtualNode) -> None:
     )
 
 
-async def run_simulated_core(node: VirtualNode, registers: dict[Key, Record]) -> None:
-    service = CoreService(node.context, node, node.router, VirtualStore(node, registers), KEYRING)
+async def run_simulated_core(node: VirtualNode, clusters: Clusters) -> None:
+    service = CoreService(node.context, node, node.router, start_virtual_store(node, clusters), KEYRING)
     await run_components(node.context, service)

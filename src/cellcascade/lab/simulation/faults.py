@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from cellcascade.admin.core_client import CoreClient
 from cellcascade.config.fleet import Role
 from cellcascade.errors import InputError
+from cellcascade.generation.recovery_messages import EXCLUDE_HUBS, Exclusion
 from cellcascade.lab.simulation.loop import MEAN_THREAD_DELAY_S
 from cellcascade.lab.simulation.network import VirtualNetwork, VirtualNode
 from cellcascade.lab.simulation.plan import Plan
@@ -28,11 +29,15 @@ TRIGGER_EVENTS = (
     "generation_committed",
     "generation_activated",
     "recovery_finished",
+    "etcd_started",
 )
 
 
 class FaultInjector:
-    """The fault model has one limit: a hub or the core loses no disk while another of its disks is being recovered."""
+    """The fault model has one limit: while a hub's disk is being recovered, neither that hub nor the core loses one.
+
+    The reverse holds while a core disk is being recovered. The core may lose any number of disks.
+    """
 
     def __init__(self, plan: Plan, network: VirtualNetwork, operator: CoreClient) -> None:
         self.fault_count = 0
@@ -44,6 +49,10 @@ class FaultInjector:
         self._old_disks: dict[VirtualNode, list[dict[str, bytes]]] = {node: [{}] for node in self._nodes}
         self._damaged_nodes: set[VirtualNode] = set()
         self._triggers: dict[str, asyncio.Future[VirtualNode]] = {}
+        persistent_share = self._random.choice((0, 0, 0.5, 1))
+        for node in self._nodes:
+            node.has_persistent_watermark = self._random.random() < persistent_share
+            node.context.has_persistent_watermark = node.has_persistent_watermark
 
     async def run(self) -> None:
         """Start faults until cancelled. Each seed weights the kinds differently, so rare combinations occur."""
@@ -51,6 +60,8 @@ class FaultInjector:
             self._kill_process,
             self._crash_during_write,
             self._cut_group_power,
+            self._restart_without_third_node,
+            self._restore_core,
             self._pause_process,
             self._slow_process,
             self._fill_disk,
@@ -71,7 +82,9 @@ class FaultInjector:
 
     def handle_event(self, event: dict[str, Any]) -> None:
         node = self._network.nodes[event["node"]]
-        if event["event"] == "recovery_finished":
+        if event["event"] == "generation_committed":
+            self._damaged_nodes -= set(self._list_group(node))
+        elif event["event"] == "recovery_finished" and node.identity.role is Role.HUB:
             self._damaged_nodes.discard(node)
         if (trigger := self._triggers.pop(event["event"], None)) and not trigger.done():
             trigger.set_result(node)
@@ -108,7 +121,7 @@ class FaultInjector:
     def _power_off(self, nodes: Iterable[VirtualNode]) -> Iterator[None]:
         running_nodes = [node for node in nodes if node.process.is_alive]
         for node in running_nodes:
-            node.lose_power()
+            node.power_off()
         try:
             yield
         finally:
@@ -141,7 +154,7 @@ class FaultInjector:
         def crash_at_random() -> None:
             if self._random.random() < 0.2:
                 node.disk.before_change = node.watermark.before_change = None
-                node.lose_power()
+                node.power_off()
                 node.restart()
 
         node.disk.before_change = node.watermark.before_change = crash_at_random
@@ -153,6 +166,35 @@ class FaultInjector:
     async def _cut_group_power(self, node: VirtualNode) -> None:
         with self._power_off(self._list_group(node)):
             await self._wait_random_duration()
+
+    async def _restart_without_third_node(self, node: VirtualNode) -> None:
+        """One node of a hub or of the core is down while one or both others restart or reboot."""
+        group = self._list_group(node)
+        absent, *others = self._random.sample(group, len(group))
+        with self._power_off([absent]):
+            await asyncio.sleep(self._plan.period_s * self._random.choice((0, 1)))
+            for other in others[: self._random.randint(1, 2)]:
+                if other.process.is_alive:
+                    self._random.choice((other.power_off, other.process.kill))()
+                    other.restart()
+            await asyncio.sleep(self._plan.period_s * self._random.uniform(1, 4))
+
+    async def _restore_core(self, node: VirtualNode) -> None:
+        """Only one hub hears from the core. Then every core disk is damaged, and that hub is the one cut off."""
+        fleet, nodes = self._network.fleet, self._network.nodes
+        cores, hub = [nodes[core_id] for core_id in fleet.cores_by_id], self._random.choice(fleet.hubs)
+        advanced = [nodes[machine.id] for machine in hub.machines]
+        with self._block_traffic(cores, [nodes[key] for key in fleet.machines_by_id if nodes[key] not in advanced]):
+            await asyncio.sleep(self._plan.period_s * self._random.choice((0, 3)))
+        with self._block_traffic(cores, advanced):
+            with self._power_off(cores):
+                for core in cores:
+                    self._replace_files(core)
+            await asyncio.sleep(self._plan.period_s * self._random.uniform(0, 2))
+            if self._random.random() < 0.5:
+                with contextlib.suppress(CallError):
+                    await self._operator.call_leader(EXCLUDE_HUBS, Exclusion([hub.id]))
+                await asyncio.sleep(self._plan.period_s * self._random.uniform(0, 2))
 
     async def _pause_process(self, node: VirtualNode) -> None:
         (process := node.process).pause()
@@ -183,8 +225,9 @@ class FaultInjector:
     def _replace_files(self, node: VirtualNode) -> None:
         """Leave the stopped `node` with an empty, old or corrupt disk, if the fault model permits it."""
         if node.identity.role is not Role.TOWER:
-            group = self._list_group(node)
-            if len(group) == 1 or any(other in self._damaged_nodes for other in group if other is not node):
+            cores = {other for other in self._nodes if other.identity.role is Role.CORE}
+            sources = set(self._nodes) - cores if node in cores else {*self._list_group(node), *cores} - {node}
+            if sources & self._damaged_nodes:
                 return
             self._damaged_nodes.add(node)
         damage = self._random.choice(("empty", "old", "old", "corrupt"))
@@ -236,7 +279,7 @@ class FaultInjector:
             self._network.fault_probability = 0.0
 
     async def _rehome_tower(self, node: VirtualNode) -> None:
-        """Move a tower to a random hub. The nodes read the new fleet file at different times."""
+        """Move a tower to a random hub, and perhaps reboot it. The nodes read the new fleet file at different times."""
         network = self._network
         moved = replace(self._random.choice(network.fleet.towers), hub=self._random.choice(network.fleet.hubs).id)
         network.fleet = replace(network.fleet, towers=tuple((network.fleet.towers_by_id | {moved.id: moved}).values()))
@@ -244,6 +287,8 @@ class FaultInjector:
             for reader in self._random.sample(self._nodes, len(self._nodes)):
                 reader.context.fleet = network.fleet
                 await asyncio.sleep(self._random.uniform(0, self._plan.poll_interval_s / 2))
+            with self._power_off([network.nodes[moved.id]] * self._random.randint(0, 1)):
+                await asyncio.sleep(self._plan.poll_interval_s)
         finally:
             for reader in self._nodes:
                 reader.context.fleet = network.fleet
@@ -254,4 +299,4 @@ class FaultInjector:
                 await self._operator.roll_back()
             else:
                 pair = create_model_pair(hidden_width=self._random.randint(8, 40))
-                await self._operator.publish_models(pair, skip_validation=True)
+                await self._operator.publish_models(pair, skip_validation=True, may_be_first=False)

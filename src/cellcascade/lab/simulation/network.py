@@ -62,6 +62,7 @@ class VirtualNode(Transport):
         self.identity = Peer(node_id, network.fleet.get_role(node_id) or Role.OPERATOR)
         self.disk = VirtualDisk()
         self.watermark = VirtualDisk()
+        self.has_persistent_watermark = False
         self.archive = VirtualDisk()
         self._run_daemon = run_daemon
         self._start_process()
@@ -71,7 +72,14 @@ class VirtualNode(Transport):
         self.process.kill()
         self._start_process()
 
+    def power_off(self) -> None:
+        """Like `lose_power`, but a watermark on tmpfs is lost too."""
+        self.lose_power()
+        if not self.has_persistent_watermark:
+            self.watermark.restore_files({})
+
     def lose_power(self) -> None:
+        """Kill the process, and drop the unsynced writes of both disks."""
         self.process.kill()
         for disk in (self.disk, self.watermark):
             disk.lose_power(self.network.loop.random)
@@ -110,7 +118,7 @@ class VirtualNode(Transport):
         node_id, loop = self.identity.node_id, self.network.loop
         log, random = EventLog(node_id, self._emit_event), Random(loop.random.getrandbits(64))
         self.context = NodeContext(node_id, self.network.fleet, self.disk, log, random, self.archive)
-        self.context.watermark = self.watermark
+        self.context.watermark, self.context.has_persistent_watermark = self.watermark, self.has_persistent_watermark
         self.router = Router()
         self.process = loop.create_process()
         self.process.spawn_task(self._run_daemon(self))

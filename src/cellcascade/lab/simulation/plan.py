@@ -57,6 +57,7 @@ def draw_plan(seed: int) -> Plan:
             min_retry_delay_s=poll_s / 4,
             max_retry_delay_s=4 * poll_s,
             max_concurrent_uploads=random.choice((1, 16)),
+            verdict_retention_generations=random.choice((4, 1000)),
             repair_interval_s=poll_s * random.choice((1, 3)),
             offer_interval_s=poll_s,
             takeover_delay_s=poll_s * random.choice((0.001, 3)),

@@ -8,7 +8,6 @@ from dataclasses import dataclass
 from typing import Any
 
 from cellcascade.admin.core_client import CoreClient
-from cellcascade.core.store.interface import Key, Record
 from cellcascade.lab.checker.violations import Violations
 from cellcascade.lab.simulation.checker import SimulationChecker
 from cellcascade.lab.simulation.daemons import SimulatedTower, run_simulated_core, run_simulated_hub
@@ -16,6 +15,7 @@ from cellcascade.lab.simulation.faults import FaultInjector
 from cellcascade.lab.simulation.loop import VirtualLoop
 from cellcascade.lab.simulation.network import MAX_DELAY_S, VirtualNetwork
 from cellcascade.lab.simulation.plan import draw_plan
+from cellcascade.lab.simulation.store import Clusters
 from cellcascade.lab.simulation.workload import create_model_pair
 from cellcascade.node.log import LogSink
 from cellcascade.protocol.client import Source
@@ -45,8 +45,9 @@ class Simulation:
         self._plan = draw_plan(seed)
         self._loop = VirtualLoop(seed)
         self._network = VirtualNetwork(self._loop, self._plan.fleet, self._handle_event)
-        self._checker = SimulationChecker(self._network.nodes)
+        self._checker = SimulationChecker(self._network)
         self._convergence_s = 0.0
+        self._recovery_count = 0
         self._add_nodes()
         operator_node = self._network.add_node("operator", lambda node: asyncio.sleep(0))
         self._operator = CoreClient(self._plan.fleet, operator_node, timeout_s=1)
@@ -61,9 +62,11 @@ class Simulation:
         counts = {
             "simulated_seconds": round(self._loop.time()),
             "faults": self._faults.fault_count,
-            "generations": len(checker.generations),
+            "generations": len(checker.archive.manifests),
             "deltas_acknowledged": len(checker.acknowledged_ids),
             "deltas_folded": len(checker.folded_ids),
+            "deltas_lost": len(checker.list_excused_ids()),
+            "core_recoveries": self._recovery_count,
             "deltas_refused": len(checker.refused_ids),
             "decisions": sum(len(records) for *_, records in checker.decisions),
             "escalated": sum(int((records["source"] == Source.ESCALATED).sum()) for *_, records in checker.decisions),
@@ -72,9 +75,9 @@ class Simulation:
 
     def _add_nodes(self) -> None:
         fleet, add_node = self._plan.fleet, self._network.add_node
-        registers: dict[Key, Record] = {}
+        clusters: Clusters = {}
         for core_id in fleet.cores_by_id:
-            add_node(core_id, lambda node: run_simulated_core(node, registers))
+            add_node(core_id, lambda node: run_simulated_core(node, clusters))
         for machine_id in fleet.machines_by_id:
             add_node(machine_id, run_simulated_hub)
         for tower_id in fleet.towers_by_id:
@@ -83,6 +86,7 @@ class Simulation:
     def _handle_event(self, event: dict[str, Any]) -> None:
         if self._log_sink:
             self._log_sink({"time": round(self._loop.time(), 6), **event})
+        self._recovery_count += event["event"] == "core_state_recovered"
         self._checker.handle_event(event)
         self._faults.handle_event(event)
 
@@ -94,7 +98,14 @@ class Simulation:
                 await self._faults.run()
         self._handle_event({"event": "faults_ended", "node": "operator"})
         await asyncio.sleep(MAX_DELAY_S)  # A delayed message may still commit a generation.
-        if await self._wait_until_empty(self._list_outdated_nodes, CONVERGENCE_LIMIT_S - MAX_DELAY_S):
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(CONVERGENCE_LIMIT_S):
+                while self._checker.read_head() is None:
+                    await asyncio.sleep(self._plan.poll_interval_s)
+        if self._checker.read_head() == 0:  # The core lost its disks, and every hub with a generation was excluded.
+            await first_operator.publish_models(create_model_pair(hidden_width=24))
+        remaining_s = self._plan.fault_duration_s + CONVERGENCE_LIMIT_S - self._loop.time()
+        if await self._wait_until_empty(self._list_outdated_nodes, remaining_s):
             self._convergence_s = self._loop.time() - self._plan.fault_duration_s
             await self._wait_until_empty(self._list_unfinished_work, CONVERGENCE_LIMIT_S + 3 * self._plan.period_s)
         self._checker.check_final_state()
@@ -111,18 +122,18 @@ class Simulation:
         return True
 
     def _list_outdated_nodes(self) -> list[str]:
-        self._checker.read_archives()
+        if not (head := self._checker.read_head()):
+            return ["the core has no current generation"]
         fleet, served = self._plan.fleet, self._checker.served_generations
-        head = max([1, *self._checker.generations, *served.values()])
         return [
             f"{node_id} serves generation {served.get(node_id)}, not {head}"
             for node_id in (*fleet.machines_by_id, *fleet.towers_by_id)
             if served.get(node_id) != head
-        ] + [f"no core site holds generation {head}"] * (head not in self._checker.generations)
+        ]
 
     def _list_unfinished_work(self) -> list[str]:
         problems = self._list_outdated_nodes()
-        unfolded_ids = self._checker.acknowledged_ids - self._checker.folded_ids
+        unfolded_ids = self._checker.acknowledged_ids - self._checker.folded_ids - self._checker.list_excused_ids()
         problems += [f"{delta_id} is in no archived receipt" for delta_id in sorted(unfolded_ids)[:1]]
         return problems + [
             f"{node_id} still stores {directory}/{name}"

@@ -1,57 +1,118 @@
-"""A model of the core's consensus store, which replaces etcd and SQLite in the simulation."""
+"""A model of etcd, on which the simulation runs the production store, checkpoints and supervisor."""
 
 import asyncio
-from collections.abc import Callable
+import contextlib
+from collections.abc import AsyncIterator, Callable
 from contextvars import Context
+from dataclasses import dataclass, field
 
-from cellcascade.core.store.interface import Key, Record, StoreUnavailableError
+from cellcascade.core.store.checkpoint import EPOCH_ORIGIN_UNIX_S, CheckpointFile
+from cellcascade.core.store.etcd.supervisor import EtcdSupervisor
+from cellcascade.core.store.interface import Key, Record, Store, StoreUnavailableError
+from cellcascade.core.store.local import LocalStore
 from cellcascade.lab.simulation.loop import ResultT, is_caller_alive
 from cellcascade.lab.simulation.network import VirtualNode
 
 TIMEOUT_S = 1.0
 
 
-class VirtualStore:
-    """One node's client of linearizable registers. They respond while the node can reach a majority of the core."""
+@dataclass(eq=False)
+class VirtualCluster:
+    """Linearizable registers that respond while a member can reach a second member of the same cluster."""
 
-    def __init__(self, node: VirtualNode, registers: dict[Key, Record]) -> None:
+    unstarted_ids: set[str]
+    """The nodes that the cluster lists and that have not started their member. No member starts twice."""
+    members: dict[str, "VirtualMember"] = field(default_factory=dict)
+    registers: dict[Key, Record] = field(default_factory=dict)
+
+
+Clusters = dict[str, VirtualCluster]
+"""Every cluster of a run, by token."""
+
+
+class VirtualMember:
+    """Implements Member."""
+
+    def __init__(self, node: VirtualNode, clusters: Clusters) -> None:
         self._node = node
-        self._registers = registers
+        self._node_id = node.context.node_id
+        self._process = node.process
+        self._clusters = clusters
+        self._cluster: VirtualCluster | None = None
+
+    @contextlib.asynccontextmanager
+    async def run_member(self, cluster_token: str | None) -> AsyncIterator[Callable[[], str | None]]:
+        if cluster_token:
+            core_ids = set(self._node.network.fleet.cores_by_id)
+            candidates = [self._clusters.setdefault(cluster_token, VirtualCluster(core_ids))]
+        else:
+            candidates = list(filter(self._can_reach_peer, self._clusters.values()))
+        cluster = next((cluster for cluster in candidates if self._node_id in cluster.unstarted_ids), None)
+        if cluster is None:
+            yield lambda: "no reachable cluster lists this member"
+            return
+        cluster.unstarted_ids.remove(self._node_id)
+        self._cluster, cluster.members[self._node_id] = cluster, self
+        try:
+            yield lambda: "the disk is full" if self._node.disk.is_full else None
+        finally:
+            self._cluster = None
 
     async def read_record(self, key: Key) -> Record:
-        return await self._run_operation(lambda: self._registers.get(key, Record()))
+        return await self._run_operation(lambda cluster: cluster.registers.get(key, Record()))
 
-    async def swap_record(self, key: Key, expected: Record, value: bytes) -> Record | None:
-        def swap_register() -> Record | None:
-            if self._registers.get(key, Record()) != expected:
-                return None
-            self._registers[key] = Record(expected.version + 1, value)
-            return self._registers[key]
+    async def put_record(self, key: Key, expected: Record, record: Record) -> bool:
+        def swap_register(cluster: VirtualCluster) -> bool:
+            if is_expected := cluster.registers.get(key, Record()) == expected:
+                cluster.registers[key] = record
+            return is_expected
 
-        if self._node.disk.is_full:
-            raise StoreUnavailableError("the disk is full")
         return await self._run_operation(swap_register)
 
-    async def _run_operation(self, operation: Callable[[], ResultT]) -> ResultT:
+    async def replace_member(self, node_id: str) -> None:
+        def replace_node(cluster: VirtualCluster) -> None:
+            cluster.members.pop(node_id, None)
+            cluster.unstarted_ids.add(node_id)
+
+        await self._run_operation(replace_node)
+
+    async def _run_operation(self, operation: Callable[[VirtualCluster], ResultT]) -> ResultT:
         """A delayed operation takes effect even after its caller has timed out or was killed."""
         network = self._node.network
         results: list[ResultT] = []
         request_delay_s, response_delay_s = network.draw_delay_s(), network.draw_delay_s()
-        if is_caller_alive() and self._has_quorum():
-            network.loop.call_later(request_delay_s, lambda: results.append(operation()), context=Context())
+        if (cluster := self._cluster) is None:
+            raise StoreUnavailableError("the local etcd member is not running")
+        if is_caller_alive() and cluster.members.get(self._node_id) is self and self._can_reach_peer(cluster):
+            network.loop.call_later(request_delay_s, lambda: results.append(operation(cluster)), context=Context())
             if request_delay_s + response_delay_s < TIMEOUT_S:
                 await asyncio.sleep(request_delay_s + response_delay_s)
                 return results[0]
         await asyncio.sleep(TIMEOUT_S)
         raise StoreUnavailableError(f"no quorum responded within {TIMEOUT_S} s")
 
-    def _has_quorum(self) -> bool:
-        network, node_id = self._node.network, self._node.context.node_id
-        reachable_count = sum(
-            (process := network.nodes[core_id].process).is_alive
-            and not process.is_paused
-            and not network.blocked_pairs[node_id, core_id]
-            and not network.blocked_pairs[core_id, node_id]
-            for core_id in network.fleet.cores_by_id
+    def _can_reach_peer(self, cluster: VirtualCluster) -> bool:
+        blocked_pairs = self._node.network.blocked_pairs
+        return any(
+            peer._cluster is cluster
+            and peer._process.is_alive
+            and not peer._process.is_paused
+            and not blocked_pairs[self._node_id, peer_id]
+            and not blocked_pairs[peer_id, self._node_id]
+            for peer_id, peer in cluster.members.items()
+            if peer_id != self._node_id
         )
-        return 2 * reachable_count > len(network.fleet.cores)
+
+
+def start_virtual_store(node: VirtualNode, clusters: Clusters) -> Store:
+    """Return the store of a core node, and run its supervisor in the node's process."""
+    file, loop = CheckpointFile(node.context), node.network.loop
+
+    def get_unix_time_s() -> float:
+        return EPOCH_ORIGIN_UNIX_S + loop.time()
+
+    if len(node.context.fleet.cores) == 1:
+        return LocalStore(file, get_unix_time_s())
+    supervisor = EtcdSupervisor(node.context, node, node.router, VirtualMember(node, clusters), file, get_unix_time_s)
+    node.process.spawn_task(supervisor.run())
+    return supervisor.store

@@ -7,7 +7,7 @@ from typing import Literal
 import msgspec
 
 from cellcascade.delta.records import Delta, DeltaContent, DeltaId
-from cellcascade.delta.upload import DeltaHeader
+from cellcascade.delta.upload import DeltaHeader, Incarnations
 from cellcascade.errors import InputError
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.blob_ref import compute_blob_ref
@@ -27,8 +27,11 @@ class OutboxRecord(msgspec.Struct, frozen=True):
 class OutboxEntry:
     header: DeltaHeader
     hub_id: str
-    """The only hub that may judge this delta. Hubs do not share verdicts, so another could contradict it."""
+    """The only hub that may admit this delta. Hubs do not share verdicts, so another could contradict it."""
+    incarnations: Incarnations | None
+    """See DeltaHeader. None until the first attempt; empty if an earlier process may have made it."""
     payload_bytes_sent: int = 0
+    attempt_count: int = 0
 
 
 class Outbox:
@@ -89,7 +92,7 @@ class Outbox:
         if self._context.archive:
             self._context.archive.write_file(f"deltas/{delta.id}", payload)
         write_record(self._context.disk, _get_name(header), OutboxRecord(header, hub_id, payload))
-        return OutboxEntry(header, hub_id)
+        return OutboxEntry(header, hub_id, None)
 
     def _read_entries(self) -> list[OutboxEntry]:
         disk = self._context.disk
@@ -103,7 +106,7 @@ class Outbox:
                 self._context.log.emit_event("outbox_file_unreadable", "warning", name=name)
                 disk.delete_file(f"{OUTBOX_DIRECTORY}/{name}")
             elif record.header.id.boot_id != self._boot_id:
-                entries.append(OutboxEntry(record.header, record.hub_id))
+                entries.append(OutboxEntry(record.header, record.hub_id, ()))
         return entries
 
 

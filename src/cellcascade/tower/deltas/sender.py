@@ -3,9 +3,12 @@
 import asyncio
 from collections.abc import Callable
 
-from cellcascade.delta.records import DeltaContent
-from cellcascade.delta.upload import UPLOAD_DELTA, UploadChunk, UploadStatus
-from cellcascade.link.rpc import CallError, RetryLaterError, Transport, UnreachableError
+import msgspec
+
+from cellcascade.delta.records import DeltaContent, RefusalReason
+from cellcascade.delta.upload import LIST_INCARNATIONS, UPLOAD_DELTA
+from cellcascade.link.rpc import CallError, Empty, Transport, UnreachableError
+from cellcascade.link.upload import UploadChunk, UploadProgress, upload_payload
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import FailureLog
 from cellcascade.tower.deltas.outbox import Outbox, OutboxEntry
@@ -58,11 +61,15 @@ class DeltaSender:
     async def _send_next_delta(self) -> None:
         hub = self._context.fleet.get_hub(self._context.node_id)
         # After every machine has failed on one delta, try the next, so that an undecided delta blocks no other.
-        entry = self._outbox.entries[self._failure_count // len(hub.machines) % len(self._outbox.entries)]
+        entry = min(self._outbox.entries, key=lambda entry: entry.attempt_count // len(hub.machines))
         if entry.hub_id != hub.id:
             await self._outbox.remove_entry(entry, "discarded", reason="rehomed")
             return
         machine_id = hub.machines[self._machine_index % len(hub.machines)].id
+        if entry.incarnations is None:
+            response = await self._transport.call_method(machine_id, LIST_INCARNATIONS, Empty(), self._get_timeout_s())
+            entry.incarnations = response.incarnations
+        entry.attempt_count += 1
         bytes_sent_before = entry.payload_bytes_sent
         try:
             await self._upload_delta(machine_id, entry)
@@ -72,25 +79,28 @@ class DeltaSender:
             await self._upload_delta(machine_id, entry)  # Only this machine can resume the partial upload.
 
     async def _upload_delta(self, machine_id: str, entry: OutboxEntry) -> None:
-        status = await self._send_chunk(machine_id, UploadChunk(entry.header))
-        if status.next_offset is not None:
+        async def send_chunk(offset: int, data: bytes) -> UploadProgress[RefusalReason]:
+            if offset:
+                await self._yield_to_download()
+            entry.payload_bytes_sent += len(data)
+            header = entry.header if data else msgspec.structs.replace(entry.header, incarnations=entry.incarnations)
+            chunk = UploadChunk(header, offset, data)
+            return await self._transport.call_method(machine_id, UPLOAD_DELTA, chunk, self._get_timeout_s())
+
+        progress = await send_chunk(0, b"")
+        reason = progress.result
+        if progress.next_offset is not None:
             payload = await self._outbox.read_payload(entry)
             if payload is None:
                 await self._outbox.remove_entry(entry, "discarded", reason="unreadable")
                 return
             self._context.log.emit_event("transfer_started", size_bytes=len(payload))
-            while (offset := status.next_offset) is not None:
-                if offset:
-                    await self._yield_to_download()
-                data = payload[offset : offset + self._transport.chunk_bytes]
-                entry.payload_bytes_sent += len(data)
-                status = await self._send_chunk(machine_id, UploadChunk(entry.header, offset, data))
-                if status.next_offset is not None and status.next_offset <= offset:
-                    raise RetryLaterError(f"{machine_id} dropped the partial upload of {entry.header.id}")
-        if status.refusal_reason is None:
+            reason = await upload_payload(send_chunk, payload, self._transport.chunk_bytes, progress.next_offset)
+        if reason is None:
             await self._outbox.remove_entry(entry, "acknowledged")
         else:
-            await self._outbox.remove_entry(entry, "refused", reason=status.refusal_reason.value)
+            outcome = "discarded" if reason is RefusalReason.EXPIRED else "refused"
+            await self._outbox.remove_entry(entry, outcome, reason=reason.value)
 
     async def _yield_to_download(self) -> None:
         """Leave the link to a generation's download, but send often enough that the hub keeps the partial upload."""
@@ -99,6 +109,5 @@ class DeltaSender:
         while self._is_downloading() and loop.time() < resume_s:
             await asyncio.sleep(DOWNLOAD_POLL_INTERVAL_S)
 
-    async def _send_chunk(self, machine_id: str, chunk: UploadChunk) -> UploadStatus:
-        timeout_s = PEER_CALLS_PER_CHUNK * self._context.fleet.deltas.peer_timeout_s
-        return await self._transport.call_method(machine_id, UPLOAD_DELTA, chunk, timeout_s)
+    def _get_timeout_s(self) -> float:
+        return PEER_CALLS_PER_CHUNK * self._context.fleet.deltas.peer_timeout_s

@@ -1,26 +1,46 @@
 """Decides how a core node gets its etcd member into a cluster. This module does no I/O.
 
-A node cannot tell that its disk is old, and a Raft member with an old log can vote twice or forget a commit. So a
-member is started only once. After any restart, the node joins as a new member through a live quorum. Without one,
-all three nodes stop, and form a new cluster from the most advanced of their three logs.
+No watermark can cover etcd's own writes, and a Raft member with an old log can vote twice or forget a commit. So a
+member is started only once. After any restart, the node joins as a new member through a live quorum. Without one, the
+nodes stop their members, and form a new cluster from their checkpoints.
 """
 
-from collections.abc import Mapping
+import contextlib
+from collections.abc import Callable, Mapping
+from typing import Protocol
 
 import msgspec
 
 from cellcascade.config.fleet import Role
-from cellcascade.core.store.interface import Record
+from cellcascade.core.store.checkpoint import Checkpoint, select_first_state
+from cellcascade.core.store.interface import Key, Record
 from cellcascade.link.rpc import Empty, Method
+from cellcascade.storage.watermarked_file import Freshness
 
 MEMBER_COUNT = 3
-STALL_TIMEOUT_S = 10
-"""How long a member may lack a quorum, although enough nodes are reachable, before it is replaced.
+QUORUM_SIZE = 2
+STALL_TIMEOUT_FACTOR = 5
+"""For how many peer timeouts a member may lack a quorum, although enough nodes are reachable, before it is replaced.
 
-It doubles with each consecutive stall, so that a member on a slow link eventually has time to copy the log.
+The time doubles with each consecutive stall, so that a member on a slow link eventually has time to copy the log.
 """
-MAX_STALL_TIMEOUT_S = 640
-_VERSIONS_PER_CLUSTER = 1 << 32
+MAX_STALL_DOUBLING_COUNT = 6
+
+
+class Member(Protocol):
+    """This node's etcd member. Its operations raise StoreUnavailableError without a quorum."""
+
+    def run_member(self, cluster_token: str | None) -> contextlib.AbstractAsyncContextManager[Callable[[], str | None]]:
+        """Run with an empty log, in the new cluster `cluster_token` or the peers'. Yield the exit reason's getter."""
+
+    async def read_record(self, key: Key) -> Record:
+        """Read linearizably."""
+
+    async def put_record(self, key: Key, expected: Record, record: Record) -> bool:
+        """Write `record` if the register holds `expected`, and return whether it did."""
+
+    async def replace_member(self, node_id: str) -> None:
+        """Remove the earlier member of `node_id` from the cluster, and add a new one."""
 
 
 class Bootstrap(msgspec.Struct, frozen=True):
@@ -34,8 +54,11 @@ class Stopped(msgspec.Struct, frozen=True, tag=True):
     """The node runs no member. `nonce` changes when it next tries to start one, so it joins at most one Bootstrap."""
 
     nonce: str
-    state: Record | None
-    """The newest state on the node's disk; None until the node has read its log."""
+    checkpoint: Checkpoint | None = None
+    """None while the node cannot write to its disk."""
+
+    def get_freshness(self) -> Freshness:
+        return self.checkpoint.state.freshness if self.checkpoint else Freshness.OUTDATED
 
 
 class Running(msgspec.Struct, frozen=True, tag=True):
@@ -59,45 +82,58 @@ def list_quorum_nodes(statuses: Statuses) -> list[str]:
     return [node_id for node_id, status in statuses.items() if isinstance(status, Running) and status.has_quorum]
 
 
-def select_bootstrap(nonce: str, statuses: Statuses, previous_statuses: Statuses) -> Bootstrap | None:
-    """Return the new cluster that the stopped node with `nonce` should start, if any.
+def find_started_bootstrap(nonce: str, statuses: Statuses) -> Bootstrap | None:
+    """Return the cluster that another node has started together with the stopped node that has `nonce`."""
+    bootstraps = (status.bootstrap for status in statuses.values() if isinstance(status, Running))
+    return next((bootstrap for bootstrap in bootstraps if bootstrap and nonce in bootstrap.nonces), None)
 
-    Two equal rounds of statuses prove that all three nodes were stopped at one instant. After that instant, no
-    earlier cluster has a running member, so none can commit anything that the three logs lack.
+
+def propose_bootstrap(node_id: str, statuses: Statuses, unix_time_s: float) -> Bootstrap | None:
+    """Return the cluster that `node_id` should start, if any: of all nodes, or of two that are not OUTDATED.
+
+    Once two nodes are stopped, no earlier cluster has a quorum. Each used state is in two checkpoints, so any two
+    CURRENT checkpoints include the newest.
     """
-    for status in statuses.values():
-        if isinstance(status, Running) and status.bootstrap and nonce in status.bootstrap.nonces:
-            return status.bootstrap
-    stopped = [status for status in statuses.values() if isinstance(status, Stopped)]
-    states = [status.state for status in stopped if status.state is not None]
-    if len(states) < MEMBER_COUNT or statuses != previous_statuses:
+    stopped = {key: status for key, status in statuses.items() if isinstance(status, Stopped) and status.checkpoint}
+    checkpoints = [status.checkpoint for status in stopped.values() if status.checkpoint]
+    if len(stopped) < QUORUM_SIZE or node_id != max(stopped, key=lambda key: (stopped[key].get_freshness(), key)):
         return None
-    # The jump orders this cluster's states after any unconfirmed state of an earlier cluster on an old disk.
-    version = (max(states).version // _VERSIONS_PER_CLUSTER + 1) * _VERSIONS_PER_CLUSTER
-    return Bootstrap(tuple(sorted(status.nonce for status in stopped)), Record(version, max(states).value))
+    state = select_first_state(checkpoints, QUORUM_SIZE, unix_time_s)
+    if state.freshness is Freshness.OUTDATED and len(stopped) < MEMBER_COUNT:
+        return None
+    return Bootstrap(tuple(sorted(status.nonce for status in stopped.values())), state)
 
 
 class StallDetector:
     """Tells a running member that has no quorum when to stop. Stopping is always safe; this only ensures progress."""
 
-    def __init__(self, bootstrap: Bootstrap | None, stall_count: int = 0) -> None:
-        self._timeout_s = min(STALL_TIMEOUT_S << stall_count, MAX_STALL_TIMEOUT_S)
-        self._expected_nonces = bootstrap.nonces if bootstrap else ()
+    def __init__(self, bootstrap: Bootstrap | None, peer_timeout_s: float, stall_count: int = 0) -> None:
+        self._bootstrap = bootstrap
+        self._peer_timeout_s = peer_timeout_s
+        self._stall_timeout_s = peer_timeout_s * (STALL_TIMEOUT_FACTOR << min(stall_count, MAX_STALL_DOUBLING_COUNT))
         self._stalled_since_s: float | None = None
 
     def reset_timer(self) -> None:
         self._stalled_since_s = None
 
     def should_stop(self, peer_statuses: Statuses, now_s: float) -> bool:
-        departed_count = sum(
-            isinstance(status, Stopped) and status.nonce not in self._expected_nonces
-            for status in peer_statuses.values()
-        )
-        if departed_count == MEMBER_COUNT - 1:
+        departed = [status for status in peer_statuses.values() if self._has_departed(status)]
+        if len(departed) == MEMBER_COUNT - 1:
             return True
-        if len(peer_statuses) < MEMBER_COUNT - 1 and not list_quorum_nodes(peer_statuses):
-            self.reset_timer()  # The unreachable node may still run its member, and restore the quorum.
+        if len(peer_statuses) == MEMBER_COUNT - 1 or list_quorum_nodes(peer_statuses):
+            timeout_s = self._stall_timeout_s
+        elif any(isinstance(status, Stopped) and status.get_freshness() > Freshness.OUTDATED for status in departed):
+            timeout_s = self._peer_timeout_s
+        elif any(isinstance(status, Running) for status in peer_statuses.values()):
+            timeout_s = self._stall_timeout_s  # The two members may belong to different clusters.
+        else:
+            self.reset_timer()  # An unreachable node may still run its member, and restore the quorum.
             return False
         if self._stalled_since_s is None:
             self._stalled_since_s = now_s
-        return now_s - self._stalled_since_s > self._timeout_s
+        return now_s - self._stalled_since_s > timeout_s
+
+    def _has_departed(self, status: Stopped | Running) -> bool:
+        if isinstance(status, Stopped):
+            return self._bootstrap is None or status.nonce not in self._bootstrap.nonces
+        return self._bootstrap is not None and status.bootstrap not in (None, self._bootstrap)

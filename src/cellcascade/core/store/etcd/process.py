@@ -15,7 +15,7 @@ from cellcascade.errors import InputError
 
 CLIENT_SOCKET_NAME = "client:0"
 _PR_SET_PDEATHSIG = 1
-_OUTPUT_TAIL_BYTES = 8192
+_OUTPUT_TAIL_BYTES = 2000
 _ENVIRONMENT = {"GOMAXPROCS": "2"} | ({"ETCD_UNSUPPORTED_ARCH": "arm64"} if platform.machine() == "aarch64" else {})
 """Not inherited, because etcd reads ETCD_* and proxy variables. etcd 3.4 starts on Arm only with this opt-in."""
 _FLAGS = (
@@ -29,7 +29,6 @@ _FLAGS = (
     "--auto-compaction-mode=periodic",
     "--auto-compaction-retention=1m",
     "--snapshot-count=1000",
-    "--max-snapshots=2",
     "--max-wals=2",
     "--logger=zap",
     "--log-level=error",
@@ -76,6 +75,9 @@ class EtcdProcess:
         while data := await self.process.stdout.read(_OUTPUT_TAIL_BYTES):
             self.output_tail = (self.output_tail + data.decode(errors="replace"))[-_OUTPUT_TAIL_BYTES:]
         self.exit_code = await self.process.wait()
+
+    def describe_exit(self) -> str | None:
+        return None if self.exit_code is None else f"etcd exited with code {self.exit_code}: {self.output_tail}"
 
 
 @contextlib.asynccontextmanager

@@ -1,103 +1,122 @@
-"""The store on etcd 3.4, through the JSON gateway of this node's own member."""
+"""The store of three core nodes: etcd orders the writes, and a state is used once two nodes have checkpointed it."""
 
-import base64
-from typing import Any
+import asyncio
+import contextlib
 
-import aiohttp
+import msgspec
+from msgspec.structs import replace
 
-from cellcascade.core.store.interface import Key, Record, StoreUnavailableError, decode_record
-from cellcascade.storage.record_file import encode_record
+from cellcascade.config.fleet import Role
+from cellcascade.core.store.checkpoint import Checkpoint, CheckpointFile
+from cellcascade.core.store.etcd.membership import QUORUM_SIZE, Member
+from cellcascade.core.store.interface import VERSIONS_PER_EPOCH, Key, Record, StoreUnavailableError
+from cellcascade.core.store.replicated_blobs import list_peer_ids
+from cellcascade.generation.waiting import cancel_tasks
+from cellcascade.link.rpc import CallError, Empty, Method, Peer, Router, Transport
+from cellcascade.node.context import NodeContext
+from cellcascade.storage.watermarked_file import Freshness
 
-REQUEST_TIMEOUT_S = 2.0
-_KEY_PREFIX = b"cellcascade/v1/"
+
+class CheckpointRequest(msgspec.Struct, frozen=True):
+    version: int
+
+
+CHECKPOINT_STATE = Method("etcd.checkpoint.v1", CheckpointRequest, Empty, (Role.CORE,))
+"""Returns once the peer has checkpointed `version` of the state, or a later version of the same epoch."""
 
 
 class EtcdStore:
-    def __init__(self, socket_path: str) -> None:
-        timeout = aiohttp.ClientTimeout(total=REQUEST_TIMEOUT_S)
-        self._session = aiohttp.ClientSession(connector=aiohttp.UnixConnector(socket_path), timeout=timeout)
-        self._confirmed_state: Record | None = None
-
-    async def aclose(self) -> None:
-        await self._session.close()
+    def __init__(
+        self, context: NodeContext, transport: Transport, router: Router, member: Member, file: CheckpointFile
+    ) -> None:
+        self._transport = transport
+        self._peer_ids = list_peer_ids(context)
+        self._member = member
+        self._file = file
+        self._stop_count = 0
+        self._saved_state = Record()
+        """The newest state that this node has checkpointed from its running member."""
+        self._confirmed_version = 0
+        self._lock = asyncio.Lock()
+        self._confirmations: set[asyncio.Task[bool]] = set()
+        router.add_handler(CHECKPOINT_STATE, self._handle_checkpoint)
 
     async def read_record(self, key: Key) -> Record:
         if key != "state":
-            return await self.read_unconfirmed(key) or Record()
-        while (record := await self.read_unconfirmed(key)) is not None:
-            if await self._confirm_state(record):
-                return record
-        raise StoreUnavailableError("the new etcd cluster has not received the state yet")
-
-    async def swap_record(self, key: Key, expected: Record, value: bytes) -> Record | None:
-        record = Record(expected.version + 1, value)
-        if not await self._put_if(_compare_record(key, expected), key, encode_record(record)):
-            return None
-        if key == "state" and not await self._confirm_state(record):
-            raise StoreUnavailableError(f"version {record.version} was replaced before it could be confirmed")
+            return await self._member.read_record(key)
+        record = await self.checkpoint_state()
+        if record.freshness is Freshness.CURRENT:
+            await self._confirm_state(record)
         return record
 
-    async def read_unconfirmed(self, key: Key) -> Record | None:
-        """Read linearizably, without `_confirm_state`. Return None if the key does not exist."""
-        response = await self._post_request("kv/range", {"key": _encode_key(key)})
-        return decode_record(base64.b64decode(response["kvs"][0].get("value", ""))) if "kvs" in response else None
+    async def swap_record(self, key: Key, expected: Record, value: bytes) -> Record | None:
+        expected.check_replaceable()
+        record = Record(expected.version + 1, value)
+        if not await self._member.put_record(key, expected, record):
+            return None
+        if key == "state":
+            await self.checkpoint_state()
+            await self._confirm_state(record)
+        return record
 
     async def seed_state(self, record: Record) -> None:
         """Give a new cluster its first state. This does nothing if the cluster has one."""
-        await self._put_if(_compare_record("state", Record()), "state", encode_record(record))
+        await self._member.put_record("seed", Record(), Record(1, bytes([record.freshness])))
+        await self._member.put_record("state", Record(), Record(record.version, record.value))
 
-    async def list_members(self) -> dict[str, str]:
-        """Return the member IDs by peer URL."""
-        await self.read_unconfirmed("state")  # The list is local, so first apply every committed entry.
-        response = await self._post_request("cluster/member/list", {})
-        return {member["peerURLs"][0]: member["ID"] for member in response["members"]}
+    async def checkpoint_state(self) -> Record:
+        """Read the state, and checkpoint it if it is CURRENT and the disk has space."""
+        stop_count = self._stop_count
+        record = await self._member.read_record("state")
+        if record.version % VERSIONS_PER_EPOCH == 0 and (seed := await self._member.read_record("seed")).value:
+            record = replace(record, freshness=Freshness(seed.value[0]))
+        async with self._lock:
+            if record.version == 0 or stop_count != self._stop_count:
+                raise StoreUnavailableError("the new etcd cluster has not received the state yet")
+            if record.freshness is Freshness.CURRENT and record.version > self._saved_state.version:
+                with contextlib.suppress(OSError):
+                    await self._file.save_checkpoint(record)
+                    self._saved_state = record
+        return record
 
-    async def remove_member(self, member_id: str) -> None:
-        await self._post_request("cluster/member/remove", {"ID": member_id})
+    async def freeze_checkpoint(self, promised_epoch: int = 0) -> Checkpoint:
+        """Discard the reads of the member that has stopped, and rewrite the checkpoint. Raise OSError."""
+        async with self._lock:
+            self._stop_count += 1
+            self._saved_state = Record()
+            await self._file.save_checkpoint(promised_epoch=promised_epoch)
+            return self._file.checkpoint
 
-    async def add_member(self, peer_url: str) -> None:
-        await self._post_request("cluster/member/add", {"peerURLs": [peer_url]})
+    async def aclose(self) -> None:
+        await cancel_tasks(list(self._confirmations))
 
-    async def _confirm_state(self, record: Record) -> bool:
-        """Make a quorum's logs mark `record` as committed. Return False if it is no longer the state.
+    def _has_saved(self, version: int) -> bool:
+        return self._saved_state.version >= version and self._saved_state.epoch == Record(version).epoch
 
-        etcd syncs its commit index only together with the next entry, and recovery without a quorum
-        (`--force-new-cluster`) discards the entries above that index. So no state is used before a later write.
-        """
-        if record != self._confirmed_state:
-            if not await self._put_if(_compare_record("state", record), "barrier", b""):
-                return False
-            self._confirmed_state = record
+    async def _confirm_state(self, record: Record) -> None:
+        """The call to the slower peer continues in the background: cancelling it would cost a TLS handshake."""
+        if record.version == self._confirmed_version:
+            return
+        calls = [asyncio.create_task(self._request_checkpoint(peer_id, record)) for peer_id in self._peer_ids]
+        for call in calls:
+            self._confirmations.add(call)
+            call.add_done_callback(self._confirmations.discard)
+        while self._has_saved(record.version) + sum(call.done() and call.result() for call in calls) < QUORUM_SIZE:
+            if not (pending := [call for call in calls if not call.done()]):
+                raise StoreUnavailableError(f"fewer than two core nodes could checkpoint version {record.version}")
+            await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+        self._confirmed_version = record.version
+
+    async def _request_checkpoint(self, peer_id: str, record: Record) -> bool:
+        try:
+            await self._transport.call_method(peer_id, CHECKPOINT_STATE, CheckpointRequest(record.version))
+        except CallError:
+            return False
         return True
 
-    async def _put_if(self, comparison: dict[str, object], key: str, data: bytes) -> bool:
-        put = {"request_put": {"key": _encode_key(key), "value": _encode_bytes(data)}}
-        response = await self._post_request("kv/txn", {"compare": [comparison], "success": [put]})
-        return bool(response.get("succeeded"))  # The gateway omits a field that is false.
-
-    async def _post_request(self, path: str, body: dict[str, object]) -> Any:
-        try:
-            async with self._session.post(f"http://localhost/v3/{path}", json=body) as response:
-                if response.status != 200:
-                    raise StoreUnavailableError(f"etcd {path} returned {(await response.text())[:200]}")
-                return await response.json()
-        except TimeoutError as error:
-            raise StoreUnavailableError(f"etcd {path} reached no quorum within {REQUEST_TIMEOUT_S:g} s") from error
-        except aiohttp.ClientError as error:
-            raise StoreUnavailableError(f"the local etcd member is not running: {type(error).__name__}") from error
-
-
-def _compare_record(key: Key, expected: Record) -> dict[str, object]:
-    """Compare values, not revisions, because a rebuilt cluster numbers its revisions from 1."""
-    if expected == Record():
-        return {"key": _encode_key(key), "target": "CREATE", "result": "EQUAL", "create_revision": 0}
-    value = _encode_bytes(encode_record(expected))
-    return {"key": _encode_key(key), "target": "VALUE", "result": "EQUAL", "value": value}
-
-
-def _encode_key(key: str) -> str:
-    return _encode_bytes(_KEY_PREFIX + key.encode())
-
-
-def _encode_bytes(data: bytes) -> str:
-    return base64.b64encode(data).decode()
+    async def _handle_checkpoint(self, peer: Peer, request: CheckpointRequest) -> Empty:
+        if not self._has_saved(request.version):
+            await self.checkpoint_state()
+        if not self._has_saved(request.version):
+            raise StoreUnavailableError(f"cannot checkpoint version {request.version}")
+        return Empty()

@@ -1,0 +1,97 @@
+"""The commands that protect the core against the loss of its disks: `backup`, `restore` and `exclude`."""
+
+import asyncio
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from cellcascade.cli.options import (
+    DEFAULT_FLEET_PATH,
+    CredentialsOption,
+    FleetOption,
+    JsonOption,
+    call_core,
+    print_result,
+)
+from cellcascade.errors import InputError
+from cellcascade.generation.recovery_messages import EXCLUDE_HUBS, Exclusion, RecoveryStatus
+from cellcascade.storage.file_disk import TEMPORARY_DIRECTORY, FileDisk
+
+if TYPE_CHECKING:
+    from cellcascade.admin.core_client import CoreClient
+
+RECOVERY_POLL_INTERVAL_S = 0.5
+RECOVERY_POLL_COUNT = 60
+
+
+def back_up_core(
+    directory: Annotated[Path, typer.Argument(file_okay=False, help="A new directory, or an interrupted backup.")],
+    fleet: FleetOption = DEFAULT_FLEET_PATH,
+    credentials: CredentialsOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Copy the state and the retained generations of the running core to a directory."""
+    from cellcascade.admin.backup import write_backup
+
+    if names := {path.name for path in directory.glob("*")} - {"blobs", "partial", TEMPORARY_DIRECTORY}:
+        raise InputError(f"{directory} already contains {min(names)}; name a new directory")
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)  # The samples hold clients' rows.
+    index = call_core(fleet, credentials, lambda client: write_backup(client, FileDisk(directory)))
+    size_bytes = sum(ref.size_bytes for ref in index.blobs)
+    text = f"Wrote generations {_format_list(index.generations)} to {directory} ({size_bytes / 1e6:,.1f} MB)."
+    print_result(as_json, {"generations": index.generations, "size_bytes": size_bytes}, text)
+
+
+def restore_core(
+    directory: Annotated[Path, typer.Argument(exists=True, file_okay=False, help="A directory that `backup` wrote.")],
+    fleet: FleetOption = DEFAULT_FLEET_PATH,
+    credentials: CredentialsOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Load a backup into the running core. A newer generation stays released."""
+    from cellcascade.admin.backup import restore_backup
+
+    async def restore_generations(client: "CoreClient") -> tuple[list[int], int | None]:
+        generations = await restore_backup(client, FileDisk(directory, is_read_only=True))
+        release = (await client.get_status()).release
+        return generations, release.released if release else None
+
+    generations, released = call_core(fleet, credentials, restore_generations)
+    text = (
+        f"The core retains generations {_format_list(generations)} of the backup. Generation {released} is released.\n"
+        "To release one of them, run `cellcascade rollback --to N`."
+    )
+    print_result(as_json, {"generations": generations, "released": released}, text)
+
+
+def exclude_hubs(
+    hubs: Annotated[list[str], typer.Argument(help="The hubs that `status` names as awaited.")],
+    fleet: FleetOption = DEFAULT_FLEET_PATH,
+    credentials: CredentialsOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Let a recovering core continue without these hubs. Generations that only they hold are lost."""
+
+    async def wait_for_recovery(client: "CoreClient") -> RecoveryStatus:
+        if not (status := await client.call_leader(EXCLUDE_HUBS, Exclusion(hubs))).is_recovering:
+            raise InputError("the core is not waiting for any hub; nothing was excluded")
+        for _ in range(RECOVERY_POLL_COUNT):
+            if status.awaited_hub_ids or not status.is_recovering:
+                break
+            await asyncio.sleep(RECOVERY_POLL_INTERVAL_S)
+            status = await client.call_leader(EXCLUDE_HUBS, Exclusion(hubs))
+        return status
+
+    status = call_core(fleet, credentials, wait_for_recovery)
+    if status.awaited_hub_ids:
+        text = f"The core still waits for {_format_list(status.awaited_hub_ids)}."
+    elif status.is_recovering:
+        text = "The core is still reading a generation back from the other hubs; see `cellcascade status`."
+    else:
+        text = "The core has recovered, and skipped every generation number that it may have issued."
+    print_result(as_json, status, text)
+
+
+def _format_list(items: list[int] | list[str]) -> str:
+    return ", ".join(map(str, items))

@@ -1,0 +1,86 @@
+"""Each core node's copy of the committed state, from which the store starts again."""
+
+import asyncio
+import contextlib
+import sqlite3
+import threading
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+from msgspec.structs import replace
+
+from cellcascade.core.store.interface import VERSIONS_PER_EPOCH, CorruptStoreError, Record, decode_record
+from cellcascade.node.context import NodeContext
+from cellcascade.storage.record_file import read_record
+from cellcascade.storage.watermarked_file import Freshness, WatermarkedFile
+
+CHECKPOINT_NAME = "checkpoint"
+EPOCH_ORIGIN_UNIX_S = 1_767_225_600
+"""2026-01-01."""
+MAX_CLOCK_EPOCH = 1 << 30
+
+
+class Checkpoint(msgspec.Struct, frozen=True):
+    state: Record
+    promised_epoch: int
+    """The newest epoch that this node has started. It is written first, so that no two clusters share an epoch."""
+    core_ids: tuple[str, ...]
+    """A checkpoint proves nothing about the commits of another set of nodes."""
+    format_version: Literal[1] = 1
+
+
+def select_first_state(checkpoints: Sequence[Checkpoint], quorum_size: int, unix_time_s: float) -> Record:
+    """Return the newest state in `checkpoints`, in a new epoch. It is CURRENT if `quorum_size` checkpoints are.
+
+    Other checkpoints may have forgotten epochs, so the new one is then at least the seconds since EPOCH_ORIGIN_UNIX_S.
+    """
+    freshness = sorted(checkpoint.state.freshness for checkpoint in checkpoints)[-quorum_size]
+    epoch = 1 + max(max(checkpoint.state.epoch, checkpoint.promised_epoch) for checkpoint in checkpoints)
+    if freshness is not Freshness.CURRENT:
+        epoch = max(epoch, min(int(unix_time_s) - EPOCH_ORIGIN_UNIX_S, MAX_CLOCK_EPOCH))
+    return Record(epoch * VERSIONS_PER_EPOCH, max(checkpoint.state for checkpoint in checkpoints).value, freshness)
+
+
+class CheckpointFile:
+    def __init__(self, context: NodeContext) -> None:
+        self._file = WatermarkedFile(context.disk, context.watermark, CHECKPOINT_NAME, Checkpoint, context.random)
+        core_ids = tuple(sorted(context.fleet.cores_by_id))
+        stored = self._file.read_record() or Checkpoint(Record(), 0, core_ids)
+        freshness = min(self._file.freshness, stored.state.freshness)
+        if stored.core_ids != core_ids:
+            freshness = min(freshness, Freshness.UNKNOWN)
+        self.checkpoint = Checkpoint(replace(stored.state, freshness=freshness), stored.promised_epoch, core_ids)
+        self._lock = threading.Lock()
+        """A write continues in its thread after its caller is cancelled."""
+        self._request_count = 0
+
+    async def save_checkpoint(self, state: Record | None = None, promised_epoch: int = 0) -> None:
+        """Store the checkpoint with the given changes, or raise OSError. Calls must not overlap."""
+        self._request_count = request_index = self._request_count + 1
+
+        def write_checkpoint() -> None:
+            with self._lock:
+                if request_index == self._request_count:  # Otherwise its caller was cancelled.
+                    old = self.checkpoint
+                    new = Checkpoint(state or old.state, max(promised_epoch, old.promised_epoch), old.core_ids)
+                    self._file.write_record(new, new.state.freshness is Freshness.CURRENT)
+                    self.checkpoint = new
+
+        await asyncio.to_thread(write_checkpoint)
+
+    async def import_old_store(self, context: NodeContext, data_directory: Path) -> None:
+        """Adopt the state of a release without checkpoint files: from `etcd/checkpoint` or `core.sqlite`."""
+        if context.disk.get_size(CHECKPOINT_NAME) is not None:
+            return
+        states = [read_record(context.disk, "etcd/checkpoint", Record) or Record()]
+        if (path := data_directory / "core.sqlite").exists():
+            with (
+                contextlib.suppress(sqlite3.DatabaseError, CorruptStoreError),
+                contextlib.closing(sqlite3.connect(path)) as connection,
+            ):
+                rows = connection.execute("SELECT CAST(data AS BLOB) FROM records_v1 WHERE key = 'state'")
+                states += [decode_record(data) for (data,) in rows]
+        if max(states).value:
+            await self.save_checkpoint(replace(max(states), freshness=Freshness.UNKNOWN))

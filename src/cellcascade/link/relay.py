@@ -1,0 +1,29 @@
+"""Calls from a hub machine to one core site through the other."""
+
+from typing import Annotated
+
+import msgspec
+
+from cellcascade.config.fleet import Role
+from cellcascade.link.rpc import Method, Priority, Transport
+
+
+class RelayedCall(msgspec.Struct, frozen=True):
+    site_id: str
+    name: str
+    body: bytes
+    timeout_s: Annotated[float, msgspec.Meta(gt=0, le=300)]
+
+
+RELAY_CALL = Method("core.relay.v1", RelayedCall, bytes, (Role.HUB,), Priority.SYNC)
+
+
+class RelayTransport(Transport):
+    def __init__(self, transport: Transport, relay_site_id: str) -> None:
+        self.chunk_bytes = transport.chunk_bytes
+        self._transport = transport
+        self._relay_site_id = relay_site_id
+
+    async def send_request(self, peer_id: str, name: str, body: bytes, priority: Priority, timeout_s: float) -> bytes:
+        call = RelayedCall(peer_id, name, body, timeout_s)
+        return await self._transport.call_method(self._relay_site_id, RELAY_CALL, call, 2 * timeout_s)

@@ -1,0 +1,161 @@
+"""Every core disk is lost or restored."""
+
+import asyncio
+
+import msgspec
+import pytest
+
+from cellcascade.admin.backup import restore_backup, write_backup
+from cellcascade.core.recovery.hub_recovery import MIN_SKIPPED_GENERATIONS
+from cellcascade.delta.messages import Overlap
+from cellcascade.delta.upload import UPLOAD_DELTA, DeltaHeader
+from cellcascade.errors import InputError
+from cellcascade.generation.recovery_messages import EXCLUDE_HUBS, Exclusion
+from cellcascade.lab.simulation.daemons import run_simulated_hub
+from cellcascade.lab.simulation.disk import VirtualDisk
+from cellcascade.link.rpc import UnreachableError
+from cellcascade.link.upload import UploadChunk, UploadProgress
+from cellcascade.storage.blob_ref import compute_blob_ref
+from tests.core.support import CORE_IDS, MACHINE_IDS, build_batch, build_delta, build_pair, wait_until
+from tests.core.virtual_core import run_idle_node, run_on_core
+
+OTHER_MACHINE_IDS = ("m3", "m4", "m5")
+TOPOLOGIES = pytest.mark.parametrize("core_ids", [("east",), CORE_IDS])
+
+
+def copy_disks(core):
+    return {core_id: dict(core.nodes[core_id].disk.files) for core_id in core.services}
+
+
+def restore_disks(core, disks=None):
+    for core_id in core.services:
+        core.nodes[core_id].power_off()
+        core.nodes[core_id].disk.restore_files(disks[core_id] if disks else {})
+        core.nodes[core_id].restart()
+
+
+def disconnect_machines(core, machine_ids, core_ids=CORE_IDS):
+    core.network.blocked_pairs.clear()
+    for machine_id in machine_ids:
+        core.network.blocked_pairs.update(pair for key in core_ids for pair in ((machine_id, key), (key, machine_id)))
+
+
+async def upload_delta(core, delta):
+    tower, data = core.nodes.get("t0") or core.network.add_node("t0", run_idle_node), msgspec.msgpack.encode(delta)
+    chunk = UploadChunk(DeltaHeader(delta.id, delta.content.base_generation, compute_blob_ref(data)), 0, data)
+    assert await tower.call_method("m0", UPLOAD_DELTA, chunk) == UploadProgress()
+
+
+@TOPOLOGIES
+@pytest.mark.parametrize("is_excluded", [False, True])
+def test_restored_core_waits_for_the_most_advanced_hub_or_its_exclusion(core_ids, is_excluded):
+    @run_on_core(run_simulated_hub, core_ids=core_ids, hub_ids=("hub", "other"))
+    async def run_test(core):
+        await asyncio.sleep(5)
+        disks = copy_disks(core)
+        disconnect_machines(core, OTHER_MACHINE_IDS)
+        await upload_delta(core, build_delta(0))
+        await wait_until(lambda: not core.nodes["m0"].disk.list_files("deltas"))
+        lost = core.get_snapshot().head
+        disconnect_machines(core, MACHINE_IDS)
+        await upload_delta(core, build_delta(1))
+        restore_disks(core, disks)
+
+        with pytest.raises(UnreachableError, match="waiting for hub:"):
+            await core.client.publish_models(build_pair(1))
+        assert "cellcascade exclude" in core.nodes["east"].context.conditions["awaiting_hubs"]
+        if is_excluded:
+            await core.client.call_leader(EXCLUDE_HUBS, Exclusion(["hub"]))
+            await core.get_leader_id()
+        disconnect_machines(core, [])
+        await wait_until(lambda: build_delta(1).id in core.get_snapshot().ledger)
+
+        snapshot = core.get_snapshot()
+        recovered = snapshot.manifests[snapshot.state.min_generation]
+        assert recovered.number > MIN_SKIPPED_GENERATIONS and build_delta(0).id in snapshot.ledger
+        assert (recovered.content_hash == lost.content_hash) != is_excluded
+        assert [event["delta_count"] for event in core.list_events("updates_lost")] == [1] * is_excluded
+
+    run_test()
+
+
+@run_on_core(run_simulated_hub, core_ids=("east",))
+async def test_repeated_restores_and_exclusions_issue_different_numbers(core):
+    disks, numbers = copy_disks(core), []
+    disconnect_machines(core, MACHINE_IDS)
+    for _ in range(2):
+        restore_disks(core, disks)
+        await core.client.call_leader(EXCLUDE_HUBS, Exclusion(["hub"]))
+        await core.get_leader_id()
+        numbers += [(await core.get_release()).head, await core.client.publish_models(build_pair(1))]
+    assert numbers == sorted(set(numbers))
+
+
+@TOPOLOGIES
+def test_empty_core_creates_no_second_generation_1(core_ids):
+    @run_on_core(run_simulated_hub, core_ids=core_ids)
+    async def run_test(core):
+        disconnect_machines(core, MACHINE_IDS)
+        restore_disks(core)
+        with pytest.raises(UnreachableError, match="waiting for hub:"):
+            await core.client.publish_models(build_pair(1), may_be_first=False)
+        await core.client.call_leader(EXCLUDE_HUBS, Exclusion(["hub"]))
+        assert await core.client.publish_models(build_pair(1), may_be_first=False) > MIN_SKIPPED_GENERATIONS
+
+    run_test()
+
+
+@run_on_core(run_simulated_hub)
+async def test_delta_is_folded_again_if_hubs_hold_only_the_manifest_of_its_generation(core):
+    await asyncio.sleep(5)
+    await upload_delta(core, build_delta(0))
+    core.triggers["head_learned"] = lambda node: restore_disks(core)
+    await wait_until(lambda: core.list_events("core_state_recovered"))
+    assert core.list_events("core_state_recovered")[0]["recovered_head"] == 1
+    await wait_until(lambda: build_delta(0).id in core.get_snapshot().ledger)
+    assert [entry.id for entry in core.read_receipt(core.get_snapshot().head.number).entries] == [build_delta(0).id]
+
+
+@run_on_core(run_simulated_hub, hub_ids=("hub", "other"))
+async def test_hub_that_reaches_only_the_follower_site_has_its_deltas_folded(core):
+    await asyncio.sleep(5)
+    disconnect_machines(core, MACHINE_IDS, [leader_id := await core.get_leader_id()])
+    await upload_delta(core, build_delta(0))
+    await core.wait_for_head(2)
+    assert core.list_folded_sequences() == [0] and await core.get_leader_id() == leader_id
+
+
+@TOPOLOGIES
+@pytest.mark.parametrize("run_hub", [run_idle_node, run_simulated_hub])
+def test_generations_of_a_backup_can_be_released_after_its_restore(core_ids, run_hub):
+    @run_on_core(run_hub, core_ids=core_ids, retained_generations=3)
+    async def run_test(core):
+        await core.fold_deltas(build_delta(0))
+        await core.client.publish_models(build_pair(1), True, True)
+        assert (await write_backup(core.client, disk := VirtualDisk())).generations == [1, 2, 3]
+        for _ in range(3):
+            await core.client.publish_models(build_pair(2), True, True)
+        await asyncio.sleep(5)
+        restore_disks(core)
+        if run_hub is run_idle_node:
+            await core.client.call_leader(EXCLUDE_HUBS, Exclusion(["hub"]))
+
+        assert await restore_backup(core.client, disk) == await restore_backup(core.client, disk) == [1, 2, 3]
+        expected = build_pair(1 if run_hub is run_idle_node else 2)
+        assert (await core.client.fetch_models()).tower.spec == expected.tower.spec
+        assert await core.submit_batch(build_batch(build_delta(0))) == Overlap(folded=[build_delta(0).id])
+        for number in (2, 1):
+            assert await core.client.roll_back(number) > MIN_SKIPPED_GENERATIONS
+        assert (await core.client.fetch_models()).tower.spec == build_pair().tower.spec
+
+    run_test()
+
+
+@run_on_core(core_ids=("east",))
+async def test_damaged_backup_is_named_and_left_unchanged(core):
+    await write_backup(core.client, disk := VirtualDisk())
+    disk.corrupt_file(name := f"blobs/{build_pair().hub.spec.tensors[0].blob.sha256}", core.network.loop.random)
+    restore_disks(core)
+    with pytest.raises(InputError, match=f"{name} is missing or corrupt"):
+        await restore_backup(core.client, disk)
+    assert name in disk.files

@@ -24,6 +24,7 @@ WORKER_OVERHEAD_S_PER_ROW = 4e-6
 
 # The cost of a dense model per MB of float32 weights (journal/serving-precision.md).
 _CPU_INT8_COST_PER_MB = ModelCost(13e-6, 1.3e-6)
+# Computed for an H200 with a margin, and not measured.
 _GPU_COSTS_PER_MB = {"float16": ModelCost(0.5e-6, 1.0e-9), "float32": ModelCost(1e-6, 10e-9)}
 _SIZE_RATIOS = {"float32": 1.0, "float16": 0.5, "int8": 0.25}
 

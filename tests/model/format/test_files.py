@@ -97,6 +97,7 @@ def test_pytorch_model_keeps_its_outputs_and_learns(tmp_path, patterns, plugin_n
         ("(float[N,T,3] x) => (float[N,3] handoff) { handoff = Flatten(x) }", "fixed other axes"),
         ("(float[N,2,3] x) => (float[N,2,3] handoff) { handoff = Relu(x) }", r"has shape \[None, 2, 3\]"),
         ("(float[N,3] x) => (float[3,N] handoff) { handoff = Transpose(x) }", "rows as its first axis"),
+        ("(float[N,1] x) => (float[N,1] handoff) { p = Sigmoid(x) handoff = Log(p) }", "logarithm of one"),
         ("(float[N,3] x) => (float[N,3] handoff) { handoff = Sigmoid(x) }", "do not sum to 1"),
         ("(float[N,3] x) => (float[N,3] handoff) { handoff = RandomNormalLike(x) }", "is random"),
         (

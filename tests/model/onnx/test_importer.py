@@ -169,7 +169,7 @@ def export_module(path, layers, forward, inputs, dynamo, **options):
 def test_pytorch_output_gives_its_own_probabilities(tmp_path, column_count, activation, dynamo):
     torch = pytest.importorskip("torch")
     torch.manual_seed(0)
-    layer, arguments = torch.nn.Linear(4, column_count), () if activation == "sigmoid" else (1,)
+    layer, arguments = torch.nn.Linear(4, column_count), () if column_count == 1 else (1,)
 
     def forward(layers, features):
         return getattr(layers[0](features), activation)(*arguments)

@@ -174,6 +174,8 @@ def _describe_output(
             f"output {name!r} has shape {[None, *scores.shape[1:]]}; "
             f"expected one column for each of 2 to {MAX_CLASS_COUNT} classes, or one column for class 1 of two"
         )
+    if column_count == 1 and declared_kind is None and analyzer.is_log_probability(name):
+        raise InputError(f"output {name!r} is the logarithm of one probability; export the probability or its logit")
     kind = _select_kind(name, scores.reshape(len(scores), -1), analyzer.infer_kind(name), declared_kind, decision_type)
     head, classifier = Head(decision_type, max(column_count, 2)), analyzer.find_classifier(name)
     is_svm = classifier is not None and classifier.op_type == "SVMClassifier"

@@ -145,7 +145,7 @@ def _add_unpacking(nodes: NodeList, name: str, item: InputSpec) -> str:
 def _add_logits(nodes: NodeList, name: str, row_shape: tuple[int, ...], output: OnnxOutput) -> str:
     name = nodes.add_node("Cast", name, to=TensorProto.FLOAT)
     if len(row_shape) != 1:
-        name = nodes.add_node("Flatten", name)
+        name = nodes.add_node("Reshape", name, np.array([-1, max(row_shape, default=1)]))
     if output.positive_column is not None:
         if max(row_shape, default=1) > 1:
             name = nodes.add_column_slice(name, output.positive_column, output.positive_column + 1)

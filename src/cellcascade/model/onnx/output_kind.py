@@ -42,6 +42,13 @@ class OutputAnalyzer:
         node = self._find_producer(name)
         return node if node.op_type in _CLASSIFIER_OPERATORS else None
 
+    def is_log_probability(self, name: str) -> bool:
+        """The logarithm of a quotient is taken for log odds."""
+        node = self._find_producer(name, _SELECTION_OPERATORS)
+        return node.op_type == "LogSoftmax" or (
+            node.op_type == "Log" and self._find_producer(node.input[0]).op_type != "Div"
+        )
+
     def _find_source_kinds(self, name: str) -> set[OutputKind | None]:
         """Return the kinds of the values that `name` selects from or combines. A constant has none."""
         node = self._find_producer(name)

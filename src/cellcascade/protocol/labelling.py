@@ -19,6 +19,7 @@ FALLBACK_AGE_NS = ESCALATED_DEADLINE_NS - DELIVERY_MARGINS_NS[PROTOCOL_VERSION]
 """A client waits for a row's final record until the row has this age. It then returns the provisional record."""
 _RETURN_MARGIN_NS = 500_000
 """Allowance for the time between the client's last clock reading and its caller's."""
+_CONVERSION_NS_PER_ROW = 5_000
 _MAX_LOCAL_AGE_NS = LOCAL_DEADLINE_NS - _RETURN_MARGIN_NS
 _MAX_ESCALATED_AGE_NS = ESCALATED_DEADLINE_NS - _RETURN_MARGIN_NS
 _SOURCE_OFFSET, _FLAGS_OFFSET, _HEADER_BYTES = 17, 22, 24
@@ -63,7 +64,9 @@ class PendingCall:
         """When the call returns unless another record arrives. Infinity while a row has no answer at all."""
         if self._final_count == len(self.request_ids):
             return -math.inf
-        return self._issued_ns + FALLBACK_AGE_NS if len(self._records) == len(self.request_ids) else math.inf
+        if len(self._records) < len(self.request_ids):
+            return math.inf
+        return self._issued_ns + FALLBACK_AGE_NS - _CONVERSION_NS_PER_ROW * len(self._records)
 
     def add_record(self, request_id: int, is_provisional: bool, record: bytes) -> None:
         self._records[request_id] = record

@@ -107,7 +107,7 @@ async def test_tritonclient_sends_typed_inputs_and_named_labels(tower, address, 
     config, result = await asyncio.to_thread(call_tower)
     assert [(item["data_type"], item["dims"]) for item in config["input"]] == [
         ("TYPE_FP32", [2, 3]),
-        ("TYPE_INT64", []),
+        ("TYPE_INT64", [1]),
     ]
     assert result.as_numpy("action_name").astype(str)[0] == OLD_CLASSES.class_names[result.as_numpy("action")[0]]
     body, header_bytes = triton.InferenceServerClient.generate_request_body(inputs)

@@ -10,6 +10,8 @@ SERVER_METADATA = {
     "version": __version__,
     "extensions": ["binary_tensor_data", "model_configuration", "outcomes"],
 }
+_SCALAR_SHAPE = (1,)
+"""perf_analyzer cannot send an input that has only the row axis."""
 _INPUT_DATATYPES = {"float32": "FP32", "int32": "INT32", "int64": "INT64"}
 
 
@@ -19,7 +21,7 @@ def describe_model(model: ServedModel, decision_type: DecisionType) -> dict[str,
         "versions": [str(model.generation)],
         "platform": "cellcascade",
         "inputs": [
-            {"name": item.name, "datatype": _INPUT_DATATYPES[item.dtype], "shape": [-1, *item.shape]}
+            {"name": item.name, "datatype": _INPUT_DATATYPES[item.dtype], "shape": [-1, *(item.shape or _SCALAR_SHAPE)]}
             for item in model.schema.inputs
         ],
         "outputs": [
@@ -40,7 +42,7 @@ def describe_configuration(model: ServedModel, decision_type: DecisionType) -> d
             {
                 "name": item.name,
                 "data_type": f"TYPE_{_INPUT_DATATYPES[item.dtype]}",
-                "dims": item.shape,
+                "dims": item.shape or _SCALAR_SHAPE,
                 "optional": len(item.defaults) == item.value_count,
             }
             for item in model.schema.inputs

@@ -68,6 +68,7 @@ def test_hosts_may_be_ipv6_addresses_in_any_spelling(tmp_path):
         ("10.1.0.2", "fd00:::2", "not a valid IP address"),
         ("10.1.0.2", "cork..example", "expected a DNS name"),
         ("1.5", '"1,500"', "ambiguous; write 1500 or 1.500"),
+        ("150", "1.500", "access_budget_mbps of cork is '1.500', which is ambiguous"),
         ("10.1.0.2", "", "line 6: cork-b: .*host"),
         ("10.1.0.2", "10.1.0.1", "cork-a and cork-b both need 10.1.0.1:7400"),
         ("cork-c,hub", "cork-c,tower", "hub 'cork' has 2 rows"),

@@ -3,15 +3,19 @@
     python -m tools.upgrade.check OLD/bin/python NEW/bin/python OUTPUT_DIRECTORY
 
 The clients stay on the old version. The exit status is 1 if a phase answers under 99% of escalations on time, a request
-fails outside its tower's restart, an answer changes, or an acknowledged delta or a generation is lost.
+fails outside its tower's restart, an answer changes, or an acknowledged delta or a generation is lost. A restart
+lasts from the SIGTERM to the first escalated answer.
 """
 
 import argparse
+import contextlib
 import json
+import re
 import subprocess
 import sys
 import time
 from collections import Counter, defaultdict
+from http.client import HTTPConnection
 from pathlib import Path
 
 import numpy as np
@@ -22,6 +26,7 @@ from tests.waiting import block_until
 
 SETTINGS = {"learning": {"delta_period_s": 8.0}, "release": {"generation_period_s": 8.0, "canary_duration_s": 2.0}}
 MIN_ON_TIME_SHARE = 0.99
+METRICS_PORT = 9500
 DEADLINE_S = 0.06
 
 
@@ -63,6 +68,9 @@ class Upgrade:
     def start_old_fleet(self) -> None:
         fleet, rows = self.fleet, self.rows
         fleet.initialize(self.core_ids, self.tower_ids, SETTINGS)
+        with fleet.edit_fleet_file() as document:
+            for core in document["cores"]:
+                core.update(http_host=core["host"], http_port=METRICS_PORT)
         fleet.start_nodes("core", "hub", "tower")
         models = fleet.run_command("train", "--simulated", "--steps=1000", "--output=models")
         fleet.run_command("publish", "--tower", models["tower"], "--hub", models["hub"])
@@ -89,6 +97,7 @@ class Upgrade:
                 self.upgrade_node(node_id, None if node_id in tower_ids else "generation_loaded")
         for node_id in reversed(self.core_ids):
             self.upgrade_node(node_id, "node_started")
+            block_until(lambda node_id=node_id: len(self.core_ids) == 1 or self.has_quorum(node_id))
         hashes = {item["number"]: item["content_hash"] for item in fleet.run_command("generations")}
         self.violations["lost generations"] = sum(
             hashes.get(old["number"]) != old["content_hash"] for old in generations
@@ -107,9 +116,19 @@ class Upgrade:
             block_until(lambda: len(fleet.read_events(ready_event, node_id)) > event_count)
             return
         started_s = time.monotonic()
-        self.read_generation(node_id)
-        end_s = min(item[0] for item in self.read_requests(node_id) if item[0] > started_s and item[3])
-        self.restarts_s[node_id] = (start_s - DEADLINE_S, end_s)
+
+        def list_escalation_times() -> list[float]:
+            requests = (item for item in self.read_requests(node_id) if item[0] > started_s)
+            return [sent_s for sent_s, *_, answers in requests if any(answer[0] == "ESCALATED" for answer in answers)]
+
+        self.restarts_s[node_id] = (start_s - DEADLINE_S, block_until(list_escalation_times)[0])
+
+    def has_quorum(self, core_id: str) -> bool:
+        host = self.fleet.read_fleet_file()["cores"][self.core_ids.index(core_id)]["host"]
+        with contextlib.suppress(OSError), contextlib.closing(HTTPConnection(host, METRICS_PORT, 5)) as connection:
+            connection.request("GET", "/metrics")
+            return bool(re.search(rb"store_has_quorum\S* 1", connection.getresponse().read()))
+        return False
 
     def rotate_keys(self) -> None:
         self.start_phase("key rotation")

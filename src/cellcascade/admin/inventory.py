@@ -18,7 +18,8 @@ EXAMPLE_INVENTORY_PATH = Path(__file__).with_name("example_inventory.csv")
 NODE_TYPES: dict[str, type[Node]] = {"tower": Tower, "hub": HubMachine, "core": CoreNode, "witness": CoreNode}
 HUB_COLUMNS = ("access_budget_mbps", "core_budget_mbps")
 """Properties of a hub, given in the rows of its machines."""
-DECIMAL_COLUMNS = {"budget_mbps", "round_trip_ms", "peak_decisions_per_s", *HUB_COLUMNS}
+SMALL_DECIMAL_COLUMNS = ("budget_mbps", "round_trip_ms")
+DECIMAL_COLUMNS = {*SMALL_DECIMAL_COLUMNS, "peak_decisions_per_s", *HUB_COLUMNS}
 NODE_COLUMNS = {name for node_type in NODE_TYPES.values() for name in node_type.__struct_fields__} - {
     "routes",
     "witness",
@@ -91,17 +92,18 @@ def _build_hub(hub_id: str, machines: list[tuple[HubMachine, dict[str, str]]]) -
     return _convert_entry(values, Hub)
 
 
-def _convert_decimal_comma(text: str, name: str) -> str:
-    if re.fullmatch(r"[1-9]\d{0,2},\d{3}", text):
-        raise InputError(
-            f"{name} is {text!r}, which is ambiguous; write {text.replace(',', '')} or {text.replace(',', '.')}"
-        )
+def _convert_decimal_comma(text: str, name: str, can_have_thousands: bool) -> str:
+    if re.fullmatch(r"[1-9]\d{0,2}[,.]\d{3}", text) and ("," in text or can_have_thousands):
+        thousands = int(re.sub(r"\D", "", text))
+        raise InputError(f"{name} is {text!r}, which is ambiguous; write {thousands} or {thousands / 1000:.4f}")
     return text.replace(",", ".") if re.fullmatch(r"\d+,\d+", text) else text
 
 
 def _convert_entry(values: dict[str, Any], entry_type: type[EntryT]) -> EntryT:
     for name in DECIMAL_COLUMNS & values.keys():
-        values[name] = _convert_decimal_comma(values[name], f"{name} of {values['id']}")
+        values[name] = _convert_decimal_comma(
+            values[name], f"{name} of {values['id']}", name not in SMALL_DECIMAL_COLUMNS
+        )
     try:
         return msgspec.convert(values, entry_type, strict=False)
     except msgspec.ValidationError as error:

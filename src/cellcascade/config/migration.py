@@ -6,6 +6,7 @@ from typing import Any
 Table = MutableMapping[str, Any]
 
 REMOVED_SETTINGS = {
+    "deltas.admission_control": "a hub machine always enforces deltas.max_concurrent_uploads",
     "learning.preload_onnx_runtime": "towers always load ONNX Runtime at start",
     "release.canary_enabled": "every generation has a trial; with release.canary_share = 0, it follows the release",
 }

@@ -6,15 +6,13 @@ import errno
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
-from cellcascade.delta.codec import parse_update
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import ModelRef
 from cellcascade.generation.messages import BlobRequest
-from cellcascade.generation.model_store import list_model_blobs, load_model, load_spec, save_patched_model
+from cellcascade.generation.model_patch import ModelPatcher
+from cellcascade.generation.model_store import list_model_blobs, load_spec
 from cellcascade.generation.transfer import BlobUnavailableError, ChunkSource, download_blob
-from cellcascade.generation.waiting import cancel_tasks
-from cellcascade.model.format.tensors import compute_spec_ref, get_trainable_vector, replace_trainable_vector
-from cellcascade.model.spec import Floats, Model
+from cellcascade.model.spec import Model
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.blob_ref import BlobRef
 from cellcascade.storage.blob_store import BlobStore, MissingBlobError
@@ -111,16 +109,12 @@ async def _execute_plan(blobs: BlobStore, source: ChunkSource, plan: DownloadPla
 async def _download_patch_chain(
     blobs: BlobStore, source: ChunkSource, plan: DownloadPlan, spec_ref: BlobRef
 ) -> Model | None:
-    """Copy the base model while the patches are in transit, and then apply them."""
     await _download_snapshot(blobs, source, plan.base)
-    base = await asyncio.to_thread(load_model, blobs, plan.base)
-    copy_task = asyncio.create_task(asyncio.to_thread(get_trainable_vector, base))
-    try:
-        for patch in plan.patches:
-            await download_blob(blobs, source, patch)
-        return await asyncio.to_thread(_apply_patches, blobs, base, await copy_task, plan.patches, spec_ref)
-    finally:
-        await cancel_tasks([copy_task])
+    for patch in plan.patches[:-1]:
+        await download_blob(blobs, source, patch)
+    patcher = await asyncio.to_thread(ModelPatcher, blobs, plan.base, plan.patches, spec_ref)
+    await download_blob(blobs, source, plan.patches[-1], patcher.add_chunk)
+    return await asyncio.to_thread(patcher.finish_model)
 
 
 def _select_cheapest_plan(blobs: BlobStore, plans: list[DownloadPlan]) -> tuple[DownloadPlan, int]:
@@ -147,18 +141,3 @@ async def _download_snapshot(blobs: BlobStore, source: ChunkSource, spec_ref: Bl
 
     for ref in await asyncio.to_thread(list_missing_blobs):
         await download_blob(blobs, source, ref)
-
-
-def _apply_patches(
-    blobs: BlobStore, base: Model, vector: Floats, patches: Iterable[BlobRef], expected_ref: BlobRef
-) -> Model | None:
-    """Patch `vector`, a copy of the trainable tensors of `base`. Store and return the model if its hash is correct."""
-    for patch in patches:
-        parse_update(blobs.read_blob(patch), len(vector)).add_to(vector)
-    model = replace_trainable_vector(base, vector)
-    if compute_spec_ref(model.spec) == expected_ref:
-        save_patched_model(blobs, model)
-        return model
-    for ref in base.spec.list_blobs():  # The base was probably damaged after its verification.
-        blobs.verify_blob(ref.sha256)
-    return None

@@ -20,13 +20,6 @@ def save_model(blobs: BlobStore, model: Model) -> BlobRef:
     return compute_spec_ref(model.spec)
 
 
-def save_patched_model(blobs: BlobStore, model: Model) -> None:
-    """Like `save_model`, without hashing the trainable tensors a second time."""
-    for ref, data in _collect_trainable_blobs(model).items():
-        blobs.write_hashed_blob(ref, data)
-    save_model(blobs, model)
-
-
 def load_spec(blobs: BlobStore, spec_ref: BlobRef) -> ModelSpec:
     return decode_spec(blobs.read_blob(spec_ref))
 

@@ -22,6 +22,9 @@ from cellcascade.link.rpc import CallError, Peer, Router, Transport, Unreachable
 from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
 from cellcascade.storage.blob_store import CHECKSUM_BLOCK_BYTES, CHECKSUM_BYTES, BlobStore
 
+ChunkCallback = Callable[[int, bytes], None]
+"""Receives the offset and the unverified data of each chunk, in order and in a worker thread."""
+
 
 class BlobUnavailableError(CallError):
     """No reachable peer holds the blob."""
@@ -74,12 +77,14 @@ class PeerSource:
         raise transient_error or error_type(f"none of {sorted(self._peer_ids)} returned blob {request.sha256}")
 
 
-async def download_blob(blobs: BlobStore, source: ChunkSource, ref: BlobRef) -> None:
+async def download_blob(
+    blobs: BlobStore, source: ChunkSource, ref: BlobRef, on_chunk: ChunkCallback | None = None
+) -> None:
     """Make `ref` durable in `blobs`, resuming an earlier attempt; raise CallError or OSError."""
     if await asyncio.to_thread(blobs.has_blob, ref):
         return
     if ref.size_bytes > source.chunk_bytes:
-        await _download_chunks(blobs, source, ref)
+        await _download_chunks(blobs, source, ref, on_chunk)
         if await asyncio.to_thread(blobs.commit_partial, ref.sha256, keep_damaged=True):
             return
         with contextlib.suppress(BlobUnavailableError):
@@ -94,7 +99,12 @@ async def download_blob(blobs: BlobStore, source: ChunkSource, ref: BlobRef) -> 
     raise HashMismatchError(f"the bytes downloaded for blob {ref.sha256} have a different hash")
 
 
-async def _download_chunks(blobs: BlobStore, source: ChunkSource, ref: BlobRef) -> None:
+async def _download_chunks(blobs: BlobStore, source: ChunkSource, ref: BlobRef, on_chunk: ChunkCallback | None) -> None:
+    def store_chunk(offset: int, data: bytes) -> None:
+        blobs.append_partial(ref.sha256, offset, data)
+        if on_chunk:
+            on_chunk(offset, data)
+
     offset = await asyncio.to_thread(blobs.get_partial_size, ref.sha256)
     in_flight: deque[tuple[int, asyncio.Task[bytes]]] = deque()
     try:
@@ -106,7 +116,7 @@ async def _download_chunks(blobs: BlobStore, source: ChunkSource, ref: BlobRef) 
                 in_flight.append((offset, asyncio.create_task(source.read_chunk(request))))
                 offset += length
             chunk_offset, task = in_flight.popleft()
-            await asyncio.to_thread(blobs.append_partial, ref.sha256, chunk_offset, await task)
+            await asyncio.to_thread(store_chunk, chunk_offset, await task)
     finally:
         await cancel_tasks([task for _, task in in_flight])
 

@@ -8,7 +8,7 @@ import zlib
 from array import array
 from collections.abc import Iterable
 
-from cellcascade.pacing import iterate_paced
+from cellcascade.pacing import iterate_paced, iterate_paced_slices
 from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
 from cellcascade.storage.disk import Disk
 
@@ -62,14 +62,10 @@ class BlobStore:
     def write_blob(self, data: bytes | memoryview) -> BlobRef:
         """Store `data` durably, unless the store already holds it."""
         ref = compute_blob_ref(data)
-        self.write_hashed_blob(ref, data)
-        return ref
-
-    def write_hashed_blob(self, ref: BlobRef, data: bytes | memoryview) -> None:
-        """Like `write_blob`, for private memory from which the caller has just computed `ref`."""
         if not self.has_blob(ref):
             self._disk.write_file(f"blobs/{ref.sha256}", data)
             self._block_checksums[ref.sha256] = _compute_checksums(data)
+        return ref
 
     def read_blob(self, ref: BlobRef) -> bytes:
         """Return a verified copy of the blob, or raise MissingBlobError."""
@@ -123,7 +119,7 @@ class BlobStore:
     def get_partial_size(self, sha256: str) -> int:
         return self._disk.get_size(f"partial/{sha256}") or 0
 
-    def append_partial(self, sha256: str, offset: int, data: bytes) -> None:
+    def append_partial(self, sha256: str, offset: int, data: bytes | memoryview) -> None:
         """Add the chunk at `offset` to a download. Bytes that another attempt has already appended are skipped."""
         with self._partial_lock:
             size_bytes = self.get_partial_size(sha256)
@@ -161,6 +157,11 @@ class BlobStore:
             if not keep_damaged:
                 self._disk.delete_file(name)
             return False
+        self._promote_partial(sha256, checksums)
+        return True
+
+    def _promote_partial(self, sha256: str, checksums: "array[int]") -> None:
+        name = f"partial/{sha256}"
         try:
             self._disk.sync_file(name)
         except OSError:  # Linux reports a writeback error once, so a retry would succeed without writing the data.
@@ -168,7 +169,6 @@ class BlobStore:
             raise
         self._disk.rename_file(name, f"blobs/{sha256}")
         self._block_checksums[sha256] = checksums
-        return True
 
     def collect_garbage(self, retained: Iterable[BlobRef]) -> None:
         """Delete every blob and partial download that `retained` does not list."""
@@ -193,6 +193,36 @@ class BlobStore:
         self._block_checksums.pop(sha256, None)
         self._disk.delete_file(f"blobs/{sha256}")
         self.lost_blob_count += 1
+
+
+class BlobWriter:
+    """Verifies and stores a blob that the caller computes in pieces, without reading it back."""
+
+    def __init__(self, blobs: BlobStore, ref: BlobRef) -> None:
+        self._blobs = blobs
+        self._sha256 = ref.sha256
+        self._is_stored = blobs.has_blob(ref)
+        self._digest, self._checksums, self._size_bytes = hashlib.sha256(), array("I"), 0
+        if not self._is_stored:
+            blobs._disk.delete_file(f"partial/{ref.sha256}")
+
+    def append_data(self, data: memoryview) -> None:
+        assert self._size_bytes % CHECKSUM_BLOCK_BYTES == 0, "only the last piece may end inside a block"
+        for part in iterate_paced_slices(data):
+            self._digest.update(part)
+        if not self._is_stored:
+            self._checksums += _compute_checksums(data)
+            self._blobs.append_partial(self._sha256, self._size_bytes, data)
+        self._size_bytes += len(data)
+
+    def commit_blob(self) -> bool:
+        """Make the blob durable, or return False if its hash differs."""
+        is_correct = self._digest.hexdigest() == self._sha256
+        if not is_correct:
+            self._blobs._disk.delete_file(f"partial/{self._sha256}")
+        elif not self._is_stored:
+            self._blobs._promote_partial(self._sha256, self._checksums)
+        return is_correct
 
 
 def _compute_checksums(data: bytes | memoryview) -> "array[int]":

@@ -23,6 +23,7 @@ from cellcascade.link.rpc import CallError, RetryLaterError, Transport, Unreacha
 from cellcascade.model.spec import Model
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import FailureLog
+from cellcascade.storage.blob_ref import BlobRef
 from cellcascade.storage.blob_store import BlobStore, MissingBlobError
 from cellcascade.storage.disk import Disk
 from cellcascade.tower.generations.state import TowerGenerationState
@@ -63,6 +64,8 @@ class TowerGenerationSync:
         self._download_number = 0
         self._failed_number = 0
         """The last generation that could not be activated. It does not interrupt a download."""
+        self._recent_models: dict[BlobRef, Model] = {}
+        """The active model and those that a rollback may restore, by spec. Reading 40 MB again takes up to a second."""
         self._patched_model: Model | None = None
         """The result of the last download, kept until the next activation so that it need not be read again."""
 
@@ -206,9 +209,12 @@ class TowerGenerationSync:
 
     async def _activate_generation(self, number: int) -> None:
         manifest = self._store.manifests[number]
+        spec_ref = manifest.tower.spec
         patched_model, self._patched_model = self._patched_model, None
         try:
-            model = await asyncio.to_thread(copy_model, self._blobs, manifest.tower.spec, patched_model)
+            model = self._recent_models.get(spec_ref) or await asyncio.to_thread(
+                copy_model, self._blobs, spec_ref, patched_model
+            )
         except MissingBlobError:
             self._state.handle_model_loss(number)
             raise
@@ -231,6 +237,7 @@ class TowerGenerationSync:
             gates=manifest.gates,
         )
         switch_generation()
+        self._recent_models[spec_ref] = model
 
     async def _record_at_hub(self, number: int) -> None:
         activation = Activation(number, self._get_rehome_count())
@@ -259,6 +266,10 @@ class TowerGenerationSync:
             lambda number: number > oldest or number in numbers or self._state.is_target(number)
         )
         specs = [manifests[number].tower.spec for number in sorted(numbers) if number in manifests]
+        release = self._state.release
+        restorable = {self._state.get_active(), *list_release_generations(release)} & numbers & manifests.keys()
+        restorable_specs = {manifests[number].tower.spec for number in restorable}
+        self._recent_models = {ref: model for ref, model in self._recent_models.items() if ref in restorable_specs}
         history = [manifest.tower for manifest in manifests.values()]
 
         def delete_blobs() -> None:

@@ -2,14 +2,18 @@
 
 from functools import cache
 from random import Random
-from types import SimpleNamespace
 
 import numpy as np
 
-from cellcascade.config.cascade import CascadeSettings
 from cellcascade.config.fleet import CoreNode, Fleet, Hub, HubMachine, Tower
+from cellcascade.config.links import LinkSettings
 from cellcascade.generation.manifest import Manifest, ModelRef
 from cellcascade.hub.escalation.request_batch import answer_payload
+from cellcascade.link.budget.tower_budget import plan_access_link
+from cellcascade.link.datagram.envelope import CALL_CHANNEL, FIRST_WORKER_CHANNEL, SessionTable, SessionUpdate
+from cellcascade.link.datagram.key_exchange import KeyGrant
+from cellcascade.link.datagram.link_scheduler import LinkScheduler
+from cellcascade.link.datagram.tower_session import MachineState, TowerSession
 from cellcascade.model.format.tensors import compute_spec_ref
 from cellcascade.model.serving.mlp import create_mlp, list_layers
 from cellcascade.model.serving.served_model import ServedModel
@@ -45,14 +49,14 @@ def create_manifest(generation, pair):
     )
 
 
-def create_context(node_id="tower", port=7400, worker_count=1, host="127.0.0.1", events=None, **settings):
+def create_context(node_id="tower", port=7400, worker_count=1, host="127.0.0.1", events=None, links=None):
     machines = tuple(HubMachine(id=name, host=host, port=port, worker_count=worker_count) for name in MACHINE_IDS)
     fleet = Fleet(
         format_version=1,
         cores=(CoreNode(id="core", host=host),),
         hubs=(Hub("hub", machines),),
         towers=(Tower(id="tower", hub="hub"),),
-        cascade=CascadeSettings(**settings),
+        links=links or LinkSettings(),
     )
     return NodeContext(node_id, fleet, None, EventLog(node_id, ([] if events is None else events).append), Random(0))
 
@@ -60,11 +64,6 @@ def create_context(node_id="tower", port=7400, worker_count=1, host="127.0.0.1",
 def load_served_model(generation, for_hub):
     pair = create_pair(generation)
     return ServedModel(generation, FEATURE_COUNT, pair.gates, pair.hub if for_hub else pair.tower, for_hub)
-
-
-def create_engine(*generations):
-    models = {generation: load_served_model(generation, for_hub=True) for generation in generations}
-    return SimpleNamespace(answer_requests=lambda payloads, _: [answer_payload(models, item) for item in payloads])
 
 
 def draw_features(row_count, seed=0):
@@ -80,45 +79,53 @@ def compute_expected(model, features, decision_type=DecisionType.HANDOFF):
     return weights / weights.sum(axis=1, keepdims=True)
 
 
-def encode_request(generation, features, exchange_id=7, decision_type=0):
+def encode_request(generation, features, decision_type=0):
     rows = b"".join(bytes([decision_type]) + row.tobytes() for row in features)
-    return REQUEST_HEADER.pack(FORMAT_VERSION, generation, exchange_id) + rows
+    return REQUEST_HEADER.pack(FORMAT_VERSION, generation) + b"\0" + rows
 
 
 def decode_response(payload):
     """Return the reason and the probabilities."""
     probabilities = np.frombuffer(payload[RESPONSE_HEADER.size :], np.float32).reshape(-1, CLASS_COUNT)
-    return RESPONSE_HEADER.unpack_from(payload)[3], probabilities
+    return RESPONSE_HEADER.unpack_from(payload)[2], probabilities
+
+
+def connect_scheduler(context, send_datagram, now_s=0.0):
+    """Return a LinkScheduler with a session for each machine, and the hub's tables by address: machine and channel."""
+    rate = plan_access_link(context.fleet, context.fleet.hubs[0]).link_rates["tower"]
+    scheduler, tables = LinkScheduler(context.fleet.links, rate, send_datagram, context.metrics, now_s), {}
+    for session_id, machine_id in enumerate(MACHINE_IDS):
+        grant, address = KeyGrant(session_id, bytes([session_id]) * 32), (machine_id, CALL_CHANNEL)
+        session = TowerSession(grant, None, address, now_s, now_s + 3600)
+        scheduler.machines[machine_id] = MachineState(machine_id, address, session)
+        for channel in (CALL_CHANNEL, FIRST_WORKER_CHANNEL):
+            tables[machine_id, channel] = SessionTable(channel)
+            tables[machine_id, channel].apply_update(SessionUpdate(session_id, "tower", grant.secret, now_s))
+    return scheduler, tables
 
 
 class MemoryLink:
-    """An EscalationLink that passes each request to `transmit(machine_id, payload, response_bytes)`."""
+    """An EscalationLink without delay or limits, whose hub serves generations 1 and 2.
 
-    max_payload_bytes = 1444
-    exchange_overhead_bytes = 112
+    `transmit` gets each response datagram, and passes it to `deliver_response`.
+    """
 
-    def __init__(self, transmit):
-        self.credit_bytes = 10**12
-        self.live_machines = MACHINE_IDS
-        self._transmit = transmit
-
-    def is_unresponsive(self):
-        return False
-
-    def list_live_machines(self):
-        return self.live_machines
+    def __init__(self, transmit, get_time_s):
+        context = create_context(links=LinkSettings(tower_budget_mbps=1e5))
+        self.scheduler, self._tables = connect_scheduler(context, self._answer_request, get_time_s() - 1)
+        self.scheduler.model.min_round_trip_s = 0.0
+        self._models = {generation: load_served_model(generation, for_hub=True) for generation in (1, 2)}
+        self._transmit, self._get_time_s = transmit, get_time_s
 
     def receive_datagrams(self):
         pass
 
-    def get_escalation_credit_bytes(self):
-        return self.credit_bytes
+    def deliver_response(self, datagram):
+        self.scheduler.handle_datagram(datagram, self._get_time_s())
 
-    def send_escalation(self, machine_id, worker_index, payload, response_bytes, lifetime_s):
-        cost_bytes = self.exchange_overhead_bytes + len(payload) + response_bytes
-        assert max(len(payload), response_bytes) <= self.max_payload_bytes
-        if cost_bytes > self.credit_bytes or machine_id not in self.live_machines:
-            return False
-        self.credit_bytes -= cost_bytes
-        self._transmit(machine_id, payload, response_bytes)
-        return True
+    def _answer_request(self, datagram, address):
+        table, now_s = self._tables[address], self._get_time_s()
+        payloads, states = table.open_requests([(datagram, None, now_s)], now_s)
+        responses = [answer_payload(self._models, payload) for payload in payloads]
+        for response in table.seal_responses(states, responses, 1400, now_s)[1]:
+            self._transmit(response)

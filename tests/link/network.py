@@ -9,6 +9,7 @@ import time
 from random import Random
 
 import msgspec
+import pytest
 
 from cellcascade.admin.authority import create_authority
 from cellcascade.config.fleet import CoreNode, Fleet, Hub, HubMachine, Role, Tower
@@ -36,6 +37,7 @@ class EchoResponse(msgspec.Struct):
 
 ECHO = Method("echo.v1", EchoRequest, EchoResponse, tuple(Role))
 BULK_ECHO = Method("bulk_echo.v1", EchoRequest, EchoResponse, tuple(Role), Priority.SYNC)
+LONG_ECHO = Method("long_echo.v1", EchoRequest, EchoResponse, tuple(Role), Priority.LONG_POLL)
 OPERATOR_ECHO = Method("operator_echo.v1", EchoRequest, EchoResponse, (Role.OPERATOR,))
 ERRORS = {error.__name__: error for error in (RejectedError, RetryLaterError, KeyError, AssertionError)}
 
@@ -45,6 +47,13 @@ _host_indices = itertools.cycle(range(1, 255))
 def allocate_host():
     """Return a loopback address that no other test process uses."""
     return f"127.{200 + os.getpid() // 256 % 50}.{os.getpid() % 256}.{next(_host_indices)}"
+
+
+def skip_without_ipv6():
+    try:
+        socket.create_server(("::1", 0), family=socket.AF_INET6).close()
+    except OSError:
+        pytest.skip("the loopback interface has no IPv6 address")
 
 
 class Network:
@@ -71,7 +80,7 @@ class Network:
         self.handled_requests = []
         self.exit_stack = contextlib.AsyncExitStack()
         self.router = Router()
-        for method in (ECHO, BULK_ECHO, OPERATOR_ECHO):
+        for method in (ECHO, BULK_ECHO, LONG_ECHO, OPERATOR_ECHO):
             self.router.add_handler(method, self._handle_echo)
 
     async def _handle_echo(self, peer, request):

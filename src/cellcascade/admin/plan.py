@@ -23,6 +23,9 @@ from cellcascade.protocol.client import ESCALATED_DEADLINE_NS
 HUB_BASE_CPU_CORES = 0.06
 CPU_CORES_PER_TOWER = 0.002
 """What a hub spends on one tower's polls, probes, reports and deltas."""
+MIN_ESCALATION_OVERHEAD_MS = 10
+"""The delivery margin, the shortest polls and the transmission of one row."""
+WORKER_POLL_INTERVAL_S = 0.0025
 WORKER_WAKE_UP_CPU_S = 0.0008
 """One batch of a lightly loaded worker, whose caches are cold. journal/capacity-plan.md has the calibration."""
 PATCH_APPLICATION_MB_PER_S = 10
@@ -147,11 +150,9 @@ def _plan_hub(fleet: Fleet, hub: Hub, capacity: CapacitySettings, worker: Worker
 
 
 def _compute_hub_cores(fleet: Fleet, hub: Hub, worker: WorkerProfile, escalations_per_s: float) -> float:
-    """Wake-ups dominate the workers' cost until batches are large. `hub_poll_ms` limits their rate."""
+    """Wake-ups dominate the workers' cost until batches are large. The poll interval limits their rate."""
     worker_count = sum(machine.worker_count for machine in hub.machines)
-    rows_per_wake_up = 1 + escalations_per_s / worker_count * max(
-        fleet.cascade.hub_poll_ms / 1000, WORKER_WAKE_UP_CPU_S
-    )
+    rows_per_wake_up = 1 + escalations_per_s / worker_count * max(WORKER_POLL_INTERVAL_S, WORKER_WAKE_UP_CPU_S)
     row_cpu_s = max(WORKER_WAKE_UP_CPU_S / rows_per_wake_up, 1 / worker.rows_per_s)
     tower_count = len(fleet.towers_by_hub_id[hub.id])
     return HUB_BASE_CPU_CORES + tower_count * CPU_CORES_PER_TOWER + escalations_per_s * row_cpu_s
@@ -167,11 +168,9 @@ def _compute_storage_mb(capacity: CapacitySettings, generation_count: int) -> fl
 
 
 def _list_round_trip_warnings(fleet: Fleet) -> Iterator[str]:
-    cascade, deadline_ms = fleet.cascade, ESCALATED_DEADLINE_NS / 1e6
-    waits_ms = cascade.client_poll_ms + cascade.batch_window_ms + cascade.hub_poll_ms + cascade.escalated_margin_ms
+    deadline_ms = ESCALATED_DEADLINE_NS / 1e6
     for tower in fleet.towers:
-        packet_ms = 1000 * fleet.links.mtu_bytes / (fleet.get_tower_budget_mbps(tower.id) * BYTES_PER_S_PER_MBPS)
-        if tower.round_trip_ms > (limit_ms := deadline_ms - waits_ms - packet_ms):
+        if tower.round_trip_ms > (limit_ms := deadline_ms - MIN_ESCALATION_OVERHEAD_MS):
             yield (
                 f"{tower.id}: escalations will miss the {deadline_ms:g} ms deadline; "
                 f"round_trip_ms is {tower.round_trip_ms:g}, and at most {max(limit_ms, 0):.0f} fits"

@@ -10,7 +10,6 @@ from typing import Annotated
 import msgspec
 
 from cellcascade.config.capacity import CapacitySettings
-from cellcascade.config.cascade import CascadeSettings
 from cellcascade.config.deltas import DeltaSettings
 from cellcascade.config.distribution import DistributionSettings
 from cellcascade.config.hosts import normalize_host
@@ -144,7 +143,6 @@ class Fleet(Section, frozen=True, kw_only=True, dict=True):
     capacity: CapacitySettings | None = None
     """Without this table, the recovery time limit is checked only when a model pair is published."""
     links: LinkSettings = LinkSettings()
-    cascade: CascadeSettings = CascadeSettings()
     learning: LearningSettings = LearningSettings()
     deltas: DeltaSettings = DeltaSettings()
     release: ReleaseSettings = ReleaseSettings()

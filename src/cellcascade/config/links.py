@@ -8,7 +8,7 @@ from cellcascade.config.section import Count, Positive, Section
 from cellcascade.errors import InputError
 
 MIN_IP_PACKET_BYTES = 1100
-"""Fits the escalation of one row of the widest supported model."""
+"""Fits the hub's answer to one row with the largest number of classes."""
 
 
 class LinkSettings(Section, frozen=True):
@@ -26,20 +26,10 @@ class LinkSettings(Section, frozen=True):
     """Bytes that the backhaul's tunnel (IPsec, GTP) adds to each packet. They count toward the budgets."""
     mtu_bytes: Annotated[int, msgspec.Meta(ge=1200, le=9000)] = 1500
     """Largest packet on the backhaul, tunnel overhead included. Read at start-up."""
-    sync_target_delay_ms: Positive = 15.0
-    """Round-trip delay above the link's minimum at which a tower slows its sync traffic."""
     max_concurrent_handshakes: Count = 64
     """Key exchanges that one hub machine runs at a time. Further towers wait in the listen queue."""
     max_handshakes_per_s: Positive = 250.0
     """Key exchanges that one hub machine starts per second, which bounds the CPU time that they take."""
-    sync_pacing: bool = True
-    """Space sync packets at the link's rate. Turn it off only to measure its effect."""
-    sync_backoff: bool = True
-    """Slow sync traffic when delay rises or packets are lost. Turn it off only to measure its effect."""
-    escalation_backoff: bool = True
-    """Shed escalations while the link answers none of them in time. Turn it off only to measure its effect."""
-    access_credit: bool = True
-    """Divide an oversubscribed access link among its towers. Without it, they exceed the access budget."""
 
     def __post_init__(self) -> None:
         if self.max_ip_packet_bytes < MIN_IP_PACKET_BYTES:

@@ -9,6 +9,18 @@ REMOVED_SETTINGS = {
     "deltas.admission_control": "a hub machine always enforces deltas.max_concurrent_uploads",
     "learning.preload_onnx_runtime": "towers always load ONNX Runtime at start",
     "release.canary_enabled": "every generation has a trial; with release.canary_share = 0, it follows the release",
+} | {
+    f"{table}.{key}": replacement
+    for table, keys, replacement in (
+        ("cascade", "client_poll_ms batch_window_ms hub_poll_ms", "waits follow the slack of each link"),
+        ("cascade", "local_margin_ms escalated_margin_ms", "the client library sets the final label"),
+        ("cascade", "hub_batch_limit_ms", "hub workers schedule by deadline"),
+        ("cascade", "latency_aware_routing hedging least_confident_first", "it is always on"),
+        ("cascade", "hub_shedding fair_shedding hub_rate_limit", "it is always on"),
+        ("links", "sync_target_delay_ms", "towers measure the jitter of their links"),
+        ("links", "sync_pacing sync_backoff escalation_backoff access_credit", "it is always on"),
+    )
+    for key in keys.split()
 }
 """`table.key`, and what the software does instead."""
 

@@ -17,6 +17,8 @@ from cellcascade.model.spec import ModelSpec
 from cellcascade.protocol.escalation import REQUEST_HEADER, RESPONSE_HEADER
 
 MAX_RECOVERY_S = 1800
+BATCH_INTERVAL_S = 0.009
+"""A tower's client poll and batch window on a short link."""
 CONTROL_BYTES_PER_S = 2500
 """A tower's polls, keepalives, latency probes and reports at the default intervals."""
 FRAGMENT_FRAMING_BYTES = 40
@@ -39,8 +41,7 @@ class HubLinks:
     def compute_load_bytes_per_s(self, tower: Tower, escalation_share: float) -> float:
         """Return the wire rate of the escalations and control messages of `tower`, before any shedding."""
         rows_per_s = tower.peak_decisions_per_s * escalation_share
-        cascade = self._fleet.cascade
-        rows_per_window = rows_per_s * (cascade.batch_window_ms + cascade.client_poll_ms) / 1000
+        rows_per_window = rows_per_s * BATCH_INTERVAL_S
         request_row_bytes = 1 + 4 * self._capacity.feature_count
         # With Poisson arrivals, a window in which no row arrives is followed by a batch of one row.
         batch_rows = rows_per_window + math.exp(-rows_per_window)

@@ -1,6 +1,7 @@
-"""Non-blocking IPv4 sockets."""
+"""Non-blocking IPv4 and IPv6 sockets."""
 
 import asyncio
+import contextlib
 import fcntl
 import socket
 import struct
@@ -20,20 +21,27 @@ _TIMEVAL = struct.Struct("ll")
 
 
 def bind_socket(kind: socket.SocketKind, host: str, port: int) -> socket.socket:
-    """Return a bound UDP socket or a listening TCP socket; raise InputError that names the address."""
-    bound = socket.socket(socket.AF_INET, kind)
+    """Return a bound UDP socket or a listening TCP socket; raise InputError that names the address.
+
+    A host name that has addresses of both IP versions gets IPv4.
+    """
     try:
-        bound.setblocking(False)
-        if kind == socket.SOCK_STREAM:
-            bound.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-            bound.bind((host, port))
-            bound.listen(LISTEN_BACKLOG)
-        else:
-            bound.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
-            bound.bind((host, port))
+        family = min(entry[0] for entry in socket.getaddrinfo(host or "0.0.0.0", port, type=kind))
+        with contextlib.ExitStack() as ownership:
+            bound = ownership.enter_context(socket.socket(family, kind))
+            bound.setblocking(False)
+            if kind == socket.SOCK_STREAM:
+                bound.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+                bound.bind((host, port))
+                bound.listen(LISTEN_BACKLOG)
+            else:
+                bound.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
+                bound.bind((host, port))
+                measure_receive_delay_s(bound)  # The first call turns the kernel's timestamps on.
+            ownership.pop_all()
     except OSError as error:
-        bound.close()
-        raise InputError(f"cannot listen on {host}:{port}: {error.strerror}") from error
+        address = f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+        raise InputError(f"cannot listen on {address}: {error.strerror}") from error
     return bound
 
 

@@ -82,7 +82,7 @@ class HubUnderTest:
     async def is_serving(self, worker_index, generation):
         request_cipher, response_cipher = derive_ciphers(self._session.secret, FIRST_WORKER_CHANNEL + worker_index)
         self._counter += 1
-        header = HEADER.pack(self._session.session_id, self._counter, 2**31)
+        header = HEADER.pack(self._session.session_id, self._counter, 2**30)
         request = header + request_cipher.encrypt(header, encode_request(generation, FEATURES), None)
         for datagram in (b"", request[:-1], bytes(9000), request):
             self._socket.sendto(datagram, (self._host, PORT + 1 + worker_index))

@@ -13,7 +13,7 @@ from cellcascade.link.datagram.outgoing_call import OutgoingCall
 SIZES = st.integers(0, 8) | st.integers(0, 2**32 - 1)
 DATA = st.binary(max_size=8)
 REQUEST_HEADERS = st.builds(
-    REQUEST_HEADER.pack, st.integers(0, 5), st.sampled_from([0, 1, 16]), SIZES, st.integers(0, 99)
+    REQUEST_HEADER.pack, st.integers(0, 6), st.sampled_from([0, 1, 16]), SIZES, st.integers(0, 99)
 )
 RESPONSE_HEADERS = st.sampled_from([b"", b"\0", b"\1", b"\2", b"\3"]) | st.builds(
     RESULT_HEADER.pack, st.just(ResponseKind.RESULT), st.integers(0, 3), SIZES
@@ -33,7 +33,7 @@ def test_hub_answers_each_frame_at_most_once_and_within_its_limit(frames):
         async with asyncio.TaskGroup() as tasks:
             server = CallServer(tasks, answer_call)
             for frame, frame_responses in zip(frames, responses, strict=True):
-                server.handle_frame(frame, frame_responses.append, 0.0, 0.0)
+                server.handle_frame(frame, frame_responses.append, 0.0)
                 if len(frame) % 2:
                     await asyncio.sleep(0)
 
@@ -52,7 +52,7 @@ def test_tower_finishes_a_call_or_has_a_next_frame_after_any_response(message_by
         if call.result is not None:
             break
         kind, offset = call.kind, call.queued_offsets[0]
-        assert len(call.encode_next_frame()[0]) <= 20
+        assert len(call.encode_next_frame(20)[0]) <= 20
         call.record_send(0.1, 0.0)
         call.handle_response(kind, offset, frame)
     assert call.result is not None or call.queued_offsets
@@ -61,7 +61,5 @@ def test_tower_finishes_a_call_or_has_a_next_frame_after_any_response(message_by
 def test_hub_refuses_fragments_beyond_the_message_limit():
     server, responses = CallServer(asyncio.TaskGroup(), answer_call), []
     for offset in range(0, 2 * MAX_MESSAGE_BYTES, 1000):
-        server.handle_frame(
-            REQUEST_HEADER.pack(RequestKind.PUSH, 0, offset, 0) + bytes(1000), responses.append, 0.0, 0.0
-        )
-    assert responses.count(bytes([ResponseKind.DATA, 0])) == MAX_MESSAGE_BYTES // 1000
+        server.handle_frame(REQUEST_HEADER.pack(RequestKind.PUSH, 0, offset, 0) + bytes(1000), responses.append, 0.0)
+    assert responses.count(bytes([ResponseKind.DATA])) == MAX_MESSAGE_BYTES // 1000

@@ -1,5 +1,6 @@
 import asyncio
 import socket
+import ssl
 import time
 from random import Random
 
@@ -7,13 +8,28 @@ import pytest
 
 from cellcascade.config.fleet import Hub, HubMachine
 from cellcascade.config.links import LinkSettings
+from cellcascade.link.budget.buckets import TrafficClass
 from cellcascade.link.budget.tower_budget import compute_handshake_bytes
-from cellcascade.link.datagram.envelope import FIRST_WORKER_CHANNEL, SessionTable
-from cellcascade.link.datagram.frames import CHUNK_BYTES
+from cellcascade.link.datagram import key_exchange
+from cellcascade.link.datagram.envelope import ENVELOPE_BYTES, FIRST_WORKER_CHANNEL, SessionTable
+from cellcascade.link.datagram.frames import CHUNK_BYTES, HEARTBEAT_RESPONSE
 from cellcascade.link.rpc import RejectedError, RetryLaterError, UnreachableError
 from cellcascade.link.sockets import bind_socket
-from tests.link.network import BULK_ECHO, ECHO, EchoRequest, EchoResponse, allocate_host
+from tests.link.network import BULK_ECHO, ECHO, LONG_ECHO, EchoRequest, EchoResponse, allocate_host, skip_without_ipv6
+from tests.telemetry.support import find_free_port
 from tests.waiting import wait_until
+
+
+def get_credit_bytes(tower):
+    return tower.scheduler.get_escalation_credit_bytes(time.monotonic())
+
+
+def send_escalation(tower, machine_id, payload, response_bytes, lifetime_s, on_response=None):
+    route, now_s = (
+        (tower.scheduler.machines[machine_id], FIRST_WORKER_CHANNEL, TrafficClass.ESCALATION),
+        time.monotonic(),
+    )
+    return tower.scheduler.send_request(*route, payload, response_bytes, on_response, now_s, now_s + lifetime_s)
 
 
 async def test_messages_of_every_size_around_the_fragment_limits_arrive_intact(network):
@@ -124,8 +140,8 @@ async def test_bulk_transfer_and_escalations_stay_within_the_budget_from_the_sta
     download = asyncio.gather(*(tower.call_method("a0", BULK_ECHO, EchoRequest(b"x", 20_000), 20) for _ in range(3)))
     escalation_bytes = 0
     while not download.done():
-        while tower.send_escalation("a0", 0, bytes(600), 200, 0.05):
-            escalation_bytes += 800 + tower.exchange_overhead_bytes
+        while send_escalation(tower, "a0", bytes(600), 200, 0.05):
+            escalation_bytes += 800 + 2 * tower.scheduler.datagram_overhead_bytes
         await asyncio.sleep(0.005)
     assert [len(response.data) for response in download.result()] == [20_000] * 3
     allowed_bytes = 250_000 * (time.monotonic() - started_s)
@@ -151,17 +167,16 @@ async def test_worker_answers_an_escalation_with_a_published_session(network):
     hub.subscribe_sessions(table.apply_update)
     tower = await network.start_tower()
     responses = []
-    tower.on_escalation_response = responses.append
     await tower.call_method("a0", ECHO, EchoRequest(), 20)
     machine = network.fleet.machines_by_id["a0"]
     with bind_socket(socket.SOCK_DGRAM, machine.host, machine.port + 1) as worker:
-        assert not tower.send_escalation("a1", 0, b"no session", 10, 10.0)
-        assert tower.send_escalation("a0", 0, b"features", 10, 10.0)
+        assert not send_escalation(tower, "a1", b"no session", 10, 10.0)
+        assert send_escalation(tower, "a0", b"features", 10, 10.0, lambda payload, *_: responses.append(payload))
         datagram, address = await asyncio.get_running_loop().sock_recvfrom(worker, 2000)
-        payloads, states = table.open_requests([datagram], time.monotonic())
+        payloads, states = table.open_requests([(datagram, address, 0.0)], time.monotonic())
         assert (payloads, states[0][0].tower_id) == ([b"features"], "t0")
         assert b"features" not in datagram
-        for response in [table.seal_response(states[0], b"logits")] * 2:
+        for response in [table.seal_response(states[0], b"logits", 0.0)] * 2:
             worker.sendto(response, address)
     await tower.call_method("a0", ECHO, EchoRequest(), 20)
     assert responses == [b"logits"]
@@ -183,16 +198,47 @@ async def test_tower_on_an_oversubscribed_link_gains_credit_and_loses_it_with_th
     await network.start_hub_machine()
     tower = await network.start_tower()
     guaranteed_burst_bytes = 0.25 * 0.4 * 125_000 + 2 * 1500
-    await wait_until(lambda: tower.get_escalation_credit_bytes() > 1.5 * guaranteed_burst_bytes)
+    await wait_until(lambda: get_credit_bytes(tower) > 1.5 * guaranteed_burst_bytes)
     await network.stop_node("a0")
-    await wait_until(lambda: tower.get_escalation_credit_bytes() <= guaranteed_burst_bytes)
+    await wait_until(lambda: get_credit_bytes(tower) <= guaranteed_burst_bytes)
 
 
-async def test_link_is_unresponsive_only_while_no_machine_answers(network):
-    await network.start_hub_machine("a0")
+async def test_long_poll_is_one_exchange(network):
+    relay = await network.start_relay()
+    await network.start_hub_machine()
     tower = await network.start_tower()
-    await wait_until(lambda: tower.list_live_machines() and not tower.is_unresponsive())
-    await network.stop_node("a0")
-    await wait_until(tower.is_unresponsive)
-    await network.start_hub_machine("a0")
-    await wait_until(lambda: tower.list_live_machines() and not tower.is_unresponsive())
+    await tower.call_method("a0", ECHO, EchoRequest(), 20)
+    relay.responses.clear()
+    await tower.call_method("a0", LONG_ECHO, EchoRequest(delay_s=0.7), 20)
+    assert sum(len(response) != ENVELOPE_BYTES + HEARTBEAT_RESPONSE.size for response in relay.responses) == 1
+
+
+async def test_link_over_ipv6_counts_the_larger_header(network):
+    skip_without_ipv6()
+    machines = (HubMachine(id="a0", host="::1", port=find_free_port()), *network.fleet.hubs[0].machines[1:])
+    network.update_fleet(hubs=(Hub("a", machines),))
+    await network.start_hub_machine()
+    tower = await network.start_tower()
+    assert (await tower.call_method("a0", BULK_ECHO, EchoRequest(bytes(9000)), 20)).data == bytes(9000)
+    assert tower.scheduler.max_payload_bytes == 1500 - 48 - ENVELOPE_BYTES
+
+
+@pytest.mark.parametrize("is_hub_older", [True, False])
+async def test_version_mismatch_is_named_on_the_tower(network, monkeypatch, is_hub_older):
+    """An older release offers no ALPN protocol, and an older tower does not check the hub's."""
+    offer_protocol, check_version = key_exchange._offer_protocol, key_exchange._check_version
+    older_side = ssl.PROTOCOL_TLS_SERVER if is_hub_older else ssl.PROTOCOL_TLS_CLIENT
+    monkeypatch.setattr(
+        key_exchange,
+        "_offer_protocol",
+        lambda context: context if context.protocol == older_side else offer_protocol(context),
+    )
+    monkeypatch.setattr(
+        key_exchange,
+        "_check_version",
+        lambda tls, peer_id: (peer_id == "a0") == is_hub_older and check_version(tls, peer_id),
+    )
+    await network.start_hub_machine()
+    machine = network.fleet.machines_by_id["a0"]
+    with pytest.raises(RejectedError, match=f"version mismatch: {'a0' if is_hub_older else 't0'} does not speak"):
+        await key_exchange.request_key(network.create_node("t0")[1], "a0", machine.host, machine.port + 1)

@@ -19,6 +19,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from cellcascade.errors import InputError
+from cellcascade.link.datagram.link_scheduler import LinkScheduler
 from cellcascade.model.format.rows import check_rows
 from cellcascade.model.serving.mlp import create_mlp
 from cellcascade.model.serving.runtime import load_runtime
@@ -41,13 +42,7 @@ FEATURES = np.random.default_rng(0).standard_normal((5, 3), np.float32)
 async def tower():
     port, outcomes = find_free_port(), []
     context = create_context(build_fleet(http_port=port), "tower-0-0")
-    link = SimpleNamespace(
-        list_live_machines=list,
-        is_unresponsive=bool,
-        get_escalation_credit_bytes=int,
-        max_payload_bytes=1400,
-        exchange_overhead_bytes=112,
-    )
+    link = SimpleNamespace(scheduler=LinkScheduler(context.fleet.links, 1e6, None, context.metrics, 0.0))
 
     def add_outcomes(rows):
         check_rows(rows, MODEL.spec)

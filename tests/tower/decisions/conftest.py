@@ -22,7 +22,6 @@ from cellcascade.tower.decisions.service import DecisionService
 from tests.cascade import (
     MemoryLink,
     create_context,
-    create_engine,
     create_manifest,
     create_pair,
 )
@@ -32,12 +31,11 @@ class TowerUnderTest:
     def __init__(self, socket_path):
         self.socket_path = socket_path
         self.now_ns = time.monotonic_ns()
-        self.context = create_context(batch_window_ms=0)
-        self.link = MemoryLink(self._transmit)
+        self.context = create_context()
+        self.link = MemoryLink(self._transmit, lambda: self.now_ns / 1e9)
         self.service = DecisionService(self.context, self.link, socket_path, self._add_outcomes, lambda: self.now_ns)
         self.outcomes = []
         self.held_responses = None
-        self._engine = create_engine(1, 2)
 
     async def start_service(self):
         self._task = asyncio.create_task(self.service.run())
@@ -57,16 +55,16 @@ class TowerUnderTest:
         check_rows(rows, self.model.spec)
         self.outcomes.append(rows)
 
-    def _transmit(self, machine_id, payload, response_bytes):
-        (response,) = self._engine.answer_requests([payload], str)
+    def _transmit(self, response):
         if self.held_responses is None:
-            asyncio.get_running_loop().call_soon(self.link.on_escalation_response, response)
+            asyncio.get_running_loop().call_soon(self.link.deliver_response, response)
         else:
             self.held_responses.put_nowait(response)
 
 
 @pytest.fixture
 async def tower(monkeypatch):
+    monkeypatch.setattr("cellcascade.tower.escalation.escalator._MAX_BATCH_WINDOW_S", 0)  # The clock is frozen.
     callback_errors = []
     asyncio.get_running_loop().set_exception_handler(lambda _, details: callback_errors.append(details))
     with tempfile.TemporaryDirectory() as directory:  # The path of tmp_path can exceed the limit of a Unix socket.

@@ -68,7 +68,7 @@ async def test_request_keeps_its_generation_across_an_activation(tower, client):
     response = await tower.held_responses.get()
     await tower.activate_generation(2, threshold=0)
     assert (await client.request_decision(0, FEATURES[0])).generation == 2
-    tower.link.on_escalation_response(response)
+    tower.link.deliver_response(response)
     decision = await request
     assert (decision.source, decision.generation) == (Source.ESCALATED, 1)
     assert decision.probabilities == pytest.approx(compute_expected(create_pair(1).hub, FEATURES[:1])[0], abs=1e-4)
@@ -119,7 +119,7 @@ async def test_client_falls_back_without_a_final_record(tower, request_decisions
         async_client.time.monotonic_ns = sync_client.time.monotonic_ns = lambda: tower.now_ns + 57 * 10**6
     (decision,) = await request
     assert (decision.source, decision.reason) == (Source.LOCAL_FALLBACK, FallbackReason.TIMEOUT)
-    tower.link.on_escalation_response(response)
+    tower.link.deliver_response(response)
     await tower.activate_generation(2, threshold=0)
     assert (await request_decisions(0, FEATURES[:1]))[0].generation == 2
 
@@ -254,7 +254,7 @@ async def test_response_in_the_socket_is_read_before_its_hedge_timer(tower, clie
     tower.held_responses = asyncio.Queue()
     request = asyncio.create_task(client.request_decision(0, FEATURES[0]))
     response = await tower.held_responses.get()
-    tower.link.receive_datagrams = lambda: tower.link.on_escalation_response(response)
+    tower.link.receive_datagrams = lambda: tower.link.deliver_response(response)
     tower.now_ns += 30 * 10**6
     assert (await request).source == Source.ESCALATED
     assert tower.context.metrics["hedges_total"] == 0

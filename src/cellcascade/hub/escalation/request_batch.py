@@ -12,9 +12,9 @@ from cellcascade.hub.escalation.request_group import RequestGroup
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import Floats
 from cellcascade.protocol.client import FallbackReason
-from cellcascade.protocol.escalation import FORMAT_VERSION, GENERATION_KEY, REQUEST_HEADER, RESPONSE_STATUS
+from cellcascade.protocol.escalation import FORMAT_VERSION, REQUEST_HEADER, RESPONSE_STATUS
 
-_KEY, _HEADER, _BODY = slice(GENERATION_KEY.size), slice(REQUEST_HEADER.size), slice(REQUEST_HEADER.size, None)
+_HEADER, _BODY = slice(REQUEST_HEADER.size), slice(REQUEST_HEADER.size, None)
 
 StateT = TypeVar("StateT")
 
@@ -23,21 +23,21 @@ class RequestBatch(Generic[StateT]):
     """The handle of a request is its header and the caller's state."""
 
     def __init__(self, models: Mapping[int, ServedModel]) -> None:
-        self._models = {GENERATION_KEY.pack(FORMAT_VERSION, number): model for number, model in models.items()}
+        self._models = {REQUEST_HEADER.pack(FORMAT_VERSION, number): model for number, model in models.items()}
         self._requests: defaultdict[bytes, tuple[list[bytes], list[int], list[tuple[bytes, StateT]]]] = defaultdict(
             lambda: ([], [], [])
         )
 
     def add_requests(self, payloads: Sequence[bytes], deadlines_ms: Sequence[int], states: Sequence[StateT]) -> None:
         headers = [payload[_HEADER] for payload in payloads]
-        if headers and (key := min(headers)[_KEY]) == max(headers)[_KEY]:  # All headers then start with `key`.
-            bodies, all_deadlines_ms, handles = self._requests[key]
+        if headers and headers.count(headers[0]) == len(headers):
+            bodies, all_deadlines_ms, handles = self._requests[headers[0]]
             bodies += [payload[_BODY] for payload in payloads]
             all_deadlines_ms += deadlines_ms
             handles += zip(headers, states, strict=True)
             return
         for payload, deadline_ms, header, state in zip(payloads, deadlines_ms, headers, states, strict=True):
-            bodies, all_deadlines_ms, handles = self._requests[header[_KEY]]
+            bodies, all_deadlines_ms, handles = self._requests[header]
             bodies.append(payload[_BODY])
             all_deadlines_ms.append(deadline_ms)
             handles.append((header, state))
@@ -51,16 +51,13 @@ class RequestBatch(Generic[StateT]):
             if (model := self._models.get(key)) is None:
                 refusals[FallbackReason.GENERATION_UNAVAILABLE] += handles
                 continue
-            row_bytes = 1 + 4 * model.feature_count
-            row_counts = [0 if size % row_bytes else size // row_bytes for size in map(len, bodies)]
+            row_counts, decision_types, features = model.row_codec.decode_bodies(bodies)
             if not all(row_counts):  # A probe, or a request with a partial row.
                 refusals[FallbackReason.NONE] += compress(handles, [not count for count in row_counts])
-                bodies, deadlines_ms = list(compress(bodies, row_counts)), list(compress(deadlines_ms, row_counts))
+                deadlines_ms = list(compress(deadlines_ms, row_counts))
                 handles, row_counts = list(compress(handles, row_counts)), list(filter(None, row_counts))
             if not row_counts:
                 continue
-            table = np.frombuffer(b"".join(bodies), np.uint8).reshape(-1, row_bytes)
-            decision_types, features = table[:, 0], table[:, 1:].copy().view(np.float32)
             if decision_types.tobytes().translate(None, bytes(model.class_counts)):
                 is_known = np.isin(decision_types, list(model.class_counts))
                 features[~is_known] = np.nan

@@ -7,7 +7,6 @@ from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from cellcascade.config.fleet import Role
 from cellcascade.core.service import CoreService
 from cellcascade.generation.load_report import LoadReport
 from cellcascade.generation.manifest import Manifest
@@ -17,12 +16,12 @@ from cellcascade.hub.deltas.service import DeltaService
 from cellcascade.hub.escalation.request_batch import answer_payload
 from cellcascade.hub.generations.sync import HubGenerationSync
 from cellcascade.lab.simulation.checker import SimulationChecker
-from cellcascade.lab.simulation.loop import is_caller_alive
+from cellcascade.lab.simulation.escalation_link import ESCALATE, VirtualEscalationLink
 from cellcascade.lab.simulation.network import VirtualNode
 from cellcascade.lab.simulation.store import Clusters, start_virtual_store
 from cellcascade.lab.simulation.workload import draw_rows
 from cellcascade.link.identity.keyring import Keyring
-from cellcascade.link.rpc import CallError, Method, Peer
+from cellcascade.link.rpc import Peer
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import Model
 from cellcascade.model.training.update import run_to_completion
@@ -35,42 +34,6 @@ from cellcascade.tower.deltas.training import train_delta
 from cellcascade.tower.generations.sync import TowerGenerationSync
 
 KEYRING = Keyring.from_signing_key(Ed25519PrivateKey.from_private_bytes(bytes(32)))
-ESCALATE = Method("simulation.escalate", bytes, bytes, (Role.TOWER,))
-
-
-class VirtualEscalationLink:
-    """Carries each escalation datagram as a call, without a budget."""
-
-    max_payload_bytes = 1400
-    exchange_overhead_bytes = 0
-
-    def __init__(self, node: VirtualNode) -> None:
-        self.on_escalation_response: Callable[[bytes], None] = lambda payload: None
-        self._node = node
-
-    def is_unresponsive(self) -> bool:
-        return False  # The simulated link has no heartbeats.
-
-    def list_live_machines(self) -> list[str]:
-        context = self._node.context
-        return [machine.id for machine in context.fleet.get_hub(context.node_id).machines]
-
-    def receive_datagrams(self) -> None:
-        """The virtual network has no socket buffer."""
-
-    def get_escalation_credit_bytes(self) -> int:
-        return self.max_payload_bytes
-
-    def send_escalation(
-        self, machine_id: str, worker_index: int, payload: bytes, response_bytes: int, lifetime_s: float
-    ) -> bool:
-        async def exchange_datagrams() -> None:
-            with contextlib.suppress(CallError):
-                self.on_escalation_response(await self._node.call_method(machine_id, ESCALATE, payload))
-
-        if is_caller_alive():
-            self._node.process.spawn_task(exchange_datagrams())
-        return True
 
 
 class SimulatedTower:

@@ -6,7 +6,6 @@ from cellcascade.config.fleet import Fleet, Hub
 from cellcascade.config.links import LinkSettings
 from cellcascade.errors import InputError
 from cellcascade.link.budget.buckets import (
-    IP_TCP_HEADER_BYTES,
     ClassLimit,
     ClassLimits,
     TrafficClass,
@@ -18,6 +17,7 @@ GUARANTEED_ACCESS_SHARE = 0.4
 """The part of an oversubscribed access link that is divided equally, and that towers use without credit."""
 MIN_TOWER_RATE_BYTES_PER_S = 5000
 CREDIT_LEASE_S = 3.5
+IPV6_TCP_HEADER_BYTES = 72
 
 
 def compute_control_bytes_per_machine(settings: LinkSettings) -> int:
@@ -27,7 +27,7 @@ def compute_control_bytes_per_machine(settings: LinkSettings) -> int:
 
 def compute_handshake_bytes(settings: LinkSettings) -> int:
     """Return an upper bound on the wire bytes of one key exchange in each direction."""
-    return 1750 + 8 * (IP_TCP_HEADER_BYTES + settings.tunnel_overhead_bytes)
+    return 1750 + 8 * (IPV6_TCP_HEADER_BYTES + settings.tunnel_overhead_bytes)
 
 
 def build_tower_limits(settings: LinkSettings) -> ClassLimits:
@@ -64,7 +64,7 @@ def plan_access_link(fleet: Fleet, hub: Hub) -> AccessPlan:
             raise InputError(f"the link budget of tower {tower_id!r} is too small for its control traffic")
     access_mbps = fleet.get_access_budget_mbps(hub.id)
     access_rate = compute_link_rate(access_mbps, limits, len(link_rates))
-    if not settings.access_credit or round(sum(link_rates.values())) <= round(access_rate):
+    if round(sum(link_rates.values())) <= round(access_rate):
         return AccessPlan(link_rates, link_rates, 0.0)
     equal_rate = access_rate / len(link_rates)
     if equal_rate < MIN_TOWER_RATE_BYTES_PER_S:

@@ -7,16 +7,16 @@ from functools import partial
 from random import Random
 
 from cellcascade.link.budget.buckets import TrafficClass
-from cellcascade.link.datagram.congestion import SyncWindow
 from cellcascade.link.datagram.envelope import CALL_CHANNEL
-from cellcascade.link.datagram.exchanges import EXPIRY_INTERVAL_S, ExchangeTable
-from cellcascade.link.datagram.frames import DATA_HEADER, SLOT_COUNT, RequestKind
+from cellcascade.link.datagram.frames import SLOT_COUNT, RequestKind
+from cellcascade.link.datagram.link_model import Transmission
+from cellcascade.link.datagram.link_scheduler import EXPIRY_INTERVAL_S, LinkScheduler
 from cellcascade.link.datagram.outgoing_call import OutgoingCall
 from cellcascade.link.datagram.tower_session import MachineState, TowerSession
 from cellcascade.link.rpc import CallError, UnreachableError
 
 MIN_BUDGET_WAIT_S = 0.005
-CLOCK_MARGIN_S = 0.1
+MIN_RETRANSMIT_TIMEOUT_S = 0.06
 
 
 @dataclass(eq=False, slots=True)
@@ -27,6 +27,7 @@ class ScheduledCall:
     message: bytes
     timeout_s: float
     on_finished: Callable[[tuple[int, bytes] | CallError], None]
+    is_long_poll: bool = False
     session: TowerSession | None = None
     attempt: OutgoingCall | None = None
     """The call's progress in `session`. A new session starts the call again."""
@@ -34,26 +35,21 @@ class ScheduledCall:
 
 
 class CallScheduler:
-    """Serves calls in arrival order. Only the data frames of sync calls wait for the pacer and the window."""
+    """Serves calls in arrival order. Data frames wait until the link is idle, and loss does not slow them."""
 
-    def __init__(
-        self, exchanges: ExchangeTable, window: SyncWindow, random: Random, measure_receive_delay_s: Callable[[], float]
-    ) -> None:
+    def __init__(self, scheduler: LinkScheduler, random: Random) -> None:
         self.calls: list[ScheduledCall] = []
         self.is_run_needed = False
         """A response has made `send_frames` due before the time that it returned."""
-        self._measure_receive_delay_s = measure_receive_delay_s
-        self._is_window_full = False
-        self._exchanges = exchanges
-        self._window = window
+        self._scheduler = scheduler
         self._random = random
-        self._sync_in_flight_count = 0
+        self._smoothed_delay_s, self._deviation_s = 0.02, 0.0
+        """The estimator of RFC 6298, for the round trip of data frames above the link's minimum."""
 
     def send_frames(self, now_s: float) -> float:
         """Finish calls, retransmit and send. Return when to run again, unless a response arrives earlier."""
         next_run_s = math.inf
-        self.is_run_needed = self._is_window_full = False
-        self._sync_in_flight_count = 0
+        self.is_run_needed = False
         active = []
         for call in self.calls.copy():
             attempt = self._update_call(call, now_s)
@@ -62,7 +58,7 @@ class CallScheduler:
             else:
                 active.append((call, attempt))
         # INVOKE goes first, so that the hub prepares the next chunk while the previous one is in transit.
-        active.sort(key=lambda entry: entry[1].is_transferring)
+        active.sort(key=lambda entry: (entry[1].is_transferring, entry[0].traffic_class))
         blocked_classes: set[TrafficClass] = set()
         for call, attempt in active:
             if attempt.queued_offsets and call.traffic_class not in blocked_classes:
@@ -86,14 +82,11 @@ class CallScheduler:
             call.session = machine.session
             call.session.call_count += 1
             call_id = call.session.call_count * SLOT_COUNT + call.slot
-            attempt = call.attempt = OutgoingCall(call_id, call.message, self._exchanges.max_payload_bytes)
+            max_payload_bytes = self._scheduler.max_payload_bytes
+            attempt = call.attempt = OutgoingCall(call_id, call.message, max_payload_bytes, call.is_long_poll)
         if attempt.in_flight and self._check_timeout(call, attempt.unanswered_since_s, "did not respond", now_s):
             return None
-        lost_send_times = attempt.requeue_lost_frames(now_s)
-        if _is_sync_data(call, attempt):
-            self._sync_in_flight_count += len(attempt.in_flight)
-            for sent_s in lost_send_times:
-                self._window.record_congestion(sent_s, now_s)
+        attempt.requeue_lost_frames(now_s)
         return attempt
 
     def _check_timeout(self, call: ScheduledCall, since_s: float, reason: str, now_s: float) -> bool:
@@ -111,52 +104,49 @@ class CallScheduler:
         self, call: ScheduledCall, attempt: OutgoingCall, blocked_classes: set[TrafficClass], now_s: float
     ) -> float:
         """Send until a limit is reached, and return when that limit may be lifted."""
-        exchanges, machine, traffic_class = self._exchanges, call.machine, call.traffic_class
-        is_sync_data, is_stalled = _is_sync_data(call, attempt), attempt.is_stalled()
-        while attempt.queued_offsets and not (is_stalled and attempt.in_flight):
-            frame, response_bytes = attempt.encode_next_frame()
-            if is_sync_data and now_s < exchanges.pacer.next_sync_s:
-                blocked_classes.add(traffic_class)
-                budget_wait_s = exchanges.compute_wait_s(traffic_class, len(frame), response_bytes, now_s)
-                return max(exchanges.pacer.next_sync_s, now_s + budget_wait_s)
-            if is_sync_data and self._sync_in_flight_count + 1 > self._window.get_packet_count():
-                blocked_classes.add(traffic_class)
-                self._is_window_full = True
-                return math.inf
+        scheduler, machine, traffic_class = self._scheduler, call.machine, call.traffic_class
+        # A stalled call probes with one frame, so a dead machine does not slow the other calls.
+        while attempt.queued_offsets and not (attempt.is_stalled() and attempt.in_flight):
+            frame, response_bytes = attempt.encode_next_frame(scheduler.get_transfer_payload_bytes())
             is_control = traffic_class is TrafficClass.CONTROL
-            if is_control and not exchanges.has_control_capacity(machine, len(frame) + response_bytes, now_s):
+            if is_control and not scheduler.has_control_capacity(machine, len(frame) + response_bytes, now_s):
                 return now_s + EXPIRY_INTERVAL_S
-            callback = partial(self._handle_response, attempt, attempt.kind, attempt.queued_offsets[0], is_sync_data)
-            timeout_s = attempt.compute_frame_timeout_s(self._window.get_retransmit_timeout_s())
-            lifetime_s = timeout_s + CLOCK_MARGIN_S
-            if not exchanges.send_request(
-                machine, CALL_CHANNEL, traffic_class, frame, response_bytes, callback, now_s, lifetime_s
-            ):
+            send_s = scheduler.get_transfer_time_s(now_s) if attempt.is_transferring else now_s
+            if budget_wait_s := max(0.0, scheduler.compute_wait_s(traffic_class, len(frame), response_bytes, now_s)):
+                send_s = max(send_s, now_s + max(budget_wait_s, MIN_BUDGET_WAIT_S))
+            if send_s > now_s:
                 blocked_classes.add(traffic_class)
-                budget_wait_s = exchanges.compute_wait_s(traffic_class, len(frame), response_bytes, now_s)
-                return now_s + budget_wait_s + MIN_BUDGET_WAIT_S
-            attempt.record_send(timeout_s * self._random.uniform(1, 1.25), now_s)
-            self._sync_in_flight_count += is_sync_data
+                return send_s
+            callback = partial(self._handle_response, attempt, attempt.kind, attempt.queued_offsets[0], is_control)
+            timeout_s = attempt.compute_frame_timeout_s(self._get_retransmit_timeout_s())
+            transmission = scheduler.send_request(
+                machine, CALL_CHANNEL, traffic_class, frame, response_bytes, callback, now_s, now_s + timeout_s
+            )
+            assert transmission is not None
+            if attempt.is_transferring:
+                scheduler.record_transfer(transmission)
+            attempt.record_send(timeout_s + self._random.uniform(0, MIN_RETRANSMIT_TIMEOUT_S / 4), now_s)
         return math.inf
+
+    def _get_retransmit_timeout_s(self) -> float:
+        min_round_trip_s = self._scheduler.model.min_round_trip_s
+        round_trip_s = self._smoothed_delay_s + (min_round_trip_s if min_round_trip_s < math.inf else 0.1)
+        return max(MIN_RETRANSMIT_TIMEOUT_S, 2 * round_trip_s + 4 * self._deviation_s)
 
     def _handle_response(
         self,
         attempt: OutgoingCall,
         kind: RequestKind,
         offset: int,
-        is_sync_data: bool,
+        is_control: bool,
         frame: bytes,
-        sent_s: float,
+        transmission: Transmission,
         now_s: float,
     ) -> None:
-        self.is_run_needed |= attempt.is_stalled() or self._is_window_full or not is_sync_data
+        self.is_run_needed |= attempt.is_stalled() or is_control
         attempt.handle_response(kind, offset, frame)
         self.is_run_needed |= attempt.result is not None or attempt.kind is not kind
-        if is_sync_data and len(frame) >= DATA_HEADER.size:
-            host_delay_s = DATA_HEADER.unpack_from(frame)[1] / 1000 + self._measure_receive_delay_s()
-            self._window.record_delivery(sent_s, now_s, host_delay_s, self._exchanges.pacer.rate_bytes_per_s)
-
-
-def _is_sync_data(call: ScheduledCall, attempt: OutgoingCall) -> bool:
-    """A stalled call probes with one frame outside the window, so a dead machine does not slow the other calls."""
-    return call.traffic_class is TrafficClass.SYNC and attempt.is_transferring and not attempt.is_stalled()
+        if kind in (RequestKind.PUSH, RequestKind.PULL):
+            delay_s = max(0.0, now_s - transmission.sent_s - self._scheduler.model.min_round_trip_s)
+            self._deviation_s += (abs(delay_s - self._smoothed_delay_s) - self._deviation_s) / 4
+            self._smoothed_delay_s += (delay_s - self._smoothed_delay_s) / 8

@@ -1,15 +1,15 @@
 """The hub's side of one session's calls: reassembles requests, runs handlers and serves response fragments."""
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 
 from cellcascade.link.call_status import CallStatus, encode_error
 from cellcascade.link.datagram.frames import (
     DATA_HEADER,
-    INVOKE_HOLD_S,
+    HOLD_TIMES_S,
     MAX_MESSAGE_BYTES,
-    POLL_HOLD_S,
     REQUEST_HEADER,
     RESULT_HEADER,
     SLOT_COUNT,
@@ -19,9 +19,11 @@ from cellcascade.link.datagram.frames import (
 )
 from cellcascade.link.rpc import RejectedError, RetryLaterError
 
-MAX_FRAGMENT_COUNT = 512
+MAX_FRAGMENT_COUNT = 1024
 MAX_RUNNING_HANDLERS = 2 * SLOT_COUNT
 IDLE_CALL_TIMEOUT_S = 120.0
+MAX_BURST_S = 0.005
+"""The longest queue that a session's response fragments may build on a link that runs at its budget."""
 
 SendResponse = Callable[[bytes], None]
 
@@ -79,9 +81,11 @@ class CallServer:
         self._run_handler = run_handler
         self._calls: dict[int, _IncomingCall] = {}
         self._running_count = 0
+        self._link_idle_s = 0.0
+        self.link_rate_bytes_per_s = math.inf
 
-    def handle_frame(self, frame: bytes, send_response: SendResponse, receive_delay_s: float, now_s: float) -> None:
-        """Call `send_response` at most once, now or within POLL_HOLD_S. A malformed frame is dropped."""
+    def handle_frame(self, frame: bytes, send_response: SendResponse, now_s: float) -> None:
+        """Call `send_response` at most once, now or within the frame's hold time. A malformed frame is dropped."""
         if len(frame) < REQUEST_HEADER.size:
             return
         kind, call_id, offset, limit_bytes = REQUEST_HEADER.unpack_from(frame)
@@ -92,20 +96,27 @@ class CallServer:
             send_response(_UNKNOWN_CALL)
             return
         call.used_s = now_s
-        header = DATA_HEADER.pack(ResponseKind.DATA, min(255, int(receive_delay_s * 1000)))
         if kind == RequestKind.PULL:
-            send_response(header + call.result[1][offset : offset + limit_bytes] if call.result else _UNKNOWN_CALL)
+            response = DATA_HEADER + call.result[1][offset : offset + limit_bytes] if call.result else _UNKNOWN_CALL
+            self._send_paced(response, send_response, now_s)
         elif kind == RequestKind.PUSH:
-            send_response(header if call.store_fragment(offset, frame[REQUEST_HEADER.size :]) else _UNKNOWN_CALL)
-        elif kind == RequestKind.INVOKE:
-            if not call.is_started and call.pushed_bytes == offset:
+            send_response(DATA_HEADER if call.store_fragment(offset, frame[REQUEST_HEADER.size :]) else _UNKNOWN_CALL)
+        elif kind in HOLD_TIMES_S:
+            if kind != RequestKind.POLL and not call.is_started and call.pushed_bytes == offset:
                 self._start_call(call, frame[REQUEST_HEADER.size :])
-            call.report_state(send_response, limit_bytes, INVOKE_HOLD_S)
-        elif kind == RequestKind.POLL:
-            call.report_state(send_response, limit_bytes, POLL_HOLD_S)
+            call.report_state(send_response, limit_bytes, HOLD_TIMES_S[kind])
 
     def discard_idle_calls(self, now_s: float) -> None:
         self._calls = {slot: call for slot, call in self._calls.items() if now_s < call.used_s + IDLE_CALL_TIMEOUT_S}
+
+    def _send_paced(self, response: bytes, send_response: SendResponse, now_s: float) -> None:
+        """The tower spaces its requests, but after a stall of this process their responses would leave together."""
+        wait_s = self._link_idle_s - MAX_BURST_S - now_s
+        self._link_idle_s = max(self._link_idle_s, now_s) + len(response) / self.link_rate_bytes_per_s
+        if wait_s > 0:
+            asyncio.get_running_loop().call_later(wait_s, send_response, response)
+        else:
+            send_response(response)
 
     def _start_call(self, call: _IncomingCall, inline_data: bytes) -> None:
         message = b"".join(data for _, data in sorted(call.fragments.items())) + inline_data

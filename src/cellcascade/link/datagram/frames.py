@@ -8,24 +8,21 @@ import struct
 from enum import IntEnum
 from typing import NamedTuple
 
+from cellcascade.link.rpc import MAX_LONG_POLL_S
+
 CHUNK_BYTES = 64 << 10
 MAX_MESSAGE_BYTES = 4 * CHUNK_BYTES + 256
 SLOT_COUNT = 16
 """A call occupies slot `call_id` % SLOT_COUNT of its session. A higher `call_id` frees the slot's previous call."""
-INVOKE_HOLD_S = 0.1
-POLL_HOLD_S = 0.5
-"""How long the hub waits for the handler before it answers INVOKE or POLL with PENDING."""
 
 REQUEST_HEADER = struct.Struct("!BIIH")
 """Kind, call_id, offset (for INVOKE, the bytes pushed), and the most data bytes that the response may carry."""
 RESULT_HEADER = struct.Struct("!BBI")
 """Kind, CallStatus, and the size of the whole response."""
-DATA_HEADER = struct.Struct("!BB")
-"""Kind, and the milliseconds that the request waited in the hub's socket."""
 HEARTBEAT_REQUEST = struct.Struct("!BII?")
 """Kind and a Demand."""
-HEARTBEAT_RESPONSE = struct.Struct("!IIH")
-"""The session's age in milliseconds, credit in bytes per second, and the request's milliseconds in the socket."""
+HEARTBEAT_RESPONSE = struct.Struct("!II")
+"""The session's age in milliseconds, and credit in bytes per second."""
 
 
 class RequestKind(IntEnum):
@@ -34,6 +31,7 @@ class RequestKind(IntEnum):
     INVOKE = 2
     POLL = 3
     PULL = 4
+    LONG_INVOKE = 5
 
 
 class ResponseKind(IntEnum):
@@ -42,6 +40,11 @@ class ResponseKind(IntEnum):
     RESULT = 1
     PENDING = 2
     UNKNOWN_CALL = 3
+
+
+DATA_HEADER = bytes([ResponseKind.DATA])
+HOLD_TIMES_S = {RequestKind.INVOKE: 0.1, RequestKind.POLL: 0.5, RequestKind.LONG_INVOKE: MAX_LONG_POLL_S + 0.05}
+"""How long the hub waits for the handler before it answers with PENDING."""
 
 
 class Demand(NamedTuple):

@@ -23,6 +23,8 @@ from cellcascade.link.datagram.envelope import (
     ENVELOPE_BYTES,
     EXCHANGE_ID_BYTES,
     FORMAT_VERSION,
+    MAX_LATENESS_MS,
+    Arrival,
     ReplyState,
     SessionTable,
     SessionUpdate,
@@ -128,6 +130,8 @@ class HubLink:
                 self._planned_fleet = fleet
             for session in list(self._sessions.values()):
                 session.calls.discard_idle_calls(now_s)
+                link_rates = self._ledger.plan.link_rates
+                session.calls.link_rate_bytes_per_s = link_rates.get(session.update.tower_id, math.inf)
                 try:
                     self._check_tower(session.certificate)
                 except RejectedError as error:
@@ -152,36 +156,31 @@ class HubLink:
 
     def _serve_datagrams(self) -> int:
         """Return the number of datagrams that were read."""
-        received: list[tuple[bytes, Any]] = []
-        receive_delays_s = []
+        arrivals: list[Arrival] = []
         with contextlib.suppress(OSError):
-            while len(received) < RECEIVE_BATCH_SIZE:
-                received.append(self._socket.recvfrom(MAX_DATAGRAM_BYTES))
-                receive_delays_s.append(measure_receive_delay_s(self._socket))
+            while len(arrivals) < RECEIVE_BATCH_SIZE:
+                datagram, address = self._socket.recvfrom(MAX_DATAGRAM_BYTES)
+                receive_delay_s = measure_receive_delay_s(self._socket)
+                arrivals.append((datagram, address, time.monotonic() - receive_delay_s))
         now_s = time.monotonic()
-        frames, states = self._table.open_requests([datagram for datagram, _ in received], now_s)
+        frames, states = self._table.open_requests(arrivals, now_s)
         for frame, state in zip(frames, states, strict=True):
-            _, _, index = state
-            datagram, address = received[index]
-            session = self._sessions[int.from_bytes(datagram[:4])]
+            session = self._sessions[state[0].session_id]
             if len(frame) == HEARTBEAT_REQUEST.size and frame[0] == RequestKind.HEARTBEAT:
-                self._send_response(
-                    state, address, self._answer_heartbeat(session.update, frame, receive_delays_s[index], now_s)
-                )
+                self._send_response(state, self._answer_heartbeat(session.update, frame, now_s))
             else:
-                send_response = partial(self._send_response, state, address)
-                session.calls.handle_frame(frame, send_response, receive_delays_s[index], now_s)
+                session.calls.handle_frame(frame, partial(self._send_response, state), now_s)
                 if frame and frame[0] in (RequestKind.PUSH, RequestKind.PULL):
                     self._transfer_seen_s = now_s
-        if len(states) < len(received):
-            self._context.metrics["datagrams_dropped_total"] += len(received) - len(states)
-            for datagram, address in received:
+        if len(states) < len(arrivals):
+            self._context.metrics["datagrams_dropped_total"] += len(arrivals) - len(states)
+            for datagram, address, _ in arrivals:
                 self._reset_unknown_session(datagram, address)
-        return len(received)
+        return len(arrivals)
 
-    def _answer_heartbeat(self, update: SessionUpdate, frame: bytes, receive_delay_s: float, now_s: float) -> bytes:
+    def _answer_heartbeat(self, update: SessionUpdate, frame: bytes, now_s: float) -> bytes:
         credit = self._ledger.grant_credit(update.tower_id, Demand(*HEARTBEAT_REQUEST.unpack(frame)[1:]), now_s)
-        return HEARTBEAT_RESPONSE.pack(int((now_s - update.created_s) * 1000), credit, int(receive_delay_s * 1000))
+        return HEARTBEAT_RESPONSE.pack(round((now_s - update.created_s) * 1000), credit)
 
     def _reset_unknown_session(self, datagram: bytes, address: Any) -> None:
         """Echo the exchange ID, which tells a tower that this machine restarted and that it needs a new key."""
@@ -189,8 +188,11 @@ class HubLink:
         if is_well_formed and int.from_bytes(datagram[:4]) not in self._sessions:
             self._send_datagram(datagram[:EXCHANGE_ID_BYTES], address)
 
-    def _send_response(self, state: ReplyState, address: Any, frame: bytes) -> None:
-        self._send_datagram(self._table.seal_response(state, frame), address)
+    def _send_response(self, state: ReplyState, frame: bytes) -> None:
+        """Drop a response for which the tower may no longer reserve budget."""
+        (_, _, deadline_ms, address, _, _), now_s = state, time.monotonic()
+        if now_s * 1000 <= deadline_ms + MAX_LATENESS_MS:
+            self._send_datagram(self._table.seal_response(state, frame, now_s), address)
 
     def _send_datagram(self, datagram: bytes, address: Any) -> None:
         try:

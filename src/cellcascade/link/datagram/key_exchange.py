@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import socket
+import ssl
 from collections.abc import Callable
 from typing import Annotated
 
@@ -18,6 +19,7 @@ FIRST_BYTE_TIMEOUT_S = 2.0
 HANDSHAKE_TIMEOUT_S = 5.0
 SESSION_LIFETIME_S = 6 * 3600.0
 """The hub discards a session at this age. The tower replaces it earlier."""
+_ALPN_PROTOCOL = f"cellcascade-link/{FORMAT_VERSION}"
 
 
 class KeyGrant(msgspec.Struct, frozen=True, array_like=True, tag=f"grant.v{FORMAT_VERSION}"):
@@ -29,6 +31,19 @@ class KeyRefusal(msgspec.Struct, frozen=True, array_like=True, tag="refusal"):
     reason: str
 
 
+def _offer_protocol(context: ssl.SSLContext) -> ssl.SSLContext:
+    context.set_alpn_protocols([_ALPN_PROTOCOL])
+    return context
+
+
+def _check_version(connection: ssl.SSLObject | None, peer_id: str) -> None:
+    if connection is not None and connection.selected_alpn_protocol() != _ALPN_PROTOCOL:
+        raise RejectedError(
+            f"tower link version mismatch: {peer_id} does not speak version {FORMAT_VERSION}; "
+            "install the same release on the tower and its hub"
+        )
+
+
 async def request_key(
     credentials: Credentials, machine_id: str, host: str, port: int
 ) -> tuple[KeyGrant, PeerCertificate, str]:
@@ -38,12 +53,12 @@ async def request_key(
             reader, writer = await asyncio.open_connection(
                 host,
                 port,
-                family=socket.AF_INET,
-                ssl=credentials.get_client_context(),
+                ssl=_offer_protocol(credentials.get_client_context()),
                 server_hostname=format_server_name(machine_id),
             )
             try:
                 fields, address = writer.get_extra_info("peercert"), writer.get_extra_info("peername")
+                _check_version(writer.get_extra_info("ssl_object"), machine_id)
                 message = await reader.readexactly((await reader.readexactly(1))[0])
             finally:
                 writer.transport.abort()
@@ -98,7 +113,9 @@ class KeyServer:
     async def _serve_connection(self, connection: socket.socket) -> None:
         reader = asyncio.StreamReader()
         transport, _ = await asyncio.get_running_loop().connect_accepted_socket(
-            lambda: asyncio.StreamReaderProtocol(reader), connection, ssl=self._credentials.get_server_context()
+            lambda: asyncio.StreamReaderProtocol(reader),
+            connection,
+            ssl=_offer_protocol(self._credentials.get_server_context()),
         )
         try:
             if not transport.is_closing():
@@ -111,7 +128,9 @@ class KeyServer:
     def _encode_response(self, transport: asyncio.BaseTransport) -> bytes:
         response: KeyGrant | KeyRefusal
         try:
-            response = self._create_session(PeerCertificate.parse_fields(transport.get_extra_info("peercert")))
+            certificate = PeerCertificate.parse_fields(transport.get_extra_info("peercert"))
+            _check_version(transport.get_extra_info("ssl_object"), certificate.peer.node_id)
+            response = self._create_session(certificate)
             self._context.metrics["handshakes_total:granted"] += 1
         except RejectedError as error:
             response = KeyRefusal(str(error).encode("ascii", "replace")[:200].decode())

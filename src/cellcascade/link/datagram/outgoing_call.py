@@ -5,9 +5,8 @@ from collections import deque
 
 from cellcascade.link.datagram.frames import (
     DATA_HEADER,
-    INVOKE_HOLD_S,
+    HOLD_TIMES_S,
     MAX_MESSAGE_BYTES,
-    POLL_HOLD_S,
     REQUEST_HEADER,
     RESULT_HEADER,
     RequestKind,
@@ -17,48 +16,51 @@ from cellcascade.link.rpc import CallError, RetryLaterError
 
 INLINE_RESPONSE_BYTES = 512
 MAX_RETRANSMIT_TIMEOUT_S = 1.0
-HOLD_TIMES_S = {RequestKind.INVOKE: INVOKE_HOLD_S, RequestKind.POLL: POLL_HOLD_S}
 
 
 class OutgoingCall:
-    """In each phase, a set of offsets is missing. Each missing offset is either queued or in flight."""
+    """In each phase, a set of byte ranges is missing. Each of them is either queued or in flight."""
 
-    def __init__(self, call_id: int, message: bytes, max_payload_bytes: int) -> None:
+    def __init__(self, call_id: int, message: bytes, max_payload_bytes: int, is_long_poll: bool = False) -> None:
         self.result: tuple[int, bytes] | CallError | None = None
         self.unanswered_since_s = math.inf
         """When the first frame after the last progress was sent, plus the time since then with no frame in flight."""
         self._idle_since_s = math.inf
         self._call_id = call_id
         self._message = message
-        self._push_bytes = max_payload_bytes - REQUEST_HEADER.size
-        self._pull_bytes = max_payload_bytes - DATA_HEADER.size
+        self._is_inline = REQUEST_HEADER.size + len(message) <= max_payload_bytes
+        self._invoke_kind = RequestKind.LONG_INVOKE if is_long_poll else RequestKind.INVOKE
         self._status = 0
         self._response = bytearray()
         self._backoff = 1
         self._backed_off_s = -math.inf
-        if len(message) > self._push_bytes:
-            self._start_phase(RequestKind.PUSH, range(0, len(message), self._push_bytes))
+        if self._is_inline:
+            self._start_phase(self._invoke_kind)
         else:
-            self._start_phase(RequestKind.INVOKE, range(1))
+            self._start_phase(RequestKind.PUSH, 0, len(message))
 
-    def _start_phase(self, kind: RequestKind, offsets: range) -> None:
+    def _start_phase(self, kind: RequestKind, start: int = 0, stop: int = 1) -> None:
         self.kind = kind
         self.is_transferring = kind not in HOLD_TIMES_S
-        self.queued_offsets = deque(offsets)
+        self._missing_lengths = {start: stop - start} if start < stop else {}
+        self.queued_offsets = deque(self._missing_lengths)
         self.in_flight: dict[int, tuple[float, float]] = {}
         """The send time and the retransmission time of each offset."""
-        self._missing_offsets = set(offsets)
+        self._unsent_offset = start
 
-    def encode_next_frame(self) -> tuple[bytes, int]:
-        """Return the frame for the first queued offset, and the size of its largest response frame."""
+    def encode_next_frame(self, max_payload_bytes: int) -> tuple[bytes, int]:
+        """Return the frame for the first queued offset, and the size of its largest response frame.
+
+        `max_payload_bytes` limits a new fragment. A retransmitted one keeps its size.
+        """
         offset = self.queued_offsets[0]
         if self.kind is RequestKind.PULL:
-            length = self._get_pull_length(offset)
-            return REQUEST_HEADER.pack(self.kind, self._call_id, offset, length), DATA_HEADER.size + length
+            length = self._split_range(offset, max_payload_bytes - len(DATA_HEADER))
+            return REQUEST_HEADER.pack(self.kind, self._call_id, offset, length), len(DATA_HEADER) + length
         if self.kind is RequestKind.PUSH:
-            data = self._message[offset : offset + self._push_bytes]
-            return REQUEST_HEADER.pack(self.kind, self._call_id, offset, 0) + data, DATA_HEADER.size
-        data = self._message if self.kind is RequestKind.INVOKE and len(self._message) <= self._push_bytes else b""
+            data = self._message[offset : offset + self._split_range(offset, max_payload_bytes - REQUEST_HEADER.size)]
+            return REQUEST_HEADER.pack(self.kind, self._call_id, offset, 0) + data, len(DATA_HEADER)
+        data = self._message if self._is_inline and self.kind is not RequestKind.POLL else b""
         header = REQUEST_HEADER.pack(self.kind, self._call_id, len(self._message) - len(data), INLINE_RESPONSE_BYTES)
         return header + data, RESULT_HEADER.size + INLINE_RESPONSE_BYTES
 
@@ -74,8 +76,8 @@ class OutgoingCall:
         self.unanswered_since_s = min(self.unanswered_since_s + max(0.0, now_s - self._idle_since_s), now_s)
         self._idle_since_s = math.inf
 
-    def requeue_lost_frames(self, now_s: float) -> list[float]:
-        """Queue each frame that is past its retransmission time, and return their send times."""
+    def requeue_lost_frames(self, now_s: float) -> None:
+        """Queue each frame that is past its retransmission time."""
         offsets = [offset for offset, (_, retransmit_s) in self.in_flight.items() if now_s >= retransmit_s]
         self.queued_offsets.extendleft(offsets)
         send_times = [self.in_flight.pop(offset)[0] for offset in offsets]
@@ -83,41 +85,46 @@ class OutgoingCall:
             self._backoff, self._backed_off_s = min(2 * self._backoff, 16), now_s
         if not self.in_flight:
             self._idle_since_s = min(self._idle_since_s, now_s)
-        return send_times
 
     def handle_response(self, kind: RequestKind, offset: int, frame: bytes) -> None:
         """Apply the response to a frame of `kind` and `offset`. One from an earlier phase or a repeat is ignored."""
-        if kind is not self.kind or offset not in self._missing_offsets or self.result is not None:
+        if kind is not self.kind or offset not in self._missing_lengths or self.result is not None:
             return
-        self._missing_offsets.remove(offset)
+        length = self._missing_lengths.pop(offset)
         if self.in_flight.pop(offset, None) is None:
             self.queued_offsets.remove(offset)
         self._backoff = 1
         response_kind = frame[0] if frame else None
         if response_kind == ResponseKind.PENDING and not self.is_transferring:
-            self._start_phase(RequestKind.POLL, range(1))
+            self._start_phase(RequestKind.POLL)
             return
         self.unanswered_since_s = math.inf
         if kind is RequestKind.PULL:
-            is_valid = response_kind == ResponseKind.DATA and self._store_data(offset, frame)
+            is_valid = response_kind == ResponseKind.DATA and self._store_data(offset, length, frame)
         elif kind is RequestKind.PUSH:
             is_valid = response_kind == ResponseKind.DATA
         else:
             is_valid = response_kind == ResponseKind.RESULT and self._store_result(frame)
         if not is_valid:
             self.result = RetryLaterError("the hub machine no longer holds the call's state")
-        elif not self._missing_offsets and kind is RequestKind.PUSH:
-            self._start_phase(RequestKind.INVOKE, range(1))
-        elif not self._missing_offsets:
+        elif not self._missing_lengths and kind is RequestKind.PUSH:
+            self._start_phase(self._invoke_kind)
+        elif not self._missing_lengths:
             self.result = (self._status, bytes(self._response))
 
-    def _get_pull_length(self, offset: int) -> int:
-        return min(self._pull_bytes, len(self._response) - offset)
+    def _split_range(self, offset: int, max_length: int) -> int:
+        """Return the length of the fragment at `offset`, and queue the remainder of an unsent range after it."""
+        length = self._missing_lengths[offset]
+        if offset == self._unsent_offset:
+            self._unsent_offset += min(length, max_length)
+            if length > max_length:
+                self._missing_lengths |= {offset: max_length, self._unsent_offset: length - max_length}
+                self.queued_offsets.append(self._unsent_offset)
+        return self._missing_lengths[offset]
 
-    def _store_data(self, offset: int, frame: bytes) -> bool:
-        length = self._get_pull_length(offset)
-        self._response[offset : offset + length] = frame[DATA_HEADER.size :]
-        return len(frame) == DATA_HEADER.size + length
+    def _store_data(self, offset: int, length: int, frame: bytes) -> bool:
+        self._response[offset : offset + length] = frame[len(DATA_HEADER) :]
+        return len(frame) == len(DATA_HEADER) + length
 
     def _store_result(self, frame: bytes) -> bool:
         if len(frame) < RESULT_HEADER.size:
@@ -127,5 +134,5 @@ class OutgoingCall:
         if not len(data) <= size_bytes <= MAX_MESSAGE_BYTES:
             return False
         self._response = bytearray(data).ljust(size_bytes, b"\0")
-        self._start_phase(RequestKind.PULL, range(len(data), size_bytes, self._pull_bytes))
+        self._start_phase(RequestKind.PULL, len(data), size_bytes)
         return True

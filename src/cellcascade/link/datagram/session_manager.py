@@ -1,19 +1,19 @@
 """Keeps a tower's sessions, clock estimates and access-link credit current."""
 
 import asyncio
+import math
 import time
 from collections.abc import Callable
-from dataclasses import dataclass
 from functools import partial
 
 from cellcascade.config.fleet import Fleet
 from cellcascade.link.budget.buckets import TrafficClass
 from cellcascade.link.budget.tower_budget import CREDIT_LEASE_S, compute_handshake_bytes, plan_access_link
-from cellcascade.link.datagram.congestion import SyncWindow
-from cellcascade.link.datagram.envelope import CALL_CHANNEL
-from cellcascade.link.datagram.exchanges import ExchangeTable
+from cellcascade.link.datagram.envelope import CALL_CHANNEL, IPV6_UDP_HEADER_BYTES
 from cellcascade.link.datagram.frames import HEARTBEAT_REQUEST, HEARTBEAT_RESPONSE, Demand, RequestKind
 from cellcascade.link.datagram.key_exchange import HANDSHAKE_TIMEOUT_S, SESSION_LIFETIME_S, request_key
+from cellcascade.link.datagram.link_model import Transmission
+from cellcascade.link.datagram.link_scheduler import LinkScheduler
 from cellcascade.link.datagram.tower_session import MachineState, TowerSession
 from cellcascade.link.identity.credentials import Credentials
 from cellcascade.link.rpc import CallError, RejectedError, RetryLaterError
@@ -29,44 +29,21 @@ HANDSHAKE_BUDGET_WAIT_S = 0.05
 TIMER_RESOLUTION_S = 0.002
 
 
-@dataclass(slots=True)
-class DemandMeter:
-    escalation_bytes: int = 0
-    """Wire bytes of the escalations since the last heartbeat."""
-    sync_call_count: int = 0
-    _mean_rate: float = 0.0
-    _peak_rate: float = 0.0
-
-    def finish_interval(self) -> None:
-        rate, self.escalation_bytes = self.escalation_bytes / HEARTBEAT_INTERVAL_S, 0
-        self._mean_rate += 0.1 * (rate - self._mean_rate)
-        self._peak_rate = max(rate, 0.9 * self._peak_rate)
-
-    def get_demand(self) -> Demand:
-        return Demand(int(self._mean_rate), int(self._peak_rate), self.sync_call_count > 0)
-
-
 class SessionManager:
     def __init__(
-        self,
-        context: NodeContext,
-        credentials: Credentials,
-        exchanges: ExchangeTable,
-        window: SyncWindow,
-        on_session: Callable[[], None],
+        self, context: NodeContext, credentials: Credentials, scheduler: LinkScheduler, on_session: Callable[[], None]
     ) -> None:
-        self.machines: dict[str, MachineState] = {}
-        self.demand = DemandMeter()
         self._context = context
         self._credentials = credentials
-        self._exchanges = exchanges
-        self._window = window
+        self._tls_context = credentials.get_client_context()
+        self._scheduler = scheduler
+        self._mean_demand_bytes_per_s = self._peak_demand_bytes_per_s = 0.0
         self._on_session = on_session
         self._handshake_bytes = compute_handshake_bytes(context.fleet.links)
         self._connecting: set[MachineState] = set()
         self._is_check_requested = asyncio.Event()
         self._fleet: Fleet | None = None
-        self._guaranteed_rate = self._link_rate = exchanges.budget.rate_bytes_per_s
+        self._guaranteed_rate = self._link_rate = scheduler.budget.rate_bytes_per_s
         self._apply_fleet()
 
     async def run(self) -> None:
@@ -79,11 +56,11 @@ class SessionManager:
                 if now_s >= next_heartbeat_s:
                     next_heartbeat_s = now_s + HEARTBEAT_INTERVAL_S
                     self._update_rate(now_s)
-                    self.demand.finish_interval()
-                    for machine in self.machines.values():
+                    self._update_statistics()
+                    for machine in self._scheduler.machines.values():
                         if self._is_heartbeat_due(machine, now_s):
                             self._send_heartbeat(machine, now_s)
-                for machine in self.machines.values():
+                for machine in self._scheduler.machines.values():
                     if machine.needs_key(now_s) and machine not in self._connecting:
                         self._connecting.add(machine)
                         tasks.create_task(self._connect_machine(machine))
@@ -101,23 +78,28 @@ class SessionManager:
 
     def get_machine(self, machine_id: str) -> MachineState | None:
         self._apply_fleet()
-        return self.machines.get(machine_id)
+        return self._scheduler.machines.get(machine_id)
 
     def _apply_fleet(self) -> None:
-        """Follow a changed fleet file: budgets, re-homing, replaced machines and revoked certificates."""
+        """Follow a changed fleet file: budgets, re-homing, replaced machines, revoked and renewed certificates."""
         fleet, tower_id = self._context.fleet, self._context.node_id
         if fleet is self._fleet:
             return
         self._fleet = fleet
-        previous, self.machines = self.machines, {}
+        if (tls_context := self._credentials.get_client_context()) is not self._tls_context:
+            self._tls_context = tls_context
+            for machine in self._scheduler.machines.values():
+                if machine.session is not None:
+                    machine.session.renewal_s = 0.0
+        previous, self._scheduler.machines = self._scheduler.machines, {}
         if tower_id in fleet.towers_by_id:
             hub = fleet.get_hub(tower_id)
             plan = plan_access_link(fleet, hub)
             self._guaranteed_rate, self._link_rate = plan.guaranteed_rates[tower_id], plan.link_rates[tower_id]
-            self._exchanges.pacer.rate_bytes_per_s = self._link_rate
+            self._scheduler.model.set_budget(self._link_rate)
             for entry in hub.machines:
                 address = fleet.get_address(tower_id, entry.id)
-                machine = self.machines[entry.id] = previous.pop(entry.id, MachineState(entry.id, address))
+                machine = self._scheduler.machines[entry.id] = previous.pop(entry.id, MachineState(entry.id, address))
                 if not _is_current(machine, address, fleet):
                     machine.address, machine.session = address, None
         for machine in previous.values():
@@ -125,14 +107,28 @@ class SessionManager:
         self._update_rate(time.monotonic())
         self.request_check()
 
+    def _update_statistics(self) -> None:
+        scheduler, model = self._scheduler, self._scheduler.model
+        rate, scheduler.escalation_demand_bytes = scheduler.escalation_demand_bytes / HEARTBEAT_INTERVAL_S, 0
+        self._mean_demand_bytes_per_s += 0.1 * (rate - self._mean_demand_bytes_per_s)
+        self._peak_demand_bytes_per_s = max(rate, 0.9 * self._peak_demand_bytes_per_s)
+        if model.min_round_trip_s < math.inf:
+            self._context.metrics.update(
+                link_round_trip_seconds=round(model.min_round_trip_s, 4),
+                link_rate_bytes_per_second=round(model.rate_bytes_per_s),
+                link_loss_ratio=round(model.get_loss_rate(), 4),
+            )
+
     def _update_rate(self, now_s: float) -> None:
         """Use the leases that stay valid until the next heartbeat, when this runs again."""
         leases = [
-            machine for machine in self.machines.values() if machine.credit_expiry_s > now_s + HEARTBEAT_INTERVAL_S
+            machine
+            for machine in self._scheduler.machines.values()
+            if machine.credit_expiry_s > now_s + HEARTBEAT_INTERVAL_S
         ]
         rate = min(self._link_rate, self._guaranteed_rate + sum(machine.credit_bytes_per_s for machine in leases))
-        if rate != self._exchanges.budget.rate_bytes_per_s:
-            self._exchanges.budget.set_rate(rate, now_s)
+        if rate != self._scheduler.budget.rate_bytes_per_s:
+            self._scheduler.budget.set_rate(rate, now_s)
 
     def _is_heartbeat_due(self, machine: MachineState, now_s: float) -> bool:
         """Without credit to renew, heartbeats only track the clock, so they slow down as the session ages."""
@@ -146,34 +142,34 @@ class SessionManager:
         if machine.session is None or now_s > machine.session.created_s + SESSION_LIFETIME_S:
             machine.session = None
             return
-        frame = HEARTBEAT_REQUEST.pack(RequestKind.HEARTBEAT, *self.demand.get_demand())
-        on_response = partial(self._handle_heartbeat, machine, machine.session)
-        machine.missed_heartbeat_count += self._exchanges.send_request(
+        is_syncing = self._scheduler.sync_call_count > 0
+        demand = Demand(int(self._mean_demand_bytes_per_s), int(self._peak_demand_bytes_per_s), is_syncing)
+        transmission = self._scheduler.send_request(
             machine,
             CALL_CHANNEL,
             TrafficClass.CONTROL,
-            frame,
+            HEARTBEAT_REQUEST.pack(RequestKind.HEARTBEAT, *demand),
             HEARTBEAT_RESPONSE.size,
-            on_response,
+            partial(self._handle_heartbeat, machine, machine.session),
             now_s,
-            HEARTBEAT_LIFETIME_S,
+            now_s + HEARTBEAT_LIFETIME_S,
         )
+        machine.missed_heartbeat_count += transmission is not None
 
     def _handle_heartbeat(
-        self, machine: MachineState, session: TowerSession, frame: bytes, sent_s: float, now_s: float
+        self, machine: MachineState, session: TowerSession, frame: bytes, transmission: Transmission, now_s: float
     ) -> None:
         if len(frame) != HEARTBEAT_RESPONSE.size:
             return
-        hub_elapsed_ms, machine.credit_bytes_per_s, hub_delay_ms = HEARTBEAT_RESPONSE.unpack(frame)
-        machine.credit_expiry_s = sent_s + CREDIT_LEASE_S  # The hub counts from a later instant.
-        session.synchronize_clock(hub_elapsed_ms / 1000, sent_s, now_s)
-        self._window.record_heartbeat(sent_s, now_s, hub_delay_ms / 1000)
+        hub_elapsed_ms, machine.credit_bytes_per_s = HEARTBEAT_RESPONSE.unpack(frame)
+        machine.credit_expiry_s = transmission.sent_s + CREDIT_LEASE_S  # The hub counts from a later instant.
+        session.synchronize_clock(hub_elapsed_ms / 1000, transmission.sent_s, now_s)
         self._update_rate(now_s)
 
     async def _connect_machine(self, machine: MachineState) -> None:
         """Exchange keys, with jittered backoff, until the machine needs none or leaves the tower's hub."""
         backoff_s, logged_reason = FIRST_HANDSHAKE_BACKOFF_S, ""
-        while machine in self.machines.values() and machine.needs_key(time.monotonic()):
+        while machine in self._scheduler.machines.values() and machine.needs_key(time.monotonic()):
             await asyncio.sleep(self._context.random.uniform(0, backoff_s))
             backoff_s = min(1.4 * backoff_s, MAX_HANDSHAKE_BACKOFF_S)
             try:
@@ -185,7 +181,7 @@ class SessionManager:
         self._connecting.remove(machine)
 
     async def _create_session(self, machine: MachineState) -> None:
-        budget, size_bytes = self._exchanges.budget, self._handshake_bytes
+        budget, size_bytes = self._scheduler.budget, self._handshake_bytes
         while not budget.reserve_bytes(TrafficClass.HANDSHAKE, size_bytes, size_bytes, time.monotonic()):
             await asyncio.sleep(HANDSHAKE_BUDGET_WAIT_S)
         host, port = machine.address
@@ -197,8 +193,13 @@ class SessionManager:
         self._context.metrics["link_bytes_total:down"] += size_bytes
         certificate.check_membership(self._context.fleet)
         # A response names only its session ID and counter, so the IDs of a tower's sessions must differ.
-        if any(other.session and other.session.session_id == grant.session_id for other in self.machines.values()):
+        if any(
+            other.session and other.session.session_id == grant.session_id
+            for other in self._scheduler.machines.values()
+        ):
             raise RetryLaterError(f"{machine.machine_id} chose a session ID that is in use")
+        if ":" in ip_address:
+            self._scheduler.require_header_bytes(IPV6_UDP_HEADER_BYTES)
         now_s = time.monotonic()
         renewal_s = now_s + SESSION_LIFETIME_S * self._context.random.uniform(0.5, 0.75)
         machine.session = TowerSession(grant, certificate, (ip_address, port), now_s, renewal_s)

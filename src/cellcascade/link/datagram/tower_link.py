@@ -1,19 +1,18 @@
-"""A tower's end of its link: owns the UDP socket and the timers, and keeps a session with each hub machine."""
+"""A tower's end of its link: owns the UDP sockets and the timers, and keeps a session with each hub machine."""
 
 import asyncio
 import math
 import socket
 import time
-from collections.abc import Callable
 
+from cellcascade.errors import InputError
 from cellcascade.link.budget.buckets import TrafficClass
 from cellcascade.link.budget.tower_budget import MIN_TOWER_RATE_BYTES_PER_S
 from cellcascade.link.call_status import unwrap_result
 from cellcascade.link.datagram.call_scheduler import CallScheduler, ScheduledCall
-from cellcascade.link.datagram.congestion import SyncWindow
-from cellcascade.link.datagram.envelope import EXCHANGE_ID_BYTES, FIRST_WORKER_CHANNEL
-from cellcascade.link.datagram.exchanges import ExchangeTable
+from cellcascade.link.datagram.envelope import EXCHANGE_ID_BYTES
 from cellcascade.link.datagram.frames import CHUNK_BYTES, MAX_MESSAGE_BYTES, SLOT_COUNT, encode_message
+from cellcascade.link.datagram.link_scheduler import LinkScheduler
 from cellcascade.link.datagram.session_manager import SessionManager
 from cellcascade.link.datagram.tower_session import TowerSession
 from cellcascade.link.identity.credentials import Credentials
@@ -29,83 +28,35 @@ class TowerLink(Transport):
     chunk_bytes = CHUNK_BYTES
 
     def __init__(self, context: NodeContext, credentials: Credentials) -> None:
-        settings = context.fleet.links
-        window = SyncWindow(settings)
+        self.scheduler = LinkScheduler(
+            context.fleet.links, MIN_TOWER_RATE_BYTES_PER_S, self._send_datagram, context.metrics, time.monotonic()
+        )
         self._metrics = context.metrics
-        self._exchanges = ExchangeTable(
-            settings, MIN_TOWER_RATE_BYTES_PER_S, self._send_datagram, context.metrics, time.monotonic()
-        )
-        self._scheduler = CallScheduler(
-            self._exchanges, window, context.random, lambda: measure_receive_delay_s(self._socket)
-        )
-        self._sessions = SessionManager(context, credentials, self._exchanges, window, self._send_frames)
-        self._free_slots = {priority: asyncio.LifoQueue[int]() for priority in Priority}
+        self._calls = CallScheduler(self.scheduler, context.random)
+        self._sessions = SessionManager(context, credentials, self.scheduler, self._send_frames)
+        self._free_slots = {kind: asyncio.LifoQueue[int]() for kind in (TrafficClass.CONTROL, TrafficClass.SYNC)}
         for slot in range(SLOT_COUNT):
-            self._free_slots[Priority.CONTROL if slot % 2 else Priority.SYNC].put_nowait(slot)
+            self._free_slots[TrafficClass.CONTROL if slot % 2 else TrafficClass.SYNC].put_nowait(slot)
+        self._sockets: dict[str, socket.socket] = {}
+        """By wildcard address: one for each IP version in use."""
         self._timer: asyncio.TimerHandle | None = None
         self._timer_s = math.inf
-        self.max_payload_bytes = self._exchanges.max_payload_bytes
-        self.exchange_overhead_bytes = 2 * self._exchanges.datagram_overhead_bytes
-        """Wire bytes of an escalation and its response, beyond their payloads."""
-        self.on_escalation_response: Callable[[bytes], None] = lambda payload: None
-        """Receives the payload of each authentic response, at most once for each request."""
 
     async def run(self) -> None:
         loop = asyncio.get_running_loop()
-        with bind_socket(socket.SOCK_DGRAM, "", 0) as self._socket:
-            loop.add_reader(self._socket, self.receive_datagrams)
-            try:
-                await self._sessions.run()
-            finally:
-                loop.remove_reader(self._socket)
+        try:
+            await self._sessions.run()
+        finally:
+            for udp_socket in self._sockets.values():
+                loop.remove_reader(udp_socket)
+                udp_socket.close()
 
     def list_live_machines(self) -> tuple[str, ...]:
-        """Return the hub machines that have a session. The caller detects a slow or silent one."""
-        return tuple([machine_id for machine_id, machine in self._sessions.machines.items() if machine.is_live()])
-
-    def is_unresponsive(self) -> bool:
-        """Return whether every live machine has left a heartbeat unanswered. The count includes the one in flight."""
-        machines = self._sessions.machines.values()
-        return all(machine.missed_heartbeat_count > 1 for machine in machines if machine.is_live())
+        return tuple(machine.machine_id for machine in self.scheduler.list_live_machines())
 
     def get_session(self, machine_id: str) -> TowerSession | None:
         """For load generators that seal requests in advance. Datagrams sealed this way bypass the budget."""
-        return self._sessions.machines[machine_id].session
-
-    def get_escalation_credit_bytes(self) -> int | None:
-        """Return the wire bytes, of requests and responses together, that escalations may use now.
-
-        Return None while escalations are suspended because recent ones timed out, whether on the link or in the hub.
-        """
-        now_s = time.monotonic()
-        if not self._exchanges.escalation_window.is_open(now_s):
-            return None
-        self._exchanges.expire_exchanges(now_s)
-        return self._exchanges.budget.get_available_bytes(TrafficClass.ESCALATION, now_s)
-
-    def send_escalation(
-        self, machine_id: str, worker_index: int, payload: bytes, response_bytes: int, lifetime_s: float
-    ) -> bool:
-        """Send `payload` once, allowing a response payload of `response_bytes`. False: no budget or no session.
-
-        The worker drops the request if its response could not arrive within `lifetime_s`.
-        """
-        machine = self._sessions.machines.get(machine_id)
-        if machine is None or machine.session is None:
-            return False
-        channel, now_s = FIRST_WORKER_CHANNEL + worker_index, time.monotonic()
-        is_sent = self._exchanges.send_request(
-            machine,
-            channel,
-            TrafficClass.ESCALATION,
-            payload,
-            response_bytes,
-            self._deliver_escalation,
-            now_s,
-            lifetime_s,
-        )
-        self._sessions.demand.escalation_bytes += len(payload) + response_bytes + self.exchange_overhead_bytes
-        return is_sent
+        return self.scheduler.machines[machine_id].session
 
     async def send_request(self, peer_id: str, name: str, body: bytes, priority: Priority, timeout_s: float) -> bytes:
         message = encode_message(name, body)
@@ -114,50 +65,55 @@ class TowerLink(Transport):
         machine = self._sessions.get_machine(peer_id)
         if machine is None:
             raise UnreachableError(f"{peer_id} is not a machine of this tower's hub")
-        traffic_class = TrafficClass.CONTROL if priority is Priority.CONTROL else TrafficClass.SYNC
+        is_sync = priority is Priority.SYNC
+        traffic_class = TrafficClass.SYNC if is_sync else TrafficClass.CONTROL
         results = asyncio.Queue[tuple[int, bytes] | CallError](1)
-        slot = await self._free_slots[priority].get()
-        call = ScheduledCall(machine, traffic_class, slot, message, timeout_s, results.put_nowait)
-        self._scheduler.calls.append(call)
-        self._sessions.demand.sync_call_count += priority is Priority.SYNC
+        slot = await self._free_slots[traffic_class].get()
+        is_long_poll = priority is Priority.LONG_POLL
+        call = ScheduledCall(machine, traffic_class, slot, message, timeout_s, results.put_nowait, is_long_poll)
+        self._calls.calls.append(call)
+        self.scheduler.sync_call_count += is_sync
         try:
             self._send_frames()
             result = await results.get()
         finally:
-            self._sessions.demand.sync_call_count -= priority is Priority.SYNC
-            self._free_slots[priority].put_nowait(slot)
-            if call in self._scheduler.calls:
-                self._scheduler.calls.remove(call)
-                self._schedule_timer(0.0, time.monotonic())  # The cancelled call's part of the window is free.
+            self.scheduler.sync_call_count -= is_sync
+            self._free_slots[traffic_class].put_nowait(slot)
+            if call in self._calls.calls:
+                self._calls.calls.remove(call)
         if isinstance(result, CallError):
             raise result
         return unwrap_result(*result)
 
-    def _deliver_escalation(self, payload: bytes, sent_s: float, now_s: float) -> None:
-        self.on_escalation_response(payload)
+    def receive_datagrams(self) -> None:
+        """Drain the sockets, so that responses that queued during a long callback are not delayed again."""
+        for udp_socket in list(self._sockets.values()):
+            for _ in range(RECEIVE_BATCH_SIZE):
+                try:
+                    datagram = udp_socket.recv(MAX_DATAGRAM_BYTES)
+                except OSError:
+                    break
+                # In this order, a stall between the two clock readings lengthens the measured round trip.
+                receive_delay_s = measure_receive_delay_s(udp_socket)
+                self.scheduler.handle_datagram(datagram, time.monotonic(), receive_delay_s)
+                if len(datagram) == EXCHANGE_ID_BYTES:
+                    self._sessions.request_check()
+        if self._calls.is_run_needed:
+            self._send_frames()
 
     def _send_datagram(self, datagram: bytes, address: tuple[str, int]) -> None:
+        wildcard = "::" if ":" in address[0] else ""
         try:
-            self._socket.sendto(datagram, address)
-        except OSError:
+            if wildcard not in self._sockets:
+                self._sockets[wildcard] = bind_socket(socket.SOCK_DGRAM, wildcard, 0)
+                asyncio.get_running_loop().add_reader(self._sockets[wildcard], self.receive_datagrams)
+            self._sockets[wildcard].sendto(datagram, address)
+        except (OSError, InputError):
             self._metrics["datagrams_dropped_total"] += 1
-
-    def receive_datagrams(self) -> None:
-        """Drain the socket, so that responses that queued during a long callback are not delayed again."""
-        for _ in range(RECEIVE_BATCH_SIZE):
-            try:
-                datagram = self._socket.recv(MAX_DATAGRAM_BYTES)
-            except OSError:
-                break
-            self._exchanges.handle_datagram(datagram, time.monotonic())
-            if len(datagram) == EXCHANGE_ID_BYTES:
-                self._sessions.request_check()
-        if self._scheduler.is_run_needed:
-            self._send_frames()
 
     def _send_frames(self) -> None:
         now_s = time.monotonic()
-        self._schedule_timer(self._scheduler.send_frames(now_s), now_s)
+        self._schedule_timer(self._calls.send_frames(now_s), now_s)
 
     def _schedule_timer(self, deadline_s: float, now_s: float) -> None:
         if deadline_s < self._timer_s:

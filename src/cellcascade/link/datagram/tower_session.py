@@ -1,16 +1,25 @@
 """What a tower knows about one hub machine: session keys, the machine's clock, liveness and credit."""
 
+import math
 from dataclasses import dataclass
 
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from cellcascade.link.datagram.envelope import HEADER, derive_ciphers
+from cellcascade.link.datagram.envelope import FRAGMENT_FLAG, HEADER, derive_ciphers
 from cellcascade.link.datagram.key_exchange import KeyGrant
 from cellcascade.link.identity.credentials import PeerCertificate
 
 REKEY_MISSED_HEARTBEATS = 30
-"""A restarted machine asks for a new key. Silence means an outage, or that the clock estimate is wrong."""
-MAX_CLOCK_DRIFT = 0.0005
+"""A restarted machine asks for a new key. No response means an outage, or that the clock estimate is wrong."""
+MAX_CLOCK_DRIFT = 0.0002
+
+
+@dataclass(slots=True)
+class TowerChannel:
+    request_cipher: AESGCM
+    response_cipher: AESGCM
+    unanswered_count: int = 0
+    """The requests that have expired since the channel's last response."""
 
 
 class TowerSession:
@@ -24,20 +33,22 @@ class TowerSession:
         self.call_count = 0
         self.session_id = grant.session_id
         self._secret = grant.secret
-        self._ciphers: dict[int, tuple[AESGCM, AESGCM]] = {}
+        self.channels: dict[int, TowerChannel] = {}
         self._counter = 0
         self._epoch_s = now_s
-        """When the hub created the session, on the tower's clock. Never too early, so requests never expire late."""
+        """When the hub created the session, on the tower's clock, plus the shortest delay from the hub."""
         self.synchronized_s = now_s
 
-    def seal_request(self, channel: int, payload: bytes, expiry_s: float) -> tuple[bytes, AESGCM]:
-        """Return the datagram and the cipher of its response. The hub drops the request after `expiry_s`."""
-        if channel not in self._ciphers:
-            self._ciphers[channel] = derive_ciphers(self._secret, channel)
-        request_cipher, response_cipher = self._ciphers[channel]
+    def seal_request(
+        self, channel_index: int, payload: bytes, deadline_s: float, is_fragment: bool = False
+    ) -> tuple[bytes, AESGCM]:
+        """Return the datagram and the cipher of its response, which is useful if it arrives by `deadline_s`."""
+        if (channel := self.channels.get(channel_index)) is None:
+            channel = self.channels[channel_index] = TowerChannel(*derive_ciphers(self._secret, channel_index))
         self._counter += 1
-        header = HEADER.pack(self.session_id, self._counter, int((expiry_s - self._epoch_s) * 1000))
-        return header + request_cipher.encrypt(header, payload, None), response_cipher
+        deadline_ms = max(0, math.ceil((deadline_s - self._epoch_s) * 1000))
+        header = HEADER.pack(self.session_id, self._counter, FRAGMENT_FLAG * is_fragment + deadline_ms)
+        return header + channel.request_cipher.encrypt(header, payload, None), channel.response_cipher
 
     def synchronize_clock(self, hub_elapsed_s: float, sent_s: float, now_s: float) -> None:
         """The hub read `hub_elapsed_s` between `sent_s` and `now_s`. Keep the tightest bound, allowing for drift."""

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from cellcascade.model.format.row_encoding import RowCodec
 from cellcascade.model.format.rows import MAX_FEATURE_MAGNITUDE, has_bounded_norm
 from cellcascade.model.serving.gate import ConfidenceGate
 from cellcascade.model.serving.runtime import DEFAULT_OPTIONS, RuntimeOptions, load_runtime
@@ -27,6 +28,7 @@ class ServedModel:
         self.heads = model.spec.heads
         self.class_counts = {int(head.decision_type): head.class_count for head in self.heads}
         self.schema = model.resolve_schema(feature_count)
+        self.row_codec = RowCodec(gates, feature_count)
         self.gate = ConfidenceGate(self.heads, gates, self.schema)
         self._logit_count = model.spec.logit_count
         self._runtime = load_runtime(model, for_hub, options)

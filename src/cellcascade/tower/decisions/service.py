@@ -58,8 +58,8 @@ class DecisionService:
         self._link = link
         self._on_outcomes = on_outcomes
         self._get_time_ns = get_time_ns
-        self._escalator = Escalator(context, link)
-        self._poll_policy = PollPolicy(lambda: math.inf)
+        self._escalator = Escalator(context, link.scheduler, self._schedule_timer)
+        self._poll_policy = PollPolicy(self._escalator.get_slack_ns)
         self._listener = ClientListener(
             context, socket_path, NativeApi(self).handle_frames, self._process_batch, self._poll_policy
         )
@@ -68,7 +68,6 @@ class DecisionService:
         self._timer_ns = math.inf
         self._batch_at_ns = -math.inf
         self._is_draining = False
-        link.on_escalation_response = self._handle_response
 
     async def run(self) -> None:
         monitor = asyncio.create_task(self._report_model_failures())
@@ -271,10 +270,6 @@ class DecisionService:
         deliver_local_answers(model, local_rows, uncertain_rows)
         if late_rows:
             self._escalator.deliver_fallbacks(late_rows, FallbackReason.LOCAL_DEADLINE)
-
-    def _handle_response(self, payload: bytes) -> None:
-        self._escalator.handle_response(payload, self._get_time_ns())
-        self._schedule_timer()
 
     def _handle_timer(self) -> None:
         self._timer, self._timer_ns = None, math.inf

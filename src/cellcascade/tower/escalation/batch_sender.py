@@ -1,0 +1,217 @@
+"""Gets each batch of rows answered despite packet loss and failed workers. This module performs no I/O.
+
+Where the slack covers a second round trip, an overdue batch is retried on another machine. Otherwise, copies are spread
+over the slack. They go to the same worker, which computes them once (journal/loss-recovery.md).
+"""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+
+import numpy as np
+
+from cellcascade.link.datagram.envelope import FIRST_WORKER_CHANNEL
+from cellcascade.link.datagram.link_model import Transmission
+from cellcascade.link.datagram.link_scheduler import SEND_AHEAD_S, LinkScheduler
+from cellcascade.node.context import NodeContext
+from cellcascade.protocol.client import DecisionFlag, FallbackReason, Source
+from cellcascade.protocol.escalation import REQUEST_HEADER, RESPONSE_HEADER
+from cellcascade.tower.decisions.row import DecisionRow, deliver_decisions, deliver_hub_answers
+from cellcascade.tower.escalation.batch_packer import Request
+from cellcascade.tower.escalation.spare_capacity import SpareCapacity
+from cellcascade.tower.escalation.worker_selector import HubWorker, WorkerSelector
+
+_PROBE_LIFETIME_S = 0.2
+_MAX_RETRY_COUNT = 2
+_HUB_REASONS = (FallbackReason.HUB_OVERLOADED, FallbackReason.GENERATION_UNAVAILABLE, FallbackReason.TIMEOUT)
+
+
+@dataclass(slots=True, eq=False)
+class _Batch:
+    request: Request
+    message_id: int
+    rows: list[DecisionRow]
+    """The undelivered rows of `request`."""
+    worker: HubWorker
+    """The target of the latest attempt."""
+    copy_count: int = 0
+    """The further attempts that the loss rate calls for."""
+    retry_count: int = 0
+    overdue_s: float = math.inf
+    """When the latest attempt counts as lost."""
+    next_attempt_s: float = math.inf
+    expiry_s: float = math.inf
+    """The earliest deadline of `rows`."""
+
+
+class BatchSender:
+    def __init__(
+        self,
+        context: NodeContext,
+        scheduler: LinkScheduler,
+        selector: WorkerSelector,
+        capacity: SpareCapacity,
+        on_response: Callable[[], None],
+    ) -> None:
+        self._metrics = context.metrics
+        self._scheduler = scheduler
+        self._selector = selector
+        self._capacity = capacity
+        self._on_response = on_response
+        self._batches: list[_Batch] = []
+        self._message_id = 0
+
+    def send_batch(self, request: Request, worker: HubWorker, now_s: float) -> None:
+        self._message_id = (self._message_id + 1) % 2**32
+        batch = _Batch(request, self._message_id, request.rows, worker, self._capacity.count_attempts() - 1)
+        batch.expiry_s = min([row.deadline_ns for row in batch.rows]) / 1e9
+        if self._send_attempt(batch, worker, now_s):
+            self._batches.append(batch)
+            self._scheduler.escalation_demand_bytes += request.request_bytes + request.response_bytes
+        else:
+            self.deliver_fallbacks(batch.rows, FallbackReason.LINK_BUDGET)
+
+    def send_probe(self, request: Request, worker: HubWorker, now_s: float) -> None:
+        self._send_attempt(_Batch(request, 0, [], worker), worker, now_s)
+
+    def get_next_timer_s(self) -> float:
+        timer_s = math.inf
+        for batch in self._batches:
+            timer_s = min(timer_s, batch.next_attempt_s, batch.expiry_s)
+        return timer_s
+
+    def handle_timers(self, now_s: float) -> None:
+        for batch in self._batches.copy():
+            if now_s >= batch.expiry_s:
+                self._keep_rows(batch, self.expire_rows(batch.rows, now_s, FallbackReason.TIMEOUT))
+            if batch.rows and now_s >= batch.next_attempt_s:
+                self._repeat_batch(batch, now_s)
+
+    def deliver_fallbacks(self, rows: list[DecisionRow], reason: FallbackReason) -> None:
+        if rows:
+            deliver_decisions(rows, Source.LOCAL_FALLBACK, reason)
+            self._metrics[f"fallbacks_total:{reason.name.lower()}"] += len(rows)
+
+    def expire_rows(self, rows: list[DecisionRow], arrival_s: float, reason: FallbackReason) -> list[DecisionRow]:
+        """Return the `rows` for which an answer at `arrival_s` is on time. The others fall back with `reason`."""
+        timely_rows = [row for row in rows if row.deadline_ns / 1e9 > arrival_s]
+        if len(timely_rows) < len(rows):
+            self.deliver_fallbacks([row for row in rows if row.deadline_ns / 1e9 <= arrival_s], reason)
+        return timely_rows
+
+    def _repeat_batch(self, batch: _Batch, now_s: float) -> None:
+        """Send a retry or a copy, if one is useful and affordable."""
+        is_copy_due, batch.copy_count = batch.copy_count > 0, max(batch.copy_count - 1, 0)
+        worker, scheduler = batch.worker, self._scheduler
+        if (now_s >= batch.overdue_s or worker.has_failed(now_s)) and self._retry_batch(batch, now_s):
+            return
+        model = scheduler.model
+        blocked_s = max(model.uplink_idle_s - now_s, 0.0) + batch.request.request_bytes / model.rate_bytes_per_s
+        if (
+            is_copy_due
+            and self._capacity.allows_copy(batch.copy_count == 0, now_s)
+            and blocked_s <= SEND_AHEAD_S + scheduler.escalation_slack_s / 4
+            and not worker.is_overloaded(now_s)
+            and self._send_attempt(batch, worker, now_s, is_copy=True)
+        ):
+            self._metrics["escalation_copies_total"] += 1
+        else:
+            self._schedule_attempt(batch, now_s)
+
+    def _retry_batch(self, batch: _Batch, now_s: float) -> bool:
+        """Send `batch` to another machine, and return whether that was permitted and possible."""
+        if batch.retry_count == _MAX_RETRY_COUNT:
+            return False
+        worker = self._selector.select_alternative(batch.worker, now_s)
+        if worker is None or not self._send_attempt(batch, worker, now_s):
+            return False
+        batch.retry_count += 1
+        self._metrics["hedges_total"] += 1
+        return True
+
+    def _send_attempt(self, batch: _Batch, worker: HubWorker, now_s: float, is_copy: bool = False) -> bool:
+        """Return False if the budget is exhausted, or if the response would be too late for every row."""
+        request, scheduler = batch.request, self._scheduler
+        arrival_s = scheduler.model.predict_arrival_s(request.request_bytes, request.response_bytes, now_s)
+        deadline_s = max([row.deadline_ns / 1e9 for row in batch.rows], default=arrival_s + _PROBE_LIFETIME_S)
+        wire_bytes = request.request_bytes + request.response_bytes
+        if arrival_s > deadline_s or wire_bytes > scheduler.get_escalation_credit_bytes(now_s):
+            return False
+        batch.worker, batch.overdue_s = worker, arrival_s + worker.get_timeout_s()
+        self._schedule_attempt(batch, now_s)
+        scheduler.send_escalation(
+            worker.machine,
+            FIRST_WORKER_CHANNEL + worker.index,
+            request.message,
+            batch.message_id,
+            is_copy or batch.next_attempt_s < batch.overdue_s,
+            request.response_payload_bytes,
+            partial(self._handle_response, batch, worker, arrival_s),
+            now_s,
+            deadline_s,
+        )
+        self._selector.record_request(worker, 0 if is_copy else len(request.rows), batch.overdue_s, now_s)
+        self._capacity.record_exchange(request.request_bytes, request.response_bytes, now_s)
+        return True
+
+    def _schedule_attempt(self, batch: _Batch, now_s: float) -> None:
+        batch.next_attempt_s = batch.overdue_s if batch.overdue_s > now_s else math.inf
+        if batch.copy_count:
+            request, scheduler, model = batch.request, self._scheduler, self._scheduler.model
+            transfer_bytes = scheduler.get_transfer_payload_bytes() if scheduler.sync_call_count else 0
+            link_time_s = (request.request_bytes + request.response_bytes + transfer_bytes) / model.rate_bytes_per_s
+            last_s = batch.expiry_s - model.min_round_trip_s - link_time_s - batch.worker.get_margin_s() - SEND_AHEAD_S
+            if batch.next_attempt_s > last_s:
+                batch.next_attempt_s = now_s + max(last_s - now_s, 0.0) / batch.copy_count
+
+    def _handle_response(
+        self,
+        batch: _Batch,
+        worker: HubWorker,
+        predicted_s: float,
+        payload: bytes,
+        transmission: Transmission,
+        now_s: float,
+    ) -> None:
+        if len(payload) < RESPONSE_HEADER.size or not payload.startswith(batch.request.message[: REQUEST_HEADER.size]):
+            return
+        _, _, code, rate_limit = RESPONSE_HEADER.unpack_from(payload)
+        self._selector.record_response(worker, code, rate_limit, transmission.sent_s, now_s - predicted_s, now_s)
+        if not batch.rows:
+            return
+        if now_s >= batch.expiry_s:
+            self.expire_rows(batch.rows, now_s, FallbackReason.TIMEOUT)
+        self._deliver_answers(batch.request, payload[RESPONSE_HEADER.size :])
+        self._keep_rows(batch, [row for row in batch.rows if not row.is_delivered])
+        if batch.rows and worker is batch.worker and not (code and self._retry_batch(batch, now_s)):
+            reason = FallbackReason(code) if code in _HUB_REASONS else FallbackReason.HUB_ERROR
+            self.deliver_fallbacks(batch.rows, reason)
+            self._keep_rows(batch, [])
+        self._on_response()
+
+    def _deliver_answers(self, request: Request, body: bytes) -> None:
+        width = request.rows[0].model.gate.class_count
+        rows = request.rows[: len(body) // (4 * width)]
+        if not rows or len(body) != 4 * width * len(rows):
+            return
+        answers = np.frombuffer(body, np.float32).reshape(-1, width)
+        indices = [
+            index
+            for index, answer in enumerate(answers.tolist())
+            if not rows[index].is_delivered and math.isfinite(sum(answer))
+        ]
+        if len(indices) < len(rows):
+            rows, answers = [rows[index] for index in indices], answers[indices]
+        if rows:
+            deliver_hub_answers(rows, answers, DecisionFlag.REDUCED_PRECISION if request.is_compact else 0)
+            self._metrics["escalated_total"] += len(rows)
+            if request.is_compact:
+                self._metrics["reduced_precision_total"] += len(rows)
+
+    def _keep_rows(self, batch: _Batch, rows: list[DecisionRow]) -> None:
+        batch.rows = rows
+        if rows:
+            batch.expiry_s = min([row.deadline_ns for row in rows]) / 1e9
+        else:
+            self._batches.remove(batch)

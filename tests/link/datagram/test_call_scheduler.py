@@ -1,0 +1,60 @@
+"""Transfers beside escalations, in virtual time."""
+
+import pytest
+
+from tests.link.virtual_link import VirtualLink
+
+
+@pytest.mark.parametrize(
+    ("conditions", "min_bytes_per_s"),
+    [
+        ({}, 205_000),
+        ({"round_trip_ms": 30, "jitter_ms": 8, "loss": 0.03}, 170_000),
+        ({"round_trip_ms": 100}, 200_000),
+        ({"rate_mbps": 1}, 95_000),
+        ({"rate_mbps": 0.3}, 24_000),
+    ],
+)
+def test_download_fills_the_link_without_making_escalations_late(conditions, min_bytes_per_s):
+    link = VirtualLink(**conditions)
+    link.start_download()
+    link.apply_load(10, 1)
+    indices = link.apply_load(10, 14)
+    assert link.synced_bytes / 15 > min_bytes_per_s
+    assert link.measure_on_time_share(indices) == (link.conditions.round_trip_ms < 60)
+
+
+def test_busy_hub_is_not_mistaken_for_a_slow_link():
+    link = VirtualLink()
+    link.get_hub_delay_s = lambda _: 0.04 - link.now_s % 0.004
+    link.start_download()
+    link.advance_time(10)
+    assert link.synced_bytes / 10 > 205_000
+
+
+def test_download_regains_its_rate_after_a_fade():
+    link = VirtualLink(rate_mbps=0.3, jitter_ms=4)
+    link.start_download()
+    link.advance_time(3)
+    link.change_link(rate_mbps=2)
+    link.advance_time(2)
+    link.synced_bytes = 0
+    link.advance_time(5)
+    assert link.synced_bytes / 5 > 190_000
+
+
+def test_longer_route_is_not_mistaken_for_a_fade():
+    link = VirtualLink()
+    link.start_download()
+    link.apply_load(100, 1)
+    link.change_link(round_trip_ms=35)
+    link.apply_load(100, 5)
+    assert link.measure_on_time_share() == 1
+    assert link.synced_bytes / 6 > 150_000
+
+
+def test_download_advances_while_escalations_overload_a_slow_link():
+    link = VirtualLink(rate_mbps=0.5, feature_count=128)
+    link.start_download()
+    link.apply_load(600, 15)
+    assert link.synced_bytes > 0

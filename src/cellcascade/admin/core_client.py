@@ -24,13 +24,14 @@ from cellcascade.link.rpc import Empty, Method, RequestT, ResponseT, RetryLaterE
 from cellcascade.model.format.tensors import collect_blobs, compute_spec_ref
 from cellcascade.model.schema import Schema, decode_schema
 from cellcascade.model.spec import Model, ModelPair
+from cellcascade.storage.blob_ref import compute_blob_ref
 from cellcascade.storage.blob_store import BlobStore
 from cellcascade.storage.file_disk import FileDisk
 
 DEFAULT_TIMEOUT_S = 30.0
 CALL_TIMEOUT_S = 3.0
-ARCHIVE_TIMEOUT_S = 1800.0
-"""A generation from the archive is copied to a second core node before its commit."""
+COPY_TIMEOUT_S = 1800.0
+"""An archived generation or a validation set is copied to a second core node before its commit."""
 RETRY_INTERVAL_S = 0.1
 
 CommandT = TypeVar("CommandT", messages.RollbackRequest, messages.PauseRequest, messages.PinRequest)
@@ -63,7 +64,7 @@ class CoreClient:
         """Restore generation `to`, or the newest healthy one, and return the number of the new generation."""
         request = messages.RollbackRequest(secrets.token_hex(16), to)
         is_archived = to is not None and await self._find_retained_manifest(to) is None
-        timeout_s = ARCHIVE_TIMEOUT_S if is_archived else CALL_TIMEOUT_S
+        timeout_s = COPY_TIMEOUT_S if is_archived else CALL_TIMEOUT_S
         return (await self._run_command(messages.ROLL_BACK, request, timeout_s)).generation
 
     async def set_paused(self, paused: bool) -> None:
@@ -116,6 +117,20 @@ class CoreClient:
         if progress:
             progress(total_bytes, total_bytes)
         return generation
+
+    async def set_validation_rows(self, data: bytes | None) -> None:
+        """Make the encoded labelled rows in `data` the trusted validation set; None removes the set."""
+        request = messages.ValidationRowsRequest(secrets.token_hex(16), compute_blob_ref(data) if data else None)
+
+        async def advance_upload(site_id: str) -> bool:
+            response = await self.transport.call_method(site_id, messages.SET_VALIDATION_ROWS, request, COPY_TIMEOUT_S)
+            for ref in response.missing:
+                await upload_blob(self.transport, site_id, ref, memoryview(data or b""))
+            return not response.missing
+
+        await self.get_status()  # The short timeout of this call skips a dead site quickly.
+        while not await self.run_on_leader(advance_upload):
+            pass
 
     async def fetch_models(self, number: int | None = None) -> ModelPair:
         """Download the verified models of generation `number`; by default, of the released generation."""

@@ -18,6 +18,7 @@ from cellcascade.cli import (
     releases,
     simulate,
     status,
+    validation,
 )
 
 
@@ -68,6 +69,7 @@ def create_app(daemon_help: dict[str, str]) -> typer.Typer:
     app.command("resume", rich_help_panel="Operation")(releases.resume_releases)
     app.command("pin", rich_help_panel="Operation")(releases.pin_generation)
     app.command("unpin", rich_help_panel="Operation")(releases.unpin_generation)
+    app.add_typer(validation.validation_app, name="validation", rich_help_panel="Models")
     app.add_typer(releases.delta_app, name="delta", rich_help_panel="Operation")
     app.command("backup", rich_help_panel="Recovery")(recovery.back_up_core)
     app.command("restore", rich_help_panel="Recovery")(recovery.restore_core)

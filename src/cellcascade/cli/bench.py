@@ -1,6 +1,6 @@
 """The `bench` commands."""
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 import typer
@@ -14,14 +14,20 @@ bench_app = typer.Typer(help="Measure the production code.", no_args_is_help=Tru
 @bench_app.command("hub")
 def run_hub_benchmark(
     step_seconds: Annotated[float, typer.Option(min=0.5, max=30, help="Measured time at each request rate.")] = 3.0,
+    model: Annotated[
+        Literal["small", "dense-cpu", "dense-gpu"],
+        typer.Option(help="The hub model: the default MLP, dense 100 MB in int8, or dense 2 GB on a GPU."),
+    ] = "small",
+    gpu_device: Annotated[str, typer.Option(help="The PyTorch device of dense-gpu.")] = "cuda",
     as_json: JsonOption = False,
 ) -> None:
     """Measure on-time escalations per hub CPU-second, beside mosec and gRPC if the `peers` extra is installed."""
-    from cellcascade.lab.bench.hub.run import measure_hub
+    from cellcascade.lab.bench.hub.run import CASES, measure_hub
 
-    result = measure_hub(step_seconds)
-    ratios = {"peer_ratio_1_row": result.peer_ratio_1_row, "peer_ratio_4_rows": result.peer_ratio_4_rows}
-    table = format_table(msgspec.to_builtins(result.best + result.at_peer_rate))
+    result = measure_hub(CASES[model], step_seconds, gpu_device)
+    ratios = {name: getattr(result, name) for name in ("peer_ratio_1_row", "peer_ratio_4_rows", "peak_rate_ratio")}
+    groups = {"best": result.best, "at_peer_rate": result.at_peer_rate, "rollout": [result.rollout]}
+    table = format_table([{"step": name} | msgspec.to_builtins(step) for name in groups for step in groups[name]])
     print_result(as_json, result, f"{table}\n\n{format_fields(ratios)}")
 
 

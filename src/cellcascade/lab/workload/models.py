@@ -19,6 +19,7 @@ from cellcascade.model.format.tensors import replace_spec
 from cellcascade.model.spec import Model, ModelPair, Precision
 from cellcascade.model.training.calibration import calibrate_gates
 from cellcascade.model.training.pair import train_model_pair
+from cellcascade.storage.blob_ref import BlobRef
 from cellcascade.storage.blob_store import BlobStore
 from cellcascade.storage.file_disk import FileDisk
 
@@ -68,16 +69,20 @@ def load_pair(plan_directory: Path, stored: StoredPair) -> ModelPair:
 
 def preseed_blobs(plan: Plan, paths: HostPaths) -> None:
     """Put the first generation's blobs on the disks of the host's nodes, as hard links where possible."""
-    blobs = _open_blobs(paths.plan)
-    tower_refs, hub_refs = (list_model_blobs(blobs, ref) for ref in (plan.first_pair.tower, plan.first_pair.hub))
-    for ref in {*tower_refs, *hub_refs}:
-        source = paths.plan / "models" / "blobs" / ref.sha256
-        roles = tuple(Role) if ref in tower_refs else (Role.HUB, Role.CORE)
-        for node_id in plan.list_nodes(paths.host_index, *roles):
-            target = paths.data / node_id / "blobs" / ref.sha256
+    for spec_ref, roles in ((plan.first_pair.tower, tuple(Role)), (plan.first_pair.hub, (Role.HUB, Role.CORE))):
+        directories = [paths.data / node_id for node_id in plan.list_nodes(paths.host_index, *roles)]
+        link_model_blobs(paths.plan, spec_ref, directories)
+
+
+def link_model_blobs(plan_directory: Path, spec_ref: BlobRef, data_directories: list[Path]) -> None:
+    for ref in list_model_blobs(_open_blobs(plan_directory), spec_ref):
+        source = plan_directory / "models" / "blobs" / ref.sha256
+        for target in (directory / "blobs" / ref.sha256 for directory in data_directories):
             target.parent.mkdir(parents=True, exist_ok=True)
             try:
                 os.link(source, target)
+            except FileExistsError:
+                pass
             except OSError:
                 source = shutil.copyfile(source, target)
 

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from cellcascade.config.fleet import Fleet
 from cellcascade.lab.bench.hub.http2 import GrpcConnection, MosecConnection
-from cellcascade.link.datagram.envelope import FIRST_WORKER_CHANNEL, open_responses
+from cellcascade.link.datagram.envelope import EXCHANGE_ID_BYTES, FIRST_WORKER_CHANNEL, open_responses
 from cellcascade.link.datagram.tower_link import TowerLink
 from cellcascade.link.identity.credentials import load_credentials
 from cellcascade.link.sockets import MAX_DATAGRAM_BYTES
@@ -20,7 +20,8 @@ from cellcascade.node.log import EventLog
 from cellcascade.protocol.escalation import FORMAT_VERSION, REQUEST_HEADER, RESPONSE_HEADER
 from cellcascade.storage.file_disk import FileDisk
 
-REQUEST_LIFETIME_S = 0.06
+REQUEST_LIFETIME_S = 0.04
+"""What remains of the deadline of 60 ms after the tower's own work and a round trip of 10 ms."""
 
 
 @dataclass
@@ -29,6 +30,7 @@ class Requests:
 
     times_s: list[float]
     connection_indices: list[int]
+    generations: list[int]
     bodies: list[bytes]
     responses: dict[int, tuple[float, bytes]] = field(default_factory=dict)
     """Arrival time and body."""
@@ -78,18 +80,19 @@ async def connect_hub(links: list[TowerLink], machine_ids: list[str], requests: 
         sockets[index].connect((session.host, session.port + FIRST_WORKER_CHANNEL))
         loop.add_reader(sockets[index].fileno(), receive_datagram, index)
     calls: SendCalls = []
-    ciphers = {}
+    ciphers, request_ids = {}, {}
     for request_id, time_s in enumerate(requests.times_s):
         index = requests.connection_indices[request_id]
-        payload = REQUEST_HEADER.pack(FORMAT_VERSION, 1, request_id) + requests.bodies[request_id]
+        payload = REQUEST_HEADER.pack(FORMAT_VERSION, requests.generations[request_id]) + requests.bodies[request_id]
         datagram, ciphers[index] = sessions[index].seal_request(
             FIRST_WORKER_CHANNEL, payload, time_s + REQUEST_LIFETIME_S
         )
+        request_ids[index, datagram[:EXCHANGE_ID_BYTES]] = request_id
         calls.append(partial(socket.socket.send, sockets[index], datagram))
     yield calls
     for udp_socket in sockets:
         loop.remove_reader(udp_socket.fileno())
         udp_socket.close()
     for index, received_s, datagram in received:
-        for _, payload in open_responses(ciphers[index], datagram):
-            requests.responses[RESPONSE_HEADER.unpack_from(payload)[2]] = (received_s, payload[RESPONSE_HEADER.size :])
+        for exchange_id, payload in open_responses(ciphers[index], datagram):
+            requests.responses[request_ids[index, exchange_id]] = (received_s, payload[RESPONSE_HEADER.size :])

@@ -15,21 +15,20 @@ from cellcascade.lab.bench.hub.setup import PEER_PORT, System
 from cellcascade.lab.cluster.cleanup import Cleanup
 from cellcascade.lab.cluster.errors import RunError
 from cellcascade.lab.cluster.shard import build_environment
-from cellcascade.lab.scenario.plan import OPERATOR_ID, load_plan
-from cellcascade.lab.workload.models import load_pair
+from cellcascade.lab.scenario.plan import OPERATOR_ID, StoredPair, load_plan
+from cellcascade.lab.workload.models import link_model_blobs, load_pair
 from cellcascade.link.identity.credentials import load_credentials
 
-MAX_SERVER_CORES = 4
 MAX_LOAD_CORES = 8
-START_TIMEOUT_S = 60.0
+START_TIMEOUT_S = 180.0
 
 
 class BenchProcesses:
     """The processes of one system. `close` kills them, and so does the exit of this process."""
 
-    def __init__(self, plan_directory: Path) -> None:
+    def __init__(self, plan_directory: Path, max_server_cores: int) -> None:
         cores = sorted(os.sched_getaffinity(0))
-        self.server_cores = cores[: min(MAX_SERVER_CORES, max(1, len(cores) // 2))]
+        self.server_cores = cores[: min(max_server_cores, max(1, len(cores) // 2))]
         self.load_cores = cores[len(self.server_cores) :][:MAX_LOAD_CORES] or cores
         self.servers: list[subprocess.Popen[bytes]] = []
         self.load_processes: list[subprocess.Popen[bytes]] = []
@@ -44,7 +43,7 @@ class BenchProcesses:
         if system == "cellcascade":
             self._start_daemon("core", self._fleet.cores[0].id, self.load_cores)
             self.servers = [self._start_daemon("hub", name, self.server_cores) for name in self._fleet.machines_by_id]
-            asyncio.run(self._publish_models())
+            asyncio.run(self.publish_pair(load_plan(self._plan_directory).first_pair))
         elif system == "mosec":
             options = ("--address", host, "--port", PEER_PORT, "--capacity", 768, "--log-level", "error")
             socket_option = ("--path", self._plan_directory.parent / "mosec")
@@ -90,24 +89,19 @@ class BenchProcesses:
                     return False
         return True
 
-    async def _publish_models(self) -> None:
-        pair = load_pair(self._plan_directory, load_plan(self._plan_directory).first_pair)
+    async def publish_pair(self, stored: StoredPair) -> None:
+        """The nodes find the blobs on their disks, so the hubs load the generation without a download."""
+        pair, node_ids = load_pair(self._plan_directory, stored), [self._fleet.cores[0].id, *self._fleet.machines_by_id]
+        directories = [self._plan_directory.parent / "data" / node_id for node_id in node_ids]
+        link_model_blobs(self._plan_directory, stored.hub, directories)
         credentials = load_credentials(self._plan_directory / "credentials" / OPERATOR_ID)
         async with connect_core(self._fleet, credentials, START_TIMEOUT_S) as client:
             await client.publish_models(pair, skip_validation=True, skip_canary=True)
 
     def _start_daemon(self, role: str, node_id: str, cores: Sequence[int]) -> subprocess.Popen[bytes]:
         plan = self._plan_directory
-        paths = (
-            "--fleet",
-            plan / "fleet.toml",
-            "--credentials",
-            plan / "credentials",
-            "--data",
-            plan.parent / "data",
-            "--run-directory",
-            plan.parent / "run",
-        )
+        paths = ["--fleet", plan / "fleet.toml", "--credentials", plan / "credentials"]
+        paths += ["--data", plan.parent / "data", "--run-directory", plan.parent / "run"]
         return self._start_module("cellcascade", (role, "--id", node_id, *paths), cores)
 
     def _start_module(

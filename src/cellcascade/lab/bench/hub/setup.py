@@ -1,28 +1,35 @@
 """What the processes of the hub benchmark share."""
 
+import os
 from pathlib import Path
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from cellcascade.lab.scenario.plan import load_plan
 from cellcascade.lab.workload.models import load_pair
-from cellcascade.model.serving.runtime import load_runtime
+from cellcascade.model.serving.gate import ConfidenceGate
+from cellcascade.model.serving.runtime import RuntimeOptions, load_runtime
+from cellcascade.model.spec import Floats
 
 System = Literal["cellcascade", "mosec", "grpc"]
 
 PEER_PORT = 8000
 WARMUP_S = 0.5
+DISTINCT_ROW_COUNT = 4096
 
 
 class LoadStep(msgspec.Struct):
-    """Poisson requests from one load process. The measurement starts WARMUP_S after `start_s`."""
+    """The requests of one load process. The measurement starts WARMUP_S after `start_s`."""
 
     requests_per_s: float
     rows_per_request: int
     start_s: float
     duration_s: float
+    activation_s: float = 0.0
+    """The towers move to generation 2, one by one, during this final part of the step."""
 
 
 class StepResult(msgspec.Struct):
@@ -31,13 +38,40 @@ class StepResult(msgspec.Struct):
     wrong_answer_count: int
 
 
+class Reference(NamedTuple):
+    """The rows of all requests, and their answers on the CPU by generation."""
+
+    features: Floats
+    decision_types: NDArray[np.uint8]
+    logits: Floats
+    probabilities: Floats
+
+
+def write_reference(plan_directory: Path) -> None:
+    plan, random = load_plan(plan_directory), np.random.default_rng(0)
+    features = random.standard_normal((DISTINCT_ROW_COUNT, plan.scenario.load.feature_count), np.float32)
+    decision_types = random.integers(len(plan.first_pair.gates), size=DISTINCT_ROW_COUNT, dtype=np.uint8)
+    logits, probabilities, options = [], [], RuntimeOptions(len(os.sched_getaffinity(0)))
+    for stored in (plan.first_pair, *plan.published_pairs.values()):
+        pair = load_pair(plan_directory, stored)
+        logits.append(load_runtime(pair.hub, options=options).compute_logits(features))
+        gate = ConfidenceGate(pair.hub.spec.heads, pair.gates)
+        probabilities.append(gate.compute_hub_probabilities(logits[-1], decision_types))
+    np.savez(plan_directory / "reference.npz", features, decision_types, logits, probabilities)
+
+
+def read_reference(plan_directory: Path) -> Reference:
+    return Reference(*np.load(plan_directory / "reference.npz").values())
+
+
 class PeerModel:
     """The hub model in the runtime that hub workers use. A peer returns raw logits, which spares it the softmax."""
 
     def __init__(self, plan_directory: Path) -> None:
-        model = load_pair(plan_directory, load_plan(plan_directory).first_pair).hub
+        plan = load_plan(plan_directory)
+        model = load_pair(plan_directory, plan.first_pair).hub
         self._spec = model.spec
-        self._runtime = load_runtime(model, for_hub=True)
+        self._runtime = load_runtime(model, True, RuntimeOptions(gpu_device=plan.fleet.workers.gpu_device))
 
     def answer_requests(self, payloads: list[bytes]) -> list[bytes]:
         features = np.frombuffer(b"".join(payloads), np.float32).reshape(-1, self._spec.feature_count)

@@ -57,6 +57,7 @@ class Worker:
         self._loader = ModelLoader(Path(arguments.data_directory), arguments.worker_count, core_count, gpu_device)
         self._loader_thread = ThreadPoolExecutor(1)
         self._models: dict[int, LoadedModel] = {}
+        self.has_sessions = threading.Event()
 
     def read_commands(self) -> None:
         """End the process when standard input closes, which includes the death of the control process."""
@@ -77,6 +78,7 @@ class Worker:
             case UpdateSessions(updates):
                 for update in updates:
                     self._endpoint.sessions.apply_update(update)
+                self.has_sessions.set()
             case LoadGeneration(manifest):
                 self._loader_thread.submit(self._load_generation, manifest)
             case UnloadGeneration(number):
@@ -117,6 +119,7 @@ def main() -> None:
     threading.Thread(target=worker.read_commands, daemon=True).start()
     with contextlib.suppress(PermissionError):
         os.nice(_NICENESS_INCREMENT)  # On Linux, this applies to the calling thread only.
+    worker.has_sessions.wait()  # The socket may already hold requests.
     worker.loop.serve_forever()
 
 

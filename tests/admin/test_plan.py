@@ -67,7 +67,7 @@ def test_model_that_cannot_be_recovered_in_time_is_rejected():
 
 
 def test_warnings_name_distant_towers_and_undersized_hubs():
-    fleet = build_fleet([300])
+    fleet = build_fleet([300], capacity=CapacitySettings(feature_count=128))
     warnings = plan_fleet(
         replace(fleet, towers=(replace(fleet.towers[0], round_trip_ms=55), *fleet.towers[1:]))
     ).warnings

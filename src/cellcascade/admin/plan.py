@@ -113,9 +113,11 @@ def _plan_hub(fleet: Fleet, hub: Hub, capacity: CapacitySettings, worker: Worker
     )
     core_bytes = fleet.deltas.batches_per_period * capacity.tower_model_mb * 1e6 + tower_patch_bytes + hub_patch_bytes
 
-    def compute_link_ratios(escalation_share: float, extra_bytes_per_s: float) -> tuple[float, float]:
+    def compute_link_ratios(
+        escalation_share: float, extra_bytes_per_s: float, is_compact: bool = False
+    ) -> tuple[float, float]:
         loads_mbps = {
-            tower.id: (links.compute_load_bytes_per_s(tower, escalation_share) + extra_bytes_per_s)
+            tower.id: (links.compute_load_bytes_per_s(tower, escalation_share, is_compact) + extra_bytes_per_s)
             / BYTES_PER_S_PER_MBPS
             for tower in towers
         }
@@ -139,7 +141,7 @@ def _plan_hub(fleet: Fleet, hub: Hub, capacity: CapacitySettings, worker: Worker
         tower_link_ratio=tower_link_ratio,
         access_link_ratio=access_link_ratio,
         core_link_ratio=links.compute_core_transfer_s(core_bytes) / period_s,
-        avalanche_link_ratio=max(compute_link_ratios(AVALANCHE_ESCALATION_SHARE, 0)),
+        avalanche_link_ratio=max(compute_link_ratios(AVALANCHE_ESCALATION_SHARE, 0, is_compact=True)),
         rollout_s=links.compute_rollout_s(tower_patch_bytes, hub_patch_bytes) + patching_s,
         recovery_s=links.compute_recovery_s(),
         cpu_cores=_compute_hub_cores(fleet, hub, worker, escalations_per_s),
@@ -152,7 +154,7 @@ def _plan_hub(fleet: Fleet, hub: Hub, capacity: CapacitySettings, worker: Worker
 def _compute_hub_cores(fleet: Fleet, hub: Hub, worker: WorkerProfile, escalations_per_s: float) -> float:
     """Wake-ups dominate the workers' cost until batches are large. The poll interval limits their rate."""
     worker_count = sum(machine.worker_count for machine in hub.machines)
-    rows_per_wake_up = 1 + escalations_per_s / worker_count * max(WORKER_POLL_INTERVAL_S, WORKER_WAKE_UP_CPU_S)
+    rows_per_wake_up = 1 + escalations_per_s / worker_count * WORKER_POLL_INTERVAL_S
     row_cpu_s = max(WORKER_WAKE_UP_CPU_S / rows_per_wake_up, 1 / worker.rows_per_s)
     tower_count = len(fleet.towers_by_hub_id[hub.id])
     return HUB_BASE_CPU_CORES + tower_count * CPU_CORES_PER_TOWER + escalations_per_s * row_cpu_s

@@ -38,11 +38,11 @@ class HubLinks:
         self._machine_share_mbps = compute_share_mbps(fleet, hub.machines[0].id)
         self._packet_overhead_bytes = IP_UDP_HEADER_BYTES + ENVELOPE_BYTES + fleet.links.tunnel_overhead_bytes
 
-    def compute_load_bytes_per_s(self, tower: Tower, escalation_share: float) -> float:
+    def compute_load_bytes_per_s(self, tower: Tower, escalation_share: float, is_compact: bool = False) -> float:
         """Return the wire rate of the escalations and control messages of `tower`, before any shedding."""
         rows_per_s = tower.peak_decisions_per_s * escalation_share
         rows_per_window = rows_per_s * BATCH_INTERVAL_S
-        request_row_bytes = 1 + 4 * self._capacity.feature_count
+        request_row_bytes = 1 + (1 if is_compact else 4) * self._capacity.feature_count
         # With Poisson arrivals, a window in which no row arrives is followed by a batch of one row.
         batch_rows = rows_per_window + math.exp(-rows_per_window)
         datagram_rows = min(batch_rows, max(1, self._compute_payload_bytes() // request_row_bytes))

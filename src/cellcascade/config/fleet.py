@@ -131,7 +131,7 @@ class Fleet(Section, frozen=True, kw_only=True, dict=True):
     format_version: int
     """Version of the file format. This release reads 1."""
     cores: tuple[CoreNode, ...]
-    """One site (embedded SQLite), or two sites and a witness (etcd)."""
+    """One site (embedded store), or two sites and a witness (etcd)."""
     hubs: tuple[Hub, ...]
     towers: tuple[Tower, ...] = ()
     revoked_certificates: frozenset[Serial] = frozenset()

@@ -27,8 +27,14 @@ REMOVED_SETTINGS = {
 RENAMED_SETTINGS: dict[str, str] = {}
 """The old `table.key`, and the new one. The value keeps its meaning and unit."""
 
+REMOVED_TABLES = ("cascade",)
+
 
 def find_obsolete_settings(document: Table) -> list[str]:
+    return _find_obsolete_keys(document) or [f"[{table}]" for table in REMOVED_TABLES if document.get(table) == {}]
+
+
+def _find_obsolete_keys(document: Table) -> list[str]:
     paths = (name.split(".") for name in REMOVED_SETTINGS | RENAMED_SETTINGS)
     return [
         f"{table}.{key}"
@@ -40,13 +46,20 @@ def find_obsolete_settings(document: Table) -> list[str]:
 def migrate_settings(document: Table) -> list[str]:
     """Convert `document` in place, and return a description of each change."""
     changes = []
-    for name in find_obsolete_settings(document):
+    for name in _find_obsolete_keys(document):
         table, key = name.split(".")
         value = document[table].pop(key)
         if new_name := RENAMED_SETTINGS.get(name):
             new_table, new_key = new_name.split(".")
             document.setdefault(new_table, {}).setdefault(new_key, value)
             changes.append(f"Renamed {name} to {new_name}.")
+        elif (name, value) == ("release.canary_enabled", False):
+            document[table]["canary_share"] = 0.0
+            changes.append(f"Replaced {name} = false by release.canary_share = 0.")
         else:
             changes.append(f"Removed {name}: {REMOVED_SETTINGS[name]}.")
+    for table in REMOVED_TABLES:
+        if document.get(table) == {}:
+            del document[table]
+            changes.append(f"Removed the empty table [{table}].")
     return changes

@@ -117,7 +117,7 @@ POLL_CORE = Method("core.poll.v1", CorePoll, CoreRelease, (Role.HUB,))
 WATCH_CORE = Method("core.watch.v1", int, int, (Role.HUB,))
 """Returns the site's release sequence once it exceeds the request's, or after CORE_WATCH_S. It is only a hint."""
 POLL_HUB = Method("hub.poll.v2", HubPoll, HubStatus, (Role.TOWER,))
-WATCH_HUB = dataclasses.replace(POLL_HUB, priority=Priority.CONTROL)
+WATCH_HUB = dataclasses.replace(POLL_HUB, priority=Priority.LONG_POLL)
 """POLL_HUB with a `hold_ms`."""
 RECORD_ACTIVATION = Method("activation.record.v1", Activation, list[str], (Role.TOWER,))
 """Returns the IDs of the machines that have stored the activation durably."""

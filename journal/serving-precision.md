@@ -40,6 +40,6 @@ would have left towers too slow, so it now pools the types.
 ## Selection
 
 The first rule quantized a tower model above half a core. The 41 MB model measured 37 to 42% when the cache of the
-publishing machine was free, and 100% when it was not. The threshold is now 20%.
+publishing machine was free, and 83 to 100% when it was not. The threshold is now 20%.
 
 Without model files, `plan` scales the int8 cost of the 101 MB model (1.3 ms and 0.13 ms per row) by size.

@@ -85,6 +85,11 @@ def test_invalid_declaration_is_refused(tmp_path, declarations, message):
         read_pair(tmp_path, 3, declarations)
 
 
+def test_removed_class_breaks_the_outcomes_of_clients():
+    new, current = (create_implicit_schema(4, {"handoff": class_count}) for class_count in (2, 3))
+    assert list_breaking_changes(new, current) == ["handoff has 2 classes instead of 3"]
+
+
 def test_new_features_need_defaults_from_a_declaration_or_from_rows(tmp_path):
     current, rows = read_pair(tmp_path, 3).schema, allocate_rows(2, 5)
     rows.features[0] = [2, 4, 6, 8, 10]

@@ -58,6 +58,8 @@ def list_breaking_changes(schema: Schema, current: Schema) -> list[str]:
     for old in current.outputs:
         if (new := outputs.get(old.name)) is None:
             changes.append(f"decision type {old.name} is removed")
+        elif len(new.class_names) < len(old.class_names):
+            changes.append(f"{old.name} has {len(new.class_names)} classes instead of {len(old.class_names)}")
         elif new.has_class_names and old.has_class_names and new.class_names[: len(old.class_names)] != old.class_names:
             changes.append(f"the {old.name} classes change from {list(old.class_names)} to {list(new.class_names)}")
     return changes

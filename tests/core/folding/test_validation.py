@@ -81,6 +81,15 @@ def test_trusted_rows_gate_learned_and_published_pairs():
         validate_import(weak, pair, None, SETTINGS, trusted_rows)
 
 
+def test_hub_update_that_fails_validation_does_not_reject_the_tower_update():
+    pair = get_trained_pair()
+    update = np.full(pair.tower.spec.parameter_count, 1e-6, np.float32)
+    content = build_delta_content(1, 1, update, 100, swap_labels(draw_rows(100, seed=2)))
+    candidate = build_candidate(pair, sum_contents(pair, [content]), None, SETTINGS, 1, encode_rows(draw_rows(1000, 1)))
+    assert (candidate.rejection, candidate.hub_patch, candidate.pair.hub.spec) == (None, None, pair.hub.spec)
+    assert "the hub log loss" in candidate.hub_error
+
+
 @pytest.mark.parametrize("restored_generation", [1, 2])
 def test_outcomes_from_before_the_correction_do_not_harm_a_restored_generation(restored_generation):
     test_rows, first = draw_rows(4000, seed=1), fold_rows(get_trained_pair(), draw_tower_rows(1))

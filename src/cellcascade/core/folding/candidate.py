@@ -17,8 +17,6 @@ from cellcascade.core.folding.recent_rows import (
     remove_outliers,
     weight_by_traffic,
 )
-from cellcascade.core.folding.validation import check_trusted_rows as check_trusted_rows
-from cellcascade.core.folding.validation import validate_import as validate_import
 from cellcascade.core.folding.validation import validate_learned_pair, validate_on_trusted_rows
 from cellcascade.delta.fold import fold_sum
 from cellcascade.delta.merge import BatchSum
@@ -48,7 +46,7 @@ class Candidate:
     state: bytes
     """The encoded LearningState for the next round."""
     hub_error: str | None
-    """Why the training of the hub model failed, if it did."""
+    """Why the training of the hub model failed or was dropped, if it was."""
     rejection: str | None
     """Why `pair` must not be released, if it must not."""
     hub_scores: dict[str, Scores]
@@ -92,21 +90,35 @@ def build_candidate(
             steps=STEPS[-1:] if is_unverifiable else STEPS,
         )
         hub_scores = _score_hub_model(parent, samples)
-    hub, hub_patch, hub_error, rejection = parent.hub, None, None, None
+    hub, hub_patch, hub_error = parent.hub, None, None
     try:
         hub, hub_patch = hub_update.result()
     except Exception as error:  # Divergence or a faulty trainer plug-in must not stop the folding of deltas.
         hub_error = repr(error)
-    gates = _recalibrate_gates(ModelPair(tower, hub, parent.gates), recent[is_held_out], new_count, settings)
-    # Only the new rows show drift at once. The new hub model has trained on them, so its parent stands in for it.
-    unseen = recent[: min(new_count, _MAX_VALIDATION_ROWS, compute_row_limit(hub))]
-    pair = ModelPair(tower, hub, limit_hub_weights(ModelPair(tower, parent.hub, gates), unseen.rows, unseen.weights))
-    try:
-        validate_learned_pair(pair, parent, recent)
-        if trusted_rows is not None:
-            validate_on_trusted_rows(pair, parent, trusted_rows, learning_state, settings)
-    except InputError as error:
-        rejection, learning_state = str(error), decode_state(state)  # This round's samples may be the cause.
+
+    def complete_pair(hub: Model) -> tuple[ModelPair, str | None]:
+        """Return the calibrated pair with `hub`, and the reason for its rejection, if any."""
+        gates = _recalibrate_gates(ModelPair(tower, hub, parent.gates), recent[is_held_out], new_count, settings)
+        # Only the new rows show drift at once. `hub` has trained on them, so its parent is evaluated instead.
+        unseen = recent[: min(new_count, _MAX_VALIDATION_ROWS, compute_row_limit(hub))]
+        pair = ModelPair(
+            tower, hub, limit_hub_weights(ModelPair(tower, parent.hub, gates), unseen.rows, unseen.weights)
+        )
+        try:
+            validate_learned_pair(pair, parent, recent)
+            if trusted_rows is not None:
+                validate_on_trusted_rows(pair, parent, trusted_rows, learning_state, settings)
+        except InputError as error:
+            return pair, str(error)
+        return pair, None
+
+    pair, rejection = complete_pair(hub)
+    if rejection and hub_patch:  # Unlike the towers' deltas, the core's own update can be dropped.
+        hub_rejection, hub_patch = rejection, None
+        pair, rejection = complete_pair(parent.hub)
+        hub_error = None if rejection else hub_rejection
+    if rejection:
+        learning_state = decode_state(state)  # This round's samples may be the cause.
     receipt, next_state = Receipt(list(batch_sum.entries), step), msgspec.msgpack.encode(learning_state)
     return Candidate(pair, tower_patch, hub_patch, receipt, next_state, hub_error, rejection, hub_scores)
 

@@ -6,7 +6,7 @@ from cellcascade.config.learning import LearningSettings
 from cellcascade.core.folding.model_updates import compute_row_limit
 from cellcascade.core.folding.recent_rows import LearningState, WeightedRows, decode_state
 from cellcascade.errors import InputError
-from cellcascade.model.format.rows import allocate_rows, check_rows, decode_rows
+from cellcascade.model.format.rows import allocate_rows, check_rows, decode_rows, select_rows
 from cellcascade.model.format.tensors import compute_spec_ref
 from cellcascade.model.spec import LabelledRows, ModelPair
 from cellcascade.model.training.calibration import MIN_CALIBRATION_ROWS
@@ -16,6 +16,7 @@ from cellcascade.storage.blob_ref import compute_blob_ref
 
 _MAX_IMPORT_ROWS = 8192
 _MAX_LEARNED_ROWS = 256
+_MIN_TRUSTED_ROW_LIMIT = 4096
 _PROBE_ROW_COUNT = 512
 _MIN_PERMUTED_CORRELATION = 0.6
 
@@ -86,7 +87,7 @@ def validate_on_trusted_rows(
 
 
 def check_trusted_rows(data: bytes, pair: ModelPair) -> LabelledRows:
-    """Return the decoded trusted rows, if they are enough and fit `pair`."""
+    """Return the trusted rows, or a fixed subset for a costly hub model, if they are enough and fit `pair`."""
     try:
         rows = decode_rows(data)
         if rows.features.shape[1] != pair.hub.spec.feature_count:
@@ -96,7 +97,8 @@ def check_trusted_rows(data: bytes, pair: ModelPair) -> LabelledRows:
         raise InputError(f"the trusted validation rows do not fit the pair: {error}; clear or replace them") from error
     if len(rows) < MIN_CALIBRATION_ROWS:
         raise InputError(f"a trusted validation set needs {MIN_CALIBRATION_ROWS} rows; got {len(rows)}")
-    return rows
+    row_limit = max(compute_row_limit(pair.hub), _MIN_TRUSTED_ROW_LIMIT)
+    return select_rows(rows, np.random.default_rng(0).permutation(len(rows))[:row_limit])
 
 
 def _compare_with_current(

@@ -21,5 +21,5 @@ def test_fleet_with_a_faulty_tower_recovers_from_drift_as_a_healthy_one_does():
     assert faulty["cascade_log_loss"] < healthy["cascade_log_loss"] + 0.01
     assert [(result["faulty_deltas_refused"], result["healthy_deltas_refused"]) for result in results] == [
         (0, 0),
-        (5, 0),
+        (4, 0),  # Its first delta arrives before any peer's, and its second is the first outlier.
     ]

@@ -66,7 +66,8 @@ def validate_on_trusted_rows(
     """Compare the learned `pair` with its best ancestor, so that small steps cannot add up. Update `state`."""
 
     def record_losses(version: ModelPair, lowest_losses: dict[str, float]) -> None:
-        losses = {name: float(values.mean()) for name, values in PairAnswers(version, rows).losses.items()}
+        answers = PairAnswers(version, rows)
+        losses = {name: float(answers.losses[name].mean()) for name in ("tower", "hub")}
         for name, lowest_loss in lowest_losses.items():
             if losses[name] > lowest_loss * (1 + max_increase):
                 raise InputError(

@@ -195,6 +195,24 @@ async def test_lost_canary_tower_is_replaced(core):
     assert (await wait_for_verdict(core)).verdict == "healthy"
 
 
+@pytest.mark.parametrize("tower_count", [3, 200])
+def test_generation_that_crashes_most_of_its_towers_is_rejected(tower_count):
+    @run_on_core(tower_count=tower_count, canary_timeout_s=30)
+    async def run_trial(core):
+        def crash_tower(tower_id, content):
+            if content == 2 and tower_id not in sorted(fleet.towers_by_generation[2])[7:]:
+                fleet.disconnected_ids.add(tower_id)
+            return HEALTHY
+
+        fleet = await start_fleet(core)
+        fleet.get_behavior = crash_tower
+        await core.client.publish_models(build_pair(1))
+
+        assert "timeout" in (await wait_for_verdict(core)).reason
+
+    run_trial()
+
+
 @run_on_core(tower_count=25, canary_timeout_s=40)
 async def test_import_without_evidence_holds_later_generations_and_is_rejected(core):
     await core.client.publish_models(build_pair(1))

@@ -45,7 +45,7 @@ class Evidence(NamedTuple):
     is_transferring: bool = False
     """Whether a node of the trial is still receiving the generation."""
     is_rollout_stuck: bool = False
-    """Whether the trial has towers, and none of them runs the generation."""
+    """Whether the trial has had towers, and none is connected and runs the generation."""
 
 
 class TrialEvaluator:
@@ -56,6 +56,8 @@ class TrialEvaluator:
         self.tower_count = len(fleet.towers)
         self.baseline = snapshot.manifests.get(trial.baseline or 0)
         self._ranks = rank_towers(fleet, trial.generation + snapshot.state.release.canary_salt)
+        self._member_ids: set[str] = set()
+        """The towers that have taken part. One that disconnects may have crashed on the generation."""
         self._control_starts: dict[str, NodeReports] = {}
         """The control towers' reports from when most of the trial's towers activated the generation."""
         self._excused_ids: set[str] = set()
@@ -69,6 +71,7 @@ class TrialEvaluator:
         if self.trial.stage == "hubs" or hub_evidence.result == "failed":
             return hub_evidence
         towers, controls = self._select_towers(release, reports)
+        self._member_ids.update(towers)
         low_confidence = checks.LowConfidenceCheck(
             "low-confidence share", fleet.release.canary_max_increase, calibrated_share=fleet.learning.escalation_share
         )
@@ -101,7 +104,7 @@ class TrialEvaluator:
         return evidence._replace(
             has_traffic=any(tower.compute_rate(REQUEST_COUNTERS) for tower in towers.values()),
             is_transferring=hub_evidence.is_transferring or any(map(_is_transferring, towers.values())),
-            is_rollout_stuck=bool(towers) and not active,
+            is_rollout_stuck=bool(self._member_ids and machines) and not active,
         )
 
     def _evaluate_machines(self, fleet: Fleet, machines: Reports, reports: Reports) -> Evidence:
@@ -214,7 +217,7 @@ class TrialEvaluator:
         description = (
             f"{passed_count} of {len(towers)} towers with traffic have passed, with {decision_count} decisions"
         )
-        if 2 * passed_count > len(towers):
+        if 2 * passed_count > len(self._member_ids if self.trial.stage == "canary" else towers):
             return Evidence("passed", description, *counts)
         return Evidence("split" if passed_count + len(failed_ids) == len(towers) else "pending", description, *counts)
 

@@ -8,6 +8,7 @@ import pytest
 
 from cellcascade.core.store.checkpoint import CheckpointFile
 from cellcascade.core.store.etcd.member import EtcdMember
+from cellcascade.core.store.etcd.membership import Bootstrap
 from cellcascade.core.store.etcd.process import open_socket_directory
 from cellcascade.core.store.etcd.store import EtcdStore
 from cellcascade.core.store.interface import Record, StoreUnavailableError
@@ -43,7 +44,7 @@ async def open_etcd_store(directory):
     context = create_context(directory)
     with open_socket_directory(directory / ("long-path" * 20)) as socket_directory:
         member = EtcdMember("east", ["east"], directory / "log", socket_directory)
-        async with contextlib.aclosing(member), member.run_member("token"):
+        async with contextlib.aclosing(member), member.run_member(Bootstrap(("nonce",), Record(1), ("east",))):
             store = EtcdStore(context, mock.AsyncMock(), Router(), member, CheckpointFile(context))
             await retry_until_available(store.seed_state, Record(1))
             yield store

@@ -39,7 +39,8 @@ class RecoveryCoordinator:
         self._is_declared_new = False
         self._start_s = asyncio.get_running_loop().time()
         self._incomplete_s = self._start_s
-        """The last time at which no recovery was needed or a hub was awaited."""
+        """The last time at which the epoch changed, no recovery was needed, or a hub was awaited."""
+        self._epoch = 0
         leadership.suspension = "the site has just started"
         router.add_handler(DECLARE_NEW_FLEET, self._declare_new_fleet)
         router.add_handler(EXCLUDE_HUBS, self._exclude_hubs)
@@ -62,9 +63,11 @@ class RecoveryCoordinator:
             return
         reports = await self._reports.collect_reports(stale.record.epoch, math.inf)
         now_s, grace_s = asyncio.get_running_loop().time(), CONNECTED_POLL_COUNT * fleet.distribution.poll_interval_s
+        if stale.record.epoch != self._epoch:
+            self._epoch, self._incomplete_s = stale.record.epoch, now_s
         is_empty = stale.head is None and not any(report.head for report in reports.values())
         reported_ids = list_majority_hubs(fleet, reports)
-        is_declared_new = self._is_declared_new and now_s > self._start_s + grace_s
+        is_declared_new = self._is_declared_new and now_s > self._start_s + fleet.distribution.poll_interval_s
         is_new_fleet = is_empty and (is_declared_new or len(reported_ids) == len(fleet.hubs))
         is_complete = is_new_fleet or len(reports) == len(fleet.machines_by_id)
         if not is_complete and (awaited_ids := self._list_awaited_hubs(reported_ids)):

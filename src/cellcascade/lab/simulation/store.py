@@ -7,6 +7,7 @@ from contextvars import Context
 from dataclasses import dataclass, field
 
 from cellcascade.core.store.checkpoint import EPOCH_ORIGIN_UNIX_S, CheckpointFile
+from cellcascade.core.store.etcd.membership import Bootstrap
 from cellcascade.core.store.etcd.supervisor import EtcdSupervisor
 from cellcascade.core.store.interface import Key, Record, Store, StoreUnavailableError
 from cellcascade.core.store.local import LocalStore
@@ -26,8 +27,8 @@ class VirtualCluster:
     registers: dict[Key, Record] = field(default_factory=dict)
 
 
-Clusters = dict[str, VirtualCluster]
-"""Every cluster of a run, by token."""
+Clusters = dict[Bootstrap, VirtualCluster]
+"""Every cluster of a run."""
 
 
 class VirtualMember:
@@ -41,10 +42,9 @@ class VirtualMember:
         self._cluster: VirtualCluster | None = None
 
     @contextlib.asynccontextmanager
-    async def run_member(self, cluster_token: str | None) -> AsyncIterator[Callable[[], str | None]]:
-        if cluster_token:
-            core_ids = set(self._node.network.fleet.cores_by_id)
-            candidates = [self._clusters.setdefault(cluster_token, VirtualCluster(core_ids))]
+    async def run_member(self, bootstrap: Bootstrap | None) -> AsyncIterator[Callable[[], str | None]]:
+        if bootstrap:
+            candidates = [self._clusters.setdefault(bootstrap, VirtualCluster(set(bootstrap.node_ids)))]
         else:
             candidates = list(filter(self._can_reach_peer, self._clusters.values()))
         cluster = next((cluster for cluster in candidates if self._node_id in cluster.unstarted_ids), None)

@@ -67,7 +67,7 @@ class DeltaSender:
             return
         machine_id = hub.machines[self._machine_index % len(hub.machines)].id
         if entry.incarnations is None:
-            response = await self._transport.call_method(machine_id, LIST_INCARNATIONS, Empty(), self._get_timeout_s())
+            response = await self._transport.call_method(machine_id, LIST_INCARNATIONS, Empty())
             entry.incarnations = response.incarnations
         entry.attempt_count += 1
         bytes_sent_before = entry.payload_bytes_sent
@@ -79,13 +79,15 @@ class DeltaSender:
             await self._upload_delta(machine_id, entry)  # Only this machine can resume the partial upload.
 
     async def _upload_delta(self, machine_id: str, entry: OutboxEntry) -> None:
+        timeout_s = PEER_CALLS_PER_CHUNK * self._context.fleet.deltas.peer_timeout_s
+
         async def send_chunk(offset: int, data: bytes) -> UploadProgress[RefusalReason]:
             if offset:
                 await self._yield_to_download()
             entry.payload_bytes_sent += len(data)
             header = entry.header if data else msgspec.structs.replace(entry.header, incarnations=entry.incarnations)
             chunk = UploadChunk(header, offset, data)
-            return await self._transport.call_method(machine_id, UPLOAD_DELTA, chunk, self._get_timeout_s())
+            return await self._transport.call_method(machine_id, UPLOAD_DELTA, chunk, timeout_s)
 
         progress = await send_chunk(0, b"")
         reason = progress.result
@@ -108,6 +110,3 @@ class DeltaSender:
         resume_s = loop.time() + self._context.fleet.deltas.upload_idle_timeout_s / 3
         while self._is_downloading() and loop.time() < resume_s:
             await asyncio.sleep(DOWNLOAD_POLL_INTERVAL_S)
-
-    def _get_timeout_s(self) -> float:
-        return PEER_CALLS_PER_CHUNK * self._context.fleet.deltas.peer_timeout_s

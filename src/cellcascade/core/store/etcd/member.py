@@ -10,6 +10,7 @@ from typing import Any
 
 import aiohttp
 
+from cellcascade.core.store.etcd.membership import Bootstrap
 from cellcascade.core.store.etcd.process import CLIENT_SOCKET_NAME, format_peer_url, run_etcd
 from cellcascade.core.store.interface import Key, Record, StoreUnavailableError, decode_record
 from cellcascade.link.rpc import RetryLaterError
@@ -35,14 +36,13 @@ class EtcdMember:
         await self._session.close()
 
     @contextlib.asynccontextmanager
-    async def run_member(self, cluster_token: str | None) -> AsyncIterator[Callable[[], str | None]]:
+    async def run_member(self, bootstrap: Bootstrap | None) -> AsyncIterator[Callable[[], str | None]]:
         with contextlib.suppress(FileNotFoundError):
             await asyncio.to_thread(shutil.rmtree, self._log_directory)
-        members = ",".join(f"{core_id}={format_peer_url(core_id)}" for core_id in self._core_ids)
-        flags = [
-            f"--initial-cluster={members}",
-            f"--initial-cluster-token={cluster_token}" if cluster_token else "--initial-cluster-state=existing",
-        ]
+        members = (f"{key}={format_peer_url(key)}" for key in (bootstrap.node_ids if bootstrap else self._core_ids))
+        flags = [f"--initial-cluster={','.join(members)}", "--initial-cluster-state=existing"]
+        if bootstrap:
+            flags[1] = f"--initial-cluster-token={'-'.join(bootstrap.nonces)}"
         async with run_etcd(self._node_id, self._log_directory, self._socket_directory, flags) as etcd:
             yield etcd.describe_exit
 

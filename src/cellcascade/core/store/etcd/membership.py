@@ -5,8 +5,9 @@ member is started only once. After any restart, the node joins as a new member t
 nodes stop their members, and form a new cluster from their checkpoints.
 """
 
-import contextlib
+import math
 from collections.abc import Callable, Mapping
+from contextlib import AbstractAsyncContextManager
 from typing import Protocol
 
 import msgspec
@@ -30,8 +31,8 @@ MAX_STALL_DOUBLING_COUNT = 6
 class Member(Protocol):
     """This node's etcd member. Its operations raise StoreUnavailableError without a quorum."""
 
-    def run_member(self, cluster_token: str | None) -> contextlib.AbstractAsyncContextManager[Callable[[], str | None]]:
-        """Run with an empty log, in the new cluster `cluster_token` or the peers'. Yield the exit reason's getter."""
+    def run_member(self, bootstrap: "Bootstrap | None") -> AbstractAsyncContextManager[Callable[[], str | None]]:
+        """Run with an empty log, in the new cluster `bootstrap` or in the peers'. Yield the exit reason's getter."""
 
     async def read_record(self, key: Key) -> Record:
         """Read linearizably."""
@@ -48,6 +49,8 @@ class Bootstrap(msgspec.Struct, frozen=True):
 
     nonces: tuple[str, ...]
     state: Record
+    node_ids: tuple[str, ...] = ()
+    """The first members. etcd would delay its start for a listed member that does not answer."""
 
 
 class Stopped(msgspec.Struct, frozen=True, tag=True):
@@ -101,7 +104,7 @@ def propose_bootstrap(node_id: str, statuses: Statuses, unix_time_s: float) -> B
     state = select_first_state(checkpoints, QUORUM_SIZE, unix_time_s)
     if state.freshness is Freshness.OUTDATED and len(stopped) < MEMBER_COUNT:
         return None
-    return Bootstrap(tuple(sorted(status.nonce for status in stopped.values())), state)
+    return Bootstrap(tuple(sorted(status.nonce for status in stopped.values())), state, tuple(sorted(stopped)))
 
 
 class StallDetector:
@@ -111,27 +114,23 @@ class StallDetector:
         self._bootstrap = bootstrap
         self._peer_timeout_s = peer_timeout_s
         self._stall_timeout_s = peer_timeout_s * (STALL_TIMEOUT_FACTOR << min(stall_count, MAX_STALL_DOUBLING_COUNT))
-        self._stalled_since_s: float | None = None
+        self._stalled_since_s = self._quorum_lost_s = math.inf
 
     def reset_timer(self) -> None:
-        self._stalled_since_s = None
+        self._stalled_since_s = self._quorum_lost_s = math.inf
 
     def should_stop(self, peer_statuses: Statuses, now_s: float) -> bool:
         departed = [status for status in peer_statuses.values() if self._has_departed(status)]
         if len(departed) == MEMBER_COUNT - 1:
             return True
-        if len(peer_statuses) == MEMBER_COUNT - 1 or list_quorum_nodes(peer_statuses):
-            timeout_s = self._stall_timeout_s
-        elif any(isinstance(status, Stopped) and status.get_freshness() > Freshness.OUTDATED for status in departed):
-            timeout_s = self._peer_timeout_s
-        elif any(isinstance(status, Running) for status in peer_statuses.values()):
-            timeout_s = self._stall_timeout_s  # The two members may belong to different clusters.
-        else:
-            self.reset_timer()  # An unreachable node may still run its member, and restore the quorum.
-            return False
-        if self._stalled_since_s is None:
-            self._stalled_since_s = now_s
-        return now_s - self._stalled_since_s > timeout_s
+        self._quorum_lost_s = min(self._quorum_lost_s, now_s)
+        if len(peer_statuses) == MEMBER_COUNT - 1 or any(isinstance(item, Running) for item in peer_statuses.values()):
+            self._stalled_since_s = min(self._stalled_since_s, now_s)
+            return now_s - self._stalled_since_s > self._stall_timeout_s
+        # An unreachable node may still run its member and restore the quorum, so stop only to form a new cluster.
+        self._stalled_since_s = math.inf
+        has_partner = any(isinstance(item, Stopped) and item.get_freshness() > Freshness.OUTDATED for item in departed)
+        return has_partner and now_s - self._quorum_lost_s > self._peer_timeout_s
 
     def _has_departed(self, status: Stopped | Running) -> bool:
         if isinstance(status, Stopped):

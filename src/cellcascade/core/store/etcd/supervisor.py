@@ -107,7 +107,7 @@ class EtcdSupervisor:
         self._context.log.emit_event("etcd_started", cluster="new" if bootstrap else "existing")
         detector = StallDetector(bootstrap, self._peer_timeout_s, self._stall_count)
         self._is_rebuild_requested = False
-        async with self._member.run_member("-".join(bootstrap.nonces) if bootstrap else None) as get_exit_reason:
+        async with self._member.run_member(bootstrap) as get_exit_reason:
             while (exit_reason := get_exit_reason()) is None and not self._is_rebuild_requested:
                 await asyncio.sleep(self._poll_interval_s)
                 try:

@@ -25,7 +25,7 @@ class TopologySettings(Section, frozen=True):
     worker_count: Count = 1
     """Escalation workers of each hub machine."""
     replicated_core: bool = False
-    """Two sites and a witness on etcd, instead of one site on SQLite."""
+    """Two sites and a witness on etcd, instead of one site with the embedded store."""
     tower_http: bool = False
     """Start the HTTP listener of each tower."""
     core_host_count: Annotated[int, msgspec.Meta(ge=0, le=3)] = 0

@@ -215,6 +215,8 @@ class VirtualLink:
 
 def answer_frame(frame):
     """Answer a call frame as if every call returned one chunk."""
+    if not frame:
+        return frame
     kind, _, _, limit_bytes = frames.REQUEST_HEADER.unpack_from(frame)
     if kind == frames.RequestKind.INVOKE:
         return frames.RESULT_HEADER.pack(frames.ResponseKind.RESULT, 0, frames.CHUNK_BYTES) + bytes(limit_bytes)

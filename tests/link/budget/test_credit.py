@@ -4,7 +4,7 @@ import pytest
 
 from cellcascade.config.fleet import CoreNode, Fleet, Hub, HubMachine, Tower
 from cellcascade.errors import InputError
-from cellcascade.link.budget.credit import CreditLedger, allocate_rates
+from cellcascade.link.budget.credit import CreditAllocator, allocate_rates
 from cellcascade.link.budget.tower_budget import CREDIT_LEASE_S, AccessPlan, plan_access_link
 from cellcascade.link.datagram.frames import Demand
 
@@ -52,14 +52,14 @@ def test_escalations_are_served_max_min_fairly_before_sync():
 
 def test_held_credit_never_exceeds_the_share_despite_lost_responses_and_restarts():
     random, plan = Random(0), create_plan(12, 8.0)
-    ledger, leases, demands, max_held_rate = CreditLedger(plan, 3, 0.0), {}, {}, 0
+    allocator, leases, demands, max_held_rate = CreditAllocator(plan, 3, 0.0), {}, {}, 0
     for step in range(3000):
         now_s, tower_id = step / 12, f"t{random.randrange(12)}"
         if random.random() < 0.003:
-            ledger = CreditLedger(plan, 3, now_s)
+            allocator = CreditAllocator(plan, 3, now_s)
         if tower_id not in demands or random.random() < 0.1:
             demands[tower_id] = random.choice([IDLE, IDLE, SYNCING, Demand(90_000, 200_000, False)])
-        rate = ledger.grant_credit(tower_id, demands[tower_id], now_s)
+        rate = allocator.grant_credit(tower_id, demands[tower_id], now_s)
         if random.random() < 0.7:
             leases[tower_id] = (now_s + CREDIT_LEASE_S, rate)
         max_held_rate = max(max_held_rate, sum(rate for expiry_s, rate in leases.values() if expiry_s > now_s))
@@ -71,12 +71,12 @@ def test_periodic_sync_does_not_keep_credit_from_rising_escalations(seed):
     random, tower_ids = Random(seed), [f"t{index}" for index in range(20)]
     link_rate, guaranteed_rate = 247_110, 38_844
     plan = AccessPlan(dict.fromkeys(tower_ids, link_rate), dict.fromkeys(tower_ids, guaranteed_rate), 1_165_324)
-    ledger = CreditLedger(plan, 3, 0.0)
+    allocator = CreditAllocator(plan, 3, 0.0)
     phases = sorted((random.random(), tower_id, 3 * random.random()) for tower_id in tower_ids)
     for second in range(40):
         for heartbeat_phase_s, tower_id, sync_phase_s in phases:
             now_s = second + heartbeat_phase_s
             rates = (190_000, 190_000) if tower_id == "t0" and second >= 20 else (7000, random.randint(9000, 14_000))
-            credit = ledger.grant_credit(tower_id, Demand(*rates, (now_s + sync_phase_s) % 3 < 0.8), now_s)
+            credit = allocator.grant_credit(tower_id, Demand(*rates, (now_s + sync_phase_s) % 3 < 0.8), now_s)
             if tower_id == "t0" and second >= 25:
                 assert guaranteed_rate + 3 * credit == pytest.approx(link_rate, rel=0.01)

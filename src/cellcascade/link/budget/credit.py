@@ -52,7 +52,7 @@ def _equalize_rates(lower: Rates, upper: Rates, offsets: Rates | float, total: f
     return np.clip(low_level + offsets, lower, upper)
 
 
-class CreditLedger:
+class CreditAllocator:
     """A tower may hold any unexpired lease, because responses get lost, so its largest one counts against the share."""
 
     def __init__(self, plan: AccessPlan, machine_count: int, now_s: float) -> None:

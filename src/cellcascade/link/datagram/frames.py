@@ -1,5 +1,7 @@
 """The plaintext frames of the call channel. Each request frame gets at most one response frame.
 
+An empty frame is a ping, and its response is empty too.
+
 A call's message is `name length u8 | name | body`. The tower sends it inside INVOKE if it fits, and otherwise in
 PUSH frames first. RESULT carries the start of the response, and the tower fetches the remainder with PULL frames.
 """

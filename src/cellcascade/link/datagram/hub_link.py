@@ -14,7 +14,7 @@ from typing import Any
 import msgspec
 
 from cellcascade.config.fleet import Role
-from cellcascade.link.budget.credit import CreditLedger
+from cellcascade.link.budget.credit import CreditAllocator
 from cellcascade.link.budget.tower_budget import plan_access_link
 from cellcascade.link.call_status import run_handler
 from cellcascade.link.datagram.call_server import CallServer
@@ -70,7 +70,7 @@ class HubLink:
         self._planned_fleet = context.fleet
         hub = context.fleet.get_hub(context.node_id)
         self._hub_id = hub.id
-        self._ledger = CreditLedger(plan_access_link(context.fleet, hub), len(hub.machines), time.monotonic())
+        self._credit = CreditAllocator(plan_access_link(context.fleet, hub), len(hub.machines), time.monotonic())
 
     def subscribe_sessions(self, callback: Callable[[SessionUpdate], None]) -> None:
         """Call `callback` for each session that is created or removed from now on."""
@@ -126,11 +126,11 @@ class HubLink:
             await asyncio.sleep(SESSION_CHECK_INTERVAL_S)
             fleet, now_s = self._context.fleet, time.monotonic()
             if fleet is not self._planned_fleet and self._hub_id in fleet.hubs_by_id:
-                self._ledger.plan = plan_access_link(fleet, fleet.hubs_by_id[self._hub_id])
+                self._credit.plan = plan_access_link(fleet, fleet.hubs_by_id[self._hub_id])
                 self._planned_fleet = fleet
             for session in list(self._sessions.values()):
                 session.calls.discard_idle_calls(now_s)
-                link_rates = self._ledger.plan.link_rates
+                link_rates = self._credit.plan.link_rates
                 session.calls.link_rate_bytes_per_s = link_rates.get(session.update.tower_id, math.inf)
                 try:
                     self._check_tower(session.certificate)
@@ -166,11 +166,13 @@ class HubLink:
         frames, states = self._table.open_requests(arrivals, now_s)
         for frame, state in zip(frames, states, strict=True):
             session = self._sessions[state[0].session_id]
-            if len(frame) == HEARTBEAT_REQUEST.size and frame[0] == RequestKind.HEARTBEAT:
+            if not frame:
+                self._send_response(state, b"")
+            elif len(frame) == HEARTBEAT_REQUEST.size and frame[0] == RequestKind.HEARTBEAT:
                 self._send_response(state, self._answer_heartbeat(session.update, frame, now_s))
             else:
                 session.calls.handle_frame(frame, partial(self._send_response, state), now_s)
-                if frame and frame[0] in (RequestKind.PUSH, RequestKind.PULL):
+                if frame[0] in (RequestKind.PUSH, RequestKind.PULL):
                     self._transfer_seen_s = now_s
         if len(states) < len(arrivals):
             self._context.metrics["datagrams_dropped_total"] += len(arrivals) - len(states)
@@ -179,12 +181,12 @@ class HubLink:
         return len(arrivals)
 
     def _answer_heartbeat(self, update: SessionUpdate, frame: bytes, now_s: float) -> bytes:
-        credit = self._ledger.grant_credit(update.tower_id, Demand(*HEARTBEAT_REQUEST.unpack(frame)[1:]), now_s)
+        credit = self._credit.grant_credit(update.tower_id, Demand(*HEARTBEAT_REQUEST.unpack(frame)[1:]), now_s)
         return HEARTBEAT_RESPONSE.pack(round((now_s - update.created_s) * 1000), credit)
 
     def _reset_unknown_session(self, datagram: bytes, address: Any) -> None:
         """Echo the exchange ID, which tells a tower that this machine restarted and that it needs a new key."""
-        is_well_formed = len(datagram) > ENVELOPE_BYTES and datagram[0] == FORMAT_VERSION
+        is_well_formed = len(datagram) >= ENVELOPE_BYTES and datagram[0] == FORMAT_VERSION
         if is_well_formed and int.from_bytes(datagram[:4]) not in self._sessions:
             self._send_datagram(datagram[:EXCHANGE_ID_BYTES], address)
 

@@ -14,6 +14,7 @@ from cellcascade.config.links import LinkSettings
 from cellcascade.link.budget.buckets import LinkBudget, TrafficClass
 from cellcascade.link.budget.tower_budget import build_tower_limits, compute_control_bytes_per_machine
 from cellcascade.link.datagram.envelope import (
+    CALL_CHANNEL,
     ENVELOPE_BYTES,
     EXCHANGE_ID_BYTES,
     IP_UDP_HEADER_BYTES,
@@ -126,6 +127,8 @@ class LinkScheduler:
     ) -> Transmission | None:
         """Send `payload`, or return None if the machine has no session or the budget does not allow it now."""
         self.expire_exchanges(now_s)
+        if self.model.start_ping(now_s):
+            self.send_request(machine, CALL_CHANNEL, TrafficClass.CONTROL, b"", 0, self._handle_ping, now_s, deadline_s)
         session = machine.session
         request_bytes = len(payload) + self.datagram_overhead_bytes
         response_bytes = response_payload_bytes + self.datagram_overhead_bytes
@@ -203,6 +206,9 @@ class LinkScheduler:
                 if now_s > exchange.release_s:
                     exchange.channel.unanswered_count += 1
                     self._release_exchange(exchange_id, 0, now_s)
+
+    def _handle_ping(self, payload: bytes, transmission: Transmission, now_s: float) -> None:
+        self.model.record_ping(transmission.round_trip_s)
 
     def _list_pending_ciphers(self, session_id: bytes) -> set[AESGCM]:
         """Return the response cipher of each channel on which the session awaits a response."""

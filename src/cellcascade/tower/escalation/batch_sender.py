@@ -159,9 +159,11 @@ class BatchSender:
         batch.next_attempt_s = batch.overdue_s if batch.overdue_s > now_s else math.inf
         if batch.copy_count:
             request, scheduler, model = batch.request, self._scheduler, self._scheduler.model
-            transfer_bytes = scheduler.get_transfer_payload_bytes() if scheduler.sync_call_count else 0
+            transfer_bytes = scheduler.get_transfer_payload_bytes() / 2 if scheduler.sync_call_count else 0
             link_time_s = (request.request_bytes + request.response_bytes + transfer_bytes) / model.rate_bytes_per_s
-            last_s = batch.expiry_s - model.min_round_trip_s - link_time_s - batch.worker.get_margin_s() - SEND_AHEAD_S
+            last_s = (
+                batch.expiry_s - model.min_round_trip_s - link_time_s - batch.worker.get_margin_s() - SEND_AHEAD_S / 2
+            )
             if batch.next_attempt_s > last_s:
                 batch.next_attempt_s = now_s + max(last_s - now_s, 0.0) / batch.copy_count
 

@@ -1,6 +1,14 @@
-"""The confidence gate: calibrated probabilities, which rows escalate, and the action of each answer."""
+"""The confidence gate: calibrated probabilities, which rows escalate, and the action of each answer.
 
-from collections.abc import Sequence
+The logic is in plain loops, which the array methods call. A tower evaluates a few rows with cold CPU caches, where
+each NumPy call costs as much as several rows (journal/learned-gate.md).
+"""
+
+from array import array
+from collections.abc import Iterable, Sequence
+from math import exp, inf
+from operator import mul
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -9,7 +17,16 @@ from cellcascade.model.schema import Schema
 from cellcascade.model.serving.heads import HeadSoftmax
 from cellcascade.model.spec import DecisionType, Floats, Gate, Head
 
-_ZERO, _ONE = np.zeros((), np.float32), np.ones((), np.float32)  # NumPy converts a Python number on every call.
+TowerAnswer = tuple[list[float], float, int, bool]
+"""The probabilities, the confidence, the action, and whether the confidence is below the threshold."""
+
+
+class _HeadGate(NamedTuple):
+    columns: slice
+    padding: list[float]
+    inverse_temperature: float
+    scorer_bias: float
+    threshold: float
 
 
 class ConfidenceGate:
@@ -20,64 +37,85 @@ class ConfidenceGate:
     """
 
     def __init__(self, heads: Sequence[Head], gates: Sequence[Gate], schema: Schema | None = None) -> None:
-        self._tower = HeadSoftmax(heads, {gate.decision_type: gate.tower_temperature for gate in gates})
         self._hub = HeadSoftmax(heads, {gate.decision_type: gate.hub_temperature for gate in gates})
-        self.class_count = self._tower.class_count
+        self.class_count = self._hub.class_count
         self.thresholds = np.zeros(len(DecisionType), np.float32)
-        self._tower_weights = np.zeros((len(DecisionType), 1), np.float32)
-        scorers = np.zeros((len(DecisionType), max(1, *(len(gate.scorer) // 4 for gate in gates))), np.float32)
+        self._hub_weights = {int(gate.decision_type): gate.hub_weight for gate in gates}
+        self._head_gates: dict[int, _HeadGate] = {}
+        self._action_costs: dict[int, list[tuple[float, ...]]] = {}
+        """By decision type, action and label."""
+        scorers = np.zeros((max(1, *(len(gate.scorer) // 4 for gate in gates)), len(DecisionType)), np.float32)
         for gate in gates:
-            self.thresholds[gate.decision_type] = gate.threshold
-            self._tower_weights[gate.decision_type] = 1 - gate.hub_weight
+            index, columns = int(gate.decision_type), self._hub.column_slices[gate.decision_type]
+            self.thresholds[index] = gate.threshold
             if gate.scorer:
-                scorers[gate.decision_type] = np.frombuffer(gate.scorer, "<f4")
-        self._scorer_weights, self._scorer_biases = scorers[:, :-1].copy(), scorers[:, -1].copy()
-        self._action_costs = _build_action_costs(heads, schema, self.class_count)
+                scorers[:, index] = np.frombuffer(gate.scorer, "<f4")
+            padding = [0.0] * (self.class_count - (columns.stop - columns.start))
+            self._head_gates[index] = _HeadGate(
+                columns, padding, 1 / gate.tower_temperature, float(scorers[-1, index]), float(self.thresholds[index])
+            )
+            if schema is not None and (costs := schema.get_output(gate.decision_type.label).action_costs):
+                self._action_costs[index] = list(zip(*costs, strict=True))
+        self._scorer_weights = scorers[:-1] if len(scorers) > 1 else None
 
-    def evaluate_tower(
-        self, logits: Floats, decision_types: NDArray[np.uint8], features: Floats
-    ) -> tuple[Floats, Floats, NDArray[np.bool_]]:
-        """Return each row's probabilities, its confidence, and whether that is below its threshold.
+    def answer_rows(self, logits: Floats, decision_types: Iterable[int], features: Floats) -> list[TowerAnswer]:
+        """Return the tower's answer to each row. The confidence is NaN if the row's logits have no softmax."""
+        if self._scorer_weights is None:
+            all_scores = [[0.0] * len(self.thresholds)] * len(logits)
+        else:
+            all_scores = features.dot(self._scorer_weights).tolist()
+        answers = []
+        for row_logits, decision_type, scores in zip(logits.tolist(), decision_types, all_scores, strict=True):
+            columns, padding, scale, scorer_bias, threshold = self._head_gates[decision_type]
+            head_logits = row_logits[columns]
+            highest = second_highest = -inf
+            for logit in head_logits:
+                if logit > highest:
+                    highest, second_highest = logit, highest
+                elif logit > second_highest:
+                    second_highest = logit
+            total, weights, probabilities = 0.0, [], []  # In Python 3.11, a comprehension costs a function call.
+            for logit in head_logits:
+                weights.append(weight := exp((logit - highest) * scale))
+                total += weight
+            for weight in weights:
+                probabilities.append(weight / total)
+            probabilities += padding
+            confidence = (1.0 - exp((second_highest - highest) * scale)) / total
+            if (score := scores[decision_type] + scorer_bias) < 0:
+                confidence = 1.0 - (1.0 - confidence) * exp(score)
+            is_low = confidence < threshold and array("f", (confidence,))[0] < threshold
+            answers.append((probabilities, confidence, self.choose_action(probabilities, decision_type), is_low))
+        return answers
 
-        The confidence is NaN if the row's logits have no softmax.
-        """
-        probabilities = self._tower.compute_probabilities(logits, decision_types)
-        ranked = probabilities.copy()
-        ranked.sort()
-        confidence = ranked[:, -1] - ranked[:, -2]
-        if self._scorer_weights.size:
-            scores = np.vecdot(features, self._scorer_weights.take(decision_types, axis=0))
-            scores += self._scorer_biases.take(decision_types)
-            confidence -= _ONE
-            confidence *= np.exp(np.minimum(scores, _ZERO))
-            confidence += _ONE
-        return probabilities, confidence, confidence < self.thresholds.take(decision_types)
+    def blend_row(self, tower: Sequence[float], hub: Sequence[float], decision_type: int) -> list[float]:
+        """Return the probabilities of an escalated decision, from those of both models."""
+        hub_weight = self._hub_weights[decision_type]
+        return [hub_weight * remote + (1 - hub_weight) * local for local, remote in zip(tower, hub, strict=True)]
+
+    def choose_action(self, probabilities: Sequence[float], decision_type: int) -> int:
+        """Return the action of least expected cost. Without action costs, that is the most probable class."""
+        if decision_type not in self._action_costs:
+            return probabilities.index(max(probabilities))
+        expected_costs = [sum(map(mul, costs, probabilities)) for costs in self._action_costs[decision_type]]
+        return expected_costs.index(min(expected_costs))
 
     def compute_hub_probabilities(self, logits: Floats, decision_types: NDArray[np.uint8]) -> Floats:
         return self._hub.compute_probabilities(logits, decision_types)
 
-    def blend_probabilities(
-        self, tower_probabilities: Floats, hub_probabilities: Floats, decision_types: NDArray[np.uint8]
-    ) -> Floats:
-        """Return the probabilities of escalated decisions."""
-        tower_weights = self._tower_weights.take(decision_types, axis=0)
-        return hub_probabilities + tower_weights * (tower_probabilities - hub_probabilities)
+    def evaluate_tower(
+        self, logits: Floats, decision_types: NDArray[np.uint8], features: Floats
+    ) -> tuple[Floats, Floats, NDArray[np.bool_]]:
+        """Return the columns of `answer_rows`, without the actions."""
+        answers = self.answer_rows(logits, decision_types.tolist(), features)
+        probabilities, confidence, is_low = ([answer[index] for answer in answers] for index in (0, 1, 3))
+        return self._stack_rows(probabilities), np.array(confidence, np.float32), np.array(is_low, bool)
+
+    def blend_probabilities(self, tower: Floats, hub: Floats, decision_types: NDArray[np.uint8]) -> Floats:
+        return self._stack_rows(list(map(self.blend_row, tower.tolist(), hub.tolist(), decision_types.tolist())))
 
     def choose_actions(self, probabilities: Floats, decision_types: NDArray[np.uint8]) -> NDArray[np.uint8]:
-        """Return each row's action of least expected cost. Without action costs, that is the most probable class."""
-        if self._action_costs is None:
-            actions: NDArray[np.intp] = probabilities.argmax(axis=1)
-        else:
-            actions = np.vecdot(self._action_costs.take(decision_types, axis=0), probabilities[:, None]).argmin(axis=1)
-        return actions.astype(np.uint8)
+        return np.fromiter(map(self.choose_action, probabilities.tolist(), decision_types.tolist()), np.uint8)
 
-
-def _build_action_costs(heads: Sequence[Head], schema: Schema | None, class_count: int) -> Floats | None:
-    """Return the costs by decision type, action and label, or None if `schema` has none."""
-    if schema is None or not any(output.action_costs for output in schema.outputs):
-        return None
-    costs = np.full((len(DecisionType), class_count, class_count), 1e30, np.float32)  # Padding is never chosen.
-    for head in heads:
-        head_costs = schema.get_output(head.decision_type.label).action_costs or -np.eye(head.class_count)
-        costs[head.decision_type, : head.class_count, : head.class_count] = np.transpose(head_costs)
-    return costs
+    def _stack_rows(self, probabilities: Sequence[object]) -> Floats:
+        return np.array(probabilities, np.float32).reshape(-1, self.class_count)

@@ -19,6 +19,7 @@ class HeadSoftmax:
         self._columns = np.zeros((self.class_count, len(DecisionType)), np.intp)
         self._padding = np.full((self.class_count, len(DecisionType)), -np.inf, np.float32)
         self._scales = np.ones(len(DecisionType), np.float32)
+        self.column_slices: dict[DecisionType, slice] = {}
         start = 0
         for head in heads:
             stop = start + head.class_count
@@ -26,6 +27,7 @@ class HeadSoftmax:
             self._columns[: head.class_count, head.decision_type] = range(start, stop)
             self._padding[: head.class_count, head.decision_type] = 0
             self._scales[head.decision_type] = scale
+            self.column_slices[head.decision_type] = slice(start, stop)
             start = stop
 
     def compute_probabilities(self, logits: Floats, decision_types: NDArray[np.uint8]) -> Floats:

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cellcascade.model.serving.gate import ConfidenceGate
-from cellcascade.model.serving.heads import compute_row_losses
+from cellcascade.model.serving.heads import HeadSoftmax, compute_row_losses
 from cellcascade.model.serving.runtime import compute_all_logits
 from cellcascade.model.spec import Floats, Gate, LabelledRows, Model, ModelPair
 from cellcascade.model.training.scores import Scores, score_answers
@@ -70,12 +70,10 @@ def evaluate_pair(pair: ModelPair, rows: LabelledRows) -> PairQuality:
 
 def compute_model_probabilities(model: Model, gates: Sequence[Gate], rows: LabelledRows, for_hub: bool) -> Floats:
     """Return the calibrated probabilities of `rows`, with `model` as the tower model or as the hub model."""
-    gate = ConfidenceGate(model.spec.heads, gates)
+    temperatures = {gate.decision_type: gate.hub_temperature if for_hub else gate.tower_temperature for gate in gates}
     with np.errstate(invalid="ignore", over="ignore"):
         logits = compute_all_logits(model, rows.features, for_hub)
-        if for_hub:
-            return gate.compute_hub_probabilities(logits, rows.decision_types)
-        return gate.evaluate_tower(logits, rows.decision_types, rows.features)[0]
+        return HeadSoftmax(model.spec.heads, temperatures).compute_probabilities(logits, rows.decision_types)
 
 
 def mark_held_out_rows(rows: LabelledRows, holdout_interval: int) -> NDArray[np.bool_]:

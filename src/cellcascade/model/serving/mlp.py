@@ -16,6 +16,8 @@ INPUT_OFFSET_NAME, INPUT_SCALE_NAME = "input.offset", "input.scale"
 """Optional frozen tensors. With them, the first layer reads `(features - offset) * scale`."""
 
 _MAX_TILED_ROWS = 32
+_MAX_FOLDED_OFFSET = 16
+"""In standard deviations. Moving a larger offset into the bias would amplify rounding errors."""
 
 
 def create_mlp(widths: Sequence[int], heads: Sequence[Head], seed: int) -> Model:
@@ -43,9 +45,12 @@ class MlpRuntime:
         self._feature_count = model.spec.feature_count
         self._layers = list_layers(model.tensors)
         self._offset = model.tensors.get(INPUT_OFFSET_NAME)
-        if self._offset is not None:  # Moving the offset into the bias too would amplify rounding errors.
-            weight, bias = self._layers[0]
-            self._layers[0] = weight * model.tensors[INPUT_SCALE_NAME][:, np.newaxis], bias
+        if self._offset is not None:
+            (weight, bias), scale = self._layers[0], model.tensors[INPUT_SCALE_NAME]
+            weight = weight * scale[:, np.newaxis]
+            if np.abs(self._offset * scale).max() <= _MAX_FOLDED_OFFSET:
+                bias, self._offset = bias - self._offset @ weight, None
+            self._layers[0] = weight, bias
         tiled_layers = [(weight, np.tile(bias, (_MAX_TILED_ROWS, 1))) for weight, bias in self._layers]
         self._layers_by_row_count = {
             row_count: [(weight, biases[:row_count]) for weight, biases in tiled_layers]

@@ -148,8 +148,8 @@ class Upgrade:
         self.violations["crashes"] = len(self.fleet.read_events("node_failed"))
 
     def check_requests(self) -> dict[str, dict[str, float]]:
-        """Return the on-time share of each phase."""
-        outcomes, first_answers = defaultdict(list), {}
+        """Return the on-time share of each phase, and the count of each outcome."""
+        outcomes, first_answers = defaultdict(Counter), {}
         for tower_id in self.list_tower_ids():
             (restart_s, ready_s), newest = self.restarts_s[tower_id], 0
             for sent_s, latency_s, first, answers in self.read_requests(tower_id):
@@ -157,14 +157,18 @@ class Upgrade:
                 if not phases or restart_s <= sent_s < ready_s:
                     continue
                 self.violations["failed requests"] += not answers
-                for index, (source, generation, probabilities) in enumerate(answers, first):
+                for index, (source, generation, probabilities, reason) in enumerate(answers, first):
                     expected = first_answers.setdefault((generation, index, source == "ESCALATED"), probabilities)
                     self.violations["changed answers"] += np.abs(np.subtract(expected, probabilities)).max() > 1e-4
                     self.violations["lower generations"] += generation < newest
                     newest = generation
                     if source != "LOCAL":
-                        outcomes[phases[-1]].append(source == "ESCALATED" and latency_s <= DEADLINE_S)
-        return {name: {"count": len(outcomes[name]), "share": np.mean(outcomes[name])} for name in self.phase_starts_s}
+                        timing = "on_time" if latency_s <= DEADLINE_S else "late"
+                        outcomes[phases[-1]][timing if source == "ESCALATED" else reason.lower()] += 1
+        return {
+            name: {"share": outcomes[name]["on_time"] / max(outcomes[name].total(), 1), **outcomes[name]}
+            for name in self.phase_starts_s
+        }
 
 
 def main() -> None:

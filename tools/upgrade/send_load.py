@@ -30,7 +30,7 @@ def main(socket_path: str, rows_path: str) -> None:
                     client.report_outcomes(types, features, labels)
             except (OSError, NotReadyError):
                 pass
-            answers = [(item.source.name, item.generation, item.probabilities) for item in decisions]
+            answers = [(item.source.name, item.generation, item.probabilities, item.reason.name) for item in decisions]
             print(json.dumps([sent_s, latency_s, first, answers]), flush=True)
             time.sleep(max(0.0, sent_s + REQUEST_INTERVAL_S - time.monotonic()))
 

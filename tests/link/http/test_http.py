@@ -11,7 +11,8 @@ from cellcascade.link.http.server import HttpServer
 from cellcascade.link.http.transport import HttpTransport
 from cellcascade.link.identity.credentials import CA_CERTIFICATE_FILE, load_credentials
 from cellcascade.link.rpc import RejectedError, RetryLaterError, UnreachableError
-from tests.link.network import BULK_ECHO, ECHO, OPERATOR_ECHO, EchoRequest, EchoResponse
+from tests.link.network import BULK_ECHO, ECHO, OPERATOR_ECHO, EchoRequest, EchoResponse, skip_without_ipv6
+from tests.telemetry.support import find_free_port
 
 
 async def start_server(network, node_id="core"):
@@ -115,3 +116,11 @@ async def test_revocation_applies_to_open_connections_and_renewal_needs_no_resta
     assert len(network.handled_requests) == 1
     network.authority.issue_node_credentials(network.fleet, node_id, network.directory)
     assert (await transport.call_method("core", ECHO, EchoRequest(), 20)).caller_id == "a0"
+
+
+async def test_calls_work_over_ipv6(network):
+    skip_without_ipv6()
+    network.update_fleet(cores=(CoreNode(id="core", host="::1", port=find_free_port()),))
+    await start_server(network)
+    transport = await create_transport(network)
+    assert await transport.call_method("core", ECHO, EchoRequest(b"", 0), 20) == EchoResponse("a0", b"")

@@ -1,5 +1,7 @@
 # Running etcd on disks that go back in time
 
+`watermarks.md` describes what replaced the wait for all three nodes, the barrier write and the reading of logs.
+
 ## Problem
 
 Raft assumes that a member never forgets a vote or an entry. A core node can return with an old, empty or corrupt disk,

@@ -32,7 +32,7 @@ class SimulationChecker:
         self._decision_generations: defaultdict[str, int] = defaultdict(int)
         self._served_hashes: dict[int, str] = {}
         self._learned_head = 0
-        self._learned_heads_at_proposal: dict[str, int] = {}
+        self._learned_heads_at_proposal: dict[tuple[str, int, str], int] = {}
         self._excluded_hub_ids: set[str] = set()
         self._has_lost_core_state = False
         self._reported_loss_count = 0
@@ -46,10 +46,11 @@ class SimulationChecker:
             case "head_learned":
                 self._learned_head = max(self._learned_head, generation)
             case "commit_started":
-                self._learned_heads_at_proposal[node_id] = self._learned_head
+                self._learned_heads_at_proposal[node_id, generation, event["content_hash"]] = self._learned_head
                 self._has_lost_core_state |= generation > MIN_SKIPPED_GENERATIONS
-            case "generation_committed" if generation <= self._learned_heads_at_proposal[node_id]:
-                self._add_violation("content_hash", f"generation {generation} was committed after a hub had seen it")
+            case "generation_committed":
+                if generation <= self._learned_heads_at_proposal[node_id, generation, event["content_hash"]]:
+                    self._add_violation("content_hash", f"generation {generation} was issued again")
             case "generation_activated" | "generation_loaded":
                 self._served_hashes[generation] = event["content_hash"]
                 self.served_generations[node_id] = max(self.served_generations.get(node_id, 0), generation)
@@ -76,7 +77,10 @@ class SimulationChecker:
         """Update `folded_ids`, and return the core's head; None while the core has no current state."""
         archive = self.archive
         head = archive.read_chain(self._history.fleet, self._served_hashes)
-        self.folded_ids = {str(entry.id) for number in archive.manifests for entry in archive.list_folded(number)}
+        folded_ids = [str(entry.id) for number in archive.manifests for entry in archive.list_folded(number)]
+        self.folded_ids = set(folded_ids)
+        if len(self.folded_ids) < len(folded_ids):  # This ends the run early; the final check names the deltas.
+            self._add_violation("exactly_once", "a delta is in two generations")
         return head
 
     def list_excused_ids(self) -> set[str]:

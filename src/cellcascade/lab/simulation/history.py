@@ -52,8 +52,13 @@ class SimulatedArchive(Archive):
         while manifest_hash:
             manifest = self._proposals[manifest_hash]
             chain[manifest.number], manifest_hash = manifest, manifest.parent_hash
-        others = sorted(self._proposals.values(), key=lambda item: served_hashes.get(item.number) == item.content_hash)
-        self.manifests = dict(sorted(({item.number: item for item in others} | chain).items()))
+        parent_hashes = {item.parent_hash for item in self._proposals.values()}
+        committed = {
+            item.number: item
+            for key, item in self._proposals.items()
+            if key in parent_hashes or served_hashes.get(item.number) == item.content_hash
+        }
+        self.manifests = dict(sorted((committed | chain).items()))
         self.lost_numbers = self.manifests.keys() - chain.keys()
         self.receipts = {
             number: msgspec.msgpack.decode(self.read_blob(manifest.receipt), type=Receipt)

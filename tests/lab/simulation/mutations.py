@@ -5,6 +5,7 @@ from cellcascade.delta.id_set import DeltaIdSet
 from cellcascade.hub.deltas.replica import DeltaReplica
 from cellcascade.hub.deltas.store import COPY_DIRECTORY, DeltaStore
 from cellcascade.hub.escalation.request_batch import answer_payload
+from cellcascade.lab.simulation.faults import FaultInjector
 from cellcascade.storage.watermarked_file import Freshness, WatermarkedFile
 
 
@@ -47,7 +48,7 @@ def remove_generation_pin(monkeypatch):
 
 
 def remove_core_watermark(monkeypatch):
-    """A restarted core trusts its own disks."""
+    """A restarted core trusts its own disks. Restores replace other faults, so that few seeds are needed."""
     read_record = WatermarkedFile.read_record
 
     def trust_record(self):
@@ -56,6 +57,8 @@ def remove_core_watermark(monkeypatch):
         return record
 
     monkeypatch.setattr(WatermarkedFile, "read_record", trust_record)
+    for name in ("_kill_process", "_pause_process", "_slow_process", "_leave_outdated_majority"):
+        monkeypatch.setattr(FaultInjector, name, FaultInjector._restore_core)
 
 
 VIOLATED_PROMISES = {

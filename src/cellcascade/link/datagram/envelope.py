@@ -26,7 +26,6 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from cellcascade.link.datagram.messages import CACHED_MESSAGE_COUNT, FRAGMENT_HEADER, IncomingMessage
-from cellcascade.link.datagram.parity import PARITY_ENTRY, add_size_prefix, xor_blocks
 
 FORMAT_VERSION = 3
 HEADER = struct.Struct("!III")
@@ -120,7 +119,6 @@ class SessionTable:
     def __init__(self, channel: int) -> None:
         self.rejected_count = self.copy_count = 0
         self._channel = channel
-        self._parities: list[tuple[ReplyState, list[IncomingMessage[ReplyState]]]] = []
         self._ready_replies: list[tuple[ReplyState, bytes]] = []
         self._sessions: dict[int, HubSession] = {}
         # A restarted worker has the old keys but no replay window. The salt keeps its response nonces unique.
@@ -162,7 +160,7 @@ class SessionTable:
         return payloads, states
 
     def has_ready_replies(self) -> bool:
-        return bool(self._ready_replies or self._parities)
+        return bool(self._ready_replies)
 
     def seal_response(self, state: ReplyState, payload: bytes, now_s: float, flags: int = 0) -> bytes:
         session, counter, _, _, arrival_s, _ = state
@@ -183,19 +181,11 @@ class SessionTable:
         groups: dict[HubSession, list[tuple[ReplyState, bytes]]] = {}
         for reply in zip(states, payloads, strict=True):
             session, _, _, _, _, message = reply[0]
-            if reply[0][1]:  # A recovered request has no exchange of its own.
-                groups.setdefault(session, []).append(reply)
+            groups.setdefault(session, []).append(reply)
             if message is not None:
                 message.response = reply[1]
                 self._ready_replies += [(copy, reply[1]) for copy in message.waiting_copies]
                 message.waiting_copies.clear()
-        parities, self._parities = self._parities, []
-        for state, covered in parities:
-            blocks = [add_size_prefix(message.response) for message in covered if message.response is not None]
-            if len(blocks) == len(covered):
-                self._ready_replies.append((state, xor_blocks(blocks)))
-            else:
-                self._parities.append((state, covered))
         pair_bytes = _MAX_PAIR_PREFIX_BYTES + max(map(len, payloads), default=0)
         max_pair_count = max(1, (max_datagram_bytes - ENVELOPE_BYTES - _MAX_ARRAY_PREFIX_BYTES) // pair_bytes)
         addresses, datagrams = [], []
@@ -217,26 +207,11 @@ class SessionTable:
         """Append the message that `fragment` completes to `payloads` and `states`, or arrange for another reply."""
         message_id, index, count = FRAGMENT_HEADER.unpack_from(fragment)
         messages = state[0].messages
-        if count == 0:
-            stop = FRAGMENT_HEADER.size + index * PARITY_ENTRY.size
-            sizes = dict(PARITY_ENTRY.iter_unpack(fragment[FRAGMENT_HEADER.size : stop]))
-            missing_ids = [key for key in sizes if key not in messages]
-            if len(missing_ids) > 1:
-                self._ready_replies.append((state, b""))
-                return
-            for key in missing_ids:
-                blocks = [fragment[stop:], *[messages[other].request for other in sizes if other != key]]
-                messages[key] = IncomingMessage(None, xor_blocks(blocks)[: sizes[key]])
-                payloads.append(messages[key].request)
-                states.append((state[0], 0, *state[2:5], messages[key]))
-            self._parities.append((state, [messages[key] for key in sizes]))
-            return
         if (message := messages.get(message_id)) is None:
             if len(messages) >= CACHED_MESSAGE_COUNT:
                 del messages[next(iter(messages))]
             message = messages[message_id] = IncomingMessage()
         if (payload := message.add_fragment(index, count, fragment[FRAGMENT_HEADER.size :])) is not None:
-            message.request = payload
             payloads.append(payload)
             states.append((*state[:5], message))
         elif message.fragments is not None:

@@ -29,7 +29,6 @@ def split_message(message: bytes, message_id: int, max_payload_bytes: int) -> li
 class IncomingMessage(Generic[ReplyT]):
     fragments: dict[int, bytes] | None = field(default_factory=dict)
     """None once the message is complete."""
-    request: bytes = b""
     response: bytes | None = None
     waiting_copies: list[ReplyT] = field(default_factory=list)
     """The copies that arrived while the response was being computed."""

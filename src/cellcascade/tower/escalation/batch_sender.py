@@ -11,12 +11,9 @@ from functools import partial
 
 import numpy as np
 
-from cellcascade.link.budget.buckets import TrafficClass
 from cellcascade.link.datagram.envelope import FIRST_WORKER_CHANNEL
 from cellcascade.link.datagram.link_model import Transmission
 from cellcascade.link.datagram.link_scheduler import SEND_AHEAD_S, LinkScheduler
-from cellcascade.link.datagram.messages import FRAGMENT_HEADER
-from cellcascade.link.datagram.parity import MAX_PARITY_MESSAGE_COUNT, PARITY_ENTRY, add_size_prefix, xor_blocks
 from cellcascade.node.context import NodeContext
 from cellcascade.protocol.client import DecisionFlag, FallbackReason, Source
 from cellcascade.protocol.escalation import REQUEST_HEADER, RESPONSE_HEADER
@@ -41,8 +38,6 @@ class _Batch:
     copy_count: int = 0
     """The further attempts that the loss rate calls for."""
     retry_count: int = 0
-    is_repeatable: bool = False
-    response: bytes | None = None
     overdue_s: float = math.inf
     """When the latest attempt counts as lost."""
     next_attempt_s: float = math.inf
@@ -118,67 +113,11 @@ class BatchSender:
             and self._capacity.allows_copy(batch.copy_count == 0, now_s)
             and blocked_s <= SEND_AHEAD_S + scheduler.escalation_slack_s / 4
             and not worker.is_overloaded(now_s)
-            and self._send_parity(batch, now_s)
+            and self._send_attempt(batch, worker, now_s, is_copy=True)
         ):
             self._metrics["escalation_copies_total"] += 1
         else:
             self._schedule_attempt(batch, now_s)
-
-    def _send_parity(self, batch: _Batch, now_s: float) -> bool:
-        """Cover `batch` and the later batches of its worker with one datagram."""
-        scheduler, worker = self._scheduler, batch.worker
-        others = [
-            other
-            for other in self._batches
-            if other is not batch
-            and other.worker is worker
-            and other.copy_count
-            and not other.retry_count
-            and other.is_repeatable
-        ]
-        covered = [batch, *others[: MAX_PARITY_MESSAGE_COUNT - 1]]
-        entries = b"".join([PARITY_ENTRY.pack(entry.message_id, len(entry.request.message)) for entry in covered])
-        payload = (
-            FRAGMENT_HEADER.pack(0, len(covered), 0)
-            + entries
-            + xor_blocks([entry.request.message for entry in covered])
-        )
-        if (
-            len(covered) == 1
-            or batch.retry_count
-            or not batch.is_repeatable
-            or len(payload) > scheduler.max_payload_bytes
-        ):
-            return self._send_attempt(batch, worker, now_s, is_copy=True)
-        response_bytes = 2 + max([entry.request.response_payload_bytes for entry in covered])
-        wire_bytes = scheduler.compute_wire_bytes(len(payload), response_bytes)
-        on_response = partial(
-            self._handle_parity, covered, worker, scheduler.model.predict_arrival_s(*wire_bytes, now_s)
-        )
-        route = (worker.machine, FIRST_WORKER_CHANNEL + worker.index, TrafficClass.ESCALATION)
-        deadline_s = max([entry.expiry_s for entry in covered])
-        if not scheduler.send_request(*route, payload, response_bytes, on_response, now_s, deadline_s, True):
-            return False
-        self._capacity.record_exchange(*wire_bytes, now_s)
-        for entry in covered:
-            entry.copy_count -= entry is not batch
-            self._schedule_attempt(entry, now_s)
-        return True
-
-    def _handle_parity(
-        self,
-        covered: list[_Batch],
-        worker: HubWorker,
-        predicted_s: float,
-        payload: bytes,
-        transmission: Transmission,
-        now_s: float,
-    ) -> None:
-        missing = [batch for batch in covered if batch.response is None]
-        if payload and len(missing) == 1:
-            block = xor_blocks([payload, *[add_size_prefix(batch.response) for batch in covered if batch.response]])
-            response = block[2 : 2 + int.from_bytes(block[:2])]
-            self._handle_response(missing[0], worker, predicted_s, response, transmission, now_s)
 
     def _retry_batch(self, batch: _Batch, now_s: float) -> bool:
         """Send `batch` to another machine, and return whether that was permitted and possible."""
@@ -201,13 +140,12 @@ class BatchSender:
             return False
         batch.worker, batch.overdue_s = worker, arrival_s + worker.get_timeout_s()
         self._schedule_attempt(batch, now_s)
-        batch.is_repeatable = is_copy or batch.next_attempt_s < batch.overdue_s
         scheduler.send_escalation(
             worker.machine,
             FIRST_WORKER_CHANNEL + worker.index,
             request.message,
             batch.message_id,
-            batch.is_repeatable,
+            is_copy or batch.next_attempt_s < batch.overdue_s,
             request.response_payload_bytes,
             partial(self._handle_response, batch, worker, arrival_s),
             now_s,
@@ -240,7 +178,6 @@ class BatchSender:
     ) -> None:
         if len(payload) < RESPONSE_HEADER.size or not payload.startswith(batch.request.message[: REQUEST_HEADER.size]):
             return
-        batch.response = payload if batch.retry_count == 0 else None
         _, _, code, rate_limit = RESPONSE_HEADER.unpack_from(payload)
         self._selector.record_response(worker, code, rate_limit, transmission.sent_s, now_s - predicted_s, now_s)
         if not batch.rows:

@@ -219,13 +219,13 @@ async def test_protocol_error_closes_only_its_connection(tower, client, frame, m
 async def test_stall_during_the_gate_marks_the_answer_as_a_fallback(tower, client, monkeypatch):
     await tower.activate_generation(1, threshold=0)
     gate = tower.service.active.gate
-    evaluate_tower = gate.evaluate_tower
+    answer_rows = gate.answer_rows
 
-    def evaluate_after_stall(*arguments):
+    def answer_after_stall(*arguments):
         tower.now_ns += 18 * 10**6
-        return evaluate_tower(*arguments)
+        return answer_rows(*arguments)
 
-    monkeypatch.setattr(gate, "evaluate_tower", evaluate_after_stall)
+    monkeypatch.setattr(gate, "answer_rows", answer_after_stall)
     decision = await client.request_decision(0, FEATURES[0])
     assert (decision.source, decision.reason) == (Source.LOCAL_FALLBACK, FallbackReason.LOCAL_DEADLINE)
 

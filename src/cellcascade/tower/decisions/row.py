@@ -3,8 +3,6 @@
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
-import numpy as np
-
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import Floats
 from cellcascade.protocol.client import (
@@ -51,12 +49,10 @@ def deliver_decisions(rows: Sequence[DecisionRow], source: Source, reason: Fallb
 
 def deliver_hub_answers(rows: Sequence[DecisionRow], hub_probabilities: Floats, flags: int = 0) -> None:
     """Send the final records of `rows`, which share one model, as `ESCALATED`."""
-    gate, decision_types = rows[0].model.gate, np.frombuffer(bytes([row.decision_type for row in rows]), np.uint8)
-    tower_probabilities = np.array([row.probabilities for row in rows], np.float32)
-    probabilities = gate.blend_probabilities(tower_probabilities, hub_probabilities, decision_types)
-    actions = gate.choose_actions(probabilities, decision_types)
-    for row, *answer in zip(rows, probabilities.tolist(), actions.tolist(), strict=True):
-        row.probabilities, row.action = answer
+    gate = rows[0].model.gate
+    for row, values in zip(rows, hub_probabilities.tolist(), strict=True):
+        row.probabilities = gate.blend_row(row.probabilities, values, row.decision_type)
+        row.action = gate.choose_action(row.probabilities, row.decision_type)
     deliver_decisions(rows, Source.ESCALATED, FallbackReason.NONE, flags)
 
 

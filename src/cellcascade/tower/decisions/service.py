@@ -209,30 +209,19 @@ class DecisionService:
         type_bytes = bytes([row.decision_type for row in rows])
         if not model.class_counts.keys() >= set(type_bytes):
             return self._reject_unknown_types(model, rows)
-        decision_types = np.frombuffer(type_bytes, np.uint8)
         features: Floats = np.ndarray(
             (len(rows), model.feature_count), np.float32, b"".join([row.features for row in rows])
         )
         start_ns = self._get_time_ns()
         logits = model.compute_logits(features)
         self._poll_policy.record_model_call(self._get_time_ns() - start_ns)
-        probabilities, confidences, is_low_confidence = self._run_without_warnings(
-            model.gate.evaluate_tower, logits, decision_types, features
-        )
-        actions = model.gate.choose_actions(probabilities, decision_types)
+        answers = self._run_without_warnings(model.gate.answer_rows, logits, type_bytes, features)
         confident_rows, uncertain_rows = [], []
-        for row, values, confidence, action, is_low in zip(
-            rows,
-            probabilities.tolist(),
-            confidences.tolist(),
-            actions.tolist(),
-            is_low_confidence.tolist(),
-            strict=True,
-        ):
-            row.probabilities, row.confidence, row.action = values, confidence, action
+        for row, answer in zip(rows, answers, strict=True):
+            row.probabilities, row.confidence, row.action, is_low = answer
             if is_low:
                 uncertain_rows.append(row)
-            elif math.isnan(confidence):
+            elif math.isnan(row.confidence):
                 self._reject_failed_row(row)
             else:
                 confident_rows.append(row)

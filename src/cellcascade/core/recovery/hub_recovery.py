@@ -11,7 +11,7 @@ from cellcascade.core.recovery.hub_source import HubSource
 from cellcascade.core.release.rollback import commit_rollback
 from cellcascade.core.store.ledger import decode_ledger
 from cellcascade.core.store.replica import Replica
-from cellcascade.core.store.replicated_blobs import list_peer_ids
+from cellcascade.core.store.replicated_blobs import Proposal, list_peer_ids
 from cellcascade.core.store.state import CoreState, Snapshot
 from cellcascade.generation.chain import ManifestChain
 from cellcascade.generation.manifest import Manifest, Release
@@ -130,6 +130,8 @@ class HubRecovery:
             signed_manifests={number: chain.signed_manifests[number] for number in kept},
             ledger=decode_ledger(await blobs.read_blob(head.ledger), head.number),
         )
+        stored_refs = self._pinned_refs - set(await blobs.list_missing(self._pinned_refs))
+        await blobs.replicate_proposal(Proposal(base.record.version, frozenset(stored_refs)))
         await commit_rollback(self._replica, base, released, "the core recovered from the hubs")
         return head.number
 

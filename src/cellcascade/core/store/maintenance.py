@@ -7,7 +7,7 @@ import msgspec
 
 from cellcascade.core.polling import repeat_step
 from cellcascade.core.store.replica import Replica
-from cellcascade.core.store.replicated_blobs import list_audit_blobs, list_generation_blobs, list_pair_blobs
+from cellcascade.core.store.replicated_blobs import list_audit_blobs, list_generation_blobs
 from cellcascade.core.store.state import Snapshot
 from cellcascade.generation.manifest import Signed
 from cellcascade.generation.signing import compute_manifest_hash
@@ -65,61 +65,55 @@ class Maintenance:
 
     async def _repair_blobs(self, snapshot: Snapshot) -> None:
         """Fetch every missing blob, newest generation first, and archive each generation once it is complete."""
-        missing_count = await self._fetch_missing(list_state_blobs(snapshot))
+        missing = await self._fetch_missing(list_state_blobs(snapshot))
         self._archived_numbers &= set(snapshot.state.retained)
         is_witness = self._context.fleet.cores_by_id[self._context.node_id].witness
         archive = None if is_witness else self._context.archive
         for number in reversed(snapshot.state.retained):
             manifest = snapshot.manifests[number]
-            failure_count = await self._fetch_missing([manifest.tower.spec, manifest.hub.spec])
-            refs = await asyncio.to_thread(list_pair_blobs, self._blobs.local, manifest)
-            failure_count += await self._fetch_missing(refs)
-            missing_count += failure_count
-            if audit_failure_count := await self._fetch_missing(list_audit_blobs(manifest)):
-                missing_count += audit_failure_count if number >= snapshot.state.min_generation else 0
-                continue
-            refs += list_audit_blobs(manifest)
-            if archive is not None and failure_count == 0 and number not in self._archived_numbers:
+            await self._fetch_missing([manifest.tower.spec, manifest.hub.spec])
+            refs = await asyncio.to_thread(list_generation_blobs, self._blobs.local, manifest)
+            failed = await self._fetch_missing(refs)
+            optional = list_audit_blobs(manifest) if number < snapshot.state.min_generation else []
+            missing += [ref for ref in failed if ref not in optional]
+            if archive is not None and not failed and number not in self._archived_numbers:
                 await asyncio.to_thread(self._write_archive, archive, number, snapshot.signed_manifests[number], refs)
                 self._archived_numbers.add(number)
-        self._context.metrics["missing_blobs"] = missing_count
-        if missing_count and self._blobs.has_peers:
-            raise RetryLaterError(
-                f"cannot fetch {missing_count} blobs of retained generations: {self._last_fetch_error}"
-            )
-        if missing_count:  # A single site has no other copy. It reads the models in use back from the hubs.
-            self._context.log.emit_event("blobs_lost", "warning", blob_count=missing_count)
-            try:
-                for number in sorted(
-                    {
-                        snapshot.state.release.released,
-                        *snapshot.find_lineage_heads().values(),
-                        snapshot.state.release.head,
-                    }
-                ):
-                    await self._blobs.fetch_models(snapshot.manifests[number])
-            except BlobUnavailableError:  # Recovery selects the generations that the hubs do hold.
-                record = msgspec.structs.replace(self._replica.snapshot.record, freshness=Freshness.OUTDATED)
-                self._replica.snapshot = dataclasses.replace(self._replica.snapshot, record=record)
+        self._context.metrics["missing_blobs"] = len(missing := list(dict.fromkeys(missing)))
+        for ref in missing:
+            if not await self._blobs.is_blob_lost(ref):
+                raise RetryLaterError(f"cannot fetch {len(missing)} retained blobs: {self._last_fetch_error}")
+        if missing:
+            self._context.log.emit_event("blobs_lost", "warning", blob_count=len(missing))
+            await self._recover_models(snapshot)
 
-    async def _fetch_missing(self, refs: list[BlobRef]) -> int:
-        """Return the number of blobs that could not be fetched. Small blobs go first: hubs are waiting for patches."""
-        missing = sorted(await self._blobs.list_missing(refs), key=lambda ref: -ref.size_bytes)
-        failure_count = 0
+    async def _recover_models(self, snapshot: Snapshot) -> None:
+        """If a model in use cannot be fetched, let recovery select the generations that the hubs do hold."""
+        release = snapshot.state.release
+        try:
+            for number in sorted({release.released, release.head, *snapshot.find_lineage_heads().values()}):
+                await self._blobs.fetch_models(snapshot.manifests[number])
+        except BlobUnavailableError:
+            if await self._replica.read_snapshot() is snapshot:  # Otherwise the peers may have collected the blob.
+                record = msgspec.structs.replace(snapshot.record, freshness=Freshness.OUTDATED)
+                self._replica.snapshot = dataclasses.replace(snapshot, record=record)
+
+    async def _fetch_missing(self, refs: list[BlobRef]) -> list[BlobRef]:
+        """Return the blobs that could not be fetched. Small blobs go first: hubs are waiting for patches."""
+        missing, failed = sorted(await self._blobs.list_missing(refs), key=lambda ref: -ref.size_bytes), []
 
         async def fetch_blobs() -> None:
-            nonlocal failure_count
             while missing:
                 try:
-                    await self._blobs.fetch_blob(missing.pop())
+                    await self._blobs.fetch_blob(ref := missing.pop())
                 except (CallError, OSError) as error:
-                    failure_count += 1
+                    failed.append(ref)
                     self._last_fetch_error = str(error)
 
         async with asyncio.TaskGroup() as tasks:
             for _ in range(min(len(missing), MAX_CONCURRENT_FETCHES)):
                 tasks.create_task(fetch_blobs())
-        return failure_count
+        return failed
 
     def _write_archive(self, archive: Disk, number: int, signed: Signed, refs: list[BlobRef]) -> None:
         name = f"manifests/{number}.{compute_manifest_hash(signed)}"

@@ -9,8 +9,9 @@ import msgspec
 from cellcascade.config.fleet import Role
 from cellcascade.core.recovery.hub_source import HubSource
 from cellcascade.generation.manifest import Manifest
+from cellcascade.generation.messages import BlobRequest
 from cellcascade.generation.model_store import list_model_blobs, load_model
-from cellcascade.generation.transfer import PeerSource, add_blob_handler, download_blob
+from cellcascade.generation.transfer import BlobUnavailableError, PeerSource, add_blob_handler, download_blob
 from cellcascade.generation.upload import (
     UPLOAD_BLOB,
     compute_disk_timeout_s,
@@ -81,6 +82,14 @@ class ReplicatedBlobs:
     async def fetch_blob(self, ref: BlobRef) -> None:
         """Download `ref` from the other core nodes, unless this node holds it."""
         await download_blob(self.local, self._source, ref)
+
+    async def is_blob_lost(self, ref: BlobRef) -> bool:
+        """Return whether every other core node answers that it lacks `ref`."""
+        try:
+            await PeerSource(self._transport, self._peer_ids).read_chunk(BlobRequest(ref.sha256, 0, 1))
+        except CallError as error:
+            return isinstance(error, BlobUnavailableError) or not self.has_peers
+        return False
 
     async def read_blob(self, ref: BlobRef) -> bytes:
         try:

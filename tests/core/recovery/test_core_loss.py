@@ -116,6 +116,16 @@ async def test_delta_is_folded_again_if_hubs_hold_only_the_manifest_of_its_gener
     assert [entry.id for entry in core.read_receipt(core.get_snapshot().head.number).entries] == [build_delta(0).id]
 
 
+@run_on_core(run_simulated_hub)
+async def test_core_with_current_checkpoints_and_no_blobs_recovers_from_the_hubs(core):
+    await asyncio.sleep(5)
+    for node in map(core.nodes.get, CORE_IDS):
+        node.restart()
+        node.disk.restore_files({"checkpoint": node.disk.files["checkpoint"]})
+    await wait_until(lambda: core.list_events("core_state_recovered"))
+    assert (await core.client.fetch_models()).tower.spec == build_pair().tower.spec
+
+
 @run_on_core(run_simulated_hub, hub_ids=("hub", "other"))
 async def test_hub_that_reaches_only_the_follower_site_has_its_deltas_folded(core):
     await asyncio.sleep(5)

@@ -91,7 +91,7 @@ class BackupService:
             release = replace(backup.state.release, sequence=state.release.sequence)
             state, base = replace(backup.state, release=release, min_generation=state.min_generation), backup
         if is_newer:
-            state = skip_issued_numbers(state, base.record.epoch, backup.state.release)
+            state = skip_issued_numbers(state, base.record, backup.state.release)
         state = replace(
             state,
             retained=tuple(sorted({*state.retained, *generations})),

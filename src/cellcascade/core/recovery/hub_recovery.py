@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from cellcascade.core.recovery.hub_reports import list_majority_hubs
 from cellcascade.core.recovery.hub_source import HubSource
 from cellcascade.core.release.rollback import commit_rollback
+from cellcascade.core.store.interface import Record
 from cellcascade.core.store.ledger import decode_ledger
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.replicated_blobs import Proposal, list_peer_ids
@@ -32,13 +33,16 @@ _PIN_ID = "hub-recovery"
 _MANIFESTS_PER_REQUEST = 64
 
 
-def skip_issued_numbers(state: CoreState, epoch: int, newest: Release) -> CoreState:
+def skip_issued_numbers(state: CoreState, record: Record, newest: Release) -> CoreState:
     """Continue above every generation and release number that a lost commit after `newest` can have issued.
 
-    A lost commit may itself have skipped numbers. `epoch` counts seconds, so it has since grown past those too.
+    A lost commit may itself have skipped numbers. The epoch counts seconds, so it has since grown past those too.
     """
-    known = max(newest.head, state.min_generation)
-    min_generation = MIN_SKIPPED_GENERATIONS + (epoch if MIN_SKIPPED_GENERATIONS + epoch > known else known)
+    lowest = max(newest.head + 1, state.next_generation)
+    min_generation = MIN_SKIPPED_GENERATIONS + record.epoch
+    if min_generation <= lowest:  # The clock is behind, or this epoch has already skipped numbers.
+        has_every_commit = not record.is_first_of_epoch and lowest == state.next_generation
+        min_generation = lowest if has_every_commit else lowest + MIN_SKIPPED_GENERATIONS
     release = replace(state.release, sequence=max(newest.sequence, min_generation * MAX_RELEASES_PER_GENERATION))
     return replace(state, release=release, min_generation=min_generation)
 
@@ -92,7 +96,7 @@ class HubRecovery:
         for signed in base.signed_manifests.values():
             chain.add_manifest(signed)
         numbers = sorted({*await self._fetch_manifests(), *base.state.retained}, reverse=True)
-        state = skip_issued_numbers(base.state, base.record.epoch, newest)
+        state = skip_issued_numbers(base.state, base.record, newest)
         release = Release(sequence=state.release.sequence, head=0, released=0, paused=newest.paused)
         if (head := await self._fetch_newest(numbers, needs_ledger=True)) is None or head.ledger is None:
             state = CoreState(release=release, paused=newest.paused, min_generation=state.min_generation)

@@ -28,6 +28,10 @@ class Record(msgspec.Struct, frozen=True, order=True, array_like=True):
         """Rises each time that the store starts again from checkpoints."""
         return self.version // VERSIONS_PER_EPOCH
 
+    @property
+    def is_first_of_epoch(self) -> bool:
+        return self.version % VERSIONS_PER_EPOCH == 0
+
     def check_replaceable(self) -> None:
         if self.freshness is not Freshness.CURRENT:
             raise StoreUnavailableError("the core's state may be old, and is not yet compared with the hubs")

@@ -30,7 +30,6 @@ class Maintenance:
         self._completed_inputs: tuple[int, int, int] | None = None
         """The state version, pin count and lost blob count of the last pass that left nothing missing."""
         self._archived_numbers: set[int] = set()
-        self._last_fetch_error = ""
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -75,14 +74,14 @@ class Maintenance:
             refs = await asyncio.to_thread(list_generation_blobs, self._blobs.local, manifest)
             failed = await self._fetch_missing(refs)
             optional = list_audit_blobs(manifest) if number < snapshot.state.min_generation else []
-            missing += [ref for ref in failed if ref not in optional]
+            missing |= {ref: error for ref, error in failed.items() if ref not in optional}
             if archive is not None and not failed and number not in self._archived_numbers:
                 await asyncio.to_thread(self._write_archive, archive, number, snapshot.signed_manifests[number], refs)
                 self._archived_numbers.add(number)
-        self._context.metrics["missing_blobs"] = len(missing := list(dict.fromkeys(missing)))
-        for ref in missing:
-            if not await self._blobs.is_blob_lost(ref):
-                raise RetryLaterError(f"cannot fetch {len(missing)} retained blobs: {self._last_fetch_error}")
+        self._context.metrics["missing_blobs"] = len(missing)
+        for error in missing.values():
+            if not self._blobs.is_loss(error):
+                raise RetryLaterError(f"cannot fetch {len(missing)} blobs of retained generations: {error}")
         if missing:
             self._context.log.emit_event("blobs_lost", "warning", blob_count=len(missing))
             await self._recover_models(snapshot)
@@ -98,17 +97,16 @@ class Maintenance:
                 record = msgspec.structs.replace(snapshot.record, freshness=Freshness.OUTDATED)
                 self._replica.snapshot = dataclasses.replace(snapshot, record=record)
 
-    async def _fetch_missing(self, refs: list[BlobRef]) -> list[BlobRef]:
-        """Return the blobs that could not be fetched. Small blobs go first: hubs are waiting for patches."""
-        missing, failed = sorted(await self._blobs.list_missing(refs), key=lambda ref: -ref.size_bytes), []
+    async def _fetch_missing(self, refs: list[BlobRef]) -> dict[BlobRef, CallError | OSError]:
+        """Return the errors of the failed fetches. Small blobs go first: hubs are waiting for patches."""
+        missing, failed = sorted(await self._blobs.list_missing(refs), key=lambda ref: -ref.size_bytes), {}
 
         async def fetch_blobs() -> None:
             while missing:
                 try:
                     await self._blobs.fetch_blob(ref := missing.pop())
                 except (CallError, OSError) as error:
-                    failed.append(ref)
-                    self._last_fetch_error = str(error)
+                    failed[ref] = error
 
         async with asyncio.TaskGroup() as tasks:
             for _ in range(min(len(missing), MAX_CONCURRENT_FETCHES)):

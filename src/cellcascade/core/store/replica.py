@@ -238,7 +238,7 @@ class Replica:
             snapshot = await self.build_snapshot(record, state)
         except CallError as error:
             is_lost = record.freshness is not Freshness.CURRENT and isinstance(error, BlobUnavailableError)
-            if self.blobs.has_peers and not is_lost:
+            if not (is_lost or self.blobs.is_loss(error)) or await self._store.read_record("state") != record:
                 raise
             record = replace(record, freshness=Freshness.OUTDATED)  # No copy is left, so recover as from empty disks.
             self._context.log.emit_event("store_corrupt", "error", error=str(error))

@@ -9,7 +9,6 @@ import msgspec
 from cellcascade.config.fleet import Role
 from cellcascade.core.recovery.hub_source import HubSource
 from cellcascade.generation.manifest import Manifest
-from cellcascade.generation.messages import BlobRequest
 from cellcascade.generation.model_store import list_model_blobs, load_model
 from cellcascade.generation.transfer import BlobUnavailableError, PeerSource, add_blob_handler, download_blob
 from cellcascade.generation.upload import (
@@ -72,7 +71,8 @@ class ReplicatedBlobs:
         self._peer_ids = list_peer_ids(context)
         self.has_peers = bool(self._peer_ids)
         """Fixed at the start, like the store, even if the fleet file changes."""
-        self._source = PeerSource(transport, self._peer_ids)
+        self._unreachable_ids: set[str] = set()
+        self._source = PeerSource(transport, self._peer_ids, self._unreachable_ids)
         self._proposals: deque[Proposal] = deque(maxlen=MAX_PINNED_PROPOSALS)
         self._imports: dict[str, frozenset[BlobRef]] = {}
         self._collection_lock = asyncio.Lock()
@@ -83,13 +83,10 @@ class ReplicatedBlobs:
         """Download `ref` from the other core nodes, unless this node holds it."""
         await download_blob(self.local, self._source, ref)
 
-    async def is_blob_lost(self, ref: BlobRef) -> bool:
-        """Return whether every other core node answers that it lacks `ref`."""
-        try:
-            await PeerSource(self._transport, self._peer_ids).read_chunk(BlobRequest(ref.sha256, 0, 1))
-        except CallError as error:
-            return isinstance(error, BlobUnavailableError) or not self.has_peers
-        return False
+    def is_loss(self, error: Exception) -> bool:
+        """Return whether `fetch_blob` raised `error` because every other core node lacks the blob."""
+        is_absent = isinstance(error, BlobUnavailableError) and not self._unreachable_ids
+        return is_absent or not self.has_peers
 
     async def read_blob(self, ref: BlobRef) -> bytes:
         try:

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from cellcascade.config.fleet import Role
 from cellcascade.core.store.checkpoint import Checkpoint, CheckpointFile
 from cellcascade.core.store.etcd.membership import QUORUM_SIZE, Member
-from cellcascade.core.store.interface import VERSIONS_PER_EPOCH, Key, Record, StoreUnavailableError
+from cellcascade.core.store.interface import Key, Record, StoreUnavailableError
 from cellcascade.core.store.replicated_blobs import list_peer_ids
 from cellcascade.generation.waiting import cancel_tasks
 from cellcascade.link.rpc import CallError, Empty, Method, Peer, Router, Transport
@@ -68,7 +68,7 @@ class EtcdStore:
         """Read the state, and checkpoint it if it is CURRENT and the disk has space."""
         stop_count = self._stop_count
         record = await self._member.read_record("state")
-        if record.version % VERSIONS_PER_EPOCH == 0 and (seed := await self._member.read_record("seed")).value:
+        if record.is_first_of_epoch and (seed := await self._member.read_record("seed")).value:
             record = replace(record, freshness=Freshness(seed.value[0]))
         async with self._lock:
             if record.version == 0 or stop_count != self._stop_count:

@@ -46,7 +46,7 @@ Real daemons on a loaded, shared machine, one site paused and the witness restar
 | Build | Restart | Reboot |
 | --- | --- | --- |
 | First | 15.2 s | 18.2 s |
-| The new cluster lists only its two nodes, and the survivor's timeout counts from the loss of its quorum | DRILL_A | DRILL_B |
+| The new cluster lists only its two nodes, and the survivor's timeout counts from the loss of its quorum | 8.4 s | 11.5 s |
 
 In the first build etcd needed 4.3 s to elect a leader, because it probed the listed third member. The two changes were
 not measured apart.

@@ -36,3 +36,7 @@ If the follower forwarded by itself, half of all batches would cross the link be
 Its store was a set of registers that were never lost, so none of this was simulated. It now runs the production
 supervisor and checkpoints on a model of etcd clusters. An audit archive misses generations whose sites lose their disks,
 so the checker copies each generation from the leader's disk before the commit.
+
+In its first 2,000 seeds, at least three stalled in a case that no scripted test had: the checkpoints were current, but
+every copy of a blob was corrupt. Such a core now recovers from the hubs too. One of them also showed that recovered
+blobs stayed on the leader alone until after the commit.

@@ -281,7 +281,8 @@ class FaultInjector:
     async def _rehome_tower(self, node: VirtualNode) -> None:
         """Move a tower to a random hub, and perhaps reboot it. The nodes read the new fleet file at different times."""
         network = self._network
-        moved = replace(self._random.choice(network.fleet.towers), hub=self._random.choice(network.fleet.hubs).id)
+        tower, hub = self._random.choice(network.fleet.towers), self._random.choice(network.fleet.hubs)
+        moved = replace(tower, hub=hub.id, rehome_count=tower.rehome_count + 1)
         network.fleet = replace(network.fleet, towers=tuple((network.fleet.towers_by_id | {moved.id: moved}).values()))
         try:
             for reader in self._random.sample(self._nodes, len(self._nodes)):

@@ -73,7 +73,9 @@ def test_rollback_reaches_the_towers_while_releases_are_paused(fleet):
     fleet.wait_for_decision("fixed", lambda decision: decision.generation == number)
     for _ in range(4):
         fleet.wait_for_event("delta_acknowledged", "fixed")
+    fleet.run_command("pin", "1")
     generations = fleet.run_command("generations", "--limit=256")
+    assert generations[-1]["pinned"] and generations[-1]["cause"].startswith("publish")
     (released,) = (generation for generation in generations if generation["stage"] == "released")
     assert (released["number"], released["content_hash"]) == (number, generations[-1]["content_hash"])
     fleet.run_command("resume")

@@ -45,7 +45,8 @@ That was not built: it costs two passes of a 40 MB model at every activation, wh
 - A fixed timeout of half a period for learned generations cannot work with periods of a few seconds, where two reports take longer.
   The trial now ends early only if its towers have no traffic. Periods under about 6 s stretch instead.
 - Releasing a learned generation without evidence was the old rule, and discarding it loses a round. Withholding it and building the
-  next round on it does neither.
+  next round on it does neither. At first that round was validated only against its withheld parent, which let unchecked weights pass
+  the trusted rows. It is now also compared with the served generation, and a rejection abandons the withheld weights.
 
 ## Cost
 

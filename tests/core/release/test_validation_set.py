@@ -20,6 +20,11 @@ def build_swapped_rows(seed):
     return dataclasses.replace(rows, labels=1 - rows.labels)
 
 
+def build_harmful_delta(sequence):
+    content = build_delta_content(1, 1, -get_trainable_vector(build_pair().tower), 100, build_swapped_rows(sequence))
+    return Delta(build_delta(sequence).id, content)
+
+
 @run_on_core()
 async def test_validation_set_survives_a_failover_and_gates_imports_until_it_is_cleared(core):
     swapped = train_model_pair(build_swapped_rows(0), build_pair().tower.spec.heads, 4, hub_widths=(8,), step_count=50)
@@ -41,10 +46,7 @@ async def test_validation_set_survives_a_failover_and_gates_imports_until_it_is_
 async def test_rounds_with_swapped_labels_are_committed_but_not_released_and_learning_continues(core):
     await core.client.set_validation_rows(TRUSTED_ROWS)
     for sequence in range(10):
-        content = build_delta_content(
-            1, 1, -get_trainable_vector(build_pair().tower), 100, build_swapped_rows(sequence)
-        )
-        await core.submit_batch(build_batch(Delta(build_delta(sequence).id, content)))
+        await core.submit_batch(build_batch(build_harmful_delta(sequence)))
         await core.wait_for_head(3 + 2 * sequence)
     history = (await core.client.get_status()).history
     assert [record.verdict for record in history if record.kind == "learned"] == ["rejected"] * 10
@@ -53,3 +55,20 @@ async def test_rounds_with_swapped_labels_are_committed_but_not_released_and_lea
 
     assert [event["generation"] for event in core.list_events("generation_released")] == [*range(1, 22, 2), 22]
     assert all(build_delta(sequence).id in core.get_snapshot().ledger for sequence in range(11))
+
+
+@run_on_core()
+async def test_withheld_round_with_swapped_labels_is_neither_released_later_nor_built_on_again(core):
+    await core.client.publish_models(build_pair(1))
+    await core.fold_deltas(build_harmful_delta(0))
+    await core.wait_for_head(4)
+    await core.client.roll_back(to=1)
+    await core.client.set_validation_rows(TRUSTED_ROWS)
+
+    await core.fold_deltas(build_delta(1, sample_row_count=0))
+    await core.wait_for_head(7)
+    await core.fold_deltas(build_delta(2, sample_row_count=0))
+
+    snapshot = core.get_snapshot()
+    assert [snapshot.state.get_verdict(number) for number in (3, 6)] == ["withheld", "rejected"]
+    assert (snapshot.released.number, snapshot.released.tower.patch_base) == (8, snapshot.manifests[1].tower.spec)

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from cellcascade.core.dashboard.fleet_status import FleetStatus
 from cellcascade.core.folding.batch_intake import BatchIntake, Round
 from cellcascade.core.folding.candidate import build_candidate
+from cellcascade.core.folding.validation import validate_import
 from cellcascade.core.polling import repeat_step
 from cellcascade.core.release.importer import Importer
 from cellcascade.core.release.releaser import Releaser
@@ -130,6 +131,13 @@ class RoundCommitter:
             trusted_rows,
         )
         rejection = rejection or candidate.rejection
+        if is_served and not rejection and parent.content_hash != released.content_hash:
+            # The parent was withheld, so the candidate has not yet been compared with what the towers serve.
+            current, settings = await self._replica.blobs.load_pair(released), self._context.fleet.learning
+            try:
+                await asyncio.to_thread(validate_import, candidate.pair, current, samples, settings, trusted_rows)
+            except InputError as error:
+                rejection = str(error)
         if candidate.hub_error is not None:
             self._context.log.emit_event("hub_training_failed", "warning", error=candidate.hub_error)
         start_trial = self._releaser.plan_trial(lineage, has_new_hub_model=False)

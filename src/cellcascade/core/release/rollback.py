@@ -48,11 +48,15 @@ async def commit_rollback(
     if request_id is not None or distrust_samples:
         samples = await asyncio.to_thread(roll_back_samples, samples, restores, base.state.next_generation)
 
+    keeps_withheld_rounds = lineage_head is not None and base.state.get_verdict(lineage_head) == "withheld"
+    if base.head and base.head.lineage == lineage and base.state.get_verdict(base.head.number) == "rejected":
+        keeps_withheld_rounds = False  # The rejected generation was built on them, so they may be the cause.
+
     def release_generation(state: CoreState) -> CoreState:
         state = state.release_head(lineage)
         if restores == base.state.release.released:  # The towers keep their content, so its trial continues.
             state = msgspec.structs.replace(state, trial_baseline=base.state.trial_baseline)
-        if lineage_head is not None and base.state.get_verdict(lineage_head) == "withheld":
+        if lineage_head is not None and keeps_withheld_rounds:
             state = state.set_lineage_head(lineage, lineage_head)
         if record and record.verdict in ("healthy", "unhealthy"):
             return state.update_record(state.release.head, verdict=record.verdict, reason=record.reason)

@@ -47,7 +47,7 @@ def train_models(
     tower_features: Annotated[
         int | None, typer.Option(min=1, help="Leading features that the tower model reads.", show_default="all")
     ] = None,
-    tower_widths: Annotated[str, typer.Option(help="Hidden layer widths of the tower model.")] = "32",
+    tower_widths: Annotated[str, typer.Option(help="Hidden layer widths of the tower model.")] = "64",
     hub_widths: Annotated[str, typer.Option(help="Hidden layer widths of the hub model.")] = "256,256",
     steps: Annotated[int, typer.Option(min=4, help="Gradient steps for each model.")] = 8000,
     escalation_share: Annotated[float, typer.Option(min=0, max=1, help="Share of rows below the threshold.")] = 0.05,

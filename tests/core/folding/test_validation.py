@@ -4,13 +4,13 @@ import numpy as np
 import pytest
 
 from cellcascade.core.folding.candidate import build_candidate
-from cellcascade.core.folding.recent_rows import decode_state, roll_back_samples
-from cellcascade.core.folding.validation import validate_import
+from cellcascade.core.folding.recent_rows import WeightedRows, decode_state, roll_back_samples
+from cellcascade.core.folding.validation import validate_import, validate_learned_pair
 from cellcascade.delta.content import build_delta_content
 from cellcascade.delta.sample import SampleOrigin
 from cellcascade.errors import InputError
 from cellcascade.model.format.rows import encode_rows, select_rows
-from cellcascade.model.format.tensors import attach_schema
+from cellcascade.model.format.tensors import attach_schema, replace_spec
 from cellcascade.model.schema import InputSpec, Schema
 from cellcascade.model.training.evaluation import evaluate_pair
 from cellcascade.model.training.pair import train_model_pair
@@ -20,6 +20,7 @@ from cellcascade.tower.deltas.training import train_delta
 from tests.core.folding.test_candidate import SETTINGS, sum_contents
 from tests.model.onnx.test_training import create_model
 from tests.model.synthetic import HEADS, draw_rows, get_trained_pair
+from tests.model.test_hardware import import_pair
 
 
 def swap_labels(rows):
@@ -67,6 +68,19 @@ def test_pair_with_an_untrained_hub_model_or_a_missing_decision_type_is_refused(
     handoff_only = train_model_pair(select_rows(rows, rows.decision_types == 0), HEADS[:1], 6, step_count=10)
     with pytest.raises(InputError, match="no interference output"):
         validate_import(handoff_only, pair, None, SETTINGS)
+
+
+def test_learned_pair_is_rejected_if_int8_has_become_inaccurate(tmp_path):
+    pairs, recent = [], WeightedRows(draw_rows(1000), np.ones(1000, np.float32))
+    for outlier_scale in (1, 1000):
+        (directory := tmp_path / str(outlier_scale)).mkdir()
+        pair = import_pair(directory, outlier_scale=outlier_scale)
+        pairs.append(dataclasses.replace(pair, hub=replace_spec(pair.hub, precision="int8")))
+    accurate, inaccurate = pairs
+    for pair, parent in ((accurate, inaccurate), (inaccurate, inaccurate)):
+        validate_learned_pair(pair, parent, recent)
+    with pytest.raises(InputError, match="int8 in the hub model changes"):
+        validate_learned_pair(inaccurate, accurate, recent)
 
 
 def test_trusted_rows_gate_learned_and_published_pairs():

@@ -21,7 +21,9 @@ from cellcascade.model.training.update import compute_update, run_to_completion,
 STEPS = (1.0, 0.5, 0.25, 1 / 16, 1 / 256)
 
 _HUB_WEIGHT_DECAY = 1e-3
-_HUB_DRAWS_PER_NEW_ROW = 8
+_HUB_DRAWS_PER_NEW_ROW = 32
+_HUB_FULL_RATE_DRAWS_PER_NEW_ROW = 6
+"""More draws lower the learning rate in proportion, so they make the update less noisy rather than larger."""
 _HUB_STEP_LIMIT_RANGE = (16, 1024)
 _MAX_HUB_STEPS_TIMES_WEIGHTS = 10**8  # About one second of training.
 _MAX_ROWS_TIMES_WEIGHTS = 10**10  # About a quarter of a second of inference.
@@ -88,10 +90,11 @@ def train_hub_model(
         len(training), (step_count, settings.batch_rows), p=weights / weights.sum()
     )
     batches = (select_rows(training.rows, indices) for indices in draws)
+    learning_rate = settings.learning_rate * min(_HUB_FULL_RATE_DRAWS_PER_NEW_ROW * new_row_count / draws.size, 1)
     trainer = select_trainer(hub, settings.hub_trainer)
-    update = run_to_completion(compute_update(hub, trainer, batches, settings.learning_rate))
+    update = run_to_completion(compute_update(hub, trainer, batches, learning_rate))
     if hub.spec.kind == "mlp":
-        update += math.expm1(-_HUB_WEIGHT_DECAY * settings.learning_rate * step_count) * get_trainable_vector(hub)
+        update += math.expm1(-_HUB_WEIGHT_DECAY * learning_rate * step_count) * get_trainable_vector(hub)
     update *= settings.clip_norm / max(float(np.linalg.norm(update)), settings.clip_norm)
     return lambda step: encode_update(update * np.float32(step))
 

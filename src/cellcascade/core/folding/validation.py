@@ -8,14 +8,19 @@ from cellcascade.core.folding.recent_rows import LearningState, WeightedRows, de
 from cellcascade.errors import InputError
 from cellcascade.model.format.rows import allocate_rows, check_rows, decode_rows, select_rows
 from cellcascade.model.format.tensors import compute_spec_ref
+from cellcascade.model.hardware import measure_precision_loss
 from cellcascade.model.spec import LabelledRows, ModelPair
 from cellcascade.model.training.calibration import MIN_CALIBRATION_ROWS
 from cellcascade.model.training.evaluation import MIN_COMPARISON_ROWS, PairAnswers, compare_losses
 from cellcascade.model.training.pair import check_model_pair, draw_probe_features
+from cellcascade.model.training.precision import LIMITS_TEXT
 from cellcascade.storage.blob_ref import compute_blob_ref
 
 _MAX_IMPORT_ROWS = 8192
 _MAX_LEARNED_ROWS = 256
+_MAX_PRECISION_ROWS = 4096
+_MAX_PRECISION_LIMIT_RATIO = 1.4
+"""Allows for the sampling error of an estimate from 200 escalated rows."""
 _MIN_TRUSTED_ROW_LIMIT = 4096
 _PROBE_ROW_COUNT = 512
 _MIN_PERMUTED_CORRELATION = 0.6
@@ -50,7 +55,7 @@ def validate_import(
 
 
 def validate_learned_pair(pair: ModelPair, parent: ModelPair, recent: WeightedRows) -> None:
-    """Check that `pair` answers probe rows, and every recent row that `parent` answers."""
+    """Check that `pair` answers probe rows and every recent row that `parent` answers, also in reduced precision."""
     check_model_pair(pair)
     rows = recent[:_MAX_LEARNED_ROWS].rows
     for name, probabilities in PairAnswers(pair, rows).probabilities.items():
@@ -58,6 +63,14 @@ def validate_learned_pair(pair: ModelPair, parent: ModelPair, recent: WeightedRo
             is_nan &= np.isfinite(PairAnswers(parent, rows).probabilities[name]).all(axis=1)
             if name != "cascade" and is_nan.any():
                 raise InputError(f"the {name} model has NaN outputs for {is_nan.sum()} of {len(rows)} recent rows")
+    rows = recent[:_MAX_PRECISION_ROWS].rows
+    for role, model in (("tower", pair.tower), ("hub", pair.hub)):
+        if model.spec.precision == "int8" and len(rows) >= MIN_CALIBRATION_ROWS:
+            loss = measure_precision_loss(pair, role == "hub", rows)
+            if loss.limit_ratio > _MAX_PRECISION_LIMIT_RATIO and (
+                loss.limit_ratio > measure_precision_loss(parent, role == "hub", rows).limit_ratio
+            ):
+                raise InputError(f"int8 in the {role} model {loss}; {LIMITS_TEXT}")
 
 
 def validate_on_trusted_rows(

@@ -15,9 +15,9 @@ _BATCH_ROWS = 128
 _MAX_LEARNING_RATE = 0.01
 _LEARNING_RATE_TIMES_INPUT_COUNT = 0.6
 _WARMUP_SHARE = 0.02
-_WEIGHT_DECAY = 0.12
+_WEIGHT_DECAY = 0.07
 _HUB_WEIGHT_DECAY = 0.2
-_HUB_L1_PENALTY = 5e-5
+_L1_PENALTY = 5e-5
 _REFERENCE_ROW_COUNT = 160_000
 """The penalties apply to this many rows. They grow with the square root of the ratio for fewer rows."""
 _MAX_EPOCH_COUNT = 100
@@ -50,7 +50,7 @@ def fit_mlp(
     step_count = min(step_count, _MAX_EPOCH_COUNT * math.ceil(len(rows) / _BATCH_ROWS))
     penalty_scale = math.sqrt(_REFERENCE_ROW_COUNT / len(rows))
     weight_decay = (_HUB_WEIGHT_DECAY if for_hub else _WEIGHT_DECAY) * penalty_scale
-    l1_penalties = {trainable_names[0]: _HUB_L1_PENALTY * penalty_scale} if for_hub else {}
+    l1_penalties = {trainable_names[0]: _L1_PENALTY * penalty_scale}
     optimizer = _AdamW(tensors, step_count, weight_decay, l1_penalties)
 
     def iterate_batches() -> Iterator[LabelledRows]:

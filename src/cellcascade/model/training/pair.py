@@ -20,7 +20,7 @@ def train_model_pair(
     heads: Sequence[Head],
     tower_feature_count: int | None = None,
     *,
-    tower_widths: Sequence[int] = (32,),
+    tower_widths: Sequence[int] = (64,),
     hub_widths: Sequence[int] = (256, 256),
     escalation_share: float = 0.05,
     step_count: int = 8000,

@@ -57,9 +57,10 @@ class LearningFleet:
         self.pairs.append(self.pairs[generation - 1])
         self._state = roll_back_samples(self._state, generation, len(self.pairs))
 
-    def summarize_run(self, test_rows: LabelledRows, faulty_count: int) -> dict[str, float]:
-        """Return the figures of the run. The first `faulty_count` towers were faulty."""
+    def summarize_run(self, test_rows: LabelledRows, faulty_count: int, pre_drift_count: int = 1) -> dict[str, float]:
+        """Summarize a run with `faulty_count` faulty towers and `pre_drift_count` generations before drift."""
         qualities = [evaluate_pair(pair, test_rows) for pair in self.pairs]
+        escalation_losses = [quality.cascade_log_loss - quality.tower_log_loss for quality in qualities]
         first, last = qualities[0], qualities[-1]
         return {
             "tower_log_loss": last.tower_log_loss,
@@ -68,7 +69,8 @@ class LearningFleet:
             "tower_log_loss_change": last.tower_log_loss - first.tower_log_loss,
             "hub_log_loss_change": last.hub_log_loss - first.hub_log_loss,
             "mean_cascade_log_loss": sum(quality.cascade_log_loss for quality in qualities) / len(qualities),
-            "max_escalation_loss": max(quality.cascade_log_loss - quality.tower_log_loss for quality in qualities),
+            "initial_escalation_loss": escalation_losses[pre_drift_count - 1],
+            "max_escalation_loss": max(escalation_losses[pre_drift_count:]),
             "escalation_share": last.escalation_share,
             "faulty_deltas_refused": sum(index < faulty_count for index in self._refused_tower_indices),
             "healthy_deltas_refused": sum(index >= faulty_count for index in self._refused_tower_indices),

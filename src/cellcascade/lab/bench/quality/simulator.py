@@ -15,6 +15,7 @@ from cellcascade.model.training.pair import train_model_pair
 
 _TOWER_COUNT = 30
 _GENERATION_COUNT = 20
+_DRIFT_PERIOD = 4
 _OUTCOME_COUNT = 1000
 _SIMULATOR = RadioSimulator()
 
@@ -38,13 +39,15 @@ def run_simulator_trials(seed: int) -> Figures:
 def _run_drift(
     pair: ModelPair, seed: int, tower_count: int = _TOWER_COUNT, faults: Sequence[_Fault] = ()
 ) -> dict[str, float]:
-    """The drift starts after three periods. `faults` apply to the first towers throughout."""
+    """`faults` apply to the first towers throughout. Every generation is tested on drifted rows."""
     fleet = LearningFleet(pair)
     for period in range(1, _GENERATION_COUNT):
-        outcomes = _draw_outcomes(seed, period, tower_count, drift=float(period > 3))
+        outcomes = _draw_outcomes(seed, period, tower_count, drift=float(period >= _DRIFT_PERIOD))
         outcomes[: len(faults)] = [fault(rows) for fault, rows in zip(faults, outcomes, strict=False)]
         fleet.run_period(outcomes)
-    return fleet.summarize_run(concatenate_rows(_draw_outcomes(seed, 0, tower_count, drift=1.0)), len(faults))
+    return fleet.summarize_run(
+        concatenate_rows(_draw_outcomes(seed, 0, tower_count, drift=1.0)), len(faults), _DRIFT_PERIOD
+    )
 
 
 def _run_rollback(pair: ModelPair, seed: int) -> dict[str, float]:

@@ -27,7 +27,7 @@ def assert_step_follows_gradient(model, trainer, rows):
     gradient = (without_step - with_step) / learning_rate
     assert np.linalg.norm(gradient) > 0.01
     for direction in np.random.default_rng(0).standard_normal((5, len(gradient)), np.float32):
-        slope = (compute_loss(model, rows, 1e-3 * direction) - compute_loss(model, rows, -1e-3 * direction)) / 2e-3
+        slope = (compute_loss(model, rows, 2e-4 * direction) - compute_loss(model, rows, -2e-4 * direction)) / 4e-4
         assert gradient @ direction == pytest.approx(slope, abs=0.03 * float(np.linalg.norm(gradient)))
 
 

@@ -27,3 +27,24 @@ client's load at 2,000 decisions/s, filled the tower's queue: 646 of that client
 got `local_deadline`. Decoding in a thread cannot help, because msgspec holds the GIL and the rows still share the queue.
 A tensor now has at most 1,024 rows, checked before its JSON array is decoded. Four requests of that size caused no error
 and 12 fallbacks.
+
+## aiohttp
+
+The memory limit was withdrawn, so the question became whether a tower still serves 2,000 single-row requests/s on aiohttp.
+Raw sockets, open loop, 4 s runs alternating with the httptools listener, on a machine with a load of 17 to 21 on 18 CPUs.
+The aiohttp rows also include the receive time, schemas and two more outputs.
+
+| Listener | Cores at 2,000/s | Late rows of 8,000 | Highest rate |
+| --- | --- | --- | --- |
+| httptools | 0.64 to 0.79 | 0, but it ignored the time in the kernel | 4,100 to 9,400/s |
+| aiohttp with a middleware, responses from NumPy arrays | 0.96 | 145 | 3,400/s |
+| No middleware, responses from `struct` | 0.83, 0.87, 0.90 | 606, 92, 0 | 3,400 to 4,500/s |
+| Also a 1.5 ms wait after a batch that had several callers | 0.67, 0.74, 0.79 | 0, 0, 0 | not measured |
+
+The wait raises the median latency of concurrent requests from 0.4 to 2.5 ms. Unlike the earlier fixed interval, it does not
+affect a sequential client.
+
+## Idle connections
+
+Both listeners refused the 257th connection, so idle sockets locked out every new client. A higher limit only moves that
+point. They now close the connection that has been idle the longest. With 1,500 idle connections on each, new clients were served.

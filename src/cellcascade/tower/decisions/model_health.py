@@ -1,11 +1,10 @@
 """Detects a tower model that cannot answer valid rows. This module performs no I/O."""
 
-from collections.abc import Iterable
-
 import numpy as np
 
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import DecisionType
+from cellcascade.tower.decisions.row import DecisionRow
 
 _MAX_CONSECUTIVE_FAILURES = 16
 _FAILURE_MEMORY_NS = 10_000_000_000
@@ -26,9 +25,9 @@ class ModelHealth:
         self._failures: dict[int, tuple[int, int]] = {}
         """The number of consecutive failures and the time of the last, by decision type."""
 
-    def record_successes(self, decision_types: Iterable[int]) -> None:
+    def record_successes(self, rows: list[DecisionRow]) -> None:
         if self._failures or self._unverified_types:
-            for decision_type in decision_types:
+            for decision_type in {row.decision_type for row in rows}:
                 self._failures.pop(decision_type, None)
                 self._unverified_types.discard(decision_type)
 

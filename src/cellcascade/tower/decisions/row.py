@@ -32,9 +32,9 @@ class DecisionRow:
     probabilities: Sequence[float] = ()
     """The tower's answer, until the hub's replaces it."""
     confidence: float = 0.0
+    protocol_version: int = PROTOCOL_VERSION
     action: int = 0
     is_delivered: bool = False
-    protocol_version: int = PROTOCOL_VERSION
 
     @property
     def deadline_ns(self) -> int:

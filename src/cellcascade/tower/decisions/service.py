@@ -164,7 +164,7 @@ class DecisionService:
             for request_id, issued_ns, decision_type, features in layout.iter_unpack(payload):
                 issued_ns = issued_ns if 0 < issued_ns < now_ns else now_ns
                 queued_rows.append(
-                    DecisionRow(sink, model, request_id, issued_ns, decision_type, features, protocol_version=version)
+                    DecisionRow(sink, model, request_id, issued_ns, decision_type, features, (), 0.0, version)
                 )
             return
         self.reject_requests(sink, [request[0] for request in layout.iter_unpack(payload)], code)
@@ -230,7 +230,7 @@ class DecisionService:
         metrics["decisions_total"] += decision_count
         metrics["low_confidence_total"] += len(uncertain_rows)
         if model is self.active:
-            self._health.record_successes(row.decision_type for row in rows if not math.isnan(row.confidence))
+            self._health.record_successes(confident_rows + uncertain_rows)
             metrics["generation_decisions"] += decision_count
             metrics["generation_low_confidence"] += len(uncertain_rows)
         return uncertain_rows

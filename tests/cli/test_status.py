@@ -1,0 +1,42 @@
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+
+from cellcascade.cli import status
+from cellcascade.link.rpc import UnreachableError
+from cellcascade.telemetry.summary import GET_FLEET_SUMMARY, FleetSummarizer, NodeState
+from tests.telemetry.support import build_fleet, build_report
+
+
+@pytest.fixture(autouse=True)
+def core_without_leader(monkeypatch):
+    """Every request of tower-0-0 fails, and hub-1 does not report."""
+    reports = {
+        "core-a": build_report(2, {}, conditions={"awaiting_core_nodes": "core-b\x1b[2J\nor witness"}),
+        "hub-0-a": build_report(2, {}, generation=1),
+        "tower-0-0": build_report(2, {"client_errors_total:non_finite": 9}, generation=1),
+    }
+    states = {node_id: NodeState(report, build_report(1, {})) for node_id, report in reports.items()}
+    summarizer = FleetSummarizer(build_fleet(), states, {})
+
+    async def call_leader(method, request):
+        return summarizer.summarize_fleet() if method is GET_FLEET_SUMMARY else summarizer.list_towers(request.id)
+
+    client = SimpleNamespace(get_status=asyncio.Future, call_leader=call_leader)
+    monkeypatch.setattr(status, "LEADER_TIMEOUT_S", 0.01)
+    monkeypatch.setattr(status, "call_core", lambda fleet, credentials, operation: asyncio.run(operation(client)))
+
+
+def test_status_without_a_leader_lists_the_problems_and_fails(capsys):
+    with pytest.raises(UnreachableError):
+        status.show_status()
+    output = capsys.readouterr().out
+    assert "CRITICAL: Hub outage: hub-1" in output
+    assert "CRITICAL: Failed requests: hub-0 (100.0%, non_finite)" in output
+    assert "WARNING: awaiting_core_nodes on core-a: core-b [2J or witness" in output
+
+
+def test_disconnected_tower_has_unknown_values(capsys):
+    status.show_status("TOWER-1")
+    assert set(capsys.readouterr().out.splitlines()[1].split()) == {"tower-1-0", "disconnected", "?"}

@@ -6,14 +6,14 @@ The tower read its clock, labelled an answer `local`, and wrote it. A stall betw
 false. Over HTTP it was worse: the deadline started when the tower decoded the request, so the time in the kernel was free.
 
 The experiment stops a real tower with SIGSTOP for 100 ms, 200 times, under sequential single-row clients. Each client times
-its own calls. One run each, on a busy shared machine:
+its own calls. Each figure is one run, on a busy shared machine:
 
 | Client | Wrong labels before | After | Pauses answered in time by the client's own fallback |
 | --- | --- | --- | --- |
-| `TowerClient` | 6 | 0 | 63 |
-| `AsyncTowerClient` | not run | 0 | 53 |
-| Version 1 (the client of 914ac29) | 6 | 4 | none |
-| HTTP | 146 | HTTP_AFTER | none |
+| `TowerClient` | 6 | 0, 0 | 63, 64 |
+| `AsyncTowerClient` | not run | 0, 0 | 53, 50 |
+| Version 1 (the client of 914ac29) | 6 | 4, 3 | none |
+| HTTP | 146 | 2 | none |
 
 In the other pauses the tower had not computed the row yet, so the result is a late fallback. Only a model inside the client
 could avoid that.
@@ -40,15 +40,15 @@ Unix stream sockets have no receive timestamps. A native request without an issu
 
 ## CPU time
 
-`bench tower`, small model, against 914ac29 running at the same time on the same CPU (0.11 to 0.14 core):
+`bench tower`, small model, against 914ac29 running at the same time on the same CPU (0.10 to 0.14 core):
 
 | State | CPU time |
 | --- | --- |
 | Provisional records, the vectorized gate with its scorer, blending, outcome scoring and the link scheduler | +39% |
 | Poll every 7 ms instead of 5 | +17% |
 | 8 ms, and no `np.errstate` per batch | +11%, +17% |
-| The gate as a plain loop | +11%, +13% |
-| FINAL_STATE |
+| The gate as a plain loop | +11%, +13%, +15% |
+| Small savings in row construction, the model call and the link, not measured separately | +6%, +8%, +9% |
 
 The profile was flat. With cold caches each NumPy call cost about 0.7% of the tower, and wake-ups cost 40%, so only the number
 of batches mattered. The smaller margins pay for the longer interval: 9 ms of the local deadline remain for a stall, instead

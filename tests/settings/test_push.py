@@ -58,6 +58,14 @@ async def test_settings_that_cut_a_tower_off_revert_everywhere_but_a_revocation_
         await fleet.wait_for_reports(missing_ids={"fixed"})
 
 
+async def test_a_tower_that_fails_during_a_revocation_is_only_listed(tmp_path):
+    async with run_fleet(tmp_path, trial_s=5) as fleet:
+        await fleet.stop_node("mobile")
+        result = await fleet.push(lambda deployment: deployment.revoke_credentials("west-a"))
+        assert result.version == 1 and "mobile" in result.disconnected_ids
+        await fleet.wait_for_reports(missing_ids={"west-a"})
+
+
 async def test_a_hub_that_loses_the_core_reverts_without_the_operator(tmp_path):
     async with run_fleet(tmp_path, trial_s=5) as fleet:
         with fleet.edit_fleet_file() as document:

@@ -67,9 +67,11 @@ class Push:
         for tower in deployment.fleet.towers:
             if (old := previous.towers_by_id.get(tower.id)) and old.hub != tower.hub:
                 state.former_hubs.setdefault(tower.id, set()).update((old.hub, tower.hub))
-        if lost_ids := await self._distribute_fleet(deployment.fleet, previous):
+        lost_ids = await self._distribute_fleet(deployment.fleet, previous)
+        reverted = revert_fleet(previous, deployment.fleet)
+        if lost_ids and reverted != deployment.fleet:
             causes = self._describe_nodes(lost_ids)
-            await self._send_fleet(revert_fleet(previous, deployment.fleet))
+            await self._send_fleet(reverted)
             raise InputError(
                 f"settings version {self._version - 1} was reverted, because connected nodes did not confirm it: "
                 f"{causes}. Revocations, removals and keys stay in effect. Correct the fleet file, and push again"

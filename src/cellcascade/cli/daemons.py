@@ -93,7 +93,12 @@ def _create_node(role: Role, node_id: str, fleet_file: FleetFile, options: argpa
     disk = open_data_directory(options.data / node_id)
     context = NodeContext(node_id, fleet_file.fleet, disk, EventLog(node_id))
     context.archive = FileDisk(options.archive) if options.archive else None
-    context.watermark = FileDisk((options.watermark_directory or options.run_directory) / node_id)
+    try:
+        context.watermark = FileDisk((options.watermark_directory or options.run_directory) / node_id)
+    except OSError as error:
+        raise InputError(
+            f"cannot create the watermark: {error}; set --run-directory or --watermark-directory"
+        ) from error
     context.has_persistent_watermark = options.watermark_directory is not None
     return context, credentials, SettingsStore(context, credentials, lambda fleet: check_fleet(fleet, [node_id]))
 

@@ -21,6 +21,7 @@ def revert_fleet(previous: Fleet, current: Fleet) -> Fleet:
         cores=tuple(previous.cores_by_id.get(core.id, core) for core in current.cores),
         hubs=tuple(map(revert_hub, current.hubs)),
         towers=tuple(map(revert_tower, current.towers)),
+        settings_version=current.settings_version,
         revoked_certificates=previous.revoked_certificates | current.revoked_certificates,
         retired_authorities=previous.retired_authorities | current.retired_authorities,
     )

@@ -5,7 +5,7 @@ hubs/<id>.toml       its part for one hub; copied to that hub's machines and tow
 credentials/<id>/    copied to the node or operator <id>
 systemd/             unit files
 prometheus/          scrape configuration and alert rules
-authority/           the keys that issue credentials and sign settings, and the list of issued certificates; copied nowhere
+authority/           the keys that sign credentials and settings, and the list of certificates; copied nowhere
 """
 
 import contextlib

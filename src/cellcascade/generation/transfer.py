@@ -22,6 +22,9 @@ from cellcascade.link.rpc import CallError, Peer, Router, Transport, Unreachable
 from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
 from cellcascade.storage.blob_store import CHECKSUM_BLOCK_BYTES, CHECKSUM_BYTES, BlobStore
 
+READ_AHEAD_FACTOR = 8
+"""Chunks wait in memory for a slow disk or a busy worker thread, so that the link does not idle."""
+
 ChunkCallback = Callable[[int, bytes], None]
 """Receives the offset and the unverified data of each chunk, in order and in a worker thread."""
 
@@ -105,15 +108,20 @@ async def _download_chunks(blobs: BlobStore, source: ChunkSource, ref: BlobRef, 
         if on_chunk:
             on_chunk(offset, data)
 
+    async def read_chunk(request: BlobRequest) -> bytes:
+        async with request_slots:
+            return await source.read_chunk(request)
+
+    request_slots = asyncio.Semaphore(source.pipeline_depth)
     offset = await asyncio.to_thread(blobs.get_partial_size, ref.sha256)
     in_flight: deque[tuple[int, asyncio.Task[bytes]]] = deque()
     try:
         while in_flight or offset < ref.size_bytes:
-            while offset < ref.size_bytes and len(in_flight) < source.pipeline_depth:
+            while offset < ref.size_bytes and len(in_flight) < READ_AHEAD_FACTOR * source.pipeline_depth:
                 # Chunks end on multiples of chunk_bytes, so that all machines of a hub request identical ranges.
                 length = min(source.chunk_bytes - offset % source.chunk_bytes, ref.size_bytes - offset)
                 request = BlobRequest(ref.sha256, offset, length)
-                in_flight.append((offset, asyncio.create_task(source.read_chunk(request))))
+                in_flight.append((offset, asyncio.create_task(read_chunk(request))))
                 offset += length
             chunk_offset, task = in_flight.popleft()
             await asyncio.to_thread(store_chunk, chunk_offset, await task)

@@ -16,7 +16,7 @@ from cellcascade.generation.messages import ACTIVATION_QUORUM, POLL_HUB, RECORD_
 from cellcascade.generation.model_fetch import ModelFetcher, list_download_inputs
 from cellcascade.generation.model_store import copy_model, list_model_blobs
 from cellcascade.generation.signing import decode_signed, verify_record
-from cellcascade.generation.transfer import PeerSource
+from cellcascade.generation.transfer import BlobUnavailableError, PeerSource
 from cellcascade.generation.waiting import SYNC_ERRORS, CancelScope, consume_event
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import CallError, RetryLaterError, Transport, UnreachableError
@@ -160,7 +160,7 @@ class TowerGenerationSync:
 
         def record_failure(number: int, error: Exception) -> None:
             failures.record_failure(error)
-            if self._state.is_target(number) and not isinstance(error, UnreachableError):
+            if self._state.is_target(number) and not isinstance(error, UnreachableError | BlobUnavailableError):
                 self._context.conditions["generation_install_failed"] = f"generation {number}: {error}"
 
         while True:

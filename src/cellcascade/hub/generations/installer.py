@@ -155,10 +155,11 @@ class GenerationInstaller:
         tower_history = [entry.tower for entry in history]
         stored_specs = {entry.tower.spec for entry in history if entry.number in self._state.available}
         if manifest.kind == "learned" and manifest.tower.patch and manifest.tower.patch_base in stored_specs:
-            for ref in (manifest.tower.spec, manifest.tower.patch):  # Towers need not wait until it is applied here.
-                await download_blob(self._blobs, self._relay, ref)
-            self._state.available.add(manifest.number)
-            self._on_change()
+            with contextlib.suppress(CallError):  # Towers need not wait until the patch is applied here.
+                for ref in (manifest.tower.spec, manifest.tower.patch):
+                    await download_blob(self._blobs, self._relay, ref)
+                self._state.available.add(manifest.number)
+                self._on_change()
         await self._fetcher.fetch_model(self._relay, manifest.tower.spec, tower_history)
         if manifest.kind != "rollback":
             with contextlib.suppress(CallError):  # A tower that cannot get a patch downloads the snapshot.

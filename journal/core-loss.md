@@ -40,3 +40,7 @@ so the checker copies each generation from the leader's disk before the commit.
 In its first 2,000 seeds, at least three stalled in a case that no scripted test had: the checkpoints were current, but
 every copy of a blob was corrupt. Such a core now recovers from the hubs too. One of them also showed that recovered
 blobs stayed on the leader alone until after the commit.
+
+A drill on real daemons then counted six deltas as lost. Their generation had been recovered, but the core was killed before
+it archived the receipt. Hubs now keep the receipt with the ledger, and a site archives at the commit instead of at its
+next heartbeat.

@@ -8,8 +8,13 @@ from cellcascade.node.context import NodeContext
 from cellcascade.node.log import FailureLog
 
 
-async def repeat_step(context: NodeContext, step: Callable[[], Awaitable[None]], failure_event: str) -> None:
-    """Run `step` every heartbeat interval until cancelled."""
+async def repeat_step(
+    context: NodeContext,
+    step: Callable[[], Awaitable[None]],
+    failure_event: str,
+    wait: Callable[[float], Awaitable[object]] = asyncio.sleep,
+) -> None:
+    """Run `step` every heartbeat interval until cancelled. `wait` may end an interval early."""
     failures = FailureLog(context.log, failure_event)
     while True:
         try:
@@ -17,4 +22,4 @@ async def repeat_step(context: NodeContext, step: Callable[[], Awaitable[None]],
             failures.record_success()
         except SYNC_ERRORS as error:
             failures.record_failure(error)
-        await asyncio.sleep(context.fleet.release.heartbeat_interval_s)
+        await wait(context.fleet.release.heartbeat_interval_s)

@@ -12,7 +12,7 @@ from cellcascade.core.release.rollback import commit_rollback
 from cellcascade.core.store.interface import Record
 from cellcascade.core.store.ledger import decode_ledger
 from cellcascade.core.store.replica import Replica
-from cellcascade.core.store.replicated_blobs import Proposal, list_peer_ids
+from cellcascade.core.store.replicated_blobs import Proposal, list_audit_blobs, list_peer_ids
 from cellcascade.core.store.state import CoreState, Snapshot
 from cellcascade.generation.chain import ManifestChain
 from cellcascade.generation.manifest import Manifest, Release
@@ -111,6 +111,8 @@ class HubRecovery:
             for number in sorted({*optional, released, head.number})
             if number <= head.number and await self._fetch_models([chain.manifests[number]])
         ]
+        for ref in list_audit_blobs(head):  # The core may have failed before it archived this generation.
+            await self._fetch_blobs([ref])
         once_released = (*state.released_generations, newest.rollback_target, released)
         state = replace(
             state,

@@ -33,8 +33,17 @@ class Maintenance:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(repeat_step(self._context, self._synchronize_disk, "core_sync_failed"))
+            tasks.create_task(
+                repeat_step(self._context, self._synchronize_disk, "core_sync_failed", self._wait_for_commit)
+            )
             tasks.create_task(repeat_step(self._context, self._scrub_blobs, "scrub_failed"))
+
+    async def _wait_for_commit(self, timeout_s: float) -> None:
+        """Archive a generation at once, so that a loss of the core's disks leaves no gap in the archive."""
+        version = self._replica.snapshot.record.version
+        await self._replica.snapshot_changed.wait_until(
+            lambda: self._replica.snapshot.record.version > version, timeout_s
+        )
 
     async def _synchronize_disk(self) -> None:
         snapshot = await self._replica.read_snapshot()

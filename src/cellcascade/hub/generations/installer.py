@@ -210,9 +210,8 @@ class GenerationInstaller:
         await self._store.prune_manifests(lambda number: number > oldest or number in numbers)
         history = [manifests[number] for number in sorted(manifests)]
         refs = [ref for entry in history for ref in (entry.tower.spec, entry.tower.patch) if ref]
-        refs += [
-            entry.ledger for entry in history if entry.ledger and (entry.number in numbers or entry is history[-1])
-        ]
+        recoverable = [entry for entry in history if entry.number in numbers or entry is history[-1]]
+        refs += [ref for entry in recoverable for ref in (entry.receipt, entry.ledger) if ref]
         pending_numbers = numbers - (state.loaded & state.available)
 
         def delete_blobs() -> None:

@@ -127,10 +127,10 @@ class HubGenerationSync:
         self._release_changed.set()
 
     async def _fetch_head_blobs(self) -> None:
-        """Keep the head's tower spec, for delta admission, and its ledger, for a core that has lost all its disks."""
+        """Keep the head's tower spec, for delta admission, and its receipt and ledger, for the core's recovery."""
         while True:
             await consume_event(self._release_changed, 10 * self._context.fleet.distribution.poll_interval_s)
             if head := self.get_manifest(self.get_head()):
-                for ref in filter(None, (head.tower.spec, head.ledger)):
+                for ref in filter(None, (head.tower.spec, head.receipt, head.ledger)):
                     with contextlib.suppress(*SYNC_ERRORS):
                         await download_blob(self._blobs, self._relay, ref)

@@ -27,8 +27,11 @@ def assert_step_follows_gradient(model, trainer, rows):
     gradient = (without_step - with_step) / learning_rate
     assert np.linalg.norm(gradient) > 0.01
     for direction in np.random.default_rng(0).standard_normal((5, len(gradient)), np.float32):
-        slope = (compute_loss(model, rows, 2e-4 * direction) - compute_loss(model, rows, -2e-4 * direction)) / 4e-4
-        assert gradient @ direction == pytest.approx(slope, abs=0.03 * float(np.linalg.norm(gradient)))
+        # A ReLU whose input is nearly 0 has its kink on one side.
+        slopes = [
+            (compute_loss(model, rows, step * direction) - compute_loss(model, rows)) / step for step in (1e-4, -1e-4)
+        ]
+        assert np.abs(gradient @ direction - slopes).min() <= 0.03 * np.linalg.norm(gradient)
 
 
 def test_mlp_step_follows_the_numerical_gradient():

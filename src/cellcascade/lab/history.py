@@ -97,6 +97,8 @@ class ResourceSample(msgspec.Struct, kw_only=True):
 class ModelTiming(msgspec.Struct):
     rows_per_cpu_second: dict[str, float]
     """The rate of the hub model alone, at its best batch size, on the CPUs of each hub machine."""
+    concurrent_ns: int | None = None
+    """The time of a timing that ran during the load."""
 
 
 class SampledDecision(msgspec.Struct, array_like=True):

@@ -39,3 +39,8 @@ def test_overload_figures_come_from_the_peak_and_the_remaining_cores(tmp_path, m
     figures = overload.measure_overload(tmp_path)
     assert (figures.start_s, figures.end_s, figures.recovery_seconds) == (3, 7, 0.3)
     assert (figures.demand_rows_per_s, figures.goodput_rows_per_s, figures.capacity_rows_per_s) == (100, 25, 32)
+
+    start_ns = overload.History(tmp_path / "history").summaries[0].host.start_ns
+    timings += [ModelTiming({"m1": rate}, start_ns + second * 10**9) for second, rate in [(2, 9), (4, 50), (6, 62)]]
+    (tmp_path / "history/hosts/0" / MODEL_TIMINGS_NAME).write_bytes(msgspec.json.Encoder().encode_lines(timings))
+    assert overload.measure_overload(tmp_path).capacity_rows_per_s == 28

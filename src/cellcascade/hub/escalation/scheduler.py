@@ -111,17 +111,17 @@ class Scheduler(Generic[HandleT]):
 
     def _take_contended_call(self, start_s: float, margin_factor: float) -> ModelCall[HandleT]:
         queues, is_overloaded = self._queues, self.rate_controller.is_overloaded
-        costs = {
-            generation: ModelCost(*(margin_factor * part_s for part_s in self.costs[queue.model]))
-            for generation, queue in queues.items()
-        }
+        mean_costs = {generation: self.costs[queue.model] for generation, queue in queues.items()}
+        costs = {key: ModelCost(*(margin_factor * part_s for part_s in cost)) for key, cost in mean_costs.items()}
         requests = [
             QueuedRequest(queue.deadlines_ms[index] / 1e3 - start_s, generation, index, row_count)
             for generation, queue in queues.items()
             for index, row_count in enumerate(queue.row_counts)
         ]
         # In overload the earliest deadline is always near, so its calls would be short and inefficient.
-        batch = None if is_overloaded else schedule_by_deadline(requests, costs)
+        batch = None
+        if not is_overloaded:
+            batch = schedule_by_deadline(requests, costs) or schedule_by_deadline(requests, mean_costs)
         batch = batch or self._select_fair_batch(requests, costs, start_s)
         selected = queues[batch.generation].select_requests(list(batch.row_counts), list(batch.row_counts.values()))
         self._fair_share.record_rows(map(self._get_tower_id, selected.handles), selected.row_counts)

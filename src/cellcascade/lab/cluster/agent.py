@@ -21,7 +21,7 @@ from cellcascade.lab.faults.effects import sleep_until
 from cellcascade.lab.faults.injector import FaultInjector
 from cellcascade.lab.history import HostInfo
 from cellcascade.lab.load.recorder import LoadProgress
-from cellcascade.lab.workload.model_timing import record_model_timing
+from cellcascade.lab.workload.model_timing import record_concurrent_timings, record_model_timing
 
 POLL_INTERVAL_S = 0.1
 LOAD_START_DELAY_S = 0.5
@@ -46,6 +46,7 @@ class Agent:
             background_tasks = [tasks.create_task(coroutine) for coroutine in coroutines]
             ready_seconds = await self._start_cluster()
             await asyncio.to_thread(record_model_timing, self._host)
+            background_tasks.append(tasks.create_task(record_concurrent_timings(self._host)))
             delay_s = LOAD_START_DELAY_S if start_unix_s is None else start_unix_s - time.time()
             if delay_s < LOAD_START_DELAY_S:
                 raise RunError(f"the host took {ready_seconds:.0f} s to start, which is too late for --start-at")

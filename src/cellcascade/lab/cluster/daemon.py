@@ -103,6 +103,9 @@ class Daemon:
         while process.poll() is None or any(map(is_process_running, pids)):
             await asyncio.sleep(EXIT_POLL_INTERVAL_S)
 
+    def is_stopped(self) -> bool:
+        return self._process is None
+
     def send_signal(self, signal_number: signal.Signals) -> None:
         if self._process is not None:
             with contextlib.suppress(ProcessLookupError):

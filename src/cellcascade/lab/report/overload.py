@@ -26,8 +26,10 @@ class OverloadFigures(msgspec.Struct):
     goodput_rows_per_s: float
     timed_capacities_rows_per_s: list[float]
     """The hub model alone, at its best batch size, on the remaining hub cores, before and after the load."""
+    concurrent_capacity_rows_per_s: float | None
+    """The same, timed during the interval on the CPUs of a killed hub machine."""
     capacity_rows_per_s: float
-    """The higher of the two."""
+    """The concurrent capacity if there is one, otherwise the higher of the other two."""
     demand_capacity_ratio: float
     goodput_capacity_ratio: float
     least_busy_fair_share_ratio: float
@@ -51,8 +53,8 @@ def measure_overload(output_directory: Path) -> OverloadFigures:
     )
     if not tower_goodput.any():
         raise InputError(f"{output_directory} has no on-time escalation from {start_s} to {end_s} s")
-    capacities = _compute_capacities(history, output_directory, start_s, end_s)
-    capacity = max(capacities)
+    capacities, concurrent_capacity = _compute_capacities(history, output_directory, start_s, end_s)
+    capacity = concurrent_capacity or max(capacities)
     order = np.argsort(tower_demand)[np.count_nonzero(tower_demand == 0) :]
     fair_shares = compute_fair_shares(tower_demand, tower_goodput.sum())
     least_busy = order[: max(1, len(order) // 4)]
@@ -62,6 +64,7 @@ def measure_overload(output_directory: Path) -> OverloadFigures:
         demand_rows_per_s=float(tower_demand.sum()),
         goodput_rows_per_s=float(tower_goodput.sum()),
         timed_capacities_rows_per_s=capacities,
+        concurrent_capacity_rows_per_s=concurrent_capacity,
         capacity_rows_per_s=capacity,
         demand_capacity_ratio=float(tower_demand.sum() / capacity),
         goodput_capacity_ratio=float(tower_goodput.sum() / capacity),
@@ -111,8 +114,10 @@ def _count_escalations(history: History, host_directory: Path) -> NDArray[np.int
     return np.array(counts).swapaxes(0, 1)
 
 
-def _compute_capacities(history: History, output_directory: Path, start_s: int, end_s: int) -> list[float]:
-    """Return the rows per second of the cores that were up from `start_s` to `end_s`, for each ModelTiming."""
+def _compute_capacities(
+    history: History, output_directory: Path, start_s: int, end_s: int
+) -> tuple[list[float], float | None]:
+    """Return the rows per second of the cores that were up from `start_s` to `end_s`: idle, and in that time."""
     path = output_directory / _HOST_DIRECTORY / MODEL_TIMINGS_NAME
     if not path.exists():
         raise InputError(f"{path} does not exist; run the scenario with --set model.hub_timing_s=6")
@@ -121,10 +126,14 @@ def _compute_capacities(history: History, output_directory: Path, start_s: int, 
         machine.id: min(machine.worker_count, quota_cores) * _compute_uptime_share(history, machine.id, start_s, end_s)
         for machine in history.fleet.hubs[0].machines
     }
-    return [
-        sum(core_counts[machine_id] * rate for machine_id, rate in timing.rows_per_cpu_second.items())
-        for timing in msgspec.json.Decoder(ModelTiming).decode_lines(path.read_bytes())
-    ]
+    idle_capacities, concurrent_capacities = [], []
+    for timing in msgspec.json.Decoder(ModelTiming).decode_lines(path.read_bytes()):
+        capacity = sum(core_counts[machine_id] * rate for machine_id, rate in timing.rows_per_cpu_second.items())
+        if timing.concurrent_ns is None:
+            idle_capacities.append(capacity)
+        elif start_s < (timing.concurrent_ns - history.summaries[0].host.start_ns) / 1e9 <= end_s:
+            concurrent_capacities.append(capacity)
+    return idle_capacities, float(np.mean(concurrent_capacities)) if concurrent_capacities else None
 
 
 def _compute_uptime_share(history: History, machine_id: str, start_s: int, end_s: int) -> float:

@@ -28,7 +28,7 @@ class BenchProcesses:
 
     def __init__(self, plan_directory: Path, max_server_cores: int) -> None:
         cores = sorted(os.sched_getaffinity(0))
-        self.server_cores = cores[: min(max_server_cores, max(1, len(cores) // 2))]
+        self.server_cores = cores[: min(max_server_cores, max(1, len(cores) * 3 // 5))]
         self.load_cores = cores[len(self.server_cores) :][:MAX_LOAD_CORES] or cores
         self.servers: list[subprocess.Popen[bytes]] = []
         self.load_processes: list[subprocess.Popen[bytes]] = []
@@ -42,7 +42,9 @@ class BenchProcesses:
         host = self._fleet.cores[0].host
         if system == "cellcascade":
             self._start_daemon("core", self._fleet.cores[0].id, self.load_cores)
-            self.servers = [self._start_daemon("hub", name, self.server_cores) for name in self._fleet.machines_by_id]
+            for index, name in enumerate(machine_ids := self._fleet.machines_by_id):
+                cores = self.server_cores[index :: len(machine_ids)] or self.server_cores
+                self.servers.append(self._start_daemon("hub", name, cores))
             asyncio.run(self.publish_pair(load_plan(self._plan_directory).first_pair))
         elif system == "mosec":
             options = ("--address", host, "--port", PEER_PORT, "--capacity", 768, "--log-level", "error")

@@ -59,7 +59,7 @@ CASES = {
     ),
     "dense-gpu": Case(
         ModelSettings(hub_dense_width=4096, hub_precision="float16", training_row_count=200),
-        8,
+        9,
         {"mosec": 20_000, "cellcascade": 60_000},
         120_000,
         30,

@@ -184,7 +184,7 @@ A worker on a CPU at full speed answers 3,000 to 3,150 rows/s, and the model alo
 ## Two measures of capacity
 
 The target does not define capacity. All figures above use the model's rate, on which the full scenario reaches about 80%. After
-that miss, an independent reviewer judged the highest goodput over a sweep to be the more natural meaning, because the model's rate
+that miss, an independent reviewing model judged the highest goodput over a sweep to be the more natural meaning, because the model's rate
 allows nothing for I/O or encryption. It is also the less strict one: it detects a collapse, such as the 2,340 rows/s without
 shedding, but not a constant overhead. [The results](../docs/results.md#overload) give both.
 

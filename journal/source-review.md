@@ -55,7 +55,7 @@ The delta, link, sync and lab code was read line by line at the same time. The v
 
 ## Reviewing the overload and batching changes
 
-The changes after `52b2f73` were read by a reviewer who wrote none of them.
+The changes after `52b2f73` were read by a reviewing model that wrote none of them.
 
 | Subject | Check | Result |
 | --- | --- | --- |

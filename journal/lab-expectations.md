@@ -1,0 +1,50 @@
+# A lab that can fail, on links like the real ones
+
+## The problem
+
+The lab checked nine promises, and all of them are safety properties or have wide limits. A build that never escalated passed,
+because a marked fallback is a correct answer. The targets stood only in the docs, where nothing compared them with a run.
+Every scenario also had one kind of tower link, with a 10 ms round trip and independent loss. A retry fits into such a link's
+slack, so the lab reported 99.99% for a design that missed 2% at 24 ms.
+
+## Expectations
+
+| Option | Result |
+| --- | --- |
+| A default minimum on-time share for every run | Rejected without a build. A scenario with a 70 ms link, or an overload, is meant to fall back |
+| Limits on the fields of `report.json` | Too coarse. In `reconnection_flood` only a tenth of the towers has a target, and an avalanche lasts a part of the run |
+| A figure, towers and an interval | Chosen. Each host adds up its per-second counts once for each distinct tower selection |
+
+A figure without data misses its expectation. Otherwise a fleet that never rolled back would meet any rollback time.
+Each on-time target comes with a minimum escalation share, since a gate that escalates nothing misses nothing.
+
+`rollout_seconds` starts at the release to all towers, but towers download during the trial. With canaries on, it can therefore
+be near zero for a 40 MB model. `delivery_seconds` starts at the commit.
+
+The first `rollback_count` counted generations of the kind `rollback`. A round for a replaced lineage is also followed by one, so
+any healthy import could have failed `max = 0`. It now counts a rollback only if a tower ran what it withdraws.
+
+## Loss in bursts
+
+The usual Gilbert model changes state once per packet. A burst would then last a number of packets, and on a nearly idle link
+it would span seconds, which would make spaced copies look useless. The relay uses the same two states in continuous time, and
+draws the state at each packet from the time since the previous one. The state belongs to the link and direction, not to the
+pair of nodes. Otherwise a copy to another hub machine would escape a burst on the tower's only link.
+
+## What the new scenarios found at once
+
+`mixed_backhaul` ran on six machines, with eight towers in each process.
+
+| Tower link | On time | Steal time | Busiest tower process |
+| --- | --- | --- | --- |
+| Version 2 | 78.7% | 2 to 6% | Not recorded |
+| First build of version 3 | 84.9% | Up to 7% | 0.9 of its CPU |
+| A build ten minutes newer, with 20 towers and 55 s of the same events on one machine | 99.7% | 0.1% | About 0.4 |
+
+The first guess was that sync delayed the escalations on long links. The small run refuted that: its 38 ms links missed 2 of
+6,700 rows before the avalanche. The large run was short of CPU, and the tunnel between its machines added 2 to 3 ms and
+jitter to every round trip. A profile of towers and hubs during the rollout was flat. Reports now state each machine's peak
+CPU use, steal time and stalls, so that this is visible without a second run.
+
+The first run also showed six towers staying on an old generation for 518 s. They had become canaries of a 40 MB import
+0.1 s after a small patch was released, and skipped the patch.

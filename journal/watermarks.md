@@ -41,12 +41,12 @@ restart, trust its disk and forget them. A failed write now clears the watermark
 
 ## Time until a rollback succeeds
 
-Real daemons on a loaded, shared machine, one site paused and the witness restarted (`tests/core/recovery/drill.py`, one run each):
+Real daemons on a loaded, shared machine, one site paused and the witness restarted (`tests/core/recovery/drill.py`):
 
 | Build | Restart | Reboot |
 | --- | --- | --- |
 | First | 15.2 s | 18.2 s |
-| The new cluster lists only its two nodes, and the survivor's timeout counts from the loss of its quorum | 8.4 s | 11.5 s |
+| The new cluster lists only its two nodes, and the survivor's timeout counts from the loss of its quorum | 8.4 and 12.4 s | 11.5 and 12.2 s |
 
 In the first build etcd needed 4.3 s to elect a leader, because it probed the listed third member. The two changes were
 not measured apart.

@@ -12,7 +12,7 @@ from typing import Any
 import numpy as np
 import onnx
 from numpy.typing import NDArray
-from onnx import TensorProto, helper
+from onnx import helper
 
 from cellcascade.model.onnx.graph import NodeList, get_attributes, get_opset_version, select_outputs
 from cellcascade.model.onnx.session import OnnxSession
@@ -24,6 +24,7 @@ _SLICE_WEIGHT_COUNT = 1 << 17
 _NON_NEGATIVE_OPERATORS = ("Relu", "Sigmoid", "Softplus")
 _TENSOR_ROLES = ("weight", "scales", "sums")
 _MIN_MAGNITUDE = np.array(1e-20, np.float32)
+_CONTRIB_DOMAIN = "com.microsoft"
 _ZERO_POINT = np.array(128, np.uint8)
 
 
@@ -59,24 +60,46 @@ def quantize_graph(
         weight_name, scales_name, sums_name = names = [f"cellcascade/int8/{part}{index}" for part in _TENSOR_ROLES]
         arrays = _quantize_weight(tensors[layers[index]], bool(get_attributes(node).get("transB")))
         new_tensors.update(zip(names, arrays, strict=True))
-        values, row_minima = node.input[0], None
-        if values not in non_negative_names:
+        values = node.input[0] if node.op_type == "Gemm" else nodes.add_node("Flatten", node.input[0], axis=-1)
+        row_minima = None
+        if node.input[0] not in non_negative_names:
             values = nodes.add_node("Sub", values, row_minima := nodes.add_row_reduction("ReduceMin", values))
         ranges = nodes.add_node("Add", nodes.add_row_reduction("ReduceMax", values), _MIN_MAGNITUDE)
         row_scales = nodes.add_node("Div", ranges, np.array(255, np.float32))
-        codes = nodes.add_node("QuantizeLinear", nodes.add_node("Div", values, row_scales), np.ones((), np.float32))
+        # Broadcasting operators are slow, so the scales and offsets are applied inside other kernels where possible.
+        codes = nodes.add_node(
+            "QuantizeLinear",
+            values,
+            nodes.add_node("Reshape", row_scales, np.array([-1])),
+            axis=0,
+            domain=_CONTRIB_DOMAIN,
+        )
         zero_points = [np.zeros((), np.uint8), _ZERO_POINT] if arrays[0].dtype == np.uint8 else []
-        product = nodes.add_node("MatMulInteger", codes, weight_name, *zero_points)
-        product = nodes.add_node("Mul", nodes.add_node("Cast", product, to=TensorProto.FLOAT), row_scales)
-        product = nodes.add_node("Mul", product, scales_name)
+        product = nodes.add_node(
+            "MatMulIntegerToFloat",
+            codes,
+            weight_name,
+            np.ones((), np.float32),
+            scales_name,
+            *zero_points,
+            domain=_CONTRIB_DOMAIN,
+        )
+        product = nodes.add_node("Mul", product, row_scales)
         if row_minima is not None:
-            product = nodes.add_node("Add", product, nodes.add_node("Mul", row_minima, sums_name))
+            product = nodes.add_node("Gemm", row_minima, sums_name, product)
+        if node.op_type == "MatMul":
+            leading_shape = nodes.add_node(
+                "Slice", nodes.add_node("Shape", node.input[0]), np.array([0]), np.array([-1])
+            )
+            nodes.add_node("Reshape", product, nodes.add_node("Concat", leading_shape, np.array([-1]), axis=0))
         for bias_name in filter(None, node.input[2:]):
             nodes.add_node("Add", product, bias_name)
         nodes[-1].output[0] = node.output[0]
     graph.graph.CopyFrom(
         helper.make_graph(nodes, graph.graph.name, graph.graph.input, graph.graph.output, graph.graph.initializer)
     )
+    if all(opset.domain != _CONTRIB_DOMAIN for opset in graph.opset_import):
+        graph.opset_import.append(helper.make_opsetid(_CONTRIB_DOMAIN, 1))
     needed_names = select_outputs(graph.graph, copy.deepcopy(list(graph.graph.output)))
     return graph, {name: array for name, array in new_tensors.items() if name in needed_names}
 
@@ -91,7 +114,7 @@ def _quantize_weight(weight: Floats, is_transposed: bool) -> tuple[NDArray[Any],
         scales[part] = np.abs(columns[part]).max(axis=1, initial=float(_MIN_MAGNITUDE)) / 127
         rounded = np.rint(columns[part] / scales[part, np.newaxis])
         codes[:, part], sums[part] = rounded.astype(np.int8).T, rounded.sum(axis=1) * scales[part]
-    return (codes.view(np.uint8) ^ _ZERO_POINT if _has_saturating_kernel() else codes), scales, sums
+    return (codes.view(np.uint8) ^ _ZERO_POINT if _has_saturating_kernel() else codes), scales, sums[np.newaxis]
 
 
 @functools.cache

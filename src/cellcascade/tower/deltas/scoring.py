@@ -17,7 +17,7 @@ from cellcascade.tower.deltas.reservoir import OutcomeReservoir
 
 _INTERVAL_S = 1.0
 _MAX_ROWS = 256
-_CALL_ROWS = 32
+_CALL_ROWS = 8  # A call cannot be paced, and 32 rows of a dense 40 MB model take 5 ms.
 _CPU_SHARE = 0.02
 
 

@@ -17,6 +17,8 @@ from cellcascade.model.schema import Schema
 from cellcascade.model.serving.heads import HeadSoftmax
 from cellcascade.model.spec import DecisionType, Floats, Gate, Head
 
+_SLICE_ROWS = 128  # The lists of many rows would make the garbage collector slow.
+
 TowerAnswer = tuple[list[float], float, int, bool]
 """The probabilities, the confidence, the action, and whether the confidence is below the threshold."""
 
@@ -107,15 +109,17 @@ class ConfidenceGate:
         self, logits: Floats, decision_types: NDArray[np.uint8], features: Floats
     ) -> tuple[Floats, Floats, NDArray[np.bool_]]:
         """Return the columns of `answer_rows`, without the actions."""
-        answers = self.answer_rows(logits, decision_types.tolist(), features)
-        probabilities, confidence, is_low = ([answer[index] for answer in answers] for index in (0, 1, 3))
-        return self._stack_rows(probabilities), np.array(confidence, np.float32), np.array(is_low, bool)
+        probabilities = np.empty((len(logits), self.class_count), np.float32)
+        confidence, is_low = np.empty(len(logits), np.float32), np.empty(len(logits), bool)
+        for start in range(0, len(logits), _SLICE_ROWS):
+            part = slice(start, start + _SLICE_ROWS)
+            answers = self.answer_rows(logits[part], decision_types[part].tolist(), features[part])
+            probabilities[part], confidence[part], _, is_low[part] = zip(*answers, strict=True)
+        return probabilities, confidence, is_low
 
     def blend_probabilities(self, tower: Floats, hub: Floats, decision_types: NDArray[np.uint8]) -> Floats:
-        return self._stack_rows(list(map(self.blend_row, tower.tolist(), hub.tolist(), decision_types.tolist())))
+        rows = list(map(self.blend_row, tower.tolist(), hub.tolist(), decision_types.tolist()))
+        return np.array(rows, np.float32).reshape(-1, self.class_count)
 
     def choose_actions(self, probabilities: Floats, decision_types: NDArray[np.uint8]) -> NDArray[np.uint8]:
         return np.fromiter(map(self.choose_action, probabilities.tolist(), decision_types.tolist()), np.uint8)
-
-    def _stack_rows(self, probabilities: Sequence[object]) -> Floats:
-        return np.array(probabilities, np.float32).reshape(-1, self.class_count)

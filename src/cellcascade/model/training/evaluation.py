@@ -52,7 +52,8 @@ class PairAnswers:
                 compute_all_logits(pair.tower, features), decision_types, features
             )
             hub = gate.compute_hub_probabilities(compute_all_logits(pair.hub, features, for_hub=True), decision_types)
-        cascade = np.where(is_low[:, np.newaxis], gate.blend_probabilities(tower, hub, decision_types), tower)
+        cascade = tower.copy()
+        cascade[is_low] = gate.blend_probabilities(tower[is_low], hub[is_low], decision_types[is_low])
         self.is_escalated: NDArray[np.bool_] = is_low
         self.probabilities: dict[str, Floats] = {"tower": tower, "hub": hub, "cascade": cascade}
         self.losses = {name: compute_row_losses(values, rows.labels) for name, values in self.probabilities.items()}

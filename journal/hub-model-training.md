@@ -51,3 +51,37 @@ no better than the tower in 6 of 10 generations. Each step had passed the tower'
 errors). That rule exists because deltas must not be dropped, and nothing obliges the core to keep its own update. The
 core now shrinks the hub's step while the held-out loss falls. The hub stayed within 0.286 to 0.293, the cascade won in
 10 of 10 generations, and recovery from drift was unchanged (0.518 against 0.515).
+
+## Traffic weights add noise
+
+Each tower sends 32 rows whatever its traffic, so the core's rows did not represent the fleet. The table gives the change of log loss
+after 30 generations with 30 towers that have their own cells (three folds, three seeds, a tower model of 32 units). Towers learn either
+on the training days again, or on other minutes of the test days, as a deployed fleet would.
+
+| Weight limit, times the median | Training days: tower, hub | Test days: tower, hub | Escalation share there |
+| --- | --- | --- | --- |
+| No weights | 0.0013, 0.0018 | -0.0139, -0.0039 | 3.1% |
+| **8** | 0.0029, 0.0035 | **-0.0156, -0.0055** | **4.8%** |
+| 32 | 0.0051, 0.0020 | -0.0150, -0.0057 | 5.6% |
+
+The guess that weights would help everywhere was wrong. They fit the traffic that the towers report, which on the training days is
+dominated by a few stationary phones. They are kept because they improve the current traffic and hold its escalation share.
+
+| Change, on the training days | Tower | Hub |
+| --- | --- | --- |
+| Limit 32, lowest validation loss | 0.0039 | 0.0065 |
+| Steps and temperatures must gain one standard error | 0.0051 | 0.0020 |
+| Limit 8, temperatures not shrunk towards the previous ones | 0.0028 | 0.0042 |
+| That with 1.5 standard errors (not kept) | 0.0017 | 0.0054 |
+| That with a fifth of the hub's learning rate | 0.0028 | 0.0026 |
+| **And four times the draws** | **0.0028** | **0.0023** |
+
+The last change also lowered the hub's loss 16 generations after drift, with 8 towers, from 0.506 to 0.454. Stronger weight decay on
+towers made them 0.001 worse.
+
+## A rollback must discard samples
+
+After a rollback, the core retrained the hub model on the wrong labels that it still held. Discarding them is not enough, because towers
+keep reporting wrong labels until the operator has corrected the clients. Each sample therefore states the generation at which its
+outcomes began, and those up to the rollback generation are ignored. This needs no statistical threshold, and delays learning by about
+two periods. On eight tower processes, hub accuracy was 0.811 before swapped labels, 0.573 at the rollback, and 0.811 to 0.814 afterwards.

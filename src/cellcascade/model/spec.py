@@ -120,6 +120,10 @@ class Gate(msgspec.Struct, frozen=True, array_like=True):
     scorer: bytes = b""
     """Empty, or a float32 weight for each feature and then a bias, which predict where the hub disagrees."""
 
+    def summarize_for_log(self) -> "Gate":
+        """Return the gate without the fields that grow with the feature count, which may not fit a log line."""
+        return msgspec.structs.replace(self, row_encoding=None, scorer=b"")
+
     def list_hashed_fields(self) -> list[Any]:
         """Return the fields without trailing defaults, so that a new field changes no existing content hash."""
         values, fields = list(msgspec.structs.astuple(self)), msgspec.structs.fields(self)

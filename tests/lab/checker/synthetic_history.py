@@ -188,7 +188,8 @@ class SyntheticHistory:
         for machine_id in self.fleet.machines_by_id:
             self.add_event(time_s + 0.1, machine_id, "head_learned", **fields)
             self.add_event(time_s + 0.2, machine_id, "generation_loaded", **fields)
-        fields |= {"gates": manifest.gates, "spec_sha256": manifest.tower.spec.sha256, "state": "intact"}
+        gates = [gate.summarize_for_log() for gate in manifest.gates]
+        fields |= {"gates": gates, "spec_sha256": manifest.tower.spec.sha256, "state": "intact"}
         self.add_event(time_s + 0.5, "tower", "generation_activated", **fields)
 
     def _add_decisions(self):

@@ -106,7 +106,8 @@ class GenerationChecker:
             return f"content hash is {event.content_hash}; expected {manifest.content_hash}"
         if event.event != "generation_activated":
             return None
-        if (event.gates, event.spec_sha256) != (manifest.gates, manifest.tower.spec.sha256):
+        gates = tuple(gate.summarize_for_log() for gate in manifest.gates)
+        if (event.gates, event.spec_sha256) != (gates, manifest.tower.spec.sha256):
             return "the gates or the model differ from the manifest"
         if not self._history.is_confirmed_on_disk(event, self._find_arrival_s(event.node, event.generation + 1)):
             return "the files on the tower's disk do not have the model's hashes"

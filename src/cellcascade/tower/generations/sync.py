@@ -234,7 +234,7 @@ class TowerGenerationSync:
             generation=number,
             content_hash=manifest.content_hash,
             spec_sha256=manifest.tower.spec.sha256,
-            gates=manifest.gates,
+            gates=[gate.summarize_for_log() for gate in manifest.gates],
         )
         switch_generation()
         self._recent_models[spec_ref] = model

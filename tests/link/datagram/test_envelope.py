@@ -11,7 +11,7 @@ from cellcascade.link.datagram.envelope import (
     open_responses,
 )
 from cellcascade.link.datagram.key_exchange import KeyGrant
-from cellcascade.link.datagram.messages import split_message
+from cellcascade.link.datagram.messages import OutgoingMessage, decode_responses, encode_fragments
 from cellcascade.link.datagram.tower_session import TowerSession
 
 HUB_CREATED_S = 5000.0
@@ -100,13 +100,27 @@ def test_response_states_how_long_the_hub_held_the_request(session, hold_s, expe
 
 def test_message_is_assembled_from_any_copies_and_computed_once_and_each_fragment_is_answered(session):
     table, message = create_table(1), bytes(range(250))
-    fragments = split_message(message, 9, 100)
-    datagrams = [session.seal_request(1, fragments[index], 1.0, is_fragment=True)[0] for index in (2, 0, 0, 1, 2, 0)]
+    fragments = encode_fragments([OutgoingMessage(9, message, 10)], 100)
+    datagrams = [session.seal_request(1, fragments[index], 1.0, has_fragments=True)[0] for index in (2, 0, 0, 1, 2, 0)]
     payloads, states = open_requests(table, [*datagrams[:5], session.seal_request(1, b"short", 1.0, True)[0]])
     assert payloads == [message]
     _, responses = table.seal_responses(states, [b"answer"], 1400, HUB_CREATED_S)
     assert open_payloads(table, datagrams) == []
     responses += table.seal_responses([], [], 1400, HUB_CREATED_S)[1]
     answers = dict(open_responses(session.channels[1].response_cipher, response)[0] for response in responses)
-    assert [answers[datagram[:8]] for datagram in datagrams] == 3 * [b""] + 3 * [b"answer"]
+    assert [decode_responses(answers[datagram[:8]]) for datagram in datagrams] == 3 * [[b""]] + 3 * [[b"answer"]]
     assert len(responses) == len(datagrams)
+
+
+def test_datagram_with_a_copy_and_new_messages_gets_one_response_when_all_are_computed(session):
+    table, messages = create_table(1), [OutgoingMessage(index, b"%d" % index, 10) for index in range(3)]
+    first, second = (
+        session.seal_request(1, encode_fragments(part, 100)[0], 1.0, True)[0] for part in (messages[1:2], messages)
+    )
+    table.seal_responses(open_requests(table, [first])[1], [b"one"], 1400, HUB_CREATED_S)
+    payloads, states = open_requests(table, [second])
+    assert payloads == [b"0", b"2"]
+    assert table.seal_responses(states[:1], [b"zero"], 1400, HUB_CREATED_S) == ([], [])
+    _, (response,) = table.seal_responses(states[1:], [b"two"], 1400, HUB_CREATED_S)
+    ((_, payload),) = open_responses(session.channels[1].response_cipher, response)
+    assert decode_responses(payload) == [b"zero", b"one", b"two"]

@@ -5,7 +5,8 @@ import contextlib
 from cellcascade.config.fleet import Role
 from cellcascade.lab.simulation.loop import is_caller_alive
 from cellcascade.lab.simulation.network import VirtualNode
-from cellcascade.link.datagram.link_scheduler import LinkScheduler, ResponseCallback
+from cellcascade.link.datagram.link_scheduler import LinkScheduler, MessageCallback
+from cellcascade.link.datagram.messages import OutgoingMessage
 from cellcascade.link.datagram.tower_session import MachineState
 from cellcascade.link.rpc import CallError, Method
 
@@ -37,20 +38,18 @@ class VirtualEscalationLink(LinkScheduler):
         self,
         machine: MachineState,
         channel_index: int,
-        message: bytes,
-        message_id: int,
+        messages: list[OutgoingMessage],
         is_repeatable: bool,
-        response_payload_bytes: int,
-        on_response: ResponseCallback,
+        on_responses: MessageCallback,
         now_s: float,
         deadline_s: float,
     ) -> None:
-        transmission = self.model.record_request(len(message), response_payload_bytes, now_s)
-
         async def exchange_messages() -> None:
             with contextlib.suppress(CallError):
-                response = await self._node.call_method(machine.machine_id, ESCALATE, message)
-                on_response(response, transmission, self._node.network.loop.time())
+                responses = [
+                    await self._node.call_method(machine.machine_id, ESCALATE, data) for _, data, _ in messages
+                ]
+                on_responses(responses, now_s, self._node.network.loop.time())
 
         if is_caller_alive():
             self._node.process.spawn_task(exchange_messages())

@@ -1,6 +1,6 @@
 """The encrypted datagram format of tower links, and the hub's table of session keys.
 
-    request:  session_id u32 | counter u32 | is_fragment u1, deadline_ms u31      | AES-GCM ciphertext and tag
+    request:  session_id u32 | counter u32 | has_fragments u1, deadline_ms u31    | AES-GCM ciphertext and tag
     response: session_id u32 | counter u32 | is_coalesced u1, salt u23, hold_time u8 | AES-GCM ciphertext and tag
 
 The 12-byte header is the nonce, so the tag authenticates it. The first byte of `session_id` is the format version.
@@ -25,7 +25,7 @@ import msgspec
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from cellcascade.link.datagram.messages import CACHED_MESSAGE_COUNT, FRAGMENT_HEADER, IncomingMessage
+from cellcascade.link.datagram.messages import CACHED_MESSAGE_COUNT, IncomingMessage, decode_fragments, encode_array
 
 FORMAT_VERSION = 3
 HEADER = struct.Struct("!III")
@@ -49,7 +49,6 @@ _HOLD_UNITS_PER_S = 2000
 _MAX_HOLD_UNITS = 255
 _MAX_ARRAY_PREFIX_BYTES = 3
 _MAX_PAIR_PREFIX_BYTES = 9
-_encode_pairs = msgspec.msgpack.Encoder().encode
 _decode_pairs = msgspec.msgpack.Decoder(list[tuple[int, bytes]]).decode
 
 
@@ -99,7 +98,7 @@ class HubSession:
         self.created_ms = int(update.created_s * 1000)
         self.decrypt = request_cipher.decrypt
         self.encrypt = response_cipher.encrypt
-        self.messages: dict[int, IncomingMessage[ReplyState]] = {}
+        self.messages: dict[int, IncomingMessage[_FragmentsReply]] = {}
         self.replay_window = array("I", [0]) * REPLAY_WINDOW_SIZE
         """The highest accepted counter with each remainder modulo the size. Only a higher one is accepted."""
 
@@ -111,13 +110,14 @@ ReplyState = tuple[HubSession, int, int, Any, float, IncomingMessage[Any] | None
 
 It determines a nonce: seal it at most once. It is a plain tuple, because a worker creates one for each datagram.
 """
+_FragmentsReply = tuple[ReplyState, list[IncomingMessage[Any]]]
 
 
 class SessionTable:
     """Opens the requests and seals the responses of one channel. Worker i uses FIRST_WORKER_CHANNEL + i."""
 
     def __init__(self, channel: int) -> None:
-        self.rejected_count = self.copy_count = 0
+        self.rejected_count = 0
         self._channel = channel
         self._ready_replies: list[tuple[ReplyState, bytes]] = []
         self._sessions: dict[int, HubSession] = {}
@@ -154,8 +154,8 @@ class SessionTable:
                     payloads.append(payload)
                     states.append(state)
                 elif self._channel != CALL_CHANNEL:
-                    self._open_fragment(payload, state, payloads, states)
-            except (struct.error, KeyError, InvalidTag):
+                    self._open_fragments(payload, state, payloads, states)
+            except (struct.error, KeyError, InvalidTag, msgspec.DecodeError):
                 self.rejected_count += 1
         return payloads, states
 
@@ -176,16 +176,17 @@ class SessionTable:
         """Coalesce the `payloads` of each session, because sending a datagram costs more than computing a row.
 
         Return the address of each datagram, and the datagrams. They are never larger in total than separate ones, for
-        which the tower has reserved budget. The response to a copy has its own datagram, so that one loss spares it.
+        which the tower has reserved budget. Responses to fragments stay separate, as they may be copies.
         """
         groups: dict[HubSession, list[tuple[ReplyState, bytes]]] = {}
         for reply in zip(states, payloads, strict=True):
             session, _, _, _, _, message = reply[0]
-            groups.setdefault(session, []).append(reply)
-            if message is not None:
+            if message is None:
+                groups.setdefault(session, []).append(reply)
+            else:
                 message.response = reply[1]
-                self._ready_replies += [(copy, reply[1]) for copy in message.waiting_copies]
-                message.waiting_copies.clear()
+                while message.waiting_replies:
+                    self._complete_reply(message.waiting_replies.pop(0))
         pair_bytes = _MAX_PAIR_PREFIX_BYTES + max(map(len, payloads), default=0)
         max_pair_count = max(1, (max_datagram_bytes - ENVELOPE_BYTES - _MAX_ARRAY_PREFIX_BYTES) // pair_bytes)
         addresses, datagrams = [], []
@@ -194,31 +195,32 @@ class SessionTable:
                 coalesced, replies = replies[:max_pair_count], replies[max_pair_count:]
                 (state, plaintext), flags = coalesced[-1], 0
                 if len(coalesced) > 1:
-                    plaintext = _encode_pairs([(state[1], payload) for state, payload in coalesced])
+                    plaintext = encode_array([(state[1], payload) for state, payload in coalesced])
                     flags = _COALESCED_FLAG
                 addresses.append(state[3])
                 datagrams.append(self.seal_response(state, plaintext, now_s, flags))
         self._ready_replies.clear()
         return addresses, datagrams
 
-    def _open_fragment(
-        self, fragment: bytes, state: ReplyState, payloads: list[bytes], states: list[ReplyState]
-    ) -> None:
-        """Append the message that `fragment` completes to `payloads` and `states`, or arrange for another reply."""
-        message_id, index, count = FRAGMENT_HEADER.unpack_from(fragment)
-        messages = state[0].messages
-        if (message := messages.get(message_id)) is None:
-            if len(messages) >= CACHED_MESSAGE_COUNT:
-                del messages[next(iter(messages))]
-            message = messages[message_id] = IncomingMessage()
-        if (payload := message.add_fragment(index, count, fragment[FRAGMENT_HEADER.size :])) is not None:
-            payloads.append(payload)
-            states.append((*state[:5], message))
-        elif message.fragments is not None:
-            self._ready_replies.append((state, b""))
-        else:
-            self.copy_count += 1
+    def _open_fragments(self, data: bytes, state: ReplyState, payloads: list[bytes], states: list[ReplyState]) -> None:
+        """Append each message that a fragment in `data` completes to `payloads` and `states`."""
+        cache, messages = state[0].messages, []
+        for message_id, index, count, fragment in decode_fragments(data):
+            if (message := cache.get(message_id)) is None:
+                if len(cache) >= CACHED_MESSAGE_COUNT:
+                    del cache[next(iter(cache))]
+                message = cache[message_id] = IncomingMessage()
+            messages.append(message)
+            if (payload := message.add_fragment(index, count, fragment)) is not None:
+                payloads.append(payload)
+                states.append((*state[:5], message))
+        self._complete_reply((state, messages))
+
+    def _complete_reply(self, reply: _FragmentsReply) -> None:
+        """Make `reply` ready, or let it wait for a message that is being computed."""
+        state, messages = reply
+        for message in messages:
             if message.response is None:
-                message.waiting_copies.append(state)
-            else:
-                self._ready_replies.append((state, message.response))
+                message.waiting_replies.append(reply)
+                return
+        self._ready_replies.append((state, encode_array([message.response for message in messages])))

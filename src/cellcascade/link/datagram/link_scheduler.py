@@ -8,6 +8,7 @@ from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
 
+import msgspec
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from cellcascade.config.links import LinkSettings
@@ -24,7 +25,13 @@ from cellcascade.link.datagram.envelope import (
     open_responses,
 )
 from cellcascade.link.datagram.link_model import LinkModel, Transmission
-from cellcascade.link.datagram.messages import FRAGMENT_HEADER, split_message
+from cellcascade.link.datagram.messages import (
+    FRAGMENT_OVERHEAD_BYTES,
+    RESPONSE_OVERHEAD_BYTES,
+    OutgoingMessage,
+    decode_responses,
+    encode_fragments,
+)
 from cellcascade.link.datagram.tower_session import MachineState, TowerChannel
 
 RESPONSE_GRACE_S = MAX_LATENESS_MS / 1000 + 0.15
@@ -40,6 +47,8 @@ MAX_COUNTED_LOSS_RUN = 3
 
 ResponseCallback = Callable[[bytes, Transmission, float], None]
 """Receives the response's payload, the request's transmission and the current time."""
+MessageCallback = Callable[[list[bytes], float, float], None]
+"""Receives the response to each message, which is empty for an incomplete one, the send time and the current time."""
 
 
 @dataclass(slots=True)
@@ -69,7 +78,7 @@ class LinkScheduler:
         self.escalation_demand_bytes = 0
         """The wire bytes of first transmissions since the last heartbeat, which the escalator adds."""
         self.sync_call_count = 0
-        self._settings = settings
+        self.mtu_bytes, self._tunnel_overhead_bytes = settings.mtu_bytes, settings.tunnel_overhead_bytes
         self._max_control_bytes = compute_control_bytes_per_machine(settings)
         self._send_datagram = send_datagram
         self._metrics = metrics
@@ -80,9 +89,9 @@ class LinkScheduler:
 
     def require_header_bytes(self, ip_udp_header_bytes: int) -> None:
         """Count at least `ip_udp_header_bytes` for every later datagram."""
-        overhead_bytes = ip_udp_header_bytes + ENVELOPE_BYTES + self._settings.tunnel_overhead_bytes
+        overhead_bytes = ip_udp_header_bytes + ENVELOPE_BYTES + self._tunnel_overhead_bytes
         self.datagram_overhead_bytes = max(self.datagram_overhead_bytes, overhead_bytes)
-        self.max_payload_bytes = self._settings.mtu_bytes - self.datagram_overhead_bytes
+        self.max_payload_bytes = self.mtu_bytes - self.datagram_overhead_bytes
 
     def list_live_machines(self) -> list[MachineState]:
         """Return the hub machines that have a session. The caller detects a slow or unresponsive one."""
@@ -90,9 +99,10 @@ class LinkScheduler:
 
     def compute_wire_bytes(self, message_bytes: int, response_payload_bytes: int) -> tuple[int, int]:
         """Return the most that `send_escalation` reserves for the requests and for the responses of one message."""
-        fragment_count = -(-message_bytes // (self.max_payload_bytes - FRAGMENT_HEADER.size))
-        request_bytes = message_bytes + fragment_count * (FRAGMENT_HEADER.size + self.datagram_overhead_bytes)
-        return request_bytes, fragment_count * (response_payload_bytes + self.datagram_overhead_bytes)
+        fragment_count = -(-message_bytes // (self.max_payload_bytes - FRAGMENT_OVERHEAD_BYTES))
+        request_bytes = message_bytes + fragment_count * (FRAGMENT_OVERHEAD_BYTES + self.datagram_overhead_bytes)
+        response_bytes = response_payload_bytes + RESPONSE_OVERHEAD_BYTES + self.datagram_overhead_bytes
+        return request_bytes, fragment_count * response_bytes
 
     def get_escalation_credit_bytes(self, now_s: float) -> int:
         """Return the wire bytes, of requests and responses together, that escalations may use now."""
@@ -123,7 +133,7 @@ class LinkScheduler:
         on_response: ResponseCallback,
         now_s: float,
         deadline_s: float,
-        is_fragment: bool = False,
+        has_fragments: bool = False,
     ) -> Transmission | None:
         """Send `payload`, or return None if the machine has no session or the budget does not allow it now."""
         self.expire_exchanges(now_s)
@@ -136,7 +146,7 @@ class LinkScheduler:
             return None
         if traffic_class is TrafficClass.CONTROL:
             machine.outstanding_control_bytes += request_bytes + response_bytes
-        datagram, _ = session.seal_request(channel_index, payload, deadline_s, is_fragment)
+        datagram, _ = session.seal_request(channel_index, payload, deadline_s, has_fragments)
         self._send_datagram(datagram, (session.host, session.port + channel_index))
         transmission = self.model.record_request(request_bytes, response_bytes, now_s)
         release_s = deadline_s + RESPONSE_GRACE_S
@@ -150,23 +160,29 @@ class LinkScheduler:
         self,
         machine: MachineState,
         channel_index: int,
-        message: bytes,
-        message_id: int,
+        messages: list[OutgoingMessage],
         is_repeatable: bool,
-        response_payload_bytes: int,
-        on_response: ResponseCallback,
+        on_responses: MessageCallback,
         now_s: float,
         deadline_s: float,
     ) -> None:
-        """Send `message` in as many datagrams as it needs. The caller has checked `get_escalation_credit_bytes`.
+        """Send `messages` in one datagram, or one message in several. The caller has checked the credit.
 
-        A worker computes the repeatable messages that have one `message_id` once. `on_response` gets an empty payload
-        for a fragment that does not complete its message.
+        A worker computes the repeatable messages that have one `message_id` once.
         """
-        is_fragment = is_repeatable or len(message) > self.max_payload_bytes
+        has_fragments = is_repeatable or len(messages) > 1 or len(messages[0].data) > self.max_payload_bytes
+
+        def handle_response(payload: bytes, transmission: Transmission, received_s: float) -> None:
+            try:
+                responses = decode_responses(payload) if has_fragments else [payload]
+            except msgspec.DecodeError:
+                return
+            on_responses(responses, now_s, received_s)
+
         route = (machine, channel_index, TrafficClass.ESCALATION)
-        for payload in split_message(message, message_id, self.max_payload_bytes) if is_fragment else (message,):
-            self.send_request(*route, payload, response_payload_bytes, on_response, now_s, deadline_s, is_fragment)
+        response_bytes = sum([message.max_response_bytes + RESPONSE_OVERHEAD_BYTES for message in messages])
+        for payload in encode_fragments(messages, self.max_payload_bytes) if has_fragments else (messages[0].data,):
+            self.send_request(*route, payload, response_bytes, handle_response, now_s, deadline_s, has_fragments)
 
     def compute_wait_s(
         self, traffic_class: TrafficClass, payload_bytes: int, response_payload_bytes: int, now_s: float

@@ -40,14 +40,14 @@ class TowerSession:
         self.synchronized_s = now_s
 
     def seal_request(
-        self, channel_index: int, payload: bytes, deadline_s: float, is_fragment: bool = False
+        self, channel_index: int, payload: bytes, deadline_s: float, has_fragments: bool = False
     ) -> tuple[bytes, AESGCM]:
         """Return the datagram and the cipher of its response, which is useful if it arrives by `deadline_s`."""
         if (channel := self.channels.get(channel_index)) is None:
             channel = self.channels[channel_index] = TowerChannel(*derive_ciphers(self._secret, channel_index))
         self._counter += 1
         deadline_ms = max(0, math.ceil((deadline_s - self._epoch_s) * 1000))
-        header = HEADER.pack(self.session_id, self._counter, FRAGMENT_FLAG * is_fragment + deadline_ms)
+        header = HEADER.pack(self.session_id, self._counter, FRAGMENT_FLAG * has_fragments + deadline_ms)
         return header + channel.request_cipher.encrypt(header, payload, None), channel.response_cipher
 
     def synchronize_clock(self, hub_elapsed_s: float, sent_s: float, now_s: float) -> None:

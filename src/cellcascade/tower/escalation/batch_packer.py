@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from cellcascade.link.datagram.link_scheduler import LinkScheduler
-from cellcascade.link.datagram.messages import FRAGMENT_HEADER
+from cellcascade.link.datagram.messages import FRAGMENT_OVERHEAD_BYTES
 from cellcascade.model.format.row_encoding import BODY_HEADER_BYTES, MAX_BODY_ROWS
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.protocol.escalation import FORMAT_VERSION, REQUEST_HEADER, RESPONSE_HEADER
@@ -103,4 +103,4 @@ class BatchPacker:
         return Request(rows, message, response_bytes, self._is_compact, *wire_bytes)
 
     def _get_max_body_bytes(self) -> int:
-        return self._scheduler.max_payload_bytes - FRAGMENT_HEADER.size - _HEADER_BYTES
+        return self._scheduler.max_payload_bytes - FRAGMENT_OVERHEAD_BYTES - _HEADER_BYTES

@@ -1,7 +1,8 @@
 """Gets each batch of rows answered despite packet loss and failed workers. This module performs no I/O.
 
 Where the slack covers a second round trip, an overdue batch is retried on another machine. Otherwise, copies are spread
-over the slack. They go to the same worker, which computes them once (journal/loss-recovery.md).
+over the slack. They go to the same worker, which computes them once, and share the datagram of a later batch
+where possible, as in RFC 2198 (journal/loss-recovery.md).
 """
 
 import math
@@ -12,8 +13,8 @@ from functools import partial
 import numpy as np
 
 from cellcascade.link.datagram.envelope import FIRST_WORKER_CHANNEL
-from cellcascade.link.datagram.link_model import Transmission
 from cellcascade.link.datagram.link_scheduler import SEND_AHEAD_S, LinkScheduler
+from cellcascade.link.datagram.messages import OutgoingMessage
 from cellcascade.node.context import NodeContext
 from cellcascade.protocol.client import DecisionFlag, FallbackReason, Source
 from cellcascade.protocol.escalation import REQUEST_HEADER, RESPONSE_HEADER
@@ -24,13 +25,15 @@ from cellcascade.tower.escalation.worker_selector import HubWorker, WorkerSelect
 
 _PROBE_LIFETIME_S = 0.2
 _MAX_RETRY_COUNT = 2
+_MIN_INTERVAL_SHARE = 0.6
+"""A copy may leave after this share of its interval, if that saves a datagram."""
 _HUB_REASONS = (FallbackReason.HUB_OVERLOADED, FallbackReason.GENERATION_UNAVAILABLE, FallbackReason.TIMEOUT)
 
 
 @dataclass(slots=True, eq=False)
 class _Batch:
     request: Request
-    message_id: int
+    message: OutgoingMessage
     rows: list[DecisionRow]
     """The undelivered rows of `request`."""
     worker: HubWorker
@@ -41,6 +44,8 @@ class _Batch:
     overdue_s: float = math.inf
     """When the latest attempt counts as lost."""
     next_attempt_s: float = math.inf
+    earliest_copy_s: float = math.inf
+    """From when the next attempt may join another datagram. Infinity if it is a retry."""
     expiry_s: float = math.inf
     """The earliest deadline of `rows`."""
 
@@ -61,19 +66,23 @@ class BatchSender:
         self._on_response = on_response
         self._batches: list[_Batch] = []
         self._message_id = 0
+        self._last_batch_s = -math.inf
 
     def send_batch(self, request: Request, worker: HubWorker, now_s: float) -> None:
         self._message_id = (self._message_id + 1) % 2**32
-        batch = _Batch(request, self._message_id, request.rows, worker, self._capacity.count_attempts() - 1)
+        message = OutgoingMessage(self._message_id, request.message, request.response_payload_bytes)
+        batch = _Batch(request, message, request.rows, worker, self._capacity.count_attempts() - 1)
         batch.expiry_s = min([row.deadline_ns for row in batch.rows]) / 1e9
-        if self._send_attempt(batch, worker, now_s):
+        next_batch_s, self._last_batch_s = 2 * now_s - self._last_batch_s + SEND_AHEAD_S, now_s
+        if self._send_attempt(batch, worker, now_s, next_batch_s):
             self._batches.append(batch)
             self._scheduler.escalation_demand_bytes += request.request_bytes + request.response_bytes
         else:
             self.deliver_fallbacks(batch.rows, FallbackReason.LINK_BUDGET)
 
     def send_probe(self, request: Request, worker: HubWorker, now_s: float) -> None:
-        self._send_attempt(_Batch(request, 0, [], worker), worker, now_s)
+        message = OutgoingMessage(0, request.message, request.response_payload_bytes)
+        self._send_attempt(_Batch(request, message, [], worker), worker, now_s)
 
     def get_next_timer_s(self) -> float:
         timer_s = math.inf
@@ -102,22 +111,23 @@ class BatchSender:
 
     def _repeat_batch(self, batch: _Batch, now_s: float) -> None:
         """Send a retry or a copy, if one is useful and affordable."""
-        is_copy_due, batch.copy_count = batch.copy_count > 0, max(batch.copy_count - 1, 0)
-        worker, scheduler = batch.worker, self._scheduler
+        worker = batch.worker
         if (now_s >= batch.overdue_s or worker.has_failed(now_s)) and self._retry_batch(batch, now_s):
             return
-        model = scheduler.model
-        blocked_s = max(model.uplink_idle_s - now_s, 0.0) + batch.request.request_bytes / model.rate_bytes_per_s
-        if (
-            is_copy_due
-            and self._capacity.allows_copy(batch.copy_count == 0, now_s)
-            and blocked_s <= SEND_AHEAD_S + scheduler.escalation_slack_s / 4
-            and not worker.is_overloaded(now_s)
-            and self._send_attempt(batch, worker, now_s, is_copy=True)
-        ):
-            self._metrics["escalation_copies_total"] += 1
-        else:
+        is_allowed = batch.copy_count > 0 and self._allows_copy(batch, batch.request.request_bytes, now_s)
+        batch.copy_count = max(batch.copy_count - 1, 0)
+        if not (is_allowed and self._send_attempt(batch, worker, now_s, math.inf, is_copy=True)):
             self._schedule_attempt(batch, now_s)
+
+    def _allows_copy(self, batch: _Batch, request_bytes: int, now_s: float) -> bool:
+        """A copy in a datagram of `request_bytes` must not keep the next rows off the link for long."""
+        scheduler, model = self._scheduler, self._scheduler.model
+        blocked_s = max(model.uplink_idle_s - now_s, 0.0) + request_bytes / model.rate_bytes_per_s
+        return (
+            blocked_s <= SEND_AHEAD_S + scheduler.escalation_slack_s / 4
+            and not batch.worker.is_overloaded(now_s)
+            and self._capacity.allows_copy(batch.copy_count == 1, now_s)
+        )
 
     def _retry_batch(self, batch: _Batch, now_s: float) -> bool:
         """Send `batch` to another machine, and return whether that was permitted and possible."""
@@ -126,37 +136,59 @@ class BatchSender:
         worker = self._selector.select_alternative(batch.worker, now_s)
         if worker is None or not self._send_attempt(batch, worker, now_s):
             return False
-        batch.retry_count += 1
+        batch.retry_count, batch.copy_count = batch.retry_count + 1, max(batch.copy_count - 1, 0)
+        self._schedule_attempt(batch, now_s)
         self._metrics["hedges_total"] += 1
         return True
 
-    def _send_attempt(self, batch: _Batch, worker: HubWorker, now_s: float, is_copy: bool = False) -> bool:
-        """Return False if the budget is exhausted, or if the response would be too late for every row."""
+    def _send_attempt(
+        self, batch: _Batch, worker: HubWorker, now_s: float, next_datagram_s: float = -math.inf, is_copy: bool = False
+    ) -> bool:
+        """Send `batch` with the copies that are due before `next_datagram_s`.
+
+        Return False if the budget is exhausted, or if the response would be too late for every row.
+        """
         request, scheduler = batch.request, self._scheduler
-        arrival_s = scheduler.model.predict_arrival_s(request.request_bytes, request.response_bytes, now_s)
+        sizes_bytes = request.request_bytes, request.response_bytes
+        arrival_s = scheduler.model.predict_arrival_s(*sizes_bytes, now_s)
         deadline_s = max([row.deadline_ns / 1e9 for row in batch.rows], default=arrival_s + _PROBE_LIFETIME_S)
-        wire_bytes = request.request_bytes + request.response_bytes
-        if arrival_s > deadline_s or wire_bytes > scheduler.get_escalation_credit_bytes(now_s):
+        if arrival_s > deadline_s or sum(sizes_bytes) > scheduler.get_escalation_credit_bytes(now_s):
             return False
-        batch.worker, batch.overdue_s = worker, arrival_s + worker.get_timeout_s()
-        self._schedule_attempt(batch, now_s)
+        batches = [batch]
+        for other in self._batches:
+            is_due = other.earliest_copy_s <= now_s and other.next_attempt_s < next_datagram_s
+            if is_due and other.worker is worker and other is not batch:
+                request_bytes = sizes_bytes[0] + other.request.request_bytes - scheduler.datagram_overhead_bytes
+                response_bytes = sizes_bytes[1] + other.request.response_bytes - scheduler.datagram_overhead_bytes
+                shared_arrival_s = scheduler.model.predict_arrival_s(request_bytes, response_bytes, now_s)
+                if (
+                    max(request_bytes, response_bytes) <= scheduler.mtu_bytes
+                    and shared_arrival_s + worker.get_margin_s() < min([entry.expiry_s for entry in (*batches, other)])
+                    and self._allows_copy(other, request_bytes, now_s)
+                ):
+                    batches.append(other)
+                    other.copy_count -= 1
+                    sizes_bytes, arrival_s = (request_bytes, response_bytes), shared_arrival_s
+        for entry in batches:
+            entry.worker, entry.overdue_s = worker, arrival_s + worker.get_timeout_s()
+            self._schedule_attempt(entry, now_s)
         scheduler.send_escalation(
             worker.machine,
             FIRST_WORKER_CHANNEL + worker.index,
-            request.message,
-            batch.message_id,
-            is_copy or batch.next_attempt_s < batch.overdue_s,
-            request.response_payload_bytes,
-            partial(self._handle_response, batch, worker, arrival_s),
+            [entry.message for entry in batches],
+            is_copy or batch.earliest_copy_s < math.inf,
+            partial(self._handle_responses, batches, worker, arrival_s),
             now_s,
             deadline_s,
         )
         self._selector.record_request(worker, 0 if is_copy else len(request.rows), batch.overdue_s, now_s)
-        self._capacity.record_exchange(request.request_bytes, request.response_bytes, now_s)
+        self._capacity.record_exchange(*sizes_bytes, now_s)
+        self._metrics["escalation_copies_total"] += len(batches) - 1 + is_copy
         return True
 
     def _schedule_attempt(self, batch: _Batch, now_s: float) -> None:
         batch.next_attempt_s = batch.overdue_s if batch.overdue_s > now_s else math.inf
+        batch.earliest_copy_s = math.inf
         if batch.copy_count:
             request, scheduler, model = batch.request, self._scheduler, self._scheduler.model
             transfer_bytes = scheduler.get_transfer_payload_bytes() / 2 if scheduler.sync_call_count else 0
@@ -165,23 +197,34 @@ class BatchSender:
                 batch.expiry_s - model.min_round_trip_s - link_time_s - batch.worker.get_margin_s() - SEND_AHEAD_S / 2
             )
             if batch.next_attempt_s > last_s:
-                batch.next_attempt_s = now_s + max(last_s - now_s, 0.0) / batch.copy_count
+                interval_s = max(last_s - now_s, 0.0) / batch.copy_count
+                batch.earliest_copy_s, batch.next_attempt_s = (
+                    now_s + _MIN_INTERVAL_SHARE * interval_s,
+                    now_s + interval_s,
+                )
 
-    def _handle_response(
+    def _handle_responses(
         self,
-        batch: _Batch,
+        batches: list[_Batch],
         worker: HubWorker,
         predicted_s: float,
-        payload: bytes,
-        transmission: Transmission,
+        payloads: list[bytes],
+        sent_s: float,
         now_s: float,
     ) -> None:
-        if len(payload) < RESPONSE_HEADER.size or not payload.startswith(batch.request.message[: REQUEST_HEADER.size]):
-            return
-        _, _, code, rate_limit = RESPONSE_HEADER.unpack_from(payload)
-        self._selector.record_response(worker, code, rate_limit, transmission.sent_s, now_s - predicted_s, now_s)
-        if not batch.rows:
-            return
+        is_changed = False
+        for batch, payload in zip(batches, payloads, strict=False):
+            if len(payload) >= RESPONSE_HEADER.size and payload.startswith(batch.message.data[: REQUEST_HEADER.size]):
+                _, _, code, rate_limit = RESPONSE_HEADER.unpack_from(payload)
+                if batch is batches[0]:
+                    self._selector.record_response(worker, code, rate_limit, sent_s, now_s - predicted_s, now_s)
+                if batch.rows:
+                    self._apply_response(batch, worker, code, payload, now_s)
+                    is_changed = True
+        if is_changed:
+            self._on_response()
+
+    def _apply_response(self, batch: _Batch, worker: HubWorker, code: int, payload: bytes, now_s: float) -> None:
         if now_s >= batch.expiry_s:
             self.expire_rows(batch.rows, now_s, FallbackReason.TIMEOUT)
         self._deliver_answers(batch.request, payload[RESPONSE_HEADER.size :])
@@ -190,7 +233,6 @@ class BatchSender:
             reason = FallbackReason(code) if code in _HUB_REASONS else FallbackReason.HUB_ERROR
             self.deliver_fallbacks(batch.rows, reason)
             self._keep_rows(batch, [])
-        self._on_response()
 
     def _deliver_answers(self, request: Request, body: bytes) -> None:
         width = request.rows[0].model.gate.class_count

@@ -87,9 +87,9 @@ class Escalator:
 
     def handle_timers(self, now_ns: int) -> None:
         now_s = now_ns / 1e9
-        if now_s >= self._flush_s:
+        if self._flush_s < math.inf:
             self._flush_s = math.inf
-            is_window_open = now_s >= self._window_end_s
+            is_window_open = now_s >= self._window_end_s or now_s >= self._sender.get_next_timer_s()
             for queue in self._queues.values():
                 if queue.new_rows:
                     self._admit_rows(queue, now_s)

@@ -47,6 +47,27 @@ async def exchange_bytes(port, data):
         return head + await reader.readexactly(int(re.search(rb"Content-Length: (\d+)", head)[1]))
 
 
+@pytest.mark.parametrize("segment_bytes", [1, 7, 1000])
+async def test_pipelined_and_chunked_requests_are_answered_in_order(port, segment_bytes):
+    chunked = HEAD + b"Transfer-Encoding: chunked\r\n\r\n3\r\nsec\r\n3\r\nond\r\n0\r\n\r\n"
+    stream = ECHO_REQUEST.replace(b"close", b"keep-alive") + chunked
+    reader, writer = await asyncio.open_connection("127.0.0.1", port)
+    with contextlib.closing(writer):
+        for offset in range(0, len(stream), segment_bytes):
+            writer.write(stream[offset : offset + segment_bytes])
+            await asyncio.sleep(0)
+        assert re.findall(rb"first|second", await asyncio.wait_for(reader.read(), 20)) == [b"first", b"second"]
+
+
+async def test_client_that_expects_continue_gets_it_before_the_body(port):
+    reader, writer = await asyncio.open_connection("127.0.0.1", port)
+    with contextlib.closing(writer):
+        writer.write(HEAD + b"Expect: 100-continue\r\nContent-Length: 5\r\n\r\n")
+        assert await asyncio.wait_for(reader.readuntil(b"\r\n\r\n"), 20) == b"HTTP/1.1 100 Continue\r\n\r\n"
+        writer.write(b"first")
+        assert (await asyncio.wait_for(reader.read(), 20)).endswith(b"first")
+
+
 async def test_offer_to_upgrade_to_http2_is_ignored(port):
     request = ECHO_REQUEST.replace(b"close", b"Upgrade\r\nUpgrade: h2c")
     assert (await exchange_bytes(port, request)).endswith(b"\r\n\r\nfirst")

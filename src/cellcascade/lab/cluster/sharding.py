@@ -7,7 +7,7 @@ from cellcascade.lab.load.arrivals import compute_tower_rates
 from cellcascade.lab.scenario.plan import Plan
 
 REQUESTS_PER_LOAD_PROCESS = 7_000
-PACKETS_PER_RELAY = 20_000
+PACKETS_PER_RELAY = 8_000
 """Both are per second."""
 ROWS_PER_REQUEST_COST = 16
 """Planning and recording this many rows costs as much as sending one request."""

@@ -5,9 +5,14 @@ from pathlib import Path
 
 
 def count_cores(membership_path: Path = Path("/proc/self/cgroup"), cgroup_root: Path = Path("/sys/fs/cgroup")) -> float:
-    """Return the size of the affinity mask, or the lowest cgroup v2 quota above this process if that is less."""
-    group = Path(membership_path.read_text().partition("0::/")[2].partition("\n")[0])
-    paths = [cgroup_root / directory / "cpu.max" for directory in (group, *group.parents)]
-    limits = [path.read_text().split() for path in paths if path.exists()]
-    quotas = [int(quota_us) / int(period_us) for quota_us, period_us in limits if quota_us != "max"]
-    return min([len(os.sched_getaffinity(0)), *quotas])
+    """Return the size of the affinity mask, or the lowest cgroup quota above this process if that is less."""
+    limits: list[float] = [len(os.sched_getaffinity(0))]
+    for line in membership_path.read_text().splitlines():
+        _, controllers, group_path = line.split(":", 2)  # Only a cgroup v1 hierarchy names controllers.
+        group = Path(group_path.lstrip("/"))
+        names = ["cpu.cfs_quota_us", "cpu.cfs_period_us"] if controllers else ["cpu.max"]
+        for directory in (cgroup_root / controllers / path for path in (group, *group.parents)):
+            if (directory / names[0]).exists():
+                quota_us, period_us = " ".join((directory / name).read_text() for name in names).split()
+                limits += [int(quota_us) / int(period_us)] if quota_us.isdigit() else []
+    return min(limits)

@@ -55,15 +55,15 @@ class Scheduler(Generic[HandleT]):
         self._fair_share = FairShare(now_s)
         self._deviation = 0.0
         """The mean relative error of the predicted durations."""
-        self._min_slack_s = 0.0
+        self._min_slack_s = self._fixed_cost_s = 0.0
         self._received_s = now_s
 
     def has_requests(self) -> bool:
         return bool(self._queues)
 
     def get_poll_interval_s(self) -> float:
-        """Return for how long requests may accumulate in the socket, which makes larger and cheaper calls."""
-        return _POLL_SLACK_SHARE * self._min_slack_s
+        """Return the shortest time between the starts of two calls. Requests that accumulate share one call."""
+        return _POLL_SLACK_SHARE * self._min_slack_s + self._fixed_cost_s
 
     def add_requests(self, groups: Iterable[RequestGroup[HandleT]], now_s: float) -> None:
         controller = self.rate_controller
@@ -76,7 +76,7 @@ class Scheduler(Generic[HandleT]):
             self._min_slack_s = min(
                 max(min(group.deadlines_ms) / 1e3 - now_s - cost.fixed_s, 0), recovered_s, _MAX_SLACK_S
             )
-            self._received_s = now_s
+            self._received_s, self._fixed_cost_s = now_s, cost.fixed_s
             if (queue := self._queues.setdefault(group.model.generation, group)) is not group:
                 queue.append_requests(group)
         controller.update_limit(now_s)

@@ -21,7 +21,7 @@ _MIN_OVERLAPPED_CALL_S = 0.001
 
 class ServingLoop:
     def __init__(self, endpoint: EscalationEndpoint, has_spare_processor: bool) -> None:
-        """With `has_spare_processor`, a GPU or a second core, I/O continues during model calls."""
+        """With `has_spare_processor`, a GPU or a second core, a busy worker's I/O continues during model calls."""
         self.busy_since_s = math.inf
         """The start of the current iteration, or infinity while the loop waits for a request."""
         self._endpoint = endpoint
@@ -67,10 +67,11 @@ class ServingLoop:
             self._send_responses()
             return
         call = self._scheduler.take_call(time.monotonic())
-        if self._model_thread and call.predicted_s >= _MIN_OVERLAPPED_CALL_S:
+        is_busy = self._scheduler.rate_controller.is_busy()
+        if self._model_thread and is_busy and call.predicted_s >= _MIN_OVERLAPPED_CALL_S:
             future = self._model_thread.submit(_time_call, call)
             self._send_responses(call)
-            while wait([future], _MIN_OVERLAPPED_CALL_S).not_done:
+            while wait([future], max(call.predicted_s / 4, _MIN_OVERLAPPED_CALL_S)).not_done:
                 self._receive_requests()
             self._record_answers(call, *future.result())
         else:

@@ -229,7 +229,8 @@ def _measure_step(
         rows_per_cpu_second=round(on_time_count * row_count / server_cpu_s) if server_cpu_s else 0,
     )
     print(
-        f"{system:<11} {row_count} x {requests_per_s:>7,.0f} rows/s: p99 {p99_ms:5.1f} ms, "
+        f"{system:<11} {row_count} x {requests_per_s:>7,.0f} rows/s: {measurement.on_time_share:7.2%} on time, "
+        f"p99 {p99_ms:5.1f} ms, "
         f"{measurement.rows_per_cpu_second:>7,} rows per CPU-second",
         file=sys.stderr,
     )

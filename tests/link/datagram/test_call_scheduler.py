@@ -8,7 +8,7 @@ from tests.link.virtual_link import VirtualLink
 @pytest.mark.parametrize(
     ("conditions", "min_bytes_per_s"),
     [
-        ({}, 205_000),
+        ({}, 208_000),
         ({"round_trip_ms": 30, "jitter_ms": 8, "loss": 0.03}, 170_000),
         ({"round_trip_ms": 100}, 200_000),
         ({"rate_mbps": 1}, 95_000),

@@ -44,7 +44,15 @@ def test_retries_do_not_amplify_a_stall_on_a_busy_link():
     assert link.measure_on_time_share() == 1
 
 
-def test_retries_add_bounded_load_when_every_machine_is_slow():
+def test_retries_and_copies_add_bounded_load_when_every_machine_is_too_slow():
+    link, random = VirtualLink(), Random(1)
+    link.get_hub_delay_s = lambda _: random.choice([0.055, 0.15])
+    link.apply_load(100, 10)
+    assert set(link.count_reasons()) == {FallbackReason.TIMEOUT}
+    assert link.request_counts.total() < 1.3 * len(link.rows)
+
+
+def test_variable_hub_delay_causes_few_repeated_computations():
     link, random = VirtualLink(), Random(1)
     link.get_hub_delay_s = lambda _: random.uniform(0.002, 0.04)
     link.apply_load(100, 10)

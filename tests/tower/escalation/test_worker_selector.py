@@ -8,7 +8,7 @@ import pytest
 
 from cellcascade.protocol.client import FallbackReason
 from cellcascade.protocol.escalation import REQUEST_HEADER, RESPONSE_HEADER, RESPONSE_STATUS
-from tests.cascade import CLASS_COUNT
+from tests.cascade import CLASS_COUNT, MACHINE_IDS
 from tests.link.virtual_link import VirtualLink
 
 
@@ -36,16 +36,17 @@ def test_failed_machine_costs_no_row_and_gets_work_again_after_recovery(delay_s)
     assert link.measure_on_time_share() == 1
 
 
-def test_machine_death_costs_few_rows_on_links_that_are_too_long_for_a_retry():
+@pytest.mark.parametrize("seed", range(3))
+def test_machine_death_on_a_long_link_costs_one_round_trip_of_rows_and_only_if_the_tower_used_it(seed):
     missed_counts = []
-    for seed in range(9):
+    for dead_id in MACHINE_IDS:
         link = VirtualLink(seed=seed, round_trip_ms=35)
         link.apply_load(200, 0.5)
-        link.get_hub_delay_s = lambda machine_id: math.inf if machine_id == "a" else 0.002
+        link.get_hub_delay_s = lambda machine_id, dead_id=dead_id: math.inf if machine_id == dead_id else 0.002
         reasons = link.count_reasons(link.apply_load(200, 2))
         missed_counts.append(reasons.total() - reasons[FallbackReason.NONE])
-    assert np.median(missed_counts) == 0
-    assert 0 < max(missed_counts) <= 0.06 * 200
+    assert missed_counts.count(0) == 2
+    assert max(missed_counts) <= 0.06 * 200
 
 
 def test_rows_are_not_retried_while_every_machine_sheds():

@@ -15,11 +15,13 @@ RATE_DRIFT_GAIN, TARGET_RESIDUAL_SHARE = 0.12, 0.85
 """Within the jitter bound, the rate drifts until responses are this share of it late. That finds the end of a fade."""
 RATE_REGRESSION_GAIN = 0.05
 """The step of a least-squares filter: the residual is independent of the exchange's size only at the true rate."""
+FADE_GROWTH_COUNT = 3
+"""A stall or a longer route lengthens the round trip at most once per direction, and a fade with every packet."""
 MIN_RATE_SHARE, MAX_RATE_SHARE = 1 / 32, 16
 PING_INTERVAL_S, FAST_PING_INTERVAL_S = 1.0, 0.1
 """A longer route and a standing queue look alike. A ping on a drained link tells them apart, as BBR's ProbeRTT does."""
 PING_COUNT = 3
-JITTER_GAIN = 1 / 64
+JITTER_SAMPLE_COUNT = 64
 MIN_JITTER_BOUND_S, INITIAL_JITTER_BOUND_S = 0.0015, 0.01
 LOSS_SAMPLE_COUNT = 2000
 MAX_PENDING_COUNT = 1024
@@ -43,8 +45,8 @@ class Transmission:
 @dataclass(slots=True)
 class _Sample:
     round_trip_s: float
-    growth_s: float
-    """The change of the round trip since the previous response."""
+    growth_count: int
+    """The consecutive responses whose round trip exceeded the previous one by more than jitter explains."""
     link_time_s: float
     """The time to transmit the request and the response."""
     residual_s: float
@@ -60,7 +62,8 @@ class LinkModel:
         """How much later than predicted a response may be without implying a queue."""
         self.uplink_idle_s = self.downlink_idle_s = -math.inf
         self._pending: deque[Transmission] = deque(maxlen=MAX_PENDING_COUNT)
-        self._previous = _Sample(0.0, 0.0, 0.0, 0.0)
+        self._jitter_sample_count = 4
+        self._previous = _Sample(0.0, 0, 0.0, 0.0)
         self._min_exchange_bytes = math.inf
         self._ping_round_trips_s: deque[float] = deque(maxlen=PING_COUNT)
         self._pinged_s, self._ping_due_s = -math.inf, math.inf
@@ -131,10 +134,12 @@ class LinkModel:
         finish_s = transmission.sent_s + round_trip_s - self.min_round_trip_s + self._min_exchange_bytes / rate
         error_s, bound_s, previous = finish_s - transmission.finish_s, self.jitter_bound_s, self._previous
         jitter_s = min(abs(error_s - previous.residual_s), bound_s)
-        self.jitter_bound_s += JITTER_GAIN * (MIN_JITTER_BOUND_S + 3 * jitter_s - bound_s)
+        self._jitter_sample_count = min(self._jitter_sample_count + 1, JITTER_SAMPLE_COUNT)
+        self.jitter_bound_s += (MIN_JITTER_BOUND_S + 3 * jitter_s - bound_s) / self._jitter_sample_count
         residual_s = min(max(error_s, -bound_s / 4), bound_s)
         link_time_s, correction_s = exchange_bytes / rate, error_s - residual_s
-        sample = _Sample(round_trip_s, round_trip_s - previous.round_trip_s, link_time_s, residual_s)
+        growth_count = previous.growth_count + 1 if round_trip_s > previous.round_trip_s + bound_s / 2 else 0
+        sample = _Sample(round_trip_s, growth_count, link_time_s, residual_s)
         self._adjust_rate(sample, correction_s, max(transmission.request_bytes, response_bytes) / rate)
         self._previous = sample
         if correction_s > bound_s or rate < 0.9 * self.budget_bytes_per_s:
@@ -158,16 +163,14 @@ class LinkModel:
     def _adjust_rate(self, sample: _Sample, correction_s: float, packet_time_s: float) -> None:
         budget, rate = self.budget_bytes_per_s, self.rate_bytes_per_s
         bound_s, previous = self.jitter_bound_s, self._previous
-        growth_s = min(previous.growth_s, sample.growth_s, correction_s)
-        if growth_s > bound_s / 2:  # A stall or a longer route lengthens the round trip once, and a fade repeatedly.
-            rate /= math.sqrt(1 + growth_s / packet_time_s)
+        if sample.growth_count >= FADE_GROWTH_COUNT and correction_s > 0:
+            rate /= math.sqrt(1 + min(sample.round_trip_s - previous.round_trip_s, correction_s) / packet_time_s)
         else:
-            drift = (
-                RATE_DRIFT_GAIN * (sample.residual_s - TARGET_RESIDUAL_SHARE * (bound_s - MIN_JITTER_BOUND_S)) / bound_s
-            )
-            error = min(max(correction_s / packet_time_s, -2), 2) + (drift if rate < budget else max(drift, 0))
+            weight = packet_time_s / (RATE_TIME_CONSTANT_S + 2 * packet_time_s)
+            level = (sample.residual_s - TARGET_RESIDUAL_SHARE * (bound_s - MIN_JITTER_BOUND_S)) / bound_s
             step_s = sample.link_time_s - previous.link_time_s
             slope = (sample.residual_s - previous.residual_s) * step_s / (step_s**2 + bound_s**2)
-            weight = packet_time_s / (RATE_TIME_CONSTANT_S + 2 * packet_time_s)
-            rate *= math.exp(-weight * error - RATE_REGRESSION_GAIN * slope)
+            drift = weight * RATE_DRIFT_GAIN * level + RATE_REGRESSION_GAIN * slope
+            correction = weight * min(max(correction_s / packet_time_s, -2), 2)
+            rate *= math.exp(-correction - (drift if rate < budget else max(drift, 0)))
         self.rate_bytes_per_s = min(max(rate, MIN_RATE_SHARE * budget), MAX_RATE_SHARE * budget)

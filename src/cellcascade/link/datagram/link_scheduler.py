@@ -41,7 +41,7 @@ SEND_AHEAD_S = 0.002
 """A sender that waits for the link may start this long before it is idle, because timers are late."""
 MIN_TRANSFER_SHARE = 0.1
 """The share of the link's time that transfers get even if escalations leave it no idle time."""
-MIN_TRANSFER_PAYLOAD_BYTES = 400
+MIN_TRANSFER_DURATION_S, MIN_TRANSFER_PAYLOAD_BYTES = 0.004, 400
 MAX_COUNTED_LOSS_RUN = 3
 """A longer run of unanswered requests is an outage or a dead worker, against which redundancy is useless."""
 
@@ -116,7 +116,8 @@ class LinkScheduler:
 
     def get_transfer_payload_bytes(self) -> int:
         """Return the size of a call's fragment that takes at most a third of the slack of an escalation behind it."""
-        size_bytes = self.escalation_slack_s / 3 * self.model.rate_bytes_per_s - self.datagram_overhead_bytes
+        duration_s = max(self.escalation_slack_s / 3, MIN_TRANSFER_DURATION_S)
+        size_bytes = duration_s * self.model.rate_bytes_per_s - self.datagram_overhead_bytes
         return int(min(max(size_bytes, MIN_TRANSFER_PAYLOAD_BYTES), self.max_payload_bytes))
 
     def record_transfer(self, transmission: Transmission) -> None:

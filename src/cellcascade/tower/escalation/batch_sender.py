@@ -120,11 +120,12 @@ class BatchSender:
             self._schedule_attempt(batch, now_s)
 
     def _allows_copy(self, batch: _Batch, request_bytes: int, now_s: float) -> bool:
-        """A copy in a datagram of `request_bytes` must not keep the next rows off the link for long."""
+        """A copy in a datagram of `request_bytes` must be likely to be on time, and not delay other rows much."""
         scheduler, model = self._scheduler, self._scheduler.model
         blocked_s = max(model.uplink_idle_s - now_s, 0.0) + request_bytes / model.rate_bytes_per_s
         return (
             blocked_s <= SEND_AHEAD_S + scheduler.escalation_slack_s / 4
+            and now_s + blocked_s + model.min_round_trip_s + batch.worker.delay_s < batch.expiry_s
             and not batch.worker.is_overloaded(now_s)
             and self._capacity.allows_copy(batch.copy_count == 1, now_s)
         )
@@ -163,7 +164,8 @@ class BatchSender:
                 shared_arrival_s = scheduler.model.predict_arrival_s(request_bytes, response_bytes, now_s)
                 if (
                     max(request_bytes, response_bytes) <= scheduler.mtu_bytes
-                    and shared_arrival_s + worker.get_margin_s() < min([entry.expiry_s for entry in (*batches, other)])
+                    and shared_arrival_s + worker.delay_s + worker.deviation_s
+                    < min([entry.expiry_s for entry in (*batches, other)])
                     and self._allows_copy(other, request_bytes, now_s)
                 ):
                     batches.append(other)

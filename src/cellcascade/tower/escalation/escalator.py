@@ -120,7 +120,8 @@ class Escalator:
             self.deliver_fallbacks(rows, FallbackReason.LINK_LATENCY)
             return
         self._context.conditions.pop(_CONDITION, None)
-        scheduler.escalation_slack_s = max(slack_s - worker.delay_s, 0.0)
+        # Less slack means more wake-ups. Without the bound, a delay from a busy CPU would reinforce itself.
+        scheduler.escalation_slack_s = max(slack_s - worker.delay_s, 0.75 * slack_s)
         if is_unreachable:
             self.deliver_fallbacks(rows, FallbackReason.HUB_UNREACHABLE)
         else:

@@ -20,7 +20,7 @@ class SpareCapacity:
     """A leaky bucket. Each transmission adds the time that it takes at the permitted rate to a debt.
 
     As the debt grows, first exactness yields, then every copy but the last, and then that.
-    First transmissions never yield.
+    All but the last copy also yield half of the budget to a transfer. First transmissions never yield.
     """
 
     def __init__(self, scheduler: LinkScheduler) -> None:

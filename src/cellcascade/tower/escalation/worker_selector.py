@@ -175,7 +175,8 @@ class WorkerSelector:
 
     def _has_time_to_retry(self) -> bool:
         model = self._scheduler.model
-        return self._scheduler.escalation_slack_s > model.min_round_trip_s + model.jitter_bound_s + 3 * _MIN_TIMEOUT_S
+        timeout_s = self._current.get_timeout_s() if self._current else 0.0
+        return self._scheduler.escalation_slack_s > model.min_round_trip_s + 2 * timeout_s
 
     def _refresh_workers(self, now_s: float) -> None:
         entries = self._context.fleet.machines_by_id

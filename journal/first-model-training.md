@@ -38,5 +38,7 @@ The first guess was that the hub needed trees. A frozen layer of hinges lets the
 new format or dependency, and keeps learning after drift. It needs four units per feature; wider rows get an ordinary first layer.
 On the smooth simulator it costs 0.002 (0.429 against 0.427).
 
-The options were chosen on the same folds that `bench quality` reports, so its figures are slightly optimistic. Most of the gain is
+The options were chosen on the same folds that `bench quality` reports, so its figures are slightly optimistic. With its
+other seeds, the last two tower steps did not repeat: both sizes have 0.241, and only the interference PR-AUC rose, from 0.718 to 0.720.
+Most of the gain is
 the tower's own, and a tower that reads every feature leaves the hub only a small lead.

@@ -77,7 +77,8 @@ dominated by a few stationary phones. They are kept because they improve the cur
 | **And four times the draws** | **0.0028** | **0.0023** |
 
 The last change also lowered the hub's loss 16 generations after drift, with 8 towers, from 0.506 to 0.454. Stronger weight decay on
-towers made them 0.001 worse.
+towers made them 0.001 worse. The default tower model of 64 units loses 0.0037 on the training days, and 0.0036 with 1.5 standard errors:
+its steps do improve those days, so no validation on them can show the loss on others.
 
 ## A rollback must discard samples
 

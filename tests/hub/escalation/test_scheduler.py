@@ -75,7 +75,7 @@ def test_overestimated_cost_is_corrected_although_no_row_seems_to_fit():
 
 def test_poll_interval_follows_the_slack_of_the_requests():
     worker = VirtualWorker(ModelCost(1e-5, 1e-6))
-    for slack_s, expected_s in [(0.04, 0.0036), (0.005, 0.0004), (0.04, 0.0036)]:
+    for slack_s, expected_s in [(0.04, 0.0036), (0.015, 0.0013), (0.005, 0.001), (0.04, 0.0036)]:
         worker.serve_towers([VirtualTower("near", 2000), VirtualTower("far", 500, slack_s)], 1)
         assert worker.scheduler.get_poll_interval_s() == pytest.approx(expected_s, abs=0.0003)
         assert worker.on_time == worker.offered

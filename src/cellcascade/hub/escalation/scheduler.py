@@ -27,6 +27,8 @@ _DEVIATION_GAIN = 0.02
 _MARGIN_DEVIATIONS = 3
 """A call is planned to meet its deadlines even if it overruns its prediction by this many mean deviations."""
 _POLL_SLACK_SHARE = 0.1
+_MIN_POLL_INTERVAL_S = 0.001
+"""The copy of a lost request has almost no slack. Waking for every datagram after it would take a whole core."""
 _MAX_SLACK_S = 0.04
 _SLACK_RECOVERY_PER_S = 0.1
 """How fast the smallest observed slack is forgotten."""
@@ -63,7 +65,7 @@ class Scheduler(Generic[HandleT]):
 
     def get_poll_interval_s(self) -> float:
         """Return the shortest time between the starts of two calls. Requests that accumulate share one call."""
-        return _POLL_SLACK_SHARE * self._min_slack_s + self._fixed_cost_s
+        return max(_POLL_SLACK_SHARE * self._min_slack_s + self._fixed_cost_s, _MIN_POLL_INTERVAL_S)
 
     def add_requests(self, groups: Iterable[RequestGroup[HandleT]], now_s: float) -> None:
         controller = self.rate_controller

@@ -57,12 +57,30 @@ def test_nearly_idle_worker_never_reports_overload():
 
 @pytest.mark.parametrize(("cost", "request_s"), [(COST, 1e-5), (ModelCost(1e-5, 1e-6), 2e-4)])
 def test_rate_limit_engages_when_the_worker_gets_a_quarter_of_its_cpu(cost, request_s):
-    worker, towers = VirtualWorker(cost, request_s), create_towers(0.6 / (cost.row_s + request_s / 2))
+    worker, towers = VirtualWorker(cost, request_s), create_towers(0.7 / (cost.row_s + request_s / 2))
     worker.serve_towers(towers, 1)
     assert worker.scheduler.rate_controller.get_rate_limit() == 0
     worker.cost, worker.request_s = ModelCost(4 * cost.fixed_s, 4 * cost.row_s), 4 * request_s
-    worker.serve_towers(towers, 2)
+    worker.serve_towers(towers, 6)
     assert worker.scheduler.rate_controller.get_rate_limit() > 0
+    assert worker.on_time.total() / 6 > 0.7 / (4 * (cost.row_s + request_s / 2))
+
+
+def test_short_burst_sets_no_rate_limit():
+    worker = VirtualWorker(COST)
+    for _ in range(10):
+        worker.serve_towers(create_towers(0.3 * MODEL_ROWS_PER_S), 0.5)
+        for demand_ratio, duration_s in [(4, 0.04), *4 * [(0.3, 0.05)]]:
+            worker.serve_towers(create_towers(demand_ratio * MODEL_ROWS_PER_S), duration_s)
+            assert worker.scheduler.rate_controller.get_rate_limit() == 0
+
+
+def test_model_with_a_high_cost_per_call_keeps_efficient_calls_with_two_generations():
+    worker, towers = VirtualWorker(ModelCost(0.0045, 1e-4)), create_towers(20_000)
+    for tower in towers[::2]:
+        tower.generation = 2
+    worker.serve_towers(towers, 2)
+    assert worker.on_time.total() / 2 > 5000
 
 
 def test_overestimated_cost_is_corrected_although_no_row_seems_to_fit():

@@ -46,6 +46,8 @@ def load_faulty_model(self, manifest):
         os.kill(os.getpid(), signal.SIGKILL)
     if manifest.number == 14:
         signal.pause()
+    if manifest.number == 15:
+        raise MemoryError
     return load_model(self, manifest)
 
 worker.ModelLoader.load_model = load_faulty_model
@@ -114,8 +116,9 @@ async def test_workers_serve_exactly_the_generations_that_they_could_load(hub):
     for report in (await hub.pool.set_generations([first, second])).values():
         assert report.error is None and report.min_latency_ms > 0 and report.rows_per_s > 0
     assert all([await hub.is_serving(index, generation) for index in (0, 1) for generation in (1, 2)])
-    reports = await hub.pool.set_generations([create_manifest(3, create_pair(3)), second])
+    reports = await hub.pool.set_generations([create_manifest(3, create_pair(3)), hub.save_generation(15), second])
     assert reports[2].error is None and "missing or corrupt" in reports[3].error
+    assert reports[15].error == "MemoryError"
     assert [await hub.is_serving(1, generation) for generation in (1, 2, 3)] == [False, True, False]
 
 

@@ -51,7 +51,7 @@ class VirtualWorker:
                     handles.append((tower, int(1e3 * (time_s + tower.slack_s))))
             open_count += len(handles)
             self.now_s += self.request_s * len(handles)
-            scheduler.rate_controller.record_work(self.now_s - start_s, expired_count=expired_count)
+            scheduler.rate_controller.record_io(self.now_s - start_s, expired_count=expired_count)
             scheduler.add_requests(self._create_groups(handles), self.now_s)
             if scheduler.has_requests():
                 open_count -= self._make_call()

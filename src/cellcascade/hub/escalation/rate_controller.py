@@ -7,6 +7,8 @@ from cellcascade.protocol.escalation import MAX_RATE_LIMIT
 _INTERVAL_S = 0.1
 _TARGET_LOAD = 1.2
 """Arrivals are random, so model calls are full only if more rows arrive than fit."""
+_IO_WEIGHT = _TARGET_LOAD / 0.85
+"""Refusing a request saves no I/O, so I/O alone must leave 15% of the time idle, or the socket's queue grows."""
 
 
 class RateController:
@@ -34,11 +36,14 @@ class RateController:
         """Return whether the load of the previous or of the current interval exceeds one half."""
         return max(self._load, self._work_s / _INTERVAL_S) > 0.5
 
-    def record_work(self, work_s: float, row_count: int = 0, request_count: int = 0, expired_count: int = 0) -> None:
-        """`expired_count` further requests were dropped unread."""
-        self._work_s += work_s
+    def record_rows(self, model_time_s: float, row_count: int, request_count: int) -> None:
+        self._work_s += model_time_s
         self._row_count += row_count
         self._request_count += request_count
+
+    def record_io(self, elapsed_s: float, expired_count: int = 0) -> None:
+        """`expired_count` requests were dropped unread."""
+        self._work_s += _IO_WEIGHT * elapsed_s
         self._expired_count += expired_count
 
     def update_limit(self, now_s: float) -> None:

@@ -65,13 +65,14 @@ class Scheduler(Generic[HandleT]):
 
     def get_poll_interval_s(self) -> float:
         """Return the shortest time between the starts of two calls. Requests that accumulate share one call."""
-        return max(_POLL_SLACK_SHARE * self._min_slack_s + self._fixed_cost_s, _MIN_POLL_INTERVAL_S)
+        wait_s = _POLL_SLACK_SHARE * self._min_slack_s
+        return max(wait_s + min(self._fixed_cost_s, wait_s), _MIN_POLL_INTERVAL_S)
 
     def add_requests(self, groups: Iterable[RequestGroup[HandleT]], now_s: float) -> None:
         controller = self.rate_controller
         for group in groups:
             cost, row_count = self.costs[group.model], len(group.features)
-            controller.record_work(row_count * cost.row_s, row_count, len(group.handles))
+            controller.record_rows(row_count * cost.row_s, row_count, len(group.handles))
             if controller.is_overloaded:
                 controller.tower_ids.update(map(self._get_tower_id, group.handles))
             recovered_s = self._min_slack_s + _SLACK_RECOVERY_PER_S * (now_s - self._received_s)

@@ -85,7 +85,7 @@ class ServingLoop:
         # The head of a backlog is about to expire. Decoding it only to refuse it would keep the worker behind.
         groups = endpoint.receive_requests(self._models, start_s + 2 * self._iteration_s * endpoint.has_backlog)
         now_s = time.monotonic()
-        controller.record_work(now_s - start_s, expired_count=endpoint.rejected_request_count - rejected_count)
+        controller.record_io(now_s - start_s, expired_count=endpoint.rejected_request_count - rejected_count)
         self._scheduler.add_requests(groups, now_s)
         endpoint.rate_limit = controller.get_rate_limit()
 
@@ -103,7 +103,7 @@ class ServingLoop:
             self._endpoint.send_answers(call.requests.handles, call.requests.row_counts, probabilities, call.reason)
         if next_call and (handles := next_call.refused_handles):
             self._endpoint.send_answers(handles, [0] * len(handles), None, next_call.reason)
-        self._scheduler.rate_controller.record_work(time.monotonic() - start_s)
+        self._scheduler.rate_controller.record_io(time.monotonic() - start_s)
 
 
 def _time_call(call: ModelCall[Handle]) -> tuple[Floats, float]:

@@ -33,6 +33,8 @@ from cellcascade.config.fleet import Hub, Role, Tower
 from cellcascade.config.release import ReleaseSettings
 from cellcascade.delta.content import build_delta_content
 from cellcascade.delta.records import Delta, DeltaContent, DeltaId
+from cellcascade.generation.load_report import LoadReport
+from cellcascade.generation.manifest import Manifest
 from cellcascade.hub.deltas.service import DeltaService
 from cellcascade.hub.deltas.verdicts import DeltaState, VerdictEntry, VerdictTable
 from cellcascade.hub.generations.sync import HubGenerationSync
@@ -68,6 +70,10 @@ class InlineExecutor(ThreadPoolExecutor):
         return future
 
 
+async def report_loads(manifests: list[Manifest]) -> dict[int, LoadReport]:
+    return {manifest.number: LoadReport(rows_per_s=1e6) for manifest in manifests}
+
+
 class Machine(HttpTransport):
     """A hub machine without workers and tower links. Calls to the machines in `routers` stay in this process."""
 
@@ -75,13 +81,12 @@ class Machine(HttpTransport):
         log_disk, credentials = FileDisk(core.directory), core.load_credentials(machine_id)
         log = EventLog(machine_id, lambda event: log_disk.append_file(HUB_LOG_NAME, msgspec.json.encode(event) + b"\n"))
         self.context = NodeContext(machine_id, core.fleet, VirtualDisk(), log)
+        self.context.watermark = VirtualDisk()
         super().__init__(self.context, credentials)
         self.routers, self.router = routers, routers[machine_id]
-        self.sync = HubGenerationSync(
-            self.context, self, self.router, credentials.keyring, lambda manifests: asyncio.sleep(0)
-        )
+        self.sync = HubGenerationSync(self.context, self, self.router, credentials.keyring, report_loads)
         self.deltas = DeltaService(self.context, self, self.router, self.sync)
-        self.telemetry = HubTelemetry(self.context, self, self.router)
+        self.telemetry = HubTelemetry(self.context, self, self.router, self.sync.get_load_reports)
 
     async def send_request(self, peer_id: str, name: str, body: bytes, priority: Priority, timeout_s: float) -> bytes:
         if peer_id in self.routers:
@@ -97,9 +102,8 @@ async def run_tower(tower_id: str, machines: list[Machine], content: DeltaConten
     for report_index in itertools.count(context.random.randrange(1000)):
         machine, count = machines[machine_index % len(machines)], 800 * report_index
         head, uptime_ms = machine.sync.get_head(), int(1000 * interval_s * report_index)
-        report = msgspec.msgpack.encode(
-            NodeReport(1, uptime_ms, (count,) * len(COUNTER_NAMES), head, count, count // 20)
-        )
+        counters = tuple(0 if ":" in name else count for name in COUNTER_NAMES)  # Failures have labels.
+        report = msgspec.msgpack.encode(NodeReport(1, uptime_ms, counters, head, count, count // 20))
         try:
             await machine.router.dispatch_request(Peer(tower_id, Role.TOWER), REPORT_TOWER.name, report)
         except CallError:
@@ -111,7 +115,9 @@ async def run_tower(tower_id: str, machines: list[Machine], content: DeltaConten
             for store in (machine.deltas.store for machine in machines):
                 await store.write_copy(delta.id, payload, data)
                 store.verdicts.merge_peer(
-                    VerdictTable(open_entries={delta.id: VerdictEntry(DeltaState.ACCEPTED, payload)})
+                    VerdictTable(
+                        open_entries={delta.id: VerdictEntry(DeltaState.ACCEPTED, payload, base_generation=head)}
+                    )
                 )
         await asyncio.sleep(interval_s)
 

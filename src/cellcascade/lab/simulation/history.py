@@ -83,8 +83,8 @@ class SimulatedHistory(History):
     def record_event(self, fields: dict[str, Any], time_s: float) -> None:
         if fields["event"] not in CHECKED_EVENTS:
             return
-        known_fields = {name: fields[name] for name in Event.__struct_fields__ if name in fields}
-        event = Event(**known_fields, monotonic_ns=len(self.events), time_s=time_s)
+        line = msgspec.json.encode(fields | {"monotonic_ns": len(self.events), "time_s": time_s})
+        event = msgspec.json.decode(line, type=Event)
         self.events.append(event)
         if event.event == "commit_started":
             self.archive.copy_blobs(self._nodes[event.node])

@@ -25,15 +25,26 @@ def initialize_device(device: str) -> bool:
     if (torch.device(device).index or 0) >= torch.cuda.device_count() or not torch.cuda.is_available():
         return False
     torch.backends.cudnn.allow_tf32 = False  # Convolutions would otherwise have a reduced precision.
-    matrix = torch.ones(8, 8, device=device)
-    torch.addmm(matrix[0], matrix, matrix).cpu()
+    _initialize_cublas(device)
     return True
 
 
+def _initialize_cublas(device: str) -> None:
+    matrix = torch.ones(8, 8, device=device)
+    torch.addmm(matrix[0], matrix @ matrix, matrix).cpu()
+
+
 @functools.cache
-def _get_streams(device: str) -> tuple[Any, Any]:
-    """Return the stream for loading, and one of a higher priority for serving."""
-    return torch.cuda.Stream(device), torch.cuda.Stream(device, priority=-1)
+def _get_streams(device: str) -> tuple[Any, Any, Any]:
+    """Return the streams for loading, for capturing and, with a higher priority, for serving.
+
+    A graph keeps using the cuBLAS workspace of the stream that captured it. No other work may therefore run on that
+    stream, and all graphs are replayed one after another on the serving stream.
+    """
+    capture_stream = torch.cuda.Stream(device)
+    with torch.cuda.stream(capture_stream):
+        _initialize_cublas(device)
+    return torch.cuda.Stream(device), capture_stream, torch.cuda.Stream(device, priority=-1)
 
 
 class GpuRuntime:
@@ -74,7 +85,7 @@ class GpuRuntime:
 
 def _capture_graphs(programs: list[Callable[[], object]], device: str) -> list[Callable[[], object]]:
     """Return for each of `programs`, in order of size, a function that replays it and waits without the GIL."""
-    loading_stream, serving_stream = _get_streams(device)
+    loading_stream, capture_stream, serving_stream = _get_streams(device)
     completion = torch.cuda.Event(blocking=True)  # The default event busy-waits.
 
     def replay_graph(graph: Any) -> None:
@@ -87,11 +98,11 @@ def _capture_graphs(programs: list[Callable[[], object]], device: str) -> list[C
     torch.cuda.empty_cache()  # Otherwise the memory of the graphs of unloaded generations is never reused.
     graphs, memory_pool = [torch.cuda.CUDAGraph() for _ in programs], torch.cuda.graph_pool_handle()
     for graph, program in zip(reversed(graphs), reversed(programs), strict=True):
-        graph.capture_begin(memory_pool, capture_error_mode="thread_local")  # Another thread is serving.
-        try:
-            program()
-        finally:
-            graph.capture_end()
-        graph.replay()  # The first replay uploads the graph.
-        loading_stream.synchronize()
+        with torch.cuda.stream(capture_stream):
+            graph.capture_begin(memory_pool, capture_error_mode="thread_local")  # Another thread is serving.
+            try:
+                program()
+            finally:
+                graph.capture_end()
+        replay_graph(graph)  # The first replay uploads the graph.
     return [functools.partial(replay_graph, graph) for graph in graphs]

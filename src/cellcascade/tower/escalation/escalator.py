@@ -20,6 +20,8 @@ from cellcascade.tower.escalation.worker_selector import WorkerSelector
 
 _BATCH_WINDOW_SLACK_SHARE = 1 / 8
 _MAX_BATCH_WINDOW_S = 0.004
+_BUSY_SLACK_FACTOR, _BUSY_MEMORY_S = 1.6, 1.0
+"""A link that lacks room spends more of its slack on batching, which saves header bytes and wake-ups."""
 _SHEDDING_MEMORY_S = 0.25
 _FLUSH_AHEAD_S = SEND_AHEAD_S + 0.001
 """Rows get an idle link before a transfer does."""
@@ -63,7 +65,8 @@ class Escalator:
         self.deliver_fallbacks = self._sender.deliver_fallbacks
         self._queues: dict[int, _Queue] = {}
         self._flush_s = math.inf
-        self._window_end_s = self._shedding_end_s = -math.inf
+        self._window_end_s = self._shedding_end_s = self._busy_end_s = -math.inf
+        self._slack_factor = 1.0
 
     def add_rows(self, rows: list[DecisionRow]) -> None:
         """Queue `rows`, which share one model and have their local answers, for the next `handle_timers`."""
@@ -78,8 +81,8 @@ class Escalator:
         self._flush_s = -math.inf
 
     def get_slack_ns(self) -> float:
-        """Return how long a new row can wait and still be on time: infinity if that is unknown or if none can be."""
-        return 1e9 * self._scheduler.escalation_slack_s
+        """Return the slack from which batching delays are derived: infinity if it is unknown or negative."""
+        return 1e9 * self._slack_factor * self._scheduler.escalation_slack_s
 
     def get_next_timer_ns(self) -> float:
         """Return infinity if no row is pending."""
@@ -164,8 +167,11 @@ class Escalator:
             queue.rows = [row for row in queue.rows if row not in sent_rows]
             self._sender.send_batch(request, worker, now_s)
         if not queue.rows:
+            if not self._capacity.allows_exact_rows(now_s):
+                self._busy_end_s = now_s + _BUSY_MEMORY_S
+            self._slack_factor = _BUSY_SLACK_FACTOR if now_s < self._busy_end_s else 1
             window_s = min(_BATCH_WINDOW_SLACK_SHARE * self._scheduler.escalation_slack_s, _MAX_BATCH_WINDOW_S)
-            self._window_end_s = now_s + (window_s if self._capacity.allows_exact_rows(now_s) else 2 * window_s)
+            self._window_end_s = now_s + self._slack_factor * window_s
 
     def _plan_batch(self, queue: _Queue, margin_s: float, now_s: float) -> tuple[BatchPacker, list[DecisionRow]]:
         """A link with room carries any row that may be on time. An overloaded one carries those that should be."""

@@ -59,6 +59,7 @@ class VirtualLink:
         """The time and the wire bytes of each datagram."""
         self.synced_bytes = 0
         self._random = Random(seed)
+        self._stall_s = 0
         self.context = create_context(links=links)
         self.context.random = self._random
         self.scheduler, self._tables = connect_scheduler(self.context, self._send_request)
@@ -79,13 +80,21 @@ class VirtualLink:
     def stall_uplink(self, duration_s):
         self._directions[0][0].enqueue_bytes(self.now_s, duration_s * 125_000, 1, math.inf)
 
+    def stall_periodically(self, duration_s, period_s):
+        """Pause the tower and its packets, as a hypervisor does. No timestamp shows where they waited."""
+        self._stall_s = duration_s
+        for direction in self._directions:
+            direction[2] = max(direction[2], self.now_s + self.conditions.round_trip_ms / 2000 + duration_s)
+        self._schedule_event(self.now_s + period_s, self.stall_periodically, duration_s, period_s)
+        self.now_s += duration_s
+
     def advance_time(self, duration_s):
         end_s = self.now_s + duration_s
         while self._events and self._events[0][0] <= end_s:
             time_s, _, callback, arguments = heapq.heappop(self._events)
             self.now_s = max(self.now_s, time_s)
             callback(*arguments)
-        self.now_s = end_s
+        self.now_s = max(self.now_s, end_s)
 
     def add_rows(self, confidences, generation=1, ages_s=None):
         rows = []
@@ -210,7 +219,7 @@ class VirtualLink:
             index = int(record["request_id"])
             assert index not in self.decisions
             self.decisions[index], self.latencies_s[index] = record, self.now_s - self.rows[index].issued_ns / 1e9
-            assert self.latencies_s[index] <= 0.06
+            assert self.latencies_s[index] <= 0.06 + self._stall_s
 
 
 def answer_frame(frame):

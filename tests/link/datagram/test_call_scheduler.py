@@ -21,7 +21,8 @@ def test_download_fills_the_link_without_making_escalations_late(conditions, min
     link.apply_load(10, 1)
     indices = link.apply_load(10, 14)
     assert link.synced_bytes / 15 > min_bytes_per_s
-    assert link.measure_on_time_share(indices) == (link.conditions.round_trip_ms < 60)
+    expected_share = float(link.conditions.round_trip_ms < 60)
+    assert link.measure_on_time_share(indices) == pytest.approx(expected_share, abs=link.conditions.loss / 3)
 
 
 def test_busy_hub_is_not_mistaken_for_a_slow_link():

@@ -54,7 +54,7 @@ def test_retries_and_copies_add_bounded_load_when_every_machine_is_too_slow():
 
 def test_variable_hub_delay_causes_few_repeated_computations():
     link, random = VirtualLink(), Random(1)
-    link.get_hub_delay_s = lambda _: random.uniform(0.002, 0.04)
+    link.get_hub_delay_s = lambda _: random.uniform(0.002, 0.036)  # With a poll and a window, at most 57 ms in all.
     link.apply_load(100, 10)
     assert link.measure_on_time_share() == 1
     assert link.computed_rows.total() < 1.05 * len(link.rows)

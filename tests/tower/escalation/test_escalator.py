@@ -134,3 +134,11 @@ def test_rows_fall_back_at_once_without_a_session():
         machine.session = None
     link.add_rows([0.1])
     assert link.decisions[0]["reason"] == FallbackReason.HUB_UNREACHABLE
+
+
+@pytest.mark.parametrize("rows_per_s", [100, 800])
+def test_stalls_of_the_tower_are_not_mistaken_for_a_full_link(rows_per_s):
+    link = VirtualLink(round_trip_ms=30, loss=0.01, rate_mbps=100)
+    link.stall_periodically(0.02, 0.07)
+    link.apply_load(rows_per_s, 8)
+    assert link.count_reasons()[FallbackReason.LINK_BUDGET] < 0.01 * len(link.rows)

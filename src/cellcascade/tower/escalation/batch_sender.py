@@ -76,7 +76,7 @@ class BatchSender:
         next_batch_s, self._last_batch_s = 2 * now_s - self._last_batch_s + SEND_AHEAD_S, now_s
         if self._send_attempt(batch, worker, now_s, next_batch_s):
             self._batches.append(batch)
-            self._scheduler.escalation_demand_bytes += request.request_bytes + request.response_bytes
+            self._capacity.record_first_transmission(request.request_bytes, request.response_bytes, now_s)
         else:
             self.deliver_fallbacks(batch.rows, FallbackReason.LINK_BUDGET)
 
@@ -199,7 +199,10 @@ class BatchSender:
                 batch.expiry_s - model.min_round_trip_s - link_time_s - batch.worker.get_margin_s() - SEND_AHEAD_S / 2
             )
             if batch.next_attempt_s > last_s:
-                interval_s = max(last_s - now_s, 0.0) / batch.copy_count
+                # Back-to-back copies would share a loss burst, and add datagrams just when a host is slow.
+                interval_s = (
+                    max(last_s - now_s, (batch.expiry_s - model.min_round_trip_s - now_s) / 4, 0.0) / batch.copy_count
+                )
                 batch.earliest_copy_s, batch.next_attempt_s = (
                     now_s + _MIN_INTERVAL_SHARE * interval_s,
                     now_s + interval_s,

@@ -21,7 +21,10 @@ from cellcascade.tower.escalation.worker_selector import WorkerSelector
 _BATCH_WINDOW_SLACK_SHARE = 1 / 8
 _MAX_BATCH_WINDOW_S = 0.004
 _BUSY_SLACK_FACTOR, _BUSY_MEMORY_S = 1.6, 1.0
-"""A link that lacks room spends more of its slack on batching, which saves header bytes and wake-ups."""
+"""A link that lacks room spends more of its slack on batching, which saves header bytes and wake-ups.
+
+The batch window of a link that sheds rows grows by this factor twice.
+"""
 _SHEDDING_MEMORY_S = 0.25
 _FLUSH_AHEAD_S = SEND_AHEAD_S + 0.001
 """Rows get an idle link before a transfer does."""
@@ -139,13 +142,22 @@ class Escalator:
 
     def _defer_rows(self, queue: _Queue, now_s: float) -> None:
         """Schedule the next batch, and shed at once the rows for which it is too late."""
-        flush_s, row_count = max(self._window_end_s, self._get_link_ready_s(now_s)), len(queue.rows)
+        flush_s = max(self._window_end_s, self._get_link_ready_s(now_s))
         arrival_s = queue.compact.predict_arrival_s(1, flush_s)
-        queue.rows = self._sender.expire_rows(queue.rows, arrival_s, FallbackReason.LINK_BUDGET)
-        if len(queue.rows) < row_count:
-            self._shedding_end_s = now_s + _SHEDDING_MEMORY_S
+        self._shed_rows(queue, arrival_s, now_s)
         if queue.rows:
             self._flush_s = min(self._flush_s, flush_s)
+
+    def _shed_rows(self, queue: _Queue, arrival_s: float, now_s: float) -> None:
+        """Shed the rows whose deadline precedes `arrival_s`. On a link with room, a stall of the tower is the cause."""
+        scheduler, row_count = self._scheduler, len(queue.rows)
+        has_credit = queue.compact.count_rows(scheduler.get_escalation_credit_bytes(now_s)) > 0
+        is_overloaded = self._capacity.is_exhausted(now_s) or not has_credit
+        is_link_busy = is_overloaded or scheduler.model.uplink_idle_s > now_s + _FLUSH_AHEAD_S
+        reason = FallbackReason.LINK_BUDGET if is_link_busy else FallbackReason.LOCAL_DEADLINE
+        queue.rows = self._sender.expire_rows(queue.rows, arrival_s, reason)
+        if is_overloaded and len(queue.rows) < row_count:
+            self._shedding_end_s = now_s + _SHEDDING_MEMORY_S
 
     def _send_batch(self, queue: _Queue, now_s: float) -> None:
         """Send one batch of `queue`, or shed all of its rows."""
@@ -153,8 +165,8 @@ class Escalator:
         if worker is not None:
             packer, rows = self._plan_batch(queue, worker.get_margin_s(), now_s)
             if not rows:
-                worker, reason = None, FallbackReason.LINK_BUDGET
-                self._shedding_end_s = now_s + _SHEDDING_MEMORY_S
+                self._shed_rows(queue, math.inf, now_s)
+                worker = None
             elif worker.rate_limit:
                 worker = self._selector.select_worker_with_credit(_get_relative_confidence(rows), now_s)
                 reason = FallbackReason.HUB_OVERLOADED
@@ -171,7 +183,7 @@ class Escalator:
                 self._busy_end_s = now_s + _BUSY_MEMORY_S
             self._slack_factor = _BUSY_SLACK_FACTOR if now_s < self._busy_end_s else 1
             window_s = min(_BATCH_WINDOW_SLACK_SHARE * self._scheduler.escalation_slack_s, _MAX_BATCH_WINDOW_S)
-            self._window_end_s = now_s + self._slack_factor * window_s
+            self._window_end_s = now_s + window_s * self._slack_factor ** (2 if now_s < self._shedding_end_s else 1)
 
     def _plan_batch(self, queue: _Queue, margin_s: float, now_s: float) -> tuple[BatchPacker, list[DecisionRow]]:
         """A link with room carries any row that may be on time. An overloaded one carries those that should be."""
@@ -185,7 +197,8 @@ class Escalator:
         packer = queue.exact if has_room and self._capacity.allows_exact_rows(now_s) else queue.compact
         max_count = packer.count_rows(credit_bytes)
         if len(rows) > 1 and (now_s < self._shedding_end_s or sum(exact_bytes) > credit_bytes):
-            margin_s += scheduler.model.jitter_bound_s / 2  # A queue of this length is indistinguishable from jitter.
+            # A short queue is indistinguishable from jitter. The upper bound keeps the batches efficient.
+            margin_s = min(margin_s + scheduler.model.jitter_bound_s / 2, 0.75 * scheduler.escalation_slack_s)
             if selected := packer.select_rows(rows, max_count, margin_s, _LEAST_CONFIDENT_FIRST, now_s):
                 return packer, selected
             rows = rows[-1:]

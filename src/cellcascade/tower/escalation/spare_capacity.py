@@ -25,16 +25,23 @@ class SpareCapacity:
 
     def __init__(self, scheduler: LinkScheduler) -> None:
         self._scheduler = scheduler
-        self._repaid_s = self._sync_repaid_s = -math.inf
+        self._repaid_s = self._sync_repaid_s = self._first_repaid_s = -math.inf
 
     def record_exchange(self, request_bytes: int, response_bytes: int, now_s: float) -> None:
-        scheduler = self._scheduler
-        budget_time_s = (request_bytes + response_bytes) / scheduler.budget.rate_bytes_per_s
-        uplink_time_s = request_bytes / scheduler.model.rate_bytes_per_s
-        duration_s = max(budget_time_s / _BUDGET_SHARE, uplink_time_s / _UPLINK_SHARE)
-        self._repaid_s = _add_debt(self._repaid_s, duration_s, now_s)
-        if scheduler.sync_call_count:
-            self._sync_repaid_s = _add_debt(self._sync_repaid_s, budget_time_s / _BUDGET_SHARE_DURING_SYNC, now_s)
+        self._repaid_s = _add_debt(self._repaid_s, self._compute_duration_s(request_bytes, response_bytes), now_s)
+        if self._scheduler.sync_call_count:
+            sync_rate = _BUDGET_SHARE_DURING_SYNC * self._scheduler.budget.rate_bytes_per_s
+            self._sync_repaid_s = _add_debt(self._sync_repaid_s, (request_bytes + response_bytes) / sync_rate, now_s)
+
+    def record_first_transmission(self, request_bytes: int, response_bytes: int, now_s: float) -> None:
+        """Call this in addition to `record_exchange`."""
+        self._scheduler.escalation_demand_bytes += request_bytes + response_bytes
+        duration_s = self._compute_duration_s(request_bytes, response_bytes)
+        self._first_repaid_s = _add_debt(self._first_repaid_s, duration_s, now_s)
+
+    def is_exhausted(self, now_s: float) -> bool:
+        """Return whether first transmissions alone leave no spare capacity."""
+        return self._first_repaid_s > now_s + _EXACT_DEBT_S
 
     def allows_exact_rows(self, now_s: float) -> bool:
         return max(self._repaid_s, self._sync_repaid_s) < now_s + _EXACT_DEBT_S
@@ -46,6 +53,12 @@ class SpareCapacity:
         if is_last_copy:
             return self._repaid_s < now_s + _LAST_COPY_DEBT_S
         return max(self._repaid_s, self._sync_repaid_s) < now_s + _EARLIER_COPY_DEBT_S
+
+    def _compute_duration_s(self, request_bytes: int, response_bytes: int) -> float:
+        return max(
+            (request_bytes + response_bytes) / (_BUDGET_SHARE * self._scheduler.budget.rate_bytes_per_s),
+            request_bytes / (_UPLINK_SHARE * self._scheduler.model.rate_bytes_per_s),
+        )
 
     def count_attempts(self) -> int:
         """Return how many independent attempts reduce the measured loss rate to the target."""

@@ -22,6 +22,7 @@ _RETURN_MARGIN_NS = 500_000
 _CONVERSION_NS_PER_ROW = 5_000
 _MAX_LOCAL_AGE_NS = LOCAL_DEADLINE_NS - _RETURN_MARGIN_NS
 _MAX_ESCALATED_AGE_NS = ESCALATED_DEADLINE_NS - _RETURN_MARGIN_NS
+_MAX_AGES_NS = {Source.LOCAL.value: _MAX_LOCAL_AGE_NS, Source.ESCALATED.value: _MAX_ESCALATED_AGE_NS}
 _SOURCE_OFFSET, _FLAGS_OFFSET, _HEADER_BYTES = 17, 22, 24
 _LATE_LOCAL_LABEL = bytes([Source.LOCAL_FALLBACK, FallbackReason.LOCAL_DEADLINE])
 _PROVISIONAL = DecisionFlag.PROVISIONAL.value
@@ -38,6 +39,11 @@ def split_records(width: int, payload: bytes) -> list[tuple[int, bool, bytes]]:
 
 def unpack_record(record: bytes) -> tuple[Any, ...]:
     return get_decision_struct((len(record) - _HEADER_BYTES) // 4).unpack(record)
+
+
+def get_max_age_ns(record: bytes) -> float:
+    """Return the age of the request up to which `label_record` keeps `record`."""
+    return _MAX_AGES_NS.get(record[_SOURCE_OFFSET], math.inf)
 
 
 def label_record(record: bytes, provisional_record: bytes | None, age_ns: int) -> bytes:
@@ -74,6 +80,10 @@ class PendingCall:
             self._provisional_records[request_id] = record
         else:
             self._final_count += 1
+
+    def list_local_records(self) -> list[bytes]:
+        """Return the record with the tower model's answer of each row."""
+        return [self._provisional_records.get(key) or self._records[key] for key in self.request_ids]
 
     def build_result(self, convert: Callable[[list[bytes]], ResultT], get_time_ns: Callable[[], int]) -> ResultT:
         """Return `convert` of the labelled records, in row order. Label again if a deadline passes meanwhile."""

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import http.client
 import json
+import re
 import shutil
 import subprocess
 import tempfile
@@ -176,6 +177,21 @@ async def test_only_valid_outcomes_reach_training(tower):
         assert (await post_request(tower, "interference/outcomes", json=body))[0] == expected_status
     (rows,) = tower.outcomes
     assert (rows.decision_types.tolist(), rows.features.tolist(), rows.labels.tolist()) == ([1], [[1, 2, 3]], [1])
+
+
+async def test_large_pipelined_responses_arrive_whole_and_in_order(tower):
+    reader, writer = await asyncio.open_connection(*tower.address.split(":"))
+    request_ids = [str(index) * 900_000 for index in range(8)]  # Together they exceed the socket buffers.
+    with contextlib.closing(writer):
+        for request_id in request_ids:
+            body = json.dumps(build_body() | {"id": request_id}).encode()
+            writer.write(b"POST /v2/models/handoff/infer HTTP/1.1\r\nHost: tower\r\n")
+            writer.write(b"Content-Length: %d\r\n\r\n%s" % (len(body), body))
+        await asyncio.sleep(0.2)
+        for request_id in request_ids:
+            head = await reader.readuntil(b"\r\n\r\n")
+            body = await reader.readexactly(int(re.search(rb"Content-Length: (\d+)", head)[1]))
+            assert head.startswith(b"HTTP/1.1 200") and json.loads(body)["id"] == request_id
 
 
 async def test_time_in_the_kernel_counts_against_the_deadline(tower):

@@ -13,7 +13,9 @@ from tests.cascade import load_served_model
 )
 def test_version_1_gets_one_record_per_request_and_only_its_own_codes(version, expected):
     model, stream = load_served_model(1, for_hub=False), bytearray()
-    rows = [DecisionRow(lambda _, data: stream.extend(data), model, index, 0, 0, b"", (1, 0, 0)) for index in range(2)]
+    rows = [
+        DecisionRow(lambda _, data, *__: stream.extend(data), model, index, 0, 0, b"", (1, 0, 0)) for index in range(2)
+    ]
     for row in rows:
         row.protocol_version = version
     deliver_local_answers(model, [], rows)

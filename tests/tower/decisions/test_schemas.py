@@ -15,6 +15,7 @@ from cellcascade.model.serving.mlp import create_mlp
 from cellcascade.model.spec import Gate, Head
 from cellcascade.telemetry.endpoints import HttpEndpoints
 from cellcascade.tower.api.inference_api import InferenceApi
+from tests.cascade import compute_expected, create_pair, draw_features
 from tests.telemetry.support import build_fleet, create_context, find_free_port, run_listener
 
 OLD_CLASSES, NEW_CLASSES = OutputSpec("handoff", ("stay", "move")), OutputSpec("handoff", ("stay", "move", "dual"))
@@ -115,6 +116,17 @@ async def test_tritonclient_sends_typed_inputs_and_named_labels(tower, address, 
     async with aiohttp.request("POST", f"http://{address}/v2/models/handoff/outcomes", data=body, headers=headers):
         (outcomes,) = tower.outcomes
     assert rows == outcomes.features.tolist() == [TYPED_ROW] and outcomes.labels.tolist() == [1]
+
+
+async def test_http_response_of_an_escalated_row_includes_the_local_answer(tower, address):
+    await tower.activate_generation(1, threshold=2)
+    features = draw_features(1)
+    body = {"inputs": [{"name": "features", "datatype": "FP32", "shape": features.shape, "data": features.tolist()}]}
+    async with aiohttp.request("POST", f"http://{address}/v2/models/handoff/infer", json=body) as response:
+        outputs = {output["name"]: output["data"] for output in (await response.json())["outputs"]}
+    expected = compute_expected(create_pair(1).tower, features)[0]
+    assert outputs["local_probabilities"] == pytest.approx(expected, abs=1e-4)
+    assert outputs["local_action"] == [expected.argmax()]
 
 
 @pytest.mark.parametrize(("ignore_unknown", "expected_rows"), [(False, []), (True, [[1, 2]])])

@@ -124,6 +124,24 @@ async def test_client_falls_back_without_a_final_record(tower, request_decisions
     assert (await request_decisions(0, FEATURES[:1]))[0].generation == 2
 
 
+@pytest.mark.parametrize(
+    ("threshold", "delay_ms", "reason"), [(0, 19, FallbackReason.LOCAL_DEADLINE), (2, 59, FallbackReason.TIMEOUT)]
+)
+async def test_version_1_label_is_checked_again_at_the_write(tower, monkeypatch, threshold, delay_ms, reason):
+    def encode_with_stall(*arguments):
+        tower.now_ns += delay_ms * 10**6
+        return encode_frame(*arguments)
+
+    monkeypatch.setattr(client_listener, "encode_frame", encode_with_stall)
+    await tower.activate_generation(1, threshold)
+    reader, writer = await asyncio.open_unix_connection(tower.socket_path)
+    writer.write(encode_requests(FEATURES[:1]))
+    (record,) = decode_decisions(*FrameDecoder().decode_frames(await reader.read(1 << 16)))
+    writer.close()
+    assert (record["source"], record["reason"], record["flags"]) == (Source.LOCAL_FALLBACK, reason, 0)
+    assert record["probabilities"] == pytest.approx(compute_expected(create_pair(1).tower, FEATURES[:1])[0], abs=1e-4)
+
+
 async def test_idle_connections_do_not_lock_out_clients(tower, request_decisions, monkeypatch):
     monkeypatch.setattr(client_listener, "MAX_CONNECTION_COUNT", 4)
     await request_decisions(0, FEATURES[:1])

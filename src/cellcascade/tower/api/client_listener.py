@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import socket
 import time
 from collections.abc import Callable
@@ -27,7 +28,12 @@ _POLL_COUNT = 8
 
 
 class ClientConnection:
-    def __init__(self, client_socket: socket.socket, on_closed: Callable[["ClientConnection"], None]) -> None:
+    def __init__(
+        self,
+        client_socket: socket.socket,
+        on_closed: Callable[["ClientConnection"], None],
+        get_time_ns: Callable[[], int],
+    ) -> None:
         self.socket = client_socket
         self.is_readable = True
         """False after the end of the client's stream, a protocol error or `close`."""
@@ -37,6 +43,7 @@ class ClientConnection:
         self.schema: Schema | None = None
         """The schema that was last announced to the client."""
         self._on_closed = on_closed
+        self._get_time_ns = get_time_ns
         self._loop = asyncio.get_running_loop()
         self._decoder = FrameDecoder()
         self._unsent = bytearray()
@@ -59,18 +66,29 @@ class ClientConnection:
             self.close()
         return []
 
-    def write_decisions(self, width: int, records: bytes) -> None:
-        self.write_frame(FrameKind.DECISIONS, width, records)
+    def write_decisions(self, width: int, records: bytes, expiry_ns: float = math.inf) -> int | None:
+        return self.write_frame(FrameKind.DECISIONS, width, records, expiry_ns)
 
-    def write_frame(self, kind: FrameKind, width: int, payload: bytes) -> None:
-        was_blocked = bool(self._unsent)
-        self._unsent += encode_frame(kind, width, payload, self.protocol_version)
+    def write_frame(self, kind: FrameKind, width: int, payload: bytes, expiry_ns: float = math.inf) -> int | None:
+        """After `expiry_ns`, send nothing and return the time. No work may separate the clock reading from `send`."""
+        frame = encode_frame(kind, width, payload, self.protocol_version)
+        was_blocked, send, sent_bytes = bool(self._unsent), self.socket.send, 0
+        try:
+            if (now_ns := self._get_time_ns()) > expiry_ns:
+                return now_ns
+            if not was_blocked:
+                sent_bytes = send(frame)
+        except BlockingIOError:
+            pass
+        except OSError:
+            self.close()
+            return None
+        self._unsent += frame[sent_bytes:]
         if len(self._unsent) > MAX_UNSENT_BYTES:
             self.close()
-        elif not was_blocked:
-            self._send_unsent()
-            if self._unsent:
-                self._loop.add_writer(self.socket.fileno(), self._handle_writable)
+        elif self._unsent and not was_blocked:
+            self._loop.add_writer(self.socket.fileno(), self._handle_writable)
+        return None
 
     def stop_reading(self) -> None:
         """Close the connection once the requests that it has already sent have their decisions."""
@@ -93,13 +111,10 @@ class ClientConnection:
             self._on_closed(self)
 
     def _handle_writable(self) -> None:
-        self._send_unsent()
-        if not self._unsent and self.socket.fileno() >= 0:
-            self._loop.remove_writer(self.socket.fileno())
-
-    def _send_unsent(self) -> None:
         try:
             del self._unsent[: self.socket.send(self._unsent)]
+            if not self._unsent:
+                self._loop.remove_writer(self.socket.fileno())
         except BlockingIOError:
             pass
         except OSError:
@@ -120,12 +135,14 @@ class ClientListener:
         handle_frames: Callable[[ClientConnection, list[FrameRun]], None],
         process_batch: Callable[[], None],
         poll_policy: PollPolicy,
+        get_time_ns: Callable[[], int],
     ) -> None:
         self._context = context
         self._socket_path = socket_path
         self._handle_frames = handle_frames
         self._process_batch = process_batch
         self._poll_policy = poll_policy
+        self._get_time_ns = get_time_ns
         self._connections: list[ClientConnection] = []
         self._polled_connections: list[ClientConnection] = []
         self.poll_timer = PeriodicTimer(self._poll_connections)
@@ -142,7 +159,7 @@ class ClientListener:
                         self._context.log.emit_event("client_accept_failed", "warning", error=str(error))
                         await asyncio.sleep(_ACCEPT_RETRY_S)
                         continue
-                    connection = ClientConnection(client_socket, self._connections.remove)
+                    connection = ClientConnection(client_socket, self._connections.remove, self._get_time_ns)
                     self._connections.append(connection)
                     loop.add_reader(client_socket.fileno(), self._handle_readable, connection)
                     if len(self._connections) > MAX_CONNECTION_COUNT:

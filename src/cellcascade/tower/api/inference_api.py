@@ -2,12 +2,13 @@
 
 import socket
 import struct
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from http import HTTPStatus
 from typing import Any
 
 import numpy as np
 from aiohttp import web
+from aiohttp.typedefs import Handler
 from numpy.typing import NDArray
 
 from cellcascade.errors import InputError
@@ -25,6 +26,7 @@ from cellcascade.protocol.client import (
 )
 from cellcascade.protocol.labelling import unpack_record
 from cellcascade.telemetry.endpoints import HttpError, build_json_response
+from cellcascade.tower.api.immediate_response import ImmediateResponse
 from cellcascade.tower.api.inference_metadata import (
     SERVER_METADATA,
     describe_configuration,
@@ -46,7 +48,7 @@ class InferenceApi:
         self._service = service
 
     def list_routes(self) -> list[web.RouteDef]:
-        routes = [
+        routes: list[tuple[Callable[..., web.RouteDef], str, Handler]] = [
             (web.get, "/v2", self._get_server_metadata),
             (web.get, "/v2/health/live", self._get_liveness),
             (web.get, "/v2/health/ready", self._get_readiness),
@@ -87,7 +89,7 @@ class InferenceApi:
     async def _get_model_configuration(self, request: web.Request) -> web.Response:
         return build_json_response(describe_configuration(*self._find_model(request)))
 
-    async def _request_decisions(self, request: web.Request) -> web.Response:
+    async def _request_decisions(self, request: web.Request) -> web.StreamResponse:
         body = await request.read()
         model, decision_type = self._find_model(request)
         row_count = 1
@@ -99,12 +101,16 @@ class InferenceApi:
             self._service.count_errors(ErrorCode.WRONG_FEATURE_COUNT, row_count)
             raise
 
-        def encode_decisions(records: list[bytes]) -> web.Response:
-            return encode_response(header, output.name, model.generation, _list_outputs(records, output.class_names))
+        def encode_decisions(local_records: list[bytes], records: list[bytes]) -> bytes:
+            outputs = _list_outputs(local_records, records, output.class_names)
+            return response.encode_message(*encode_response(header, output.name, model.generation, outputs))
 
+        response = ImmediateResponse(request)
         output = model.schema.get_output(request.match_info["name"])
         age_ns = _measure_receive_delay_ns(request) + _EXTRA_MARGIN_NS
-        return await self._service.build_response([decision_type] * row_count, features, age_ns, encode_decisions)
+        decision_types = [int(decision_type)] * row_count
+        response.send_message(await self._service.build_response(decision_types, features, age_ns, encode_decisions))
+        return response
 
     async def _add_outcomes(self, request: web.Request) -> web.Response:
         body = await request.read()
@@ -162,7 +168,9 @@ def _measure_receive_delay_ns(request: web.Request) -> int:
     return int(_TCP_INFO.unpack(info)[0]) * 1_000_000
 
 
-def _list_outputs(records: list[bytes], class_names: tuple[str, ...]) -> dict[str, Sequence[Any]]:
+def _list_outputs(
+    local_records: list[bytes], records: list[bytes], class_names: tuple[str, ...]
+) -> dict[str, Sequence[Any]]:
     """Return the flat values of each output, or raise the error of the first row that has one."""
     rows = [unpack_record(record) for record in records]
     _, _, confidences, errors, sources, reasons, actions, _, flags, *_ = zip(*rows, strict=False)
@@ -171,6 +179,7 @@ def _list_outputs(records: list[bytes], class_names: tuple[str, ...]) -> dict[st
             raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, _format_error(ErrorCode(code)))
         if code:
             raise InputError(f"{_format_error(ErrorCode(code))} (row {row_index})")
+    local_rows = rows if local_records == records else [unpack_record(record) for record in local_records]
     return {
         "action": actions,
         "probabilities": [value for row in rows for value in row[9 : 9 + len(class_names)]],
@@ -179,6 +188,8 @@ def _list_outputs(records: list[bytes], class_names: tuple[str, ...]) -> dict[st
         "fallback_reason": [REASON_NAMES[reason] for reason in reasons],
         "action_name": [class_names[action] for action in actions],
         "is_reduced_precision": [value == DecisionFlag.REDUCED_PRECISION for value in flags],
+        "local_action": [row[6] for row in local_rows],
+        "local_probabilities": [value for row in local_rows for value in row[9 : 9 + len(class_names)]],
     }
 
 

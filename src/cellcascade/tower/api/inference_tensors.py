@@ -8,7 +8,6 @@ from typing import Annotated, Any
 
 import msgspec
 import numpy as np
-from aiohttp import web
 from numpy.typing import NDArray
 
 from cellcascade.errors import InputError
@@ -32,6 +31,8 @@ _OUTPUT_DATATYPES = {
     "fallback_reason": "BYTES",
     "action_name": "BYTES",
     "is_reduced_precision": "BOOL",
+    "local_action": "UINT8",
+    "local_probabilities": "FP32",
 }
 _NULL = msgspec.Raw(b"null")
 
@@ -165,13 +166,13 @@ def _decode_binary_data(tensor: InputTensor, data: memoryview) -> NDArray[Any]:
 
 def list_outputs(class_count: int) -> list[tuple[str, str, tuple[int, ...]]]:
     """Return the name, the datatype and the shape of one row of each output."""
-    return [(*item, (class_count,) if item[0] == "probabilities" else ()) for item in _OUTPUT_DATATYPES.items()]
+    return [(*item, (class_count,) if "probabilities" in item[0] else ()) for item in _OUTPUT_DATATYPES.items()]
 
 
 def encode_response(
     request: InferenceRequest, model_name: str, generation: int, tensors: Mapping[str, Sequence[Any]]
-) -> web.Response:
-    """Return the outputs of `tensors` that `request` selects, each in the form that it asks for."""
+) -> tuple[dict[str, object], bytes]:
+    """Return the headers and the body with the `tensors` that `request` selects, each in the form that it asks for."""
     outputs, binary_parts, row_count = [], [], len(tensors["action"])
     is_binary_default = request.parameters and request.parameters.binary_data_output
     for requested in request.outputs or _ALL_OUTPUTS:
@@ -189,10 +190,9 @@ def encode_response(
         {"model_name": model_name, "model_version": str(generation), "id": request.id or "", "outputs": outputs}
     )
     if not binary_parts:
-        return web.Response(body=header, content_type="application/json")
+        return {"Content-Type": "application/json"}, header
     body = b"".join([header, *binary_parts])
-    headers = {"Content-Type": "application/octet-stream", HEADER_LENGTH_NAME: str(len(header))}
-    return web.Response(body=body, headers=headers)
+    return {"Content-Type": "application/octet-stream", HEADER_LENGTH_NAME: len(header)}, body
 
 
 def _encode_binary_data(datatype: str, values: Sequence[Any]) -> bytes:

@@ -6,6 +6,7 @@ import itertools
 import math
 import time
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -62,7 +63,7 @@ class DecisionService:
         self._escalator = Escalator(context, link.scheduler, self._schedule_timer)
         self._poll_policy = PollPolicy(self._escalator.get_slack_ns)
         self._listener = ClientListener(
-            context, socket_path, NativeApi(self).handle_frames, self._process_batch, self._poll_policy
+            context, socket_path, NativeApi(self).handle_frames, self._process_batch, self._poll_policy, get_time_ns
         )
         self._queued_rows: list[DecisionRow] = []
         self._timer: asyncio.TimerHandle | None = None
@@ -118,20 +119,24 @@ class DecisionService:
         """Return one decision record per row of `features`, in order, for a request that was issued `age_ns` ago."""
         dtype = get_decision_dtype(self.active.gate.class_count if self.active else 0)
 
-        def join_records(records: list[bytes]) -> Records:
+        def join_records(local_records: list[bytes], records: list[bytes]) -> Records:
             return np.frombuffer(b"".join([record.ljust(dtype.itemsize, b"\0") for record in records]), dtype)
 
         type_list = np.broadcast_to(decision_types, len(features)).tolist()
         return await self.build_response(type_list, features, age_ns, join_records)
 
     async def build_response(
-        self, decision_types: list[int], features: Floats, age_ns: int, encode: Callable[[list[bytes]], ResultT]
+        self,
+        decision_types: list[int],
+        features: Floats,
+        age_ns: int,
+        encode: Callable[[list[bytes], list[bytes]], ResultT],
     ) -> ResultT:
-        """Return `encode` of the records. They come from one generation, and their labels are true after encoding."""
+        """Return `encode` of the local and the final records of one generation. The labels are true after encoding."""
         issued_ns = self._get_time_ns() - age_ns
         call, finished = PendingCall(range(len(features)), issued_ns), asyncio.Event()
 
-        def store_records(width: int, payload: bytes) -> None:
+        def store_records(width: int, payload: bytes, expiry_ns: float = math.inf) -> None:
             for record in split_records(width, payload):
                 call.add_record(*record)
             if call.return_at_ns == -math.inf:
@@ -143,7 +148,7 @@ class DecisionService:
             self.queue_requests(features.shape[1], b"".join(requests), store_records, PROTOCOL_VERSION)
             self._schedule_timer()
             await finished.wait()
-        return call.build_result(encode, self._get_time_ns)
+        return call.build_result(partial(encode, call.list_local_records()), self._get_time_ns)
 
     def add_outcomes(self, rows: LabelledRows) -> None:
         """Pass `rows`, which have the active generation's schema, on for training, or raise InputError."""

@@ -44,3 +44,7 @@ blobs stayed on the leader alone until after the commit.
 A drill on real daemons then counted six deltas as lost. Their generation had been recovered, but the core was killed before
 it archived the receipt. Hubs now keep the receipt with the ledger, and a site archives at the commit instead of at its
 next heartbeat.
+
+An independent check then lost 25 deltas by restoring the core just after a rollback. Recovery had not fetched the
+abandoned lineage, although hubs still held it. The simulation's checker had excused every loss that the core reported
+after a recovery, so it could not have found this. It now excuses one only if no hub had the lineage on two machines.

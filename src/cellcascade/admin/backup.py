@@ -40,7 +40,7 @@ async def restore_backup(client: CoreClient, disk: Disk) -> list[int]:
     """Upload the blobs that the core lacks, and return the backup's generations that it now retains."""
     if (index := read_record(disk, INDEX_NAME, BackupIndex)) is None:
         raise InputError(f"the backup is incomplete: its file {INDEX_NAME} is missing or corrupt")
-    timeout_s = compute_disk_timeout_s(sum(ref.size_bytes for ref in index.blobs))
+    timeout_s = INDEX_TIMEOUT_S + compute_disk_timeout_s(sum(ref.size_bytes for ref in index.blobs))
 
     async def upload_missing(site_id: str) -> list[int] | None:
         progress = await client.transport.call_method(site_id, RESTORE_BACKUP, index, timeout_s)

@@ -134,6 +134,7 @@ class CoreClient:
 
     async def fetch_models(self, number: int | None = None) -> ModelPair:
         """Download the verified models of generation `number`; by default, of the released generation."""
+        await self.list_generations(1)  # Unlike `get_status`, this waits for a recovering core.
         release = (await self.get_status()).release
         if release is None:
             raise InputError("the core has no generation yet")

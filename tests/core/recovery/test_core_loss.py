@@ -126,6 +126,21 @@ async def test_core_with_current_checkpoints_and_no_blobs_recovers_from_the_hubs
     assert (await core.client.fetch_models()).tower.spec == build_pair().tower.spec
 
 
+@run_on_core(run_simulated_hub)
+async def test_pending_delta_of_a_rolled_back_lineage_is_folded_into_the_weights_that_hubs_hold(core):
+    await core.client.set_paused(True)
+    await core.client.publish_models(build_pair(1), True, True)
+    await asyncio.sleep(5)
+    await upload_delta(core, delta := build_delta(0, lineage=2))
+    await core.client.roll_back(1)
+    await asyncio.sleep(5)
+    restore_disks(core)
+    assert (await core.client.fetch_models(2)).tower.spec == build_pair(1).tower.spec
+    await core.client.set_paused(False)
+    await wait_until(lambda: delta.id in core.get_snapshot().ledger)
+    assert (await core.client.look_up_delta(delta.id)).state == "folded"
+
+
 @run_on_core(run_simulated_hub, hub_ids=("hub", "other"))
 async def test_hub_that_reaches_only_the_follower_site_has_its_deltas_folded(core):
     await asyncio.sleep(5)
@@ -169,3 +184,19 @@ async def test_damaged_backup_is_named_and_left_unchanged(core):
     with pytest.raises(InputError, match=f"{name} is missing or corrupt"):
         await restore_backup(core.client, disk)
     assert name in disk.files
+
+
+@run_on_core()
+async def test_restore_finishes_while_commits_outpace_its_transfer(core):
+    await write_backup(core.client, disk := VirtualDisk())
+    restore_disks(core)
+    await core.client.call_leader(EXCLUDE_HUBS, Exclusion(["hub"]))
+    await core.client.publish_models(build_pair(2), may_be_first=False)
+    for core_id in CORE_IDS:
+        core.nodes[core_id].chunk_bytes = 8
+
+    restore = asyncio.create_task(restore_backup(core.client, disk))
+    while not restore.done():
+        await core.client.set_paused(False)
+        await asyncio.sleep(4)
+    assert restore.result() == [1]

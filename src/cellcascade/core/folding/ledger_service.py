@@ -20,7 +20,6 @@ class LedgerService:
         self._context = context
         self._replica = replica
         self._leadership = leadership
-        self._lost_counts: dict[str, int] = {}
         router.add_handler(REPORT_FOLDED, self._handle_report)
 
     async def _handle_report(self, peer: Peer, folded: DeltaIdSet) -> LedgerStatus:
@@ -37,16 +36,15 @@ class LedgerService:
             known_count = known.count_ids()
             known.update(folded)
             if lost_count := known.count_ids() - known_count:
-                self._report_loss(hub_id, lost_count)
+                report_lost_deltas(self._context, "updates_lost", lost_count, hub=hub_id)
         update.update(folded)
         replica.ledger_updates = replica.ledger_updates | {hub_id: update}  # A commit's thread may read the old one.
         return LedgerStatus(ledger.get_horizon(hub_id), state.min_generation)
 
-    def _report_loss(self, hub_id: str, lost_count: int) -> None:
-        context = self._context
-        context.log.emit_event("updates_lost", "error", hub=hub_id, delta_count=lost_count)
-        context.metrics["deltas_lost_total"] += lost_count
-        self._lost_counts[hub_id] = self._lost_counts.get(hub_id, 0) + lost_count
-        counts = ", ".join(f"{count} of {key}" for key, count in self._lost_counts.items())
-        context.conditions[LOSS_CONDITION] = f"deltas were folded into generations that the core lost: {counts}"
-        asyncio.get_running_loop().call_later(LOSS_CONDITION_DURATION_S, context.conditions.pop, LOSS_CONDITION, None)
+
+def report_lost_deltas(context: NodeContext, event: str, delta_count: int, **fields: object) -> None:
+    context.log.emit_event(event, "error", delta_count=delta_count, **fields)
+    context.metrics["deltas_lost_total"] += delta_count
+    total_count = int(context.metrics["deltas_lost_total"])
+    context.conditions[LOSS_CONDITION] = f"{total_count} deltas were lost with the core's disks; see the {event} events"
+    asyncio.get_running_loop().call_later(LOSS_CONDITION_DURATION_S, context.conditions.pop, LOSS_CONDITION, None)

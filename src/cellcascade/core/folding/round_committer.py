@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from cellcascade.core.dashboard.fleet_status import FleetStatus
 from cellcascade.core.folding.batch_intake import BatchIntake, Round
 from cellcascade.core.folding.candidate import build_candidate
+from cellcascade.core.folding.ledger_service import report_lost_deltas
 from cellcascade.core.folding.validation import validate_import
 from cellcascade.core.polling import repeat_step
 from cellcascade.core.release.importer import Importer
@@ -109,7 +110,7 @@ class RoundCommitter:
         cause = f"{len(round_.entries)} deltas are lost, because no core disk holds the weights of lineage {lineage}"
         receipt = Receipt(lost=list(round_.entries.values()))
         await commit_rollback(self._replica, base, base.state.release.released, cause, receipt=receipt)
-        self._context.log.emit_event("deltas_lost", "error", delta_count=len(round_.entries), lineage=lineage)
+        report_lost_deltas(self._context, "deltas_lost", len(round_.entries), lineage=lineage)
 
     async def _fold_round(self, base: Snapshot, parent: Manifest, batch_sum: BatchSum) -> None:
         assert base.head is not None and base.released is not None

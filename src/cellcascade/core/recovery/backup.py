@@ -20,8 +20,11 @@ from cellcascade.generation.signing import verify_record
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import Empty, Peer, RetryLaterError, Router
 from cellcascade.node.context import NodeContext
-from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
+from cellcascade.storage.blob_ref import compute_blob_ref
 
+REPLICATION_STEP_S = 10.0
+PINNED_VERSION_COUNT = 100
+"""The other node keeps a backup's blobs for this many commits, because the fleet continues during the transfer."""
 _PIN_ID = "backup"
 
 
@@ -75,14 +78,20 @@ class BackupService:
         if missing := await blobs.list_missing(index.blobs):
             return RestoreProgress(missing=missing)
         self._leadership.check_can_commit()
+        try:
+            async with asyncio.timeout(REPLICATION_STEP_S):
+                last_version = self._replica.snapshot.record.version + PINNED_VERSION_COUNT
+                await blobs.replicate_proposal(Proposal(last_version, frozenset(index.blobs)))
+        except TimeoutError:  # The next request resumes the transfer.
+            return RestoreProgress()
         base = await self._replica.read_snapshot()
         backup = await self._replica.build_snapshot(base.record, replace(state, retained=tuple(index.generations)))
-        generations = await self._merge_backup(base, backup, index.blobs)
+        generations = await self._merge_backup(base, backup)
         blobs.unpin_import(_PIN_ID)
         self._context.log.emit_event("operator_command", operator=peer.node_id, command="restore")
         return RestoreProgress(generations)
 
-    async def _merge_backup(self, base: Snapshot, backup: Snapshot, refs: list[BlobRef]) -> list[int]:
+    async def _merge_backup(self, base: Snapshot, backup: Snapshot) -> list[int]:
         """Retain the backup's generations, and return them. Release its models only if the core has nothing newer."""
         manifests = dict(sorted((backup.manifests | base.manifests).items()))
         generations = [number for number in backup.state.retained if manifests[number] == backup.manifests[number]]
@@ -104,7 +113,7 @@ class BackupService:
             await commit_rollback(self._replica, base, backup.state.release.released, "an operator restored a backup")
             return generations
         data, blobs = encode_manifest_list(list(signed_manifests.values())), self._replica.blobs
-        proposal = Proposal(base.record.version, frozenset([compute_blob_ref(data), *refs]))
+        proposal = Proposal(base.record.version, frozenset([compute_blob_ref(data)]))
         await blobs.pin_proposal(proposal)
         state = replace(state, manifests=await asyncio.to_thread(blobs.local.write_blob, data))
         await blobs.replicate_proposal(proposal)

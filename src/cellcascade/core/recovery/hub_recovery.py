@@ -76,7 +76,7 @@ class HubRecovery:
         newest = max([stale.state.release, *self._reports.values()], key=lambda release: release.sequence)
         is_intact = has_all_reports and newest.sequence == stale.state.release.sequence
         if is_intact and stale.head is not None:
-            manifests = [stale.manifests[number] for number in stale.state.retained]
+            manifests = [stale.manifests[number] for number in (newest.released, newest.head)]
             is_intact = stale.record.freshness is Freshness.UNKNOWN and await self._fetch_models(manifests)
         if is_intact:
             await self._replica.commit_state(base, base.state)
@@ -106,6 +106,10 @@ class HubRecovery:
         candidates = [number for number in numbers if number <= limit and not chain.is_rolled_back(number)]
         released = (await self._fetch_newest(candidates) or head).number
         optional = {*state.retained, *newest.pinned, newest.rollback_target or 0} & chain.manifests.keys()
+        earlier = [chain.manifests[number] for number in numbers if number <= head.number]
+        for lineage in sorted({manifest.lineage for manifest in earlier}):  # Hubs may hold its unfolded deltas.
+            if lineage_head := await self._fetch_newest(item.number for item in earlier if item.lineage == lineage):
+                optional.add(lineage_head.number)
         retained = [
             number
             for number in sorted({*optional, released, head.number})
@@ -172,19 +176,21 @@ class HubRecovery:
         for spec in [model.spec for manifest in manifests for model in (manifest.hub, manifest.tower)]:
             if not await self._fetch_blobs([spec]):
                 return False
+            await self._replica.blobs.fetch_blob(spec)
             if not await self._fetch_blobs(await asyncio.to_thread(list_model_blobs, self._replica.blobs.local, spec)):
                 return False
         return True
 
     async def _fetch_blobs(self, optional_refs: Iterable[BlobRef | None]) -> bool:
-        """Store the blobs on this site, and return True; or return False if no core node or hub holds one of them."""
+        """Download from the hubs the blobs that no core node holds. Return False if no hub holds one of them."""
         blobs, refs = self._replica.blobs, [ref for ref in optional_refs if ref]
         self._pinned_refs.update(refs)
         await blobs.pin_import(_PIN_ID, self._pinned_refs)
         peer_ids = list_peer_ids(self._context)
-        for ref in await blobs.list_missing(refs):
-            if any((peer_answers := await self._probe_nodes(peer_ids, ref)).values()):
-                await blobs.fetch_blob(ref)
+        missing = await blobs.list_missing(refs)
+        all_answers = await asyncio.gather(*(self._probe_nodes(peer_ids, ref) for ref in missing))
+        for ref, peer_answers in zip(missing, all_answers, strict=True):
+            if any(peer_answers.values()):
                 continue
             if not any((answers := await self._probe_nodes(self._holder_ids[:3], ref)).values()):
                 answers = await self._probe_nodes(self._reports, ref)

@@ -76,6 +76,7 @@ class OperatorService:
 
     async def _list_generations(self, peer: Peer, query: messages.GenerationQuery) -> messages.GenerationList:
         snapshot = await self._read_as_leader()
+        self._leadership.check_can_commit()  # A suspended core may have an old state.
         numbers = [number for number in reversed(snapshot.manifests) if query.last is None or number <= query.last]
         generations, state = [], self._releaser.add_current_scores(snapshot.state)
         for number in numbers[: query.count]:
@@ -140,6 +141,7 @@ class OperatorService:
 
     async def _look_up_delta(self, peer: Peer, delta_id: DeltaId) -> messages.DeltaReport:
         snapshot = await self._read_as_leader()
+        self._leadership.check_can_commit()  # A suspended core may have an old state.
         if delta_id not in snapshot.ledger:
             return self._intake.report_unfolded_delta(delta_id)
         encoded_id = msgspec.msgpack.encode(delta_id)

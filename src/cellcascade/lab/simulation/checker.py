@@ -6,11 +6,14 @@ from typing import Any
 
 import numpy as np
 
+from cellcascade.config.fleet import Hub
 from cellcascade.core.recovery.hub_recovery import MIN_SKIPPED_GENERATIONS
+from cellcascade.generation.manifest import Manifest
 from cellcascade.lab.checker.deltas import DeltaChecker
 from cellcascade.lab.checker.generations import GenerationChecker
 from cellcascade.lab.simulation.history import SimulatedHistory
 from cellcascade.lab.simulation.network import VirtualNetwork
+from cellcascade.model.format.tensors import decode_spec
 from cellcascade.model.serving.gate import ConfidenceGate
 from cellcascade.model.serving.runtime import load_runtime
 from cellcascade.model.spec import LabelledRows, ModelPair
@@ -31,10 +34,12 @@ class SimulationChecker:
         self._add_violation = self.violations.add_violation
         self._decision_generations: defaultdict[str, int] = defaultdict(int)
         self._served_hashes: dict[int, str] = {}
-        self._learned_head = 0
+        self._learned_head = self._proposed_generation = 0
         self._learned_heads_at_proposal: dict[tuple[str, int, str], int] = {}
         self._excluded_hub_ids: set[str] = set()
-        self._has_lost_core_state = False
+        self._lost_lineages: set[int] = set()
+        """The lineages that no hub stored on two machines when the core recovered."""
+        self._nodes = network.nodes
         self._reported_loss_count = 0
 
     def handle_event(self, event: dict[str, Any]) -> None:
@@ -47,7 +52,9 @@ class SimulationChecker:
                 self._learned_head = max(self._learned_head, generation)
             case "commit_started":
                 self._learned_heads_at_proposal[node_id, generation, event["content_hash"]] = self._learned_head
-                self._has_lost_core_state |= generation > MIN_SKIPPED_GENERATIONS
+                if generation > max(MIN_SKIPPED_GENERATIONS, self._proposed_generation + 1):
+                    self._lost_lineages |= self._list_unstored_lineages()
+                self._proposed_generation = generation
             case "generation_committed":
                 if generation <= self._learned_heads_at_proposal[node_id, generation, event["content_hash"]]:
                     self._add_violation("content_hash", f"generation {generation} was issued again")
@@ -88,9 +95,10 @@ class SimulationChecker:
 
         These are the deltas of a lineage whose weights no hub held, and those that an excluded hub had deleted.
         """
-        receipts = self.archive.receipts
-        lost_ids = {str(entry.id) for receipt in receipts.values() for entry in receipt.lost}
-        return (lost_ids if self._has_lost_core_state else set()) - self.folded_ids | self._list_excluded_ids()
+        entries = [entry for receipt in self.archive.receipts.values() for entry in receipt.lost]
+        lineages = {str(entry.id): self.archive.read_delta(entry).content.lineage for entry in entries}
+        lost_ids = {delta_id for delta_id, lineage in lineages.items() if lineage in self._lost_lineages}
+        return lost_ids - self.folded_ids | self._list_excluded_ids()
 
     def check_final_state(self) -> None:
         self.read_head()
@@ -114,6 +122,19 @@ class SimulationChecker:
         }
         for decision in self.decisions:
             self._check_outputs(pairs, *decision)
+
+    def _list_unstored_lineages(self) -> set[int]:
+        def is_stored(manifest: Manifest, hub: Hub) -> bool:
+            specs = (manifest.tower.spec, manifest.hub.spec)
+            refs = [*specs, *(ref for spec in specs for ref in decode_spec(self.archive.read_blob(spec)).list_blobs())]
+            disks = (self._nodes[machine.id].disk for machine in hub.machines)
+            return sum(all(f"blobs/{ref.sha256}" in disk.files for ref in refs) for disk in disks) >= 2
+
+        hubs = [hub for hub in self._history.fleet.hubs if hub.id not in self._excluded_hub_ids]
+        manifests = self.archive.proposals.values()
+        served = [item for item in manifests if self._served_hashes.get(item.number) == item.content_hash]
+        stored_lineages = {item.lineage for item in served for hub in hubs if is_stored(item, hub)}
+        return {item.lineage for item in manifests} - stored_lineages
 
     def _list_excluded_ids(self) -> set[str]:
         receipts, lost_numbers = self.archive.receipts, self.archive.lost_numbers

@@ -30,7 +30,7 @@ class SimulatedArchive(Archive):
         self.manifests, self.receipts, self.lost_numbers = {}, {}, set()
         self._nodes = nodes
         self._blobs: dict[str, bytes] = {}
-        self._proposals: dict[str, Manifest] = {}
+        self.proposals: dict[str, Manifest] = {}
         """By hash, oldest first."""
 
     def copy_blobs(self, node: VirtualNode) -> None:
@@ -39,7 +39,7 @@ class SimulatedArchive(Archive):
                 self._blobs[name] = data
                 with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError, IndexError):
                     signed = decode_manifest_list(data)[-1]
-                    self._proposals[compute_manifest_hash(signed)] = msgspec.msgpack.decode(signed.body, type=Manifest)
+                    self.proposals[compute_manifest_hash(signed)] = msgspec.msgpack.decode(signed.body, type=Manifest)
 
     def read_chain(self, fleet: Fleet, served_hashes: Mapping[int, str]) -> int | None:
         """Follow the chain from the core's head, and return that head; None while the core has no current state."""
@@ -50,12 +50,12 @@ class SimulatedArchive(Archive):
         signed = decode_manifest_list(bytes(self.read_blob(state.manifests))) if state.manifests else []
         manifest_hash = compute_manifest_hash(signed[-1]) if signed else None
         while manifest_hash:
-            manifest = self._proposals[manifest_hash]
+            manifest = self.proposals[manifest_hash]
             chain[manifest.number], manifest_hash = manifest, manifest.parent_hash
-        parent_hashes = {item.parent_hash for item in self._proposals.values()}
+        parent_hashes = {item.parent_hash for item in self.proposals.values()}
         committed = {
             item.number: item
-            for key, item in self._proposals.items()
+            for key, item in self.proposals.items()
             if key in parent_hashes or served_hashes.get(item.number) == item.content_hash
         }
         self.manifests = dict(sorted((committed | chain).items()))

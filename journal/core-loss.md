@@ -48,3 +48,6 @@ next heartbeat.
 An independent check then lost 25 deltas by restoring the core just after a rollback. Recovery had not fetched the
 abandoned lineage, although hubs still held it. The simulation's checker had excused every loss that the core reported
 after a recovery, so it could not have found this. It now excuses one only if no hub had the lineage on two machines.
+
+Two more seeds failed with several losses within a minute. In one, the epoch had not followed the clock because the
+checkpoint was current, so a skip repeated a number. In the other, a skip of one number made hubs wait for its manifest.

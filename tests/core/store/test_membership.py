@@ -30,8 +30,8 @@ BOOTSTRAP = select_bootstrap(STOPPED)
 
 
 def test_cluster_starts_from_the_most_advanced_state_above_every_promised_epoch():
-    assert BOOTSTRAP.state == Record(1 << 32, b"9")
-    assert select_bootstrap(STOPPED | {"a": build_stopped("a1", promised_epoch=4)}).state.epoch == 5
+    assert BOOTSTRAP.state == Record(500 << 32, b"9")
+    assert select_bootstrap(STOPPED | {"a": build_stopped("a1", promised_epoch=600)}).state.epoch == 601
 
 
 @pytest.mark.parametrize(
@@ -51,7 +51,7 @@ def test_state_is_current_only_with_two_current_checkpoints(freshnesses, expecte
     }
     bootstrap = select_bootstrap(statuses)
     assert (bootstrap and bootstrap.state.freshness) == expected
-    assert not bootstrap or bootstrap.state.epoch == (1 if expected is CURRENT else 500)
+    assert not bootstrap or bootstrap.state.epoch == 500
 
 
 def test_node_joins_a_started_cluster_only_with_the_nonce_that_formed_it():

@@ -14,6 +14,7 @@ from cellcascade.core.store.ledger import decode_ledger
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.replicated_blobs import Proposal, list_audit_blobs, list_peer_ids
 from cellcascade.core.store.state import CoreState, Snapshot
+from cellcascade.delta.records import MAX_STALENESS
 from cellcascade.generation.chain import ManifestChain
 from cellcascade.generation.manifest import Manifest, Release
 from cellcascade.generation.messages import READ_BLOB, READ_MANIFESTS, BlobRequest, ManifestRequest
@@ -43,6 +44,7 @@ def skip_issued_numbers(state: CoreState, record: Record, newest: Release) -> Co
     if min_generation <= lowest:  # The clock is behind, or this epoch has already skipped numbers.
         has_every_commit = not record.is_first_of_epoch and lowest == state.next_generation
         min_generation = lowest if has_every_commit else lowest + MIN_SKIPPED_GENERATIONS
+    min_generation = max(min_generation, lowest + MAX_STALENESS)  # A hub takes a smaller gap for missing manifests.
     release = replace(state.release, sequence=max(newest.sequence, min_generation * MAX_RELEASES_PER_GENERATION))
     return replace(state, release=release, min_generation=min_generation)
 

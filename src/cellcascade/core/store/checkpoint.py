@@ -34,12 +34,11 @@ class Checkpoint(msgspec.Struct, frozen=True):
 def select_first_state(checkpoints: Sequence[Checkpoint], quorum_size: int, unix_time_s: float) -> Record:
     """Return the newest state in `checkpoints`, in a new epoch. It is CURRENT if `quorum_size` checkpoints are.
 
-    Other checkpoints may have forgotten epochs, so the new one is then at least the seconds since EPOCH_ORIGIN_UNIX_S.
+    A restored checkpoint has forgotten epochs, so the new one is at least the seconds since EPOCH_ORIGIN_UNIX_S.
     """
     freshness = sorted(checkpoint.state.freshness for checkpoint in checkpoints)[-quorum_size]
     epoch = 1 + max(max(checkpoint.state.epoch, checkpoint.promised_epoch) for checkpoint in checkpoints)
-    if freshness is not Freshness.CURRENT:
-        epoch = max(epoch, min(int(unix_time_s) - EPOCH_ORIGIN_UNIX_S, MAX_CLOCK_EPOCH))
+    epoch = max(epoch, min(int(unix_time_s) - EPOCH_ORIGIN_UNIX_S, MAX_CLOCK_EPOCH))
     return Record(epoch * VERSIONS_PER_EPOCH, max(checkpoint.state for checkpoint in checkpoints).value, freshness)
 
 

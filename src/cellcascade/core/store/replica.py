@@ -242,7 +242,9 @@ class Replica:
                 raise
             record = replace(record, freshness=Freshness.OUTDATED)  # No copy is left, so recover as from empty disks.
             self._context.log.emit_event("store_corrupt", "error", error=str(error))
-            snapshot = await self.build_snapshot(record, CoreState(paused=state.paused))
+            snapshot = await self.build_snapshot(
+                record, CoreState(paused=state.paused, min_generation=state.next_generation)
+            )
         if record.version > self.snapshot.record.version:
             self.snapshot = snapshot
             self.snapshot_changed.notify_waiters()

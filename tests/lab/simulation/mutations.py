@@ -9,6 +9,12 @@ from cellcascade.lab.simulation.faults import FaultInjector
 from cellcascade.storage.watermarked_file import Freshness, WatermarkedFile
 
 
+def favor_fault(monkeypatch, apply_fault):
+    """Replace other kinds of fault with the one that exposes a mutation, so that few seeds are needed."""
+    for name in ("_kill_process", "_pause_process", "_slow_process", "_leave_outdated_majority", "_restore_core"):
+        monkeypatch.setattr(FaultInjector, name, apply_fault)
+
+
 def remove_deduplication(monkeypatch):
     """Neither the core nor a hub remembers that an ID was folded."""
     monkeypatch.setattr(DeltaIdSet, "__contains__", lambda self, delta_id: False)
@@ -36,6 +42,7 @@ def remove_catch_up(monkeypatch):
         return {}
 
     monkeypatch.setattr(DeltaReplica, "_read_both_peers", read_no_peer)
+    favor_fault(monkeypatch, FaultInjector._leave_outdated_majority)
 
 
 def remove_generation_pin(monkeypatch):
@@ -48,7 +55,7 @@ def remove_generation_pin(monkeypatch):
 
 
 def remove_core_watermark(monkeypatch):
-    """A restarted core trusts its own disks. Restores replace other faults, so that few seeds are needed."""
+    """A restarted core trusts its own disks."""
     read_record = WatermarkedFile.read_record
 
     def trust_record(self):
@@ -57,8 +64,7 @@ def remove_core_watermark(monkeypatch):
         return record
 
     monkeypatch.setattr(WatermarkedFile, "read_record", trust_record)
-    for name in ("_kill_process", "_pause_process", "_slow_process", "_leave_outdated_majority"):
-        monkeypatch.setattr(FaultInjector, name, FaultInjector._restore_core)
+    favor_fault(monkeypatch, FaultInjector._restore_core)
 
 
 VIOLATED_PROMISES = {

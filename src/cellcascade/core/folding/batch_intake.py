@@ -77,6 +77,10 @@ class BatchIntake:
     def count_queued_deltas(self) -> int:
         return sum(len(round_.entries) for round_ in self._list_rounds())
 
+    def list_queued_samples(self) -> list[bytes]:
+        sums = filter(None, (round_.batch_sum for round_ in self._list_rounds()))
+        return [sample for batch_sum in sums for sample in batch_sum.sample_set.samples]
+
     def report_unfolded_delta(self, delta_id: DeltaId) -> DeltaReport:
         for round_ in self._list_rounds():
             if entry := round_.entries.get(delta_id):

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from cellcascade.core.dashboard.fleet_status import FleetStatus
 from cellcascade.core.folding.batch_intake import BatchIntake, Round
 from cellcascade.core.folding.candidate import build_candidate
+from cellcascade.core.folding.deferred_validation import DeferredValidator
 from cellcascade.core.folding.ledger_service import report_lost_deltas
 from cellcascade.core.folding.validation import validate_import
 from cellcascade.core.polling import repeat_step
@@ -43,6 +44,7 @@ class RoundCommitter:
         self._intake = intake
         self._importer = importer
         self._releaser = releaser
+        self._validator = DeferredValidator(context, replica, intake)
         self._period_start_s = 0.0
         self._observed_head = 0
 
@@ -63,6 +65,7 @@ class RoundCommitter:
         is_due = now_s - self._period_start_s >= self._context.fleet.release.generation_period_s
         with self._leadership.resign_on_disk_error():
             await self._release_newer_number()
+            await self._validator.validate_newest_import()
             if is_due and not self._is_held(state) and not self._importer.is_importing():
                 for lineage in self._select_lineages():
                     await self._commit_open_round(lineage)

@@ -1,15 +1,25 @@
 """Decides whether a published or a learned pair may be released. Each check raises InputError with the reason."""
 
+from collections.abc import Mapping, Sequence
+
 import numpy as np
+from numpy.typing import NDArray
 
 from cellcascade.config.learning import LearningSettings
 from cellcascade.core.folding.model_updates import compute_row_limit
-from cellcascade.core.folding.recent_rows import LearningState, WeightedRows, decode_state
+from cellcascade.core.folding.recent_rows import (
+    LearningState,
+    WeightedRows,
+    decode_samples,
+    decode_state,
+    remove_outliers,
+    weight_by_traffic,
+)
 from cellcascade.errors import InputError
 from cellcascade.model.format.rows import allocate_rows, check_rows, decode_rows, select_rows
 from cellcascade.model.format.tensors import compute_spec_ref
 from cellcascade.model.hardware import measure_precision_loss
-from cellcascade.model.spec import LabelledRows, ModelPair
+from cellcascade.model.spec import Floats, LabelledRows, ModelPair
 from cellcascade.model.training.calibration import MIN_CALIBRATION_ROWS
 from cellcascade.model.training.evaluation import MIN_COMPARISON_ROWS, PairAnswers, compare_losses
 from cellcascade.model.training.pair import check_model_pair, draw_probe_features
@@ -21,6 +31,8 @@ _MAX_LEARNED_ROWS = 256
 _MAX_PRECISION_ROWS = 4096
 _MAX_PRECISION_LIMIT_RATIO = 1.4
 """Allows for the sampling error of an estimate from 200 escalated rows."""
+_MIN_SERVED_ROWS = 100
+"""More than the default samples of three deltas, so that one tower's labels cannot reject an import."""
 _MIN_TRUSTED_ROW_LIMIT = 4096
 _PROBE_ROW_COUNT = 512
 _MIN_PERMUTED_CORRELATION = 0.6
@@ -32,8 +44,8 @@ def validate_import(
     state: bytes | None,
     settings: LearningSettings,
     trusted_rows: bytes | None = None,
-) -> None:
-    """Check that `pair` can replace `current`, on the trusted rows and on the recent rows of its schema."""
+) -> bool:
+    """Check that `pair` can replace `current`, on the trusted and the recent rows. Return whether there were enough."""
     check_model_pair(pair)
     for head in current.tower.spec.heads if current else ():
         if head.decision_type not in [gate.decision_type for gate in pair.gates]:
@@ -42,8 +54,7 @@ def validate_import(
         rows = check_trusted_rows(trusted_rows, pair)
         trusted = WeightedRows(rows, np.ones(len(rows), np.float32))
         _compare_with_current(pair, current, trusted, "trusted", settings)
-    row_limit = min(max(compute_row_limit(pair.hub), MIN_CALIBRATION_ROWS), _MAX_IMPORT_ROWS)
-    recent = decode_state(state).get_rows(pair)[:row_limit]
+    recent = decode_state(state).get_rows(pair)[: _compute_import_row_limit(pair)]
     if len(recent) >= MIN_CALIBRATION_ROWS:
         _compare_with_current(pair, current, recent, "recent", settings)
     elif trusted_rows is None:
@@ -52,6 +63,36 @@ def validate_import(
         rows.features[: len(recent)] = recent.rows.features
         rows.decision_types[:] = np.resize([gate.decision_type for gate in pair.gates], len(rows))
         _check_class_order(pair, rows, PairAnswers(pair, rows))
+        return False
+    return True
+
+
+def validate_served_hub_model(
+    pair: ModelPair, generation: int, state: bytes | None, queued_samples: Sequence[bytes], settings: LearningSettings
+) -> bool:
+    """Check the hub model of the import `generation` on the samples since then. Return whether there were enough.
+
+    It must also choose more wrong classes, because drift and wrong labels raise the more confident model's loss most.
+    """
+    stored = LearningState(rounds=[item for item in decode_state(state).rounds if item.generation >= generation])
+    queued = weight_by_traffic(remove_outliers(decode_samples(queued_samples, pair)), pair)
+    stored.add_round(generation, queued, pair, _compute_import_row_limit(pair))
+    if not (rows := stored.get_rows(pair).rows):
+        return False
+    answers, weights = PairAnswers(pair, rows), np.ones(len(rows), np.float32)  # No busy tower may decide it.
+    errors = {
+        name: (values.argmax(axis=1) != rows.labels).astype(np.float32)
+        for name, values in answers.probabilities.items()
+    }
+    for gate in pair.gates:
+        if (mask := rows.decision_types == gate.decision_type).sum() >= _MIN_SERVED_ROWS and all(
+            _is_hub_worse(losses, mask, weights, settings) for losses in (answers.losses, errors)
+        ):
+            raise InputError(
+                f"the hub model is wrong on {errors['hub'][mask].mean():.0%} of {mask.sum()} reported "
+                f"{gate.decision_type.label} outcomes, and the tower model on {errors['tower'][mask].mean():.0%}"
+            )
+    return len(rows) >= MIN_CALIBRATION_ROWS
 
 
 def validate_learned_pair(pair: ModelPair, parent: ModelPair, recent: WeightedRows) -> None:
@@ -115,6 +156,17 @@ def check_trusted_rows(data: bytes, pair: ModelPair) -> LabelledRows:
     return select_rows(rows, np.random.default_rng(0).permutation(len(rows))[:row_limit])
 
 
+def _compute_import_row_limit(pair: ModelPair) -> int:
+    return min(max(compute_row_limit(pair.hub), MIN_CALIBRATION_ROWS), _MAX_IMPORT_ROWS)
+
+
+def _is_hub_worse(
+    losses: Mapping[str, Floats], mask: NDArray[np.bool_], weights: Floats, settings: LearningSettings
+) -> bool:
+    limits = losses["tower"][mask] * (1 + settings.max_import_loss_increase)
+    return compare_losses(losses["hub"][mask], limits, weights[mask]).is_significant
+
+
 def _compare_with_current(
     pair: ModelPair, current: ModelPair | None, validation: WeightedRows, source: str, settings: LearningSettings
 ) -> None:
@@ -127,14 +179,12 @@ def _compare_with_current(
             f"learning.max_import_escalation_share is {settings.max_import_escalation_share:.1%}"
         )
     for gate in pair.gates:
-        if (mask := rows.decision_types == gate.decision_type).sum() >= MIN_COMPARISON_ROWS:
-            hub_losses, tower_losses = answers.losses["hub"][mask], answers.losses["tower"][mask]
-            loss_limits = tower_losses * (1 + settings.max_import_loss_increase)
-            if compare_losses(hub_losses, loss_limits, weights[mask]).is_significant:
-                raise InputError(
-                    f"the hub model has {gate.decision_type.label} log loss {hub_losses.mean():.3f} on {description}, "
-                    f"and the tower model {tower_losses.mean():.3f}, so escalation would make decisions worse"
-                )
+        if _is_hub_worse(answers.losses, mask := rows.decision_types == gate.decision_type, weights, settings):
+            hub_loss, tower_loss = (answers.losses[name][mask].mean() for name in ("hub", "tower"))
+            raise InputError(
+                f"the hub model has {gate.decision_type.label} log loss {hub_loss:.3f} on {description}, "
+                f"and the tower model {tower_loss:.3f}, so escalation would make decisions worse"
+            )
     if current is not None and (current.hub.spec.feature_count, current.hub.spec.heads) == (
         pair.hub.spec.feature_count,
         pair.hub.spec.heads,

@@ -5,6 +5,8 @@ import contextlib
 from dataclasses import dataclass, field
 from functools import partial
 
+from msgspec.structs import replace
+
 from cellcascade.core.folding.import_precision import validate_import_precision
 from cellcascade.core.folding.validation import validate_import
 from cellcascade.core.release.releaser import Releaser
@@ -123,12 +125,13 @@ class Importer:
 
     async def _commit_pair(self, base: Snapshot, pair: ModelPair, request: PublishRequest, operator_id: str) -> None:
         blobs = self._replica.blobs
-        samples = await self._replica.read_samples(base)
+        samples, is_validated = await self._replica.read_samples(base), False
         if base.released is not None and not request.skip_validation:
             if samples is None and base.state.samples is not None and blobs.has_peers:
                 samples = await blobs.read_blob(base.state.samples)
             current, trusted_rows = await blobs.load_pair(base.released), await self._replica.read_validation_rows(base)
-            await asyncio.to_thread(validate_import, pair, current, samples, self._context.fleet.learning, trusted_rows)
+            settings = self._context.fleet.learning
+            is_validated = await asyncio.to_thread(validate_import, pair, current, samples, settings, trusted_rows)
         pair = await asyncio.to_thread(validate_import_precision, pair, samples, request.skip_validation)
         lineage = _select_lineage(base, pair)
         if base.released is None or request.skip_canary:
@@ -145,7 +148,11 @@ class Importer:
             release_generation=transition,
             request_id=request.request_id,
         )
-        await self._replica.commit_generation(self._releaser.close_record(base), successor)
+        state = self._releaser.close_record(base).state
+        if not is_validated:
+            baseline = None if request.skip_canary else state.trial_baseline or state.release.released or None
+            state = replace(state, unvalidated_imports=state.unvalidated_imports | {state.next_generation: baseline})
+        await self._replica.commit_generation(base.replace_state(state), successor)
 
 
 def _select_lineage(base: Snapshot, pair: ModelPair) -> int:

@@ -226,8 +226,11 @@ class Releaser:
         conditions.pop("generation_unhealthy", None)
         if self._leadership.get_leader_id() != self._context.node_id:
             return
-        if (released := state.get_record(state.release.released)) and released.verdict == "unhealthy":
-            conditions["generation_unhealthy"] = f"generation {released.generation} is unhealthy: {released.reason}"
+        released = state.get_record(state.release.released)
+        origin = next((item for item in reversed(state.history) if item.kind != "learned"), None)
+        for item in (origin, released):  # An import can fail its deferred validation after rounds have built on it.
+            if item and item.verdict == "unhealthy":
+                conditions["generation_unhealthy"] = f"generation {item.generation} is unhealthy: {item.reason}"
         for record in reversed(state.history):
             if record.verdict == "rejected" and time.time() - record.timestamp_seconds < REJECTION_CONDITION_S:
                 conditions["generation_rejected"] = f"generation {record.generation} was rejected: {record.reason}"

@@ -50,6 +50,8 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
     """The records of the recent and the retained generations, in ascending order."""
     trial_baseline: int | None = None
     """What a failed trial of the released generation restores. It is never an import whose trial was cut short."""
+    unvalidated_imports: dict[int, int | None] = {}
+    """The imports whose hub model awaits labelled rows, each with the generation that a failure restores, if any."""
     lineage_heads: dict[int, int] = {}
     """By lineage, the generation into whose weights its next deltas are folded. These generations stay retained."""
     validation_rows: BlobRef | None = None
@@ -71,12 +73,20 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
         if (replaced := release.staged or release.canary) and self.get_verdict(replaced) == "in_trial":
             state = state.update_record(replaced, verdict="withheld", reason=f"generation {number} ended its trial")
         restores = manifest.restores or number
-        for old in self.released_generations:
+        for old in {
+            *self.released_generations,
+            *(item.generation for item in self.history if item.verdict == "healthy"),
+        }:
             if old > restores and self.get_verdict(old) not in ("rejected", "unhealthy"):
                 state = state.update_record(old, verdict="rolled_back", reason=f"by generation {number}")
         released = [old for old in self.released_generations if old < restores]
         lineage_heads = {manifest.lineage: number} | self.lineage_heads
         candidates = (*self.retained, number)
+        unvalidated = {
+            key: baseline
+            for key, baseline in self.unvalidated_imports.items()
+            if number - RECENT_RECORD_COUNT < key <= restores
+        }
         required = {
             *candidates[-retained_count:],
             *released[-2:],
@@ -84,6 +94,8 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
             release.rollback_target,
             self.trial_baseline,
             *lineage_heads.values(),
+            *(key for key, baseline in unvalidated.items() if baseline),
+            *unvalidated.values(),
             *release.pinned,
             *(self.recovered if number <= self.recovered_until else ()),
         }
@@ -95,6 +107,7 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
             released_generations=tuple(old for old in released if old in required and old in candidates),
             history=tuple(item for item in records if item.generation >= oldest_recent or item.generation in required),
             lineage_heads=lineage_heads,
+            unvalidated_imports=unvalidated,
         )
 
     def release_head(self, lineage: int, is_trial_enforced: bool = False) -> "CoreState":

@@ -1,0 +1,68 @@
+"""Validates the hub model of an import that was committed without labelled rows, as soon as hubs submit some."""
+
+import asyncio
+
+from msgspec.structs import replace
+
+from cellcascade.core.folding.batch_intake import BatchIntake
+from cellcascade.core.folding.validation import validate_served_hub_model
+from cellcascade.core.release.rollback import commit_rollback
+from cellcascade.core.store.replica import Replica
+from cellcascade.core.store.state import CoreState, Snapshot
+from cellcascade.errors import InputError
+from cellcascade.node.context import NodeContext
+
+_DISCARDED_VERDICTS = ("rejected", "withheld", "rolled_back")
+
+
+class DeferredValidator:
+    def __init__(self, context: NodeContext, replica: Replica, intake: BatchIntake) -> None:
+        self._context = context
+        self._replica = replica
+        self._intake = intake
+        self._attempt: object = None
+        """Identifies the import and the samples of the last validation that had no result."""
+
+    async def validate_newest_import(self) -> None:
+        base = self._replica.snapshot
+        state = base.state
+        if not (number := max(state.unvalidated_imports, default=0)):
+            return
+        later_verdicts = {
+            record.verdict for record in state.history if record.kind == "import" and record.generation > number
+        }.difference(_DISCARDED_VERDICTS)
+        if number not in state.retained or later_verdicts - {"in_trial"}:
+            await self._replica.commit_state(base, _remove_import(state, number))
+            return
+        attempt = number, state.samples, self._intake.count_queued_deltas()
+        if later_verdicts or attempt in (self._attempt, (number, None, 0)):
+            return
+        self._attempt, queued_samples = attempt, self._intake.list_queued_samples()
+        pair = await self._replica.blobs.load_pair(base.manifests[number])
+        samples, settings = await self._replica.read_samples(base), self._context.fleet.learning
+        try:
+            is_valid = await asyncio.to_thread(
+                validate_served_hub_model, pair, number, samples, queued_samples, settings
+            )
+        except InputError as error:
+            self._attempt = None
+            await self._reject_import(base, number, str(error))
+            return
+        if is_valid:
+            self._attempt = None
+            await self._replica.commit_state(base, _remove_import(state, number))
+
+    async def _reject_import(self, base: Snapshot, number: int, reason: str) -> None:
+        baseline, state = base.state.unvalidated_imports[number], _remove_import(base.state, number)
+        if baseline is not None and baseline in state.retained:
+            state = state.update_record(number, verdict="rejected", reason=reason)
+            cause = f"generation {number} was rejected"
+            await commit_rollback(self._replica, base.replace_state(state), baseline, cause)
+        else:
+            await self._replica.commit_state(base, state.update_record(number, verdict="unhealthy", reason=reason))
+        self._context.log.emit_event("deferred_validation_failed", "warning", generation=number, reason=reason)
+
+
+def _remove_import(state: CoreState, number: int) -> CoreState:
+    remaining = {key: baseline for key, baseline in state.unvalidated_imports.items() if key != number}
+    return replace(state, unvalidated_imports=remaining)

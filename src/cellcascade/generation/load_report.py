@@ -10,3 +10,5 @@ class LoadReport(msgspec.Struct, frozen=True, array_like=True):
     """The measured duration of a model call with one row."""
     rows_per_s: float = 0.0
     """The measured rate of the model on all workers of the machine, in calls that meet the escalation deadline."""
+    row_ms: float = 0.0
+    """What each further row adds to a call."""

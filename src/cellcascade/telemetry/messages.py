@@ -53,6 +53,10 @@ class NodeReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     certificate_expiry_timestamp_seconds: Unsigned = 0
     drained_generation: Unsigned = 0
     """Every delta that the hub machine received while its head was below this generation is folded or refused."""
+    replayed_rows: Unsigned = 0
+    """The last requests of the previous generation on which the tower has also run `generation`."""
+    replayed_low_confidence_increase: Unsigned = 0
+    """How many more of them have low confidence with `generation`."""
     software_version: Name = ""
     settings_version: Unsigned = 0
     has_persistent_watermark: bool = False
@@ -61,6 +65,8 @@ class NodeReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The tower model's scores on the outcomes that were reported since `generation` was activated."""
     loads: Annotated[dict[Unsigned, LoadReport], msgspec.Meta(max_length=64)] = {}
     """By generation, what the hub machine found when it loaded it."""
+    round_trip_ms: Unsigned = 0
+    """Of the tower's link, without queueing."""
 
     def sum_counters(self, names: Iterable[str]) -> int:
         return sum(self.counters[index] for name in names if (index := _COUNTER_INDICES[name]) < len(self.counters))

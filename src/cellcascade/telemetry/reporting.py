@@ -143,4 +143,5 @@ def _build_report(context: NodeContext, boot_id: int, uptime_ms: int) -> NodeRep
         settings_version=context.settings_version,
         has_persistent_watermark=context.has_persistent_watermark,
         conditions={name[:MAX_NAME_LENGTH]: text[:MAX_EXPLANATION_LENGTH] for name, text in conditions},
+        round_trip_ms=round(1000 * context.metrics.get("link_round_trip_seconds", 0)),
     )

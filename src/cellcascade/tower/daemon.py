@@ -67,6 +67,7 @@ async def run_tower(
             sender,
             trainer,
             service,
+            service.replay,
             sync,
             TowerTelemetry(context, link, trainer.get_scores),
             SettingsSync(context, link, Router(), settings),

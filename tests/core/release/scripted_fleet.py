@@ -37,6 +37,8 @@ class ScriptedFleet:
         self.get_behavior = get_behavior
         self.get_load = lambda machine_id, content: FAST_LOAD
         self.disconnected_ids = set()
+        self.round_trips_ms = {}
+        self.replayed_row_count = 256
         self.drained_generation = 0
         self.towers_by_generation = defaultdict(set)
         self._core, self._random = core, np.random.default_rng(seed)
@@ -83,7 +85,11 @@ class ScriptedFleet:
             )
         if (target := release.get_target(tower_id)) > metrics["generation"] and tower_id not in self.disconnected_ids:
             self.towers_by_generation[target].add(tower_id)
-            metrics["generation"], metrics["content"] = target, self._get_content(target)
+            contents = metrics["content"], self._get_content(target)
+            old_share, new_share = (self.get_behavior(tower_id, content).low_confidence_share for content in contents)
+            metrics["replayed"] = min(metrics["generation_decisions"], self.replayed_row_count)
+            metrics["increase"] = self._random.binomial(metrics["replayed"], max(new_share - old_share, 0))
+            metrics["generation"], metrics["content"] = target, contents[1]
             for name in ("generation_decisions", "generation_low_confidence", "outcomes", "loss"):
                 metrics[name] = 0
 
@@ -94,6 +100,9 @@ class ScriptedFleet:
             int(asyncio.get_running_loop().time() * 1000),
             tuple(metrics[name] for name in COUNTER_NAMES),
             *(metrics[name] for name in ("generation", "generation_decisions", "generation_low_confidence")),
+            replayed_rows=metrics["replayed"],
+            replayed_low_confidence_increase=metrics["increase"],
+            round_trip_ms=self.round_trips_ms.get(tower_id, 10),
             scores=(HeadScore(DecisionType.HANDOFF, metrics["loss"], (metrics["outcomes"], 0), (0, 0)),),
         )
 

@@ -1,4 +1,5 @@
 import asyncio
+import dataclasses
 import time
 
 import pytest
@@ -9,6 +10,7 @@ from cellcascade.core.release.selection import start_canary_stage
 from cellcascade.core.store.state import CoreState
 from cellcascade.generation.load_report import LoadReport
 from cellcascade.generation.manifest import Release
+from cellcascade.model.format.tensors import build_model
 from cellcascade.model.spec import DecisionType
 from tests.core.release.scripted_fleet import FAST_LOAD, Behavior, ScriptedFleet
 from tests.core.support import build_batch, build_delta, build_fleet, build_pair, wait_until
@@ -109,6 +111,7 @@ def test_generation_that_fails_on_towers_is_rolled_back(tower_count, pair_option
         (LoadReport("loading ended the process"), "does not load: loading ended the process"),
         (LoadReport(None, 225, 0), "takes 225 ms"),
         (LoadReport(None, 5, 10), "computes 10 rows/s"),
+        (LoadReport(None, 13, 222, 1.5), "the links of 3 of 3 towers leave at most 47 ms"),
     ],
 )
 @run_on_core()
@@ -147,6 +150,7 @@ def test_event_during_the_trial_does_not_reject_a_healthy_generation(tower_count
     @run_on_core(tower_count=tower_count)
     async def run_trial(core):
         fleet = await start_fleet(core, new_load=load)
+        fleet.replayed_row_count = 0  # As after a change of the inputs.
         await core.client.publish_models(build_pair(1))
         await wait_until(lambda: not core.get_snapshot().state.release.staged)
         await asyncio.sleep(delay_s)
@@ -310,3 +314,70 @@ async def test_forced_import_that_is_too_slow_is_reported_and_stays_released(cor
     await core.client.publish_models(build_pair(1), skip_canary=True)
 
     assert (await wait_for_verdict(core)).verdict == "unhealthy" and core.get_snapshot().released.number == 2
+
+
+@run_on_core()
+async def test_avalanche_that_starts_at_the_activation_rejects_nothing(core):
+    fleet = await start_fleet(core)
+    fleet.get_behavior = lambda tower_id, content: WEAK if tower_id in fleet.towers_by_generation[2] else HEALTHY
+    await core.client.publish_models(build_pair(1))
+
+    assert (await wait_for_verdict(core)).verdict == "healthy"
+
+
+@pytest.mark.parametrize(
+    ("round_trips_ms", "expected"), [((45,), "healthy"), ((45, 45), "rejected"), ((56, 56), "healthy")]
+)
+@run_on_core(tower_count=10)
+async def test_hub_model_must_fit_the_links_on_which_the_released_one_is_on_time(core, round_trips_ms, expected):
+    fleet = await start_fleet(core, new_load=SLOWER_LOAD)
+    fleet.round_trips_ms = {f"t{index}": value for index, value in enumerate(round_trips_ms)}
+    await core.client.publish_models(build_pair(1))
+
+    assert (await wait_for_verdict(core)).verdict == expected
+
+
+def build_inverted_pair():
+    hub = build_pair().hub
+    tensors = {name: -array if 2 in array.shape else array for name, array in hub.tensors.items()}
+    return dataclasses.replace(build_pair(), hub=build_model("mlp", 4, hub.spec.heads, tensors, trainable_names=()))
+
+
+@pytest.mark.parametrize(("skip_canary", "retained_count"), [(False, 2), (True, 32)])
+def test_outcomes_expose_an_inverted_hub_model_without_waiting_for_a_round(skip_canary, retained_count):
+    run_on_core(retained_generations=retained_count)(check_inverted_import)(skip_canary=skip_canary)
+
+
+async def check_inverted_import(core, skip_canary):
+    await start_fleet(core)
+    await core.client.publish_models(build_inverted_pair(), skip_validation=True, skip_canary=skip_canary)
+    assert (await wait_for_verdict(core)).verdict == "healthy"
+    for sequence in range(4):
+        await core.fold_deltas(build_delta(sequence))
+    await core.client.set_paused(True)
+
+    await core.submit_batch(build_batch(*(build_delta(sequence, sample_row_count=32) for sequence in (4, 5))))
+    await asyncio.sleep(2)
+
+    snapshot = core.get_snapshot()
+    record = snapshot.state.get_record(2)
+    assert (record.verdict, snapshot.released.restores) == (("unhealthy", None) if skip_canary else ("rejected", 1))
+    assert "of 104 reported handoff outcomes" in record.reason
+    assert record.reason in core.nodes[await core.get_leader_id()].context.conditions[f"generation_{record.verdict}"]
+    await core.client.set_paused(False)
+    await core.wait_for_head(snapshot.head.number + 1)
+    assert len(core.read_receipt(snapshot.head.number + 1).entries) == 2
+
+
+@pytest.mark.parametrize(("behavior", "expected"), [(HEALTHY, "healthy"), (WEAK, "rejected")])
+@run_on_core()
+async def test_inverted_hub_model_is_rolled_back_only_if_no_later_import_replaces_it(core, behavior, expected):
+    fleet = await start_fleet(core)
+    fleet.get_behavior = lambda tower_id, content: behavior if content == 3 else HEALTHY
+    for pair in (build_inverted_pair(), build_pair(1)):
+        await wait_for_verdict(core, await core.client.publish_models(pair, skip_validation=True))
+
+    await core.submit_batch(build_batch(build_delta(0, sample_row_count=400)))
+    await wait_until(lambda: not core.get_snapshot().state.unvalidated_imports)
+
+    assert core.get_snapshot().state.get_verdict(2) == expected

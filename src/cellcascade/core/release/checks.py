@@ -11,6 +11,8 @@ from typing import NamedTuple
 
 from cellcascade.core.dashboard.fleet_status import NodeReports
 from cellcascade.generation.load_report import LoadReport
+from cellcascade.model.serving.cost import HUB_CALL_S
+from cellcascade.protocol.client import DELIVERY_MARGINS_NS, ESCALATED_DEADLINE_NS, PROTOCOL_VERSION
 from cellcascade.telemetry.messages import FALLBACK_REASONS, NodeReport
 
 MIN_SAMPLE_SIZE = 20
@@ -18,6 +20,9 @@ MAX_HUB_LATENCY_MS = 25.0
 """A row waits for the running model call and then for its own. Two such calls leave 10 ms for the round trip."""
 MIN_SLOWDOWN_RATIO = 1.5
 """Two measurements of one hub model differ by less."""
+FIXED_COST_MARGIN = 2
+"""A load report has the fastest of a few calls. Reading the weights takes up to twice as long on a busy memory bus."""
+MAX_LATE_TOWER_SHARE = 0.05
 ESCALATION_FALLBACKS = tuple(f"fallbacks_total:{reason}" for reason in FALLBACK_REASONS if reason != "local_deadline")
 
 
@@ -129,7 +134,10 @@ class LowConfidenceCheck(TowerCheck):
         return None
 
     def _is_attributable(self, reports: NodeReports, control: ControlGroup | None, expected: float) -> bool:
-        """A weak generation raises the share in one step at its activation. An avalanche starts earlier or later."""
+        """The tower's replay decides. Without one, the rise must be a single step at the activation."""
+        replay = Sample(reports.newest.replayed_low_confidence_increase, reports.newest.replayed_rows)
+        if replay.size >= MIN_SAMPLE_SIZE:
+            return replay.mean > self.max_increase / 2
         initial = _count_since_activation(reports.first)
         later = self.measure_interval(reports.first, reports.newest)
         if not later.size or initial.mean + _compute_margin(initial) < expected + 0.75 * (later.mean - expected):
@@ -176,6 +184,37 @@ def find_speed_problem(load: LoadReport, escalations_per_s: float) -> str | None
             f"two machines must carry {escalations_per_s:.0f} rows/s"
         )
     return None
+
+
+def find_slack_problem(
+    load: LoadReport, baseline: LoadReport | None, escalations_per_s: float, round_trips_ms: Sequence[int]
+) -> str | None:
+    """Return why towers with `round_trips_ms` would get late answers with `load` and not with `baseline`, if so."""
+    required_ms = _predict_response_ms(load, escalations_per_s)
+    baseline_ms = _predict_response_ms(baseline, escalations_per_s) if baseline and not baseline.error else 0
+    deadline_ms = (ESCALATED_DEADLINE_NS - DELIVERY_MARGINS_NS[PROTOCOL_VERSION]) / 1e6
+    slacks_ms = [deadline_ms - value for value in round_trips_ms if baseline_ms < deadline_ms - value < required_ms]
+    if len(slacks_ms) <= MAX_LATE_TOWER_SHARE * len(round_trips_ms) or len(slacks_ms) < min(2, len(round_trips_ms)):
+        return None
+    return (
+        f"an answer takes up to {required_ms:.0f} ms at {escalations_per_s:.0f} rows/s; "
+        f"the links of {len(slacks_ms)} of {len(round_trips_ms)} towers leave at most {max(slacks_ms):.0f} ms"
+    )
+
+
+def _predict_response_ms(load: LoadReport, escalations_per_s: float) -> float:
+    """Return the duration of two consecutive large calls while two machines share `escalations_per_s`.
+
+    A call computes the rows that arrived during the previous one. A large call has two standard deviations more.
+    """
+    row_ms = min(load.row_ms, load.min_latency_ms)
+    fixed_ms = load.min_latency_ms - row_ms
+    # At `rows_per_s`, the rows take all of a call of HUB_CALL_S except its fixed part.
+    utilization = escalations_per_s / 2 / max(load.rows_per_s, 1) * max(1 - fixed_ms / (1000 * HUB_CALL_S), 0)
+    if utilization >= 1:
+        return math.inf
+    mean_call_ms = FIXED_COST_MARGIN * fixed_ms / (1 - utilization)
+    return 2 * (mean_call_ms + row_ms + 2 * math.sqrt(max(utilization * mean_call_ms * row_ms, 0)))
 
 
 def _count_since_activation(report: NodeReport) -> Sample:

@@ -114,7 +114,7 @@ class TrialEvaluator:
                 continue
             problem = load.error and f"the hub model does not load: {load.error}"
             if not problem and self._is_slower(machine) is not False:
-                problem = checks.find_speed_problem(load, self._estimate_escalation_rate(fleet, machine_id, reports))
+                problem = self._find_capacity_problem(fleet, machine_id, reports)
             if problem:
                 problems.append(f"{problem} ({machine_id})")
             else:
@@ -133,13 +133,18 @@ class TrialEvaluator:
             is_transferring=any(map(_is_transferring, machines.values())),
         )
 
-    def _estimate_escalation_rate(self, fleet: Fleet, machine_id: str, reports: Reports) -> float:
-        """Return the hub's rate without an avalanche. After the first stage, the towers' answers show the capacity."""
+    def _find_capacity_problem(self, fleet: Fleet, machine_id: str, reports: Reports) -> str | None:
+        """Assume the hub's rate without an avalanche. After the first stage, the towers' answers show the capacity."""
+        loads = reports[machine_id].newest.loads
+        load, baseline = loads[self.trial.generation], loads.get(self.trial.baseline or 0)
         if self.trial.stage != "hubs":
-            return 0.0
-        towers = (reports.get(tower.id) for tower in fleet.towers_by_hub_id[fleet.get_hub(machine_id).id])
-        decisions_per_s = sum(tower.compute_rate(("decisions_total",)) for tower in towers if tower)
-        return decisions_per_s * fleet.learning.escalation_share
+            return checks.find_speed_problem(load, 0)
+        connected = (reports.get(tower.id) for tower in fleet.towers_by_hub_id[fleet.get_hub(machine_id).id])
+        towers = [tower for tower in connected if tower and tower.is_serving()]
+        rows_per_s = fleet.learning.escalation_share * sum(tower.compute_rate(("decisions_total",)) for tower in towers)
+        return checks.find_speed_problem(load, rows_per_s) or checks.find_slack_problem(
+            load, baseline, rows_per_s, [tower.newest.round_trip_ms for tower in towers]
+        )
 
     def _is_slower(self, machine: NodeReports) -> bool | None:
         """Return None if the machine has not measured both generations."""

@@ -93,7 +93,8 @@ class Worker:
             _send_reply(LoadResult(LoadReport(str(error) or type(error).__name__)))
             return
         self.loop.set_models(self._models)
-        _send_reply(LoadResult(LoadReport(None, 1e3 * loaded.cost.predict_duration_s(1), loaded.rows_per_s)))
+        _, cost, rows_per_s = loaded
+        _send_reply(LoadResult(LoadReport(None, 1e3 * cost.predict_duration_s(1), rows_per_s, 1e3 * cost.row_s)))
 
     def _unload_generation(self, number: int) -> None:
         del self._models[number]

@@ -32,6 +32,7 @@ from cellcascade.tower.api.client_listener import ClientListener
 from cellcascade.tower.api.native_api import NativeApi
 from cellcascade.tower.decisions.model_health import ModelHealth
 from cellcascade.tower.decisions.poll_policy import PollPolicy
+from cellcascade.tower.decisions.replay import RequestReplay
 from cellcascade.tower.decisions.row import DecisionRow, DecisionSink, deliver_errors, deliver_local_answers
 from cellcascade.tower.escalation.escalator import EscalationLink, Escalator
 
@@ -56,6 +57,7 @@ class DecisionService:
         """The generation for new requests. None while the tower is not ready."""
         self._health: ModelHealth
         """Of `active`."""
+        self.replay = RequestReplay(context)
         self._context = context
         self._link = link
         self._on_outcomes = on_outcomes
@@ -100,6 +102,7 @@ class DecisionService:
         def activate_generation() -> None:
             if not self._is_draining:
                 self.active, self._health = served_model, health
+            self.replay.start_replay(served_model)
             self._context.metrics.update(
                 generation=manifest.number, generation_decisions=0, generation_low_confidence=0
             )
@@ -236,6 +239,7 @@ class DecisionService:
         metrics["low_confidence_total"] += len(uncertain_rows)
         if model is self.active:
             self._health.record_successes(confident_rows + uncertain_rows)
+            self.replay.recent_rows.extend(rows)
             metrics["generation_decisions"] += decision_count
             metrics["generation_low_confidence"] += len(uncertain_rows)
         return uncertain_rows

@@ -5,6 +5,7 @@ import math
 from collections.abc import Generator
 
 import numpy as np
+from numpy.typing import NDArray
 
 from cellcascade.model.format.rows import select_rows
 from cellcascade.model.serving.heads import compute_row_losses
@@ -47,7 +48,7 @@ class OutcomeScorer:
         if self._model is None or self._reservoir is None:
             return
         model, rows, self._reservoir = self._model, self._reservoir.get_shuffled_rows(), None
-        probabilities = await run_paced_work(_compute_probabilities(model, rows), _CPU_SHARE)
+        probabilities, _, _ = await run_paced_work(evaluate_rows(model, rows.decision_types, rows.features), _CPU_SHARE)
         if model is self._model:
             actions = model.gate.choose_actions(probabilities, rows.decision_types)
             self.scores = merge_scores([self.scores, score_answers(model.heads, rows, probabilities, actions)])
@@ -56,17 +57,20 @@ class OutcomeScorer:
 def measure_excess_loss(model: ServedModel, rows: LabelledRows) -> Generator[None, None, float]:
     """Return `SampleOrigin.excess_loss` of the shuffled `rows`. Unlike the loss, it is not high in a difficult cell."""
     rows = select_rows(rows, slice(_MAX_ROWS))
-    probabilities = yield from _compute_probabilities(model, rows)
+    probabilities, _, _ = yield from evaluate_rows(model, rows.decision_types, rows.features)
     entropies = -np.nansum(probabilities * np.log(np.fmax(probabilities, 1e-7)), axis=1)
     excess = compute_row_losses(probabilities, rows.labels) - entropies
     return float(excess.mean() - 2 * excess.std() / math.sqrt(len(rows)))
 
 
-def _compute_probabilities(model: ServedModel, rows: LabelledRows) -> Generator[None, None, Floats]:
-    logits = np.empty((len(rows), sum(head.class_count for head in model.heads)), np.float32)
-    for start in range(0, len(rows), _CALL_ROWS):
+def evaluate_rows(
+    model: ServedModel, decision_types: NDArray[np.uint8], features: Floats
+) -> Generator[None, None, tuple[Floats, Floats, NDArray[np.bool_]]]:
+    """Return the result of `ConfidenceGate.evaluate_tower`, and yield after each model call."""
+    logits = np.empty((len(features), sum(head.class_count for head in model.heads)), np.float32)
+    for start in range(0, len(features), _CALL_ROWS):
         with np.errstate(all="ignore"):  # A row without an answer gets the highest loss.
-            logits[start : start + _CALL_ROWS] = model.compute_logits(rows.features[start : start + _CALL_ROWS])
+            logits[start : start + _CALL_ROWS] = model.compute_logits(features[start : start + _CALL_ROWS])
         yield
     with np.errstate(all="ignore"):
-        return model.gate.evaluate_tower(logits, rows.decision_types, rows.features)[0]
+        return model.gate.evaluate_tower(logits, decision_types, features)

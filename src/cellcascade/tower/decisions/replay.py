@@ -1,0 +1,65 @@
+"""Runs a new generation on the last requests of its predecessor (journal/release-trials.md)."""
+
+import asyncio
+from collections import deque
+from collections.abc import Generator
+from typing import NamedTuple
+
+import numpy as np
+
+from cellcascade.model.serving.served_model import ServedModel
+from cellcascade.node.context import NodeContext
+from cellcascade.tower.decisions.row import DecisionRow
+from cellcascade.tower.deltas.paced_work import run_paced_work
+from cellcascade.tower.deltas.scoring import evaluate_rows
+
+_MAX_ROWS = 256
+
+
+class _Request(NamedTuple):
+    decision_type: int
+    features: bytes
+    is_low_confidence: bool
+
+
+class RequestReplay:
+    """Tells a weak generation from an avalanche: only the generation raises the low-confidence share of equal rows."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self.recent_rows: deque[DecisionRow] = deque(maxlen=_MAX_ROWS)
+        """The caller appends the rows that the active generation has answered."""
+        self._context = context
+        self._pending: tuple[ServedModel, list[_Request]] | None = None
+        self._activated = asyncio.Event()
+
+    def start_replay(self, model: ServedModel) -> None:
+        """`model` has just been activated. It cannot replay the rows of a generation with other inputs."""
+        self._context.metrics.update(replayed_rows=0, replayed_low_confidence_increase=0)
+        rows, self._pending = self.recent_rows, None
+        if rows and rows[0].model.schema.inputs == model.schema.inputs:
+            thresholds = rows[0].model.gate.thresholds.tolist()
+            requests = [
+                _Request(row.decision_type, row.features, row.confidence < thresholds[row.decision_type])
+                for row in rows
+                if row.decision_type in model.class_counts
+            ]
+            self._pending = (model, requests) if requests else None
+        rows.clear()
+        self._activated.set()
+
+    async def run(self) -> None:
+        while await self._activated.wait():
+            self._activated.clear()
+            if pending := self._pending:
+                cpu_share = self._context.fleet.learning.training_cpu_share
+                increase = await run_paced_work(_count_increase(*pending), cpu_share)
+                if pending is self._pending:
+                    metrics = self._context.metrics
+                    metrics.update(replayed_rows=len(pending[1]), replayed_low_confidence_increase=increase)
+
+
+def _count_increase(model: ServedModel, requests: list[_Request]) -> Generator[None, None, int]:
+    decision_types, rows, previous_flags = zip(*requests, strict=True)
+    features = np.frombuffer(b"".join(rows), np.float32).reshape(len(rows), -1)
+    _, _, is_low = yield from evaluate_rows(model, np.array(decision_types, np.uint8), features)
+    return max(int(is_low.sum()) - previous_flags.count(True), 0)

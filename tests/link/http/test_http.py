@@ -2,11 +2,13 @@ import asyncio
 import time
 from random import Random
 
+import msgspec
 import pytest
 
 from cellcascade.admin.authority import create_authority
 from cellcascade.config.fleet import CoreNode, Role
 from cellcascade.config.links import LinkSettings
+from cellcascade.link.budget.http_budget import estimate_wire_bytes
 from cellcascade.link.http.server import HttpServer
 from cellcascade.link.http.transport import HttpTransport
 from cellcascade.link.identity.credentials import CA_CERTIFICATE_FILE, load_credentials
@@ -118,9 +120,12 @@ async def test_revocation_applies_to_open_connections_and_renewal_needs_no_resta
     assert (await transport.call_method("core", ECHO, EchoRequest(), 20)).caller_id == "a0"
 
 
-async def test_calls_work_over_ipv6(network):
+async def test_calls_over_ipv6_count_the_larger_header(network):
     skip_without_ipv6()
     network.update_fleet(cores=(CoreNode(id="core", host="::1", port=find_free_port()),))
     await start_server(network)
     transport = await create_transport(network)
     assert await transport.call_method("core", ECHO, EchoRequest(b"", 0), 20) == EchoResponse("a0", b"")
+    request_bytes = len(msgspec.msgpack.encode(EchoRequest(b"", 0)))
+    ipv4_bytes = estimate_wire_bytes(request_bytes, network.fleet.links)
+    assert network.contexts["a0"].metrics["link_bytes_total:up"] == ipv4_bytes + 2 * 20

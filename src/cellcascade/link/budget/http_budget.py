@@ -18,6 +18,7 @@ from cellcascade.link.budget.buckets import (
     TrafficClass,
     compute_link_rate,
 )
+from cellcascade.link.budget.tower_budget import IPV6_TCP_HEADER_BYTES
 from cellcascade.link.http.protocol import MAX_CHUNK_BYTES
 from cellcascade.link.rpc import Priority
 
@@ -48,11 +49,12 @@ def compute_chunk_bytes(share_mbps: float) -> int:
     return max(MIN_CHUNK_BYTES, min(MAX_CHUNK_BYTES, int(share_mbps * BYTES_PER_S_PER_MBPS * CHUNK_DURATION_S)))
 
 
-def estimate_wire_bytes(body_bytes: int, settings: LinkSettings) -> int:
+def estimate_wire_bytes(body_bytes: int, settings: LinkSettings, is_ipv6: bool = False) -> int:
     """Return the size of a message with its TLS records, TCP segments and one acknowledgement for each segment."""
     stream_bytes = MESSAGE_OVERHEAD_BYTES + body_bytes + body_bytes // 512
-    segment_count = math.ceil(stream_bytes / (settings.max_ip_packet_bytes - IP_TCP_HEADER_BYTES))
-    return stream_bytes + 2 * segment_count * (IP_TCP_HEADER_BYTES + settings.tunnel_overhead_bytes)
+    header_bytes = IPV6_TCP_HEADER_BYTES if is_ipv6 else IP_TCP_HEADER_BYTES
+    segment_count = math.ceil(stream_bytes / (settings.max_ip_packet_bytes - header_bytes))
+    return stream_bytes + 2 * segment_count * (header_bytes + settings.tunnel_overhead_bytes)
 
 
 @dataclass

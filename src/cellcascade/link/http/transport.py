@@ -150,8 +150,10 @@ class HttpTransport(Transport):
             self._budgets[link_id] = HttpBudget(settings, self._share_mbps, self.chunk_bytes)
         budget = self._budgets[link_id]
         handshake_bytes = 2 * compute_handshake_bytes(settings)
-        request_bytes = estimate_wire_bytes(len(body), settings)
-        response_bytes = estimate_wire_bytes(limit_bytes, settings) + handshake_bytes
+        host, _ = fleet.get_address(self._context.node_id, peer_id)
+        is_ipv6 = not host.replace(".", "").isdigit()  # A DNS name may resolve to an IPv6 address.
+        request_bytes = estimate_wire_bytes(len(body), settings, is_ipv6)
+        response_bytes = estimate_wire_bytes(limit_bytes, settings, is_ipv6) + handshake_bytes
         if request_bytes + response_bytes > budget.max_exchange_bytes:
             raise RejectedError(
                 f"{url} needs {request_bytes + response_bytes} bytes; "
@@ -162,7 +164,7 @@ class HttpTransport(Transport):
             self._get_session()
             connection_count = self._connector.connection_count
             response = await self._post_request(peer_id, url, body, limit_bytes, timeout_s)
-            received_bytes = estimate_wire_bytes(len(response.body), settings)
+            received_bytes = estimate_wire_bytes(len(response.body), settings, is_ipv6)
             received_bytes += handshake_bytes * (self._connector.connection_count != connection_count)
             metrics["link_bytes_total:down"] += received_bytes
             reservation.refund_bytes = response_bytes - received_bytes

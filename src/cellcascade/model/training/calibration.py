@@ -151,8 +151,8 @@ class _GateFitter:
             return compute_row_losses(probabilities, self._rows.labels)
 
         best = min(_TEMPERATURES, key=lambda temperature: float(compute_losses(temperature) @ self._weights))
-        comparison = compare_losses(compute_losses(best), compute_losses(previous), self._weights)
-        return best if comparison.upper_estimate < 0 else previous
+        comparison = compare_losses(compute_losses(previous), compute_losses(best), self._weights)
+        return best if comparison.is_significant else previous
 
     def _evaluate_gate(self, gate: Gate) -> tuple[Floats, Floats, Floats]:
         """Return the tower's probabilities, the hub's probabilities and the confidence."""

@@ -381,3 +381,42 @@ async def test_inverted_hub_model_is_rolled_back_only_if_no_later_import_replace
     await wait_until(lambda: not core.get_snapshot().state.unvalidated_imports)
 
     assert core.get_snapshot().state.get_verdict(2) == expected
+
+
+@run_on_core()
+async def test_rollback_of_an_operator_to_an_inverted_hub_model_is_only_reported(core):
+    await start_fleet(core)
+    await wait_for_verdict(core, await core.client.publish_models(build_inverted_pair(), skip_validation=True))
+    await core.fold_deltas(build_delta(0))
+    await core.client.roll_back(2)
+
+    await core.submit_batch(build_batch(build_delta(1, sample_row_count=400)))
+    await wait_until(lambda: core.get_snapshot().state.get_verdict(2) == "unhealthy")
+
+    assert core.get_snapshot().released.restores == 2
+    await asyncio.sleep(1)
+    assert "generation 2" in core.nodes[await core.get_leader_id()].context.conditions["generation_unhealthy"]
+
+
+@run_on_core(tower_count=2)
+async def test_tied_vote_of_the_whole_fleet_does_not_delay_learning(core):
+    fleet = await start_fleet(core)
+    fleet.get_behavior = lambda tower_id, content: Behavior(error_share=(tower_id, content) == ("t0", 2))
+    for sequence in range(2):
+        await core.fold_deltas(build_delta(sequence))
+
+    assert core.get_snapshot().state.get_verdict(2) == "unverified"
+
+
+@run_on_core(tower_count=25)
+async def test_lagging_hub_model_does_not_reject_a_round_that_builds_on_a_withheld_one(core):
+    hub = build_pair().hub
+    constant_hub = build_model("mlp", 4, hub.spec.heads, {name: 0 * array for name, array in hub.tensors.items()}, ())
+    await core.client.publish_models(dataclasses.replace(build_pair(), hub=constant_hub), skip_canary=True)
+    await core.fold_deltas(build_delta(0, sample_row_count=500))
+    assert (await wait_for_verdict(core, 3)).verdict == "withheld"
+    await start_fleet(core)
+
+    await core.fold_deltas(build_delta(1))
+
+    assert (await wait_for_verdict(core, 5)).verdict == "healthy"

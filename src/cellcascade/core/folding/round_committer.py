@@ -139,7 +139,9 @@ class RoundCommitter:
             # The parent was withheld, so the candidate has not yet been compared with what the towers serve.
             current, settings = await self._replica.blobs.load_pair(released), self._context.fleet.learning
             try:
-                await asyncio.to_thread(validate_import, candidate.pair, current, samples, settings, trusted_rows)
+                await asyncio.to_thread(
+                    validate_import, candidate.pair, current, samples, settings, trusted_rows, is_learned=True
+                )
             except InputError as error:
                 rejection = str(error)
         if candidate.hub_error is not None:

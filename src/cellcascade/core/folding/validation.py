@@ -44,8 +44,12 @@ def validate_import(
     state: bytes | None,
     settings: LearningSettings,
     trusted_rows: bytes | None = None,
+    is_learned: bool = False,
 ) -> bool:
-    """Check that `pair` can replace `current`, on the trusted and the recent rows. Return whether there were enough."""
+    """Check that `pair` can replace `current`, on the trusted and the recent rows. Return whether there were enough.
+
+    The hub model of a learned pair may lag its tower model after drift; its gates then limit the hub's weight.
+    """
     check_model_pair(pair)
     for head in current.tower.spec.heads if current else ():
         if head.decision_type not in [gate.decision_type for gate in pair.gates]:
@@ -53,10 +57,10 @@ def validate_import(
     if trusted_rows is not None:
         rows = check_trusted_rows(trusted_rows, pair)
         trusted = WeightedRows(rows, np.ones(len(rows), np.float32))
-        _compare_with_current(pair, current, trusted, "trusted", settings)
+        _compare_with_current(pair, current, trusted, "trusted", settings, is_learned)
     recent = decode_state(state).get_rows(pair)[: _compute_import_row_limit(pair)]
     if len(recent) >= MIN_CALIBRATION_ROWS:
-        _compare_with_current(pair, current, recent, "recent", settings)
+        _compare_with_current(pair, current, recent, "recent", settings, is_learned)
     elif trusted_rows is None:
         rows = allocate_rows(_PROBE_ROW_COUNT, pair.hub.spec.feature_count)
         rows.features[:] = draw_probe_features(pair, len(rows))
@@ -168,7 +172,12 @@ def _is_hub_worse(
 
 
 def _compare_with_current(
-    pair: ModelPair, current: ModelPair | None, validation: WeightedRows, source: str, settings: LearningSettings
+    pair: ModelPair,
+    current: ModelPair | None,
+    validation: WeightedRows,
+    source: str,
+    settings: LearningSettings,
+    is_learned: bool,
 ) -> None:
     rows, weights, description = validation.rows, validation.weights, f"{len(validation)} {source} rows"
     answers = PairAnswers(pair, rows)
@@ -179,7 +188,8 @@ def _compare_with_current(
             f"learning.max_import_escalation_share is {settings.max_import_escalation_share:.1%}"
         )
     for gate in pair.gates:
-        if _is_hub_worse(answers.losses, mask := rows.decision_types == gate.decision_type, weights, settings):
+        mask = rows.decision_types == gate.decision_type
+        if not is_learned and _is_hub_worse(answers.losses, mask, weights, settings):
             hub_loss, tower_loss = (answers.losses[name][mask].mean() for name in ("hub", "tower"))
             raise InputError(
                 f"the hub model has {gate.decision_type.label} log loss {hub_loss:.3f} on {description}, "

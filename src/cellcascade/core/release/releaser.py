@@ -57,7 +57,10 @@ class Releaser:
         if trial is None or not trial.is_enforced:
             return False
         is_evaluated = self._evaluator is not None and self._evaluator.trial == trial
-        return trial.stage != "fleet" or not is_evaluated or not (self._is_idle() or self._has_timed_out())
+        if trial.stage != "fleet" or not is_evaluated:
+            return True
+        is_undecidable = self._evidence.result == "split" and self._is_overdue()
+        return not (is_undecidable or self._is_idle() or self._has_timed_out())
 
     def close_record(self, base: Snapshot) -> Snapshot:
         """Return `base` with the scores and the verdict of the released generation, which a commit will replace."""
@@ -226,9 +229,7 @@ class Releaser:
         conditions.pop("generation_unhealthy", None)
         if self._leadership.get_leader_id() != self._context.node_id:
             return
-        released = state.get_record(state.release.released)
-        origin = next((item for item in reversed(state.history) if item.kind != "learned"), None)
-        for item in (origin, released):  # An import can fail its deferred validation after rounds have built on it.
+        for item in (state.find_released_import(), state.get_record(state.release.released)):
             if item and item.verdict == "unhealthy":
                 conditions["generation_unhealthy"] = f"generation {item.generation} is unhealthy: {item.reason}"
         for record in reversed(state.history):

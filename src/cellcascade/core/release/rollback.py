@@ -56,6 +56,8 @@ async def commit_rollback(
         state = state.release_head(lineage)
         if restores == base.state.release.released:  # The towers keep their content, so its trial continues.
             state = msgspec.structs.replace(state, trial_baseline=base.state.trial_baseline)
+        if request_id is not None:  # No automatic rollback may override the operator's choice.
+            state = msgspec.structs.replace(state, unvalidated_imports=dict.fromkeys(state.unvalidated_imports))
         if lineage_head is not None and keeps_withheld_rounds:
             state = state.set_lineage_head(lineage, lineage_head)
         if record and record.verdict in ("healthy", "unhealthy"):

@@ -138,6 +138,16 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
         record = self.get_record(generation)
         return record.verdict if record else "unverified"
 
+    def find_released_import(self) -> ReleaseRecord | None:
+        """Return the record of the newest import that was released and not rolled back, if `history` still has it."""
+        number = self.release.released
+        for record in reversed(self.history):
+            if record.generation <= number:
+                if record.kind == "import":
+                    return record
+                number = record.restores or number
+        return None
+
     def get_trial(self) -> Trial | None:
         release = self.release
         if generation := release.staged or release.canary:

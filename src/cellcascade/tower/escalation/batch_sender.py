@@ -74,6 +74,9 @@ class BatchSender:
         batch = _Batch(request, message, request.rows, worker, self._capacity.count_attempts() - 1)
         batch.expiry_s = min([row.deadline_ns for row in batch.rows]) / 1e9
         next_batch_s, self._last_batch_s = 2 * now_s - self._last_batch_s + SEND_AHEAD_S, now_s
+        for other in self._batches:
+            if other.worker is not worker and other.worker.has_failed(now_s):
+                other.next_attempt_s = now_s
         if self._send_attempt(batch, worker, now_s, next_batch_s):
             self._batches.append(batch)
             self._capacity.record_first_transmission(request.request_bytes, request.response_bytes, now_s)
@@ -112,7 +115,8 @@ class BatchSender:
     def _repeat_batch(self, batch: _Batch, now_s: float) -> None:
         """Send a retry or a copy, if one is useful and affordable."""
         worker = batch.worker
-        if (now_s >= batch.overdue_s or worker.has_failed(now_s)) and self._retry_batch(batch, now_s):
+        has_failed = worker.has_failed(now_s, overdue_count=1 if batch.copy_count <= 1 else 2)
+        if (now_s >= batch.overdue_s or has_failed) and self._retry_batch(batch, now_s):
             return
         is_allowed = batch.copy_count > 0 and self._allows_copy(batch, batch.request.request_bytes, now_s)
         batch.copy_count = max(batch.copy_count - 1, 0)
@@ -126,7 +130,7 @@ class BatchSender:
         return (
             blocked_s <= SEND_AHEAD_S + scheduler.escalation_slack_s / 4
             and now_s + blocked_s + model.min_round_trip_s + batch.worker.delay_s < batch.expiry_s
-            and not batch.worker.is_overloaded(now_s)
+            and not batch.worker.rate_limit
             and self._capacity.allows_copy(batch.copy_count == 1, now_s)
         )
 
@@ -221,6 +225,8 @@ class BatchSender:
         for batch, payload in zip(batches, payloads, strict=False):
             if len(payload) >= RESPONSE_HEADER.size and payload.startswith(batch.message.data[: REQUEST_HEADER.size]):
                 _, _, code, rate_limit = RESPONSE_HEADER.unpack_from(payload)
+                if batch.request.rows and len(payload) == batch.message.max_response_bytes:
+                    code = FallbackReason.NONE  # It applied to the rows of other requests.
                 if batch is batches[0]:
                     self._selector.record_response(worker, code, rate_limit, sent_s, now_s - predicted_s, now_s)
                 if batch.rows:

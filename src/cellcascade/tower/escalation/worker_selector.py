@@ -111,15 +111,17 @@ class WorkerSelector:
         return self._context.random.choice(workers) if workers else None
 
     def select_alternative(self, previous: HubWorker, now_s: float) -> HubWorker | None:
-        """Return a worker on another machine than `previous` that has neither failed nor shed rows, or None.
+        """Return a worker on another machine than `previous`, or None.
 
-        A queue on the link makes every worker overdue, so retries stop before they lengthen it.
+        A queue on the link makes every worker overdue, so retries stop before they lengthen it. Rows that one worker
+        has shed do not go to another that sheds.
         """
         self._refresh_s = -math.inf
         workers = [
             worker
             for worker in self._workers.values()
-            if worker.machine is not previous.machine and not (worker.is_overloaded(now_s) or worker.has_failed(now_s))
+            if not (worker.machine is previous.machine or worker.rate_limit or worker.has_failed(now_s))
+            and not (worker.is_overloaded(now_s) and previous.is_overloaded(now_s))
         ]
         return self._context.random.choice(self._filter_fastest(workers, now_s)) if workers else None
 

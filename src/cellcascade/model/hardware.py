@@ -7,11 +7,9 @@ import numpy as np
 
 from cellcascade.errors import InputError
 from cellcascade.model.format.tensors import replace_spec
-from cellcascade.model.onnx.graph import parse_graph
-from cellcascade.model.onnx.mlp_graph import build_mlp_graph
 from cellcascade.model.onnx.quantization import find_quantizable_layers
 from cellcascade.model.serving.cost import HUB_CALL_S, ModelCost, measure_cost
-from cellcascade.model.serving.runtime import RuntimeOptions, load_runtime
+from cellcascade.model.serving.runtime import RuntimeOptions, build_graph, load_runtime
 from cellcascade.model.spec import Device, LabelledRows, Model, ModelPair, Precision
 from cellcascade.model.training.precision import LIMITS_TEXT, PrecisionLoss, ReferenceAnswers
 
@@ -92,7 +90,7 @@ class _Selector:
                 f"float32 computes {exact_rows_per_s:,.0f} rows/s per core in time; the fleet needs {rows_per_s:,.0f}"
             )
         model = self._model
-        graph, tensors = build_mlp_graph(model) if model.spec.kind == "mlp" else (parse_graph(model), model.tensors)
+        graph, tensors = build_graph(model)
         weight_names = set(find_quantizable_layers(graph.graph, tensors).values())
         if not weight_names:
             if precision == "int8":

@@ -26,6 +26,8 @@ _COST_GAIN = 0.2
 _DEVIATION_GAIN = 0.02
 _MARGIN_DEVIATIONS = 3
 """A call is planned to meet its deadlines even if it overruns its prediction by this many mean deviations."""
+_OVERLOAD_MARGIN_SHARE = 0.15
+"""In overload most calls end near a deadline, and other rows can replace those that jitter would make late."""
 _POLL_SLACK_SHARE = 0.1
 _MIN_POLL_INTERVAL_S = 0.001
 """The copy of a lost request has almost no slack. Waking for every datagram after it would take a whole core."""
@@ -91,6 +93,7 @@ class Scheduler(Generic[HandleT]):
             total_s += self._predict_duration_s(queue)
             deadline_ms = min(deadline_ms, min(queue.deadlines_ms))
         margin_factor = 1 + _MARGIN_DEVIATIONS * self._deviation
+        margin_factor += _OVERLOAD_MARGIN_SHARE * self.rate_controller.is_overloaded
         if start_s + margin_factor * total_s > deadline_ms / 1e3:
             return self._take_contended_call(start_s, margin_factor)
         queue = self._queues.pop(next(iter(self._queues)))

@@ -13,10 +13,9 @@ from cellcascade.model.onnx.graph import (
     describe_matrix,
     get_opset_version,
     make_constant,
-    parse_graph,
 )
-from cellcascade.model.onnx.mlp_graph import build_mlp_graph
 from cellcascade.model.schema import COLUMNS_PER_VALUE, LIMB_BITS, InputSpec
+from cellcascade.model.serving.runtime import build_graph
 from cellcascade.model.spec import Model
 
 _MAX_EMBEDDED_BYTES = 1 << 30  # Protocol Buffers limits a message to 2 GiB.
@@ -27,7 +26,7 @@ def write_onnx_file(model: Model, path: Path, metadata: dict[str, str]) -> None:
 
     The tensors of a model above 1 GiB go to `<path>.data`.
     """
-    proto, tensors = build_mlp_graph(model) if model.spec.kind == "mlp" else (parse_graph(model), model.tensors)
+    proto, tensors = build_graph(model)
     graph = proto.graph
     _replace_inputs(proto, model)
     graph.ClearField("output")

@@ -110,7 +110,7 @@ def publish_models(
     hub_precision: Annotated[Literal["float32", "int8", "float16"] | None, typer.Option(show_default=_BY_COST)] = None,
     hub_device: Annotated[Literal["cpu", "gpu"] | None, typer.Option(show_default=_BY_COST)] = None,
     skip_validation: Annotated[
-        bool, typer.Option("--skip-validation", help="Do not test the pair on the fleet's recent outcomes.")
+        bool, typer.Option("--skip-validation", help="Commit the pair without a test on recent outcomes.")
     ] = False,
     skip_canary: Annotated[bool, typer.Option("--skip-canary", help="Release to all towers at once.")] = False,
     fleet: FleetOption = DEFAULT_FLEET_PATH,

@@ -117,3 +117,15 @@ def test_hub_model_that_lost_its_lead_does_no_harm():
     test_rows = draw_rows(8000, seed=2, drift=1)
     before, after = (evaluate_pair(pair, test_rows) for pair in (stale, dataclasses.replace(stale, gates=gates)))
     assert after.cascade_log_loss < after.tower_log_loss + 0.002 < before.cascade_log_loss - 0.01
+
+
+def test_sampling_noise_rarely_changes_a_calibrated_temperature():
+    pair = get_trained_pair()
+    gates = calibrate_gates(pair.tower, pair.hub, draw_rows(20000, seed=1), 0.05)
+    change_count = 0
+    for seed in range(2, 42):
+        refitted = calibrate_gates(pair.tower, pair.hub, draw_rows(900, seed), 0.05, previous_gates=gates)
+        change_count += sum(
+            new.tower_temperature != old.tower_temperature for new, old in zip(refitted, gates, strict=True)
+        )
+    assert change_count <= 1

@@ -191,6 +191,16 @@ async def test_weak_generation_is_detected_during_an_avalanche_and_across_a_fail
 
 
 @run_on_core(tower_count=25)
+async def test_canary_with_few_requests_is_joined_by_other_towers(core):
+    fleet = await start_fleet(core)
+    await core.client.publish_models(build_pair(1))
+    canary_ids = await wait_for_canaries(core)
+    fleet.get_behavior = lambda tower_id, content: Behavior(requests_per_s=4) if tower_id in canary_ids else HEALTHY
+
+    assert (await wait_for_verdict(core)).verdict == "healthy"
+
+
+@run_on_core(tower_count=25)
 async def test_lost_canary_tower_is_replaced(core):
     fleet = await start_fleet(core)
     await core.client.publish_models(build_pair(1))

@@ -85,12 +85,24 @@ class PendingCall:
         """Return the record with the tower model's answer of each row."""
         return [self._provisional_records.get(key) or self._records[key] for key in self.request_ids]
 
-    def build_result(self, convert: Callable[[list[bytes]], ResultT], get_time_ns: Callable[[], int]) -> ResultT:
-        """Return `convert` of the labelled records, in row order. Label again if a deadline passes meanwhile."""
+    def build_result(
+        self,
+        convert: Callable[[list[bytes]], ResultT],
+        get_time_ns: Callable[[], int],
+        send: Callable[[ResultT], None] | None = None,
+    ) -> ResultT:
+        """Return `convert` of the labelled records, in row order. Label again if a deadline passes meanwhile.
+
+        `send` receives the result directly after the last clock reading.
+        """
         pairs = [(self._records[key], self._provisional_records.get(key)) for key in self.request_ids]
-        age_ns = get_time_ns() - self._issued_ns
+        now_ns = get_time_ns()
         while True:
+            age_ns = now_ns - self._issued_ns
             result = convert([label_record(*pair, age_ns) for pair in pairs])
-            label_age_ns, age_ns = age_ns, get_time_ns() - self._issued_ns
-            if not (label_age_ns <= _MAX_LOCAL_AGE_NS < age_ns or label_age_ns <= _MAX_ESCALATED_AGE_NS < age_ns):
+            max_age_ns = min([limit for limit in _MAX_AGES_NS.values() if limit >= age_ns], default=math.inf)
+            expiry_ns = self._issued_ns + max_age_ns
+            if (now_ns := get_time_ns()) <= expiry_ns:
+                if send:
+                    send(result)
                 return result

@@ -109,7 +109,7 @@ class InferenceApi:
         output = model.schema.get_output(request.match_info["name"])
         age_ns = _measure_receive_delay_ns(request) + _EXTRA_MARGIN_NS
         decision_types = [int(decision_type)] * row_count
-        response.send_message(await self._service.build_response(decision_types, features, age_ns, encode_decisions))
+        await self._service.build_response(decision_types, features, age_ns, encode_decisions, response.send_message)
         return response
 
     async def _add_outcomes(self, request: web.Request) -> web.Response:

@@ -134,6 +134,7 @@ class DecisionService:
         features: Floats,
         age_ns: int,
         encode: Callable[[list[bytes], list[bytes]], ResultT],
+        send: Callable[[ResultT], None] | None = None,
     ) -> ResultT:
         """Return `encode` of the local and the final records of one generation. The labels are true after encoding."""
         issued_ns = self._get_time_ns() - age_ns
@@ -151,7 +152,7 @@ class DecisionService:
             self.queue_requests(features.shape[1], b"".join(requests), store_records, PROTOCOL_VERSION)
             self._schedule_timer()
             await finished.wait()
-        return call.build_result(partial(encode, call.list_local_records()), self._get_time_ns)
+        return call.build_result(partial(encode, call.list_local_records()), self._get_time_ns, send)
 
     def add_outcomes(self, rows: LabelledRows) -> None:
         """Pass `rows`, which have the active generation's schema, on for training, or raise InputError."""

@@ -148,23 +148,35 @@ class HubRecovery:
         return head.number
 
     async def _fetch_manifests(self) -> set[int]:
-        """Add the manifests up to each reported head and released generation to the chain; return their numbers."""
-        numbers = set()
-        for last in sorted({number for item in self._reports.values() for number in (item.head, item.released)} - {0}):
-            request = ManifestRequest(max(1, last + 1 - _MANIFESTS_PER_REQUEST), _MANIFESTS_PER_REQUEST)
-            failed_ids = set()
-            for machine_id in [key for key, item in self._reports.items() if last in (item.head, item.released)]:
-                try:
-                    response = await self._transport.call_method(machine_id, READ_MANIFESTS, request)
-                except CallError:
-                    failed_ids.add(machine_id)
-                    continue
-                known = {signed: number for number, signed in self._chain.signed_manifests.items()}
-                numbers |= {known.get(item) or self._chain.add_manifest(item).number for item in response.manifests}
-                if last in numbers:
-                    break
-            else:
-                self._check_majorities(self._reports.keys() - failed_ids)
+        """Add the manifests around each generation that a report names to the chain; return their numbers."""
+        numbers: set[int] = set()
+        for release in dict.fromkeys(self._reports.values()):
+            machine_ids = [machine_id for machine_id, report in self._reports.items() if report == release]
+            pending = {release.head, release.released, release.rollback_target or 0} - {0}
+            while pending:
+                pending.remove(number := max(pending))
+                if number not in numbers:
+                    new_numbers = await self._fetch_range(machine_ids, number) - numbers
+                    numbers |= new_numbers
+                    # Only `restores` leads across an earlier skip of numbers.
+                    pending |= {self._chain.manifests[item].restores or 0 for item in new_numbers} - {0}
+        return numbers
+
+    async def _fetch_range(self, machine_ids: list[str], number: int) -> set[int]:
+        """Add the manifests around generation `number`, from the first machine that holds it."""
+        request = ManifestRequest(max(1, number - _MANIFESTS_PER_REQUEST // 2), _MANIFESTS_PER_REQUEST)
+        numbers: set[int] = set()
+        failed_ids = set()
+        for machine_id in machine_ids:
+            try:
+                response = await self._transport.call_method(machine_id, READ_MANIFESTS, request)
+            except CallError:
+                failed_ids.add(machine_id)
+                continue
+            numbers |= {self._chain.add_manifest(signed).number for signed in response.manifests}
+            if number in numbers:
+                return numbers
+        self._check_majorities(self._reports.keys() - failed_ids)
         return numbers
 
     async def _fetch_newest(self, numbers: Iterable[int], needs_ledger: bool = False) -> Manifest | None:

@@ -1,6 +1,9 @@
 """The record layouts of docs/client.md, and the rows that the recorder sends and the checker recomputes."""
 
+import time
 import zlib
+from pathlib import Path
+from typing import BinaryIO
 
 import numpy as np
 
@@ -15,10 +18,26 @@ SENT = np.dtype([("id", "<u8"), ("issued_ns", "<i8"), ("send_lag_us", "<i4")])
 RECEIVED = np.dtype(
     [("received_ns", "<i8"), ("id", "<u8"), ("generation", "<u4"), ("confidence", "<f4")]
     + [(name, "u1") for name in ("error", "source", "reason", "action")]
-    + [("class_count", "<u4"), ("probabilities", "<f4", CLASS_COUNT)]
+    + [("class_count", "<u2"), ("flags", "<u2"), ("probabilities", "<f4", CLASS_COUNT)]
 )
 LOCAL, ESCALATED, FALLBACK = 1, 2, 3
 NOT_READY = 1
+PROVISIONAL, REDUCED_PRECISION = 1, 2
+CLIENTS = ("protocol_1", "protocol_2", "http", "python")
+_CLIENT_SHIFT = 56
+
+
+def create_first_id(client: str) -> int:
+    """A request ID contains the index of its client, and stays unique across restarts of the recorder."""
+    return CLIENTS.index(client) << _CLIENT_SHIFT | time.monotonic_ns()
+
+
+def mask_client(rows: np.ndarray, client: str) -> np.ndarray:
+    return rows["id"] >> _CLIENT_SHIFT == CLIENTS.index(client)
+
+
+def open_record_files(directory: Path, tower_id: str, client: str) -> list[BinaryIO]:
+    return [(directory / f"{tower_id}.{client}.{suffix}").open("ab", buffering=0) for suffix in ("sent", "received")]
 
 
 def build_row_pool(tower_id: str) -> np.ndarray:

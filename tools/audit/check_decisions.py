@@ -3,13 +3,22 @@
 from collections.abc import Iterator
 
 import numpy as np
-from history import History, Model
-from workload import CLASS_COUNT, ESCALATED, FALLBACK, LOCAL, NOT_READY, POOL_ROW_COUNT, build_row_pool
+from history import STOP_KINDS, History
+from workload import (
+    CLIENTS,
+    ESCALATED,
+    FALLBACK,
+    LOCAL,
+    NOT_READY,
+    POOL_ROW_COUNT,
+    REDUCED_PRECISION,
+    build_row_pool,
+    mask_client,
+)
 
 TOLERANCE = 1e-4
 MAX_START_S = 5
 MAX_BACKLOG_S = 0.5
-MAX_REVOCATION_S = 3
 
 
 def describe_rows(tower_id: str, times_s: np.ndarray, problem: str) -> Iterator[str]:
@@ -26,90 +35,110 @@ def mask_intervals(times_s: np.ndarray, intervals: list[tuple[float, float]]) ->
     return mask
 
 
-def check_deadlines(history: History) -> Iterator[str]:
-    """Only a stopped tower is exempt: until its first response after a start, or the end of a pause's backlog."""
+def describe_problems(history: History, tower_id: str, rows: np.ndarray, masks: dict[str, np.ndarray]) -> Iterator[str]:
+    tower = history.towers[tower_id]
+    for problem, mask in masks.items():
+        for client in CLIENTS if mask.any() else ():
+            issued_ns = np.sort(tower.find_issued_ns(rows[mask & mask_client(rows, client)]))
+            yield from describe_rows(f"{tower_id}, {client}", history.convert_time(tower.host, issued_ns), problem)
+
+
+def check_responses(history: History) -> Iterator[str]:
+    """Each request gets one decision. Only a stopped tower is exempt, until its first response after a start."""
     for tower_id, tower in history.towers.items():
         is_requested = np.isin(tower.received["id"], tower.sent["id"])
         if not is_requested.all():
             yield f"{tower_id}: {(~is_requested).sum()} responses have no request"
         rows = tower.received[is_requested]
-        indexes = np.searchsorted(tower.sent["id"], rows["id"])
-        response_counts = np.bincount(indexes, minlength=len(tower.sent))
+        indices = np.searchsorted(tower.sent["id"], rows["id"])
+        response_counts = np.bincount(indices, minlength=len(tower.sent))
         sent_s = history.convert_time(tower.host, tower.sent["issued_ns"])
-        issued_s, received_s = sent_s[indexes], history.convert_time(tower.host, rows["received_ns"])
+        received_s = history.convert_time(tower.host, rows["received_ns"])
         stops, recoveries = [], []
-        for start_s, end_s in [(0, 0), *history.list_faults(tower_id, "kill", "terminate", "power_loss")]:
+        for start_s, end_s in [(0, 0), *history.list_faults(tower_id, *STOP_KINDS)]:
             stops.append((start_s, received_s[received_s > end_s].min(initial=end_s + MAX_START_S)))
             recoveries.append((start_s, received_s[(received_s > end_s) & (rows["error"] == 0)].min(initial=np.inf)))
         is_lost = (response_counts == 0) & ~mask_intervals(sent_s, stops)
-        yield from describe_rows(tower_id, sent_s[is_lost], "no response")
-        yield from describe_rows(tower_id, sent_s[response_counts > 1], "several responses")
-        for start_s, end_s in history.list_faults(tower_id, "pause"):
-            stops.append((start_s, min(received_s[issued_s <= end_s].max(), end_s + MAX_BACKLOG_S)))
-        is_running = ~mask_intervals(issued_s, stops)
-        is_recovering = (rows["error"] == NOT_READY) & mask_intervals(issued_s, recoveries)
-        problems = {
-            "local after 20 ms": is_running & (rows["source"] == LOCAL) & (received_s - issued_s > 0.02),
-            "response after 60 ms": is_running & (rows["source"] != LOCAL) & (received_s - issued_s > 0.06),
+        masks = {"no response": is_lost, "several responses": response_counts > 1}
+        yield from describe_problems(history, tower_id, tower.sent, masks)
+        is_recovering = (rows["error"] == NOT_READY) & mask_intervals(sent_s[indices], recoveries)
+        needs_provisional = mask_client(rows, "protocol_2") & (rows["source"] == ESCALATED)
+        masks = {
             "error instead of a decision": (rows["error"] != 0) & ~is_recovering,
             "reason contradicts source": (rows["error"] == 0) & ((rows["source"] == FALLBACK) != (rows["reason"] != 0)),
+            "no provisional record": needs_provisional & ~np.isin(rows["id"], tower.provisional["id"]),
+            "code of version 2": mask_client(rows, "protocol_1") & ((rows["flags"] > 0) | (rows["reason"] > 7)),
         }
-        for problem, mask in problems.items():
-            yield from describe_rows(tower_id, issued_s[mask], problem)
+        yield from describe_problems(history, tower_id, rows, masks)
 
 
-def compute_probabilities(model: Model, rows: np.ndarray, temperatures: np.ndarray) -> np.ndarray:
-    values = rows["features"][:, : len(model.tensors[0])]
-    for weight, bias in zip(model.tensors[::2], model.tensors[1::2], strict=True):
-        logits = values @ weight + bias
-        values = np.maximum(logits, 0)
-    logits = logits.reshape(-1, 2, CLASS_COUNT)[np.arange(len(rows)), rows["type"]] / temperatures[rows["type"], None]
-    exponentials = np.exp(logits - logits.max(axis=1, keepdims=True))
-    return exponentials / exponentials.sum(axis=1, keepdims=True)
+def check_labels(history: History) -> Iterator[str]:
+    """No fault excuses a false label. Protocol 2 leaves the label to the client, so the Python client's is checked."""
+    for tower_id, tower in history.towers.items():
+        rows = tower.received[~mask_client(tower.received, "protocol_2")]
+        latencies_ms = (rows["received_ns"] - tower.find_issued_ns(rows)) / 1e6
+        masks = {
+            "local after 20 ms": (rows["source"] == LOCAL) & (latencies_ms > 20),
+            "escalated after 60 ms": (rows["source"] == ESCALATED) & (latencies_ms > 60),
+        }
+        yield from describe_problems(history, tower_id, rows, masks)
+
+
+def check_deadlines(history: History) -> Iterator[str]:
+    """A request's first record, which may be provisional, is due in 60 ms unless the tower or its client is paused."""
+    for tower_id, tower in history.towers.items():
+        rows = np.append(tower.provisional, tower.received[~np.isin(tower.received["id"], tower.provisional["id"])])
+        issued_ns = tower.find_issued_ns(rows)
+        issued_s, received_s = (history.convert_time(tower.host, times) for times in (issued_ns, rows["received_ns"]))
+        pauses = [
+            (start_s, np.clip(received_s[issued_s <= end_s].max(), end_s, end_s + MAX_BACKLOG_S))
+            for start_s, end_s in history.list_faults(tower_id, "pause")
+        ]
+        client_pauses = history.list_faults(tower_id, "client_pause")
+        is_paused = mask_intervals(issued_s, pauses) | mask_client(rows, "python") & mask_intervals(
+            issued_s, client_pauses
+        )
+        is_late = (rows["error"] == 0) & (received_s - issued_s > 0.06) & ~is_paused
+        yield from describe_problems(history, tower_id, rows, {"first answer after 60 ms": is_late})
 
 
 def check_outputs(history: History) -> Iterator[str]:
-    """Recompute every decision from the export of the generation in its tag."""
+    """Recompute every decision from the generation in its tag."""
     for tower_id, tower in history.towers.items():
-        pool, decisions = build_row_pool(tower_id), tower.received[tower.received["error"] == 0]
+        pool = build_row_pool(tower_id)
+        decisions = np.append(tower.received[tower.received["error"] == 0], tower.provisional)
         for number in np.unique(decisions["generation"]):
-            rows = decisions[decisions["generation"] == number]
-            times_s = history.convert_time(tower.host, rows["received_ns"])
+            tagged = decisions[decisions["generation"] == number]
             if (generation := history.generations.get(number)) is None:
-                yield from describe_rows(tower_id, times_s, f"generation {number} was never committed")
+                yield f"{tower_id}: {len(tagged)} rows have generation {number}, which no site archived"
                 continue
-            pool_indexes, inverse = np.unique(rows["id"] % POOL_ROW_COUNT, return_inverse=True)
-            inputs = pool[pool_indexes]
-            thresholds, tower_temperatures, hub_temperatures = generation.tower.gates.T
-            local = compute_probabilities(generation.tower, inputs, tower_temperatures)[inverse]
-            escalated = compute_probabilities(generation.hub, inputs, hub_temperatures)[inverse]
-            expected = np.where((rows["source"] == ESCALATED)[:, None], escalated, local)
-            confidence = np.diff(np.sort(local))[:, -1]
-            margins = confidence - thresholds[inputs["type"][inverse]]
-            problems = {
-                "wrong probabilities": ~(np.abs(expected - rows["probabilities"]).max(axis=1) < TOLERANCE),
-                "wrong confidence": ~(np.abs(confidence - rows["confidence"]) < TOLERANCE),
-                "wrong action": expected.max(axis=1) - expected[np.arange(len(rows)), rows["action"]] > TOLERANCE,
-                "local below the threshold": (rows["source"] == LOCAL) & (margins < -TOLERANCE),
-                "escalated above the threshold": (rows["source"] == ESCALATED) & (margins > TOLERANCE),
-            }
-            for problem, mask in problems.items():
-                yield from describe_rows(tower_id, times_s[mask], f"{problem} in generation {number}")
+            for gate in generation.gates:
+                rows = tagged[pool["type"][tagged["id"] % POOL_ROW_COUNT] == gate.decision_type]
+                pool_indices, inverse = np.unique(rows["id"] % POOL_ROW_COUNT, return_inverse=True)
+                answers = generation.compute_answers(pool["features"][pool_indices], gate)
+                local, confidence, exact, reduced = (column[inverse] for column in answers)
+                probabilities, is_escalated = rows["probabilities"], rows["source"] == ESCALATED
+                is_local, is_exact, is_reduced = (
+                    np.abs(expected - probabilities).max(axis=1) < TOLERANCE for expected in (local, exact, reduced)
+                )
+                is_hub = np.where(rows["flags"] & REDUCED_PRECISION, is_reduced, is_exact)
+                is_hub |= is_reduced & mask_client(rows, "protocol_1")  # Version 1 has no flags.
+                action_probabilities = probabilities[np.arange(len(rows)), rows["action"]]
+                masks = {
+                    "wrong probabilities": ~np.where(is_escalated, is_hub, is_local),
+                    "wrong confidence": ~(np.abs(confidence - rows["confidence"]) < TOLERANCE),
+                    "wrong action": probabilities.max(axis=1) - action_probabilities > TOLERANCE,
+                    "local below the threshold": (rows["source"] == LOCAL) & (confidence < gate.threshold - TOLERANCE),
+                    "escalated above the threshold": is_escalated & (confidence > gate.threshold + TOLERANCE),
+                }
+                for message in describe_problems(history, tower_id, rows, masks):
+                    yield f"{message} in generation {number}"
 
 
 def check_monotonicity(history: History) -> Iterator[str]:
     for tower_id, tower in history.towers.items():
-        rows = tower.received[(tower.received["error"] == 0) & np.isin(tower.received["id"], tower.sent["id"])]
-        issued_ns = tower.sent["issued_ns"][np.searchsorted(tower.sent["id"], rows["id"])]
+        rows = tower.received[tower.received["error"] == 0]
         highest = np.maximum.accumulate(np.append(0, rows["generation"]))
-        is_regression = rows["generation"] < highest[np.searchsorted(rows["received_ns"], issued_ns)]
-        times_s = history.convert_time(tower.host, issued_ns[is_regression])
-        yield from describe_rows(tower_id, times_s, "lower generation than the client had already received")
-
-
-def check_revocations(history: History) -> Iterator[str]:
-    for event in history.events["tower_revoked"]:
-        tower = history.towers[event["node"]]
-        times_s = history.convert_time(tower.host, tower.received["received_ns"])
-        is_served = (tower.received["source"] == ESCALATED) & (times_s > event["time_s"] + MAX_REVOCATION_S)
-        yield from describe_rows(event["node"], times_s[is_served], "hub answer after the revocation")
+        is_regression = rows["generation"] < highest[np.searchsorted(rows["received_ns"], tower.find_issued_ns(rows))]
+        masks = {"lower generation than a client had already received": is_regression}
+        yield from describe_problems(history, tower_id, rows, masks)

@@ -22,8 +22,8 @@ def get_base(history: History, delta_id: str) -> int:
 
 def list_folds(history: History) -> defaultdict[str, list[int]]:
     folds = defaultdict(list)
-    for number, generation in history.generations.items():
-        for entry in generation.receipt["entries"] + generation.receipt["superseded"]:
+    for number in history.list_final_chain():
+        for entry in history.generations[number].receipt["entries"]:
             folds[format_delta_id(entry)].append(number)
     return folds
 
@@ -38,35 +38,34 @@ def check_copies(history: History) -> Iterator[str]:
             yield f"{delta_id} was acknowledged at {acknowledgement['time_s']:.2f} s with copies on {nodes}"
 
 
+def list_excluded_deltas(history: History) -> set[str]:
+    """Return the deltas that an excluded hub had deleted, because a generation that only it held had folded them."""
+    folds, hub_ids = list_folds(history), history.group_events("hub_excluded", "hub")
+    lost_numbers = history.generations.keys() - history.list_final_chain()
+    entries = [entry for number in lost_numbers for entry in history.generations[number].receipt["entries"]]
+    return {format_delta_id(entry) for entry in entries if entry[2] in hub_ids} - folds.keys()
+
+
 def check_receipts(history: History) -> Iterator[str]:
-    folds = list_folds(history)
-    for delta_id in sorted(folds.keys() | history.group_events("delta_acknowledged", "delta_id").keys()):
+    """Only `cellcascade exclude` may lose a delta, and the core must then report it."""
+    folds, excluded_ids = list_folds(history), list_excluded_deltas(history)
+    for delta_id in sorted(folds.keys() | history.group_events("delta_acknowledged", "delta_id").keys() - excluded_ids):
         if len(folds[delta_id]) != 1:
-            yield f"{delta_id} is in the receipts of generations {folds[delta_id]}"
-
-
-def compute_lineages(history: History) -> dict[int, int]:
-    """Return the import from which each generation's tower model descends, from the exports and not the manifests."""
-    lineages: dict[int, int] = {}
-    for number, generation in sorted(history.generations.items()):
-        is_continuation = generation.kind != "import" or any(
-            lineages[recent] == lineages[number - 1]
-            and np.array_equal(history.generations[recent].tower.get_vector(), generation.tower.get_vector())
-            for recent in range(max(number - 1 - MAX_STALENESS, 1), number)
-        )
-        lineages[number] = lineages[generation.restores or number - 1] if is_continuation else number
-    return lineages
+            yield f"{delta_id} is folded into the generations {folds[delta_id]}"
+    reported_count = sum({event["hub"]: event["delta_count"] for event in history.events["updates_lost"]}.values())
+    if reported_count != len(excluded_ids):
+        yield f"exclusions lost {len(excluded_ids)} deltas, and the core reported {reported_count}"
 
 
 def check_lineages(history: History) -> Iterator[str]:
-    """A receipt lists a delta as superseded if and only if the tower model of its base was replaced."""
-    lineages = compute_lineages(history)
+    """A delta is folded into weights that were learned from the same imported tower model as its base."""
+    origins: dict[str, str] = {}
     for number, generation in history.generations.items():
-        for field in ("entries", "superseded"):
-            for delta_id in map(format_delta_id, generation.receipt[field]):
-                lineage = lineages[get_base(history, delta_id)]
-                if (lineage == lineages[number]) != (field == "entries"):
-                    yield f"{delta_id} of {lineage=} is in `{field}` of generation {number}, lineage {lineages[number]}"
+        model = generation.tower
+        origin = origins.setdefault(model.sha256, origins.get(model.base_sha256, model.sha256))
+        for delta_id in map(format_delta_id, generation.receipt["entries"]):
+            if origins.get(history.generations[get_base(history, delta_id)].tower.sha256) != origin:
+                yield f"{delta_id} is folded into generation {number}, which descends from another import"
 
 
 def compute_mean_coefficients(history: History, entries: list[list]) -> np.ndarray:
@@ -83,22 +82,23 @@ def compute_mean_coefficients(history: History, entries: list[list]) -> np.ndarr
 
 
 def check_weights(history: History) -> Iterator[str]:
-    """The change between two exports must be the compressed mean of the raw deltas in the receipt."""
+    """The change between two tower models must be the compressed mean of the raw deltas in the receipt."""
     hadamard = np.ones((1, 1))
     while len(hadamard) < BLOCK_SIZE:
         hadamard = np.kron(hadamard, [[1, 1], [1, -1]])
     flip_bytes = np.frombuffer(hashlib.shake_128(b"cellcascade update 1").digest(4096), "u1")
     flips = 1.0 - 2 * np.unpackbits(flip_bytes, bitorder="little")
-    for number, generation in sorted(history.generations.items()):
-        if generation.kind != "learned":
+    models = {generation.tower.sha256: generation.tower for generation in history.generations.values()}
+    for number, generation in history.generations.items():
+        if not (entries := generation.receipt["entries"]):
             continue
-        actual = generation.tower.get_vector() - history.generations[number - 1].tower.get_vector()
-        expected = np.zeros(len(actual))
-        if entries := generation.receipt["entries"]:
-            mean = compute_mean_coefficients(history, entries) * generation.receipt["step"]
-            magnitudes = np.square(mean).sum(axis=1) / np.maximum(np.abs(mean).sum(axis=1), 1e-30)
-            blocks = np.where(mean < 0, -1, 1) @ hadamard * magnitudes[:, None]
-            expected = blocks.ravel()[: len(actual)] * np.resize(flips, len(actual))
+        actual = generation.tower.get_vector() - models[generation.tower.base_sha256].get_vector()
+        mean = compute_mean_coefficients(history, entries) * generation.receipt["step"]
+        magnitudes = np.square(mean).sum(axis=1) / np.maximum(np.abs(mean).sum(axis=1), 1e-30)
+        blocks = np.where(mean < 0, -1, 1) @ hadamard * magnitudes[:, None]
+        expected = blocks.ravel()[: len(actual)] * np.resize(flips, len(actual))
+        if not actual.any():
+            yield f"generation {number} has {len(entries)} deltas and changes no weight"
         if not np.allclose(actual, expected, rtol=2**-7, atol=1e-6):  # A patch rounds its magnitudes to bfloat16.
             yield f"generation {number} differs from the fold of its receipt by {np.abs(actual - expected).max():.2g}"
 

@@ -9,7 +9,6 @@ from history import History
 
 WINDOW_S = 10
 MAX_ROLLBACK_S = 5
-MAX_CANARY_SHARE = 0.05
 DEFAULT_BUDGETS_MBPS = {"tower": 2, "hub_access": 300, "hub_core": 100, "core_core": 1000}
 
 
@@ -19,16 +18,24 @@ def check_content(history: History) -> Iterator[str]:
         for event in history.events[name]:
             hashes[event["generation"]].add(event["content_hash"])
     manifest_counts = Counter(int(name.partition(".")[0]) for name in history.manifest_names)
-    for number in range(1, max(hashes) + 1):
-        if len(hashes[number]) != 1 or manifest_counts[number] != 1:
+    for number in sorted(hashes.keys() | manifest_counts.keys()):
+        if len(hashes[number]) > 1 or manifest_counts[number] != 1:
             yield f"generation {number} has {manifest_counts[number]} manifests and the hashes {hashes[number]}"
+    if (first_number := history.list_final_chain()[0]) != 1:
+        yield f"generation {first_number} does not continue the chain of manifests"
     for number, generation in history.generations.items():
-        if (parent := history.generations.get(number - 1)) and parent.sha256 != generation.parent_sha256:
-            yield f"generation {number} does not continue the chain of manifests"
-        if source := history.generations.get(generation.restores):
-            for actual, expected in ((generation.tower, source.tower), (generation.hub, source.hub)):
-                if not all(map(np.array_equal, [actual.gates, *actual.tensors], [expected.gates, *expected.tensors])):
-                    yield f"generation {number} differs from generation {generation.restores}, which it restores"
+        source = history.generations[generation.restores or number]
+        actual, expected = ((item.tower.sha256, item.hub.sha256, item.gates) for item in (generation, source))
+        if actual != expected:
+            yield f"generation {number} differs from generation {generation.restores}, which it restores"
+        if number in history.export_directories["exports"] and not history.has_equal_export("exports", number):
+            yield f"the export of generation {number} differs from its archived models"
+
+
+def check_commit_order(history: History) -> Iterator[str]:
+    for previous, event in itertools.pairwise(history.events["generation_committed"]):
+        if event["generation"] <= previous["generation"]:
+            yield f"generation {event['generation']} was committed after generation {previous['generation']}"
 
 
 def list_connected_towers(history: History) -> list[str]:
@@ -49,9 +56,13 @@ def check_convergence(history: History) -> Iterator[str]:
 
 
 def measure_rollbacks(history: History) -> dict[int, float]:
-    """Return the seconds from the commit of each rollback until the last client received it."""
+    """Return the seconds until the last client received each rollback that no fault overlaps."""
     durations_s = {}
+    faulted = {(event["node"], event["kind"]) for event in history.events["fault_started"]}
+    faults = [interval for node_id, kind in faulted for interval in history.list_faults(node_id, kind)]
     for event in history.group_events("generation_committed", "kind")["rollback"]:
+        if any(start_s - MAX_ROLLBACK_S < event["time_s"] < end_s + MAX_ROLLBACK_S for start_s, end_s in faults):
+            continue
         number = event["generation"]
         arrival_s = max(history.find_arrival_s(tower_id, number) for tower_id in list_connected_towers(history))
         durations_s[number] = arrival_s - event["time_s"]
@@ -62,17 +73,6 @@ def check_rollbacks(history: History) -> Iterator[str]:
     for number, seconds in measure_rollbacks(history).items():
         if seconds > MAX_ROLLBACK_S:
             yield f"rollback generation {number} reached the last tower after {seconds:.1f} s"
-
-
-def check_canaries(history: History) -> Iterator[str]:
-    released = {event["generation"] for event in history.group_events("generation_released", "stage")["all"]}
-    released |= {event["generation"] for event in history.group_events("generation_listed", "stage")["released"]}
-    tower_counts = Counter()
-    for tower in history.towers.values():
-        tower_counts.update(np.unique(tower.received["generation"][tower.received["error"] == 0]).tolist())
-    for number, tower_count in tower_counts.items():
-        if number not in released and tower_count > MAX_CANARY_SHARE * len(history.towers):
-            yield f"generation {number} ran on {tower_count} towers and was never released"
 
 
 def iterate_links(history: History) -> Iterator[tuple[str, set[str], set[str], float]]:
@@ -124,5 +124,6 @@ def check_links(history: History) -> Iterator[str]:
 
 
 def check_processes(history: History) -> Iterator[str]:
-    failed_commands = [event for event in history.events["command_finished"] if event["status"]]
+    commands = history.events["command_finished"]
+    failed_commands = [event for event in commands if event["status"] != event["expected_status"]]
     yield from map(str, history.events["node_failed"] + history.events["daemon_exited"] + failed_commands)

@@ -7,21 +7,37 @@ from pathlib import Path
 
 import numpy as np
 from check import CHECKS
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from history import History
-from workload import ESCALATED, LOCAL
+from workload import ESCALATED, LOCAL, REDUCED_PRECISION, mask_client
 
 MUTATIONS = {
-    "deadline": ["drop_response", "duplicate_response", "delay_local", "delay_escalated", "return_not_ready"],
-    "generation_match": ["retag_decision", "use_previous_hub_model", "label_escalation_local"],
+    "one_decision": ["drop_response", "duplicate_response", "return_not_ready", "drop_provisional_records"],
+    "true_label": ["delay_protocol_1", "delay_http", "delay_python", "delay_escalated"],
+    "deadline": ["delay_provisional_record"],
+    "generation_match": ["retag_decision", "use_first_hub_model", "label_escalation_local", "invert_precision_flags"],
     "delta_durability": ["delay_copies"],
-    "exactly_once": ["lose_delta", "fold_delta_twice", "list_unfolded_delta", "supersede_current_deltas"],
+    "exactly_once": [
+        "lose_delta",
+        "fold_delta_twice",
+        "list_unfolded_delta",
+        "supersede_delta",
+        "fold_into_other_import",
+        "skip_fold",
+        "misreport_lost_updates",
+    ],
     "staleness": ["admit_stale_delta", "refuse_folded_delta"],
     "monotonic_generation": ["retag_decision"],
-    "content_hash": ["activate_other_content", "fork_manifest"],
+    "content_hash": ["activate_other_content", "fork_manifest", "reuse_number", "export_other_model"],
     "convergence": ["end_on_old_generation"],
     "link_budget": ["exceed_budget", "bypass_hub"],
     "rollback_time": ["delay_rollback"],
-    "canary_share": ["run_unreleased_generations"],
+    "on_time_share": ["delay_escalated"],
+    "bad_generation": ["run_unreleased_generations", "release_bad_generation"],
+    "two_of_three": ["stop_commits", "stop_acknowledgements"],
+    "restore": ["restore_other_model"],
+    "settings": ["miss_push"],
+    "key_rotation": ["sign_with_retired_key"],
     "revocation": ["serve_revoked_tower"],
     "process_failure": ["fail_command"],
 }
@@ -32,23 +48,32 @@ def apply_mutation(history: History, name: str) -> None:
     rows, events = tower.received, history.events
     local_row, escalated_row = (rows[np.flatnonzero(rows["source"] == source)[-1]] for source in (LOCAL, ESCALATED))
     receipts = [item.receipt for _, item in sorted(history.generations.items()) if len(item.receipt["entries"]) > 1]
+    first, last = (history.generations[select(history.generations)] for select in (min, max))
     traffic = {"host": tower.host, "time_s": 1e6, "drops": 0}
     match name:
         case "drop_response":
             tower.received = rows[:-1]
         case "duplicate_response":
             tower.received = np.append(rows, rows[-1:])
-        case "delay_local":
-            local_row["received_ns"] += 20_000_000
+        case "drop_provisional_records":
+            for record in history.towers.values():
+                record.provisional = record.provisional[:-1]
+        case "delay_protocol_1" | "delay_http" | "delay_python":
+            for received in (record.received for record in history.towers.values()):
+                is_selected = mask_client(received, name.removeprefix("delay_")) & (received["source"] == LOCAL)
+                received["received_ns"][np.flatnonzero(is_selected)[-1:]] += 20_000_000
         case "delay_escalated":
-            escalated_row["received_ns"] += 60_000_000
+            rows["received_ns"][rows["source"] == ESCALATED] += 60_000_000
+        case "delay_provisional_record":
+            tower.provisional["received_ns"][-1] += 60_000_000
         case "return_not_ready":
             local_row["error"] = 1
         case "retag_decision":
-            local_row["generation"] -= 1
-        case "use_previous_hub_model":
-            for number in range(max(history.generations), 1, -1):
-                history.generations[number].hub = history.generations[number - 1].hub
+            local_row["generation"] = first.number
+        case "use_first_hub_model":
+            last.hub = first.hub
+        case "invert_precision_flags":
+            rows["flags"] ^= REDUCED_PRECISION
         case "label_escalation_local":
             escalated_row["source"] = LOCAL
         case "delay_copies":
@@ -58,14 +83,19 @@ def apply_mutation(history: History, name: str) -> None:
         case "lose_delta":
             receipts[0]["entries"].pop()
         case "fold_delta_twice":
-            receipts[1]["superseded"].append(receipts[0]["entries"][0])
+            receipts[1]["entries"].append(receipts[0]["entries"][0])
         case "list_unfolded_delta":
             receipts[1]["entries"].append(receipts[0]["entries"].pop())
-        case "supersede_current_deltas":
-            number = max(number for number, item in history.generations.items() if item.receipt["entries"])
-            generation = history.generations[number]
-            generation.receipt["superseded"] += generation.receipt["entries"]
-            generation.receipt["entries"], generation.tower = [], history.generations[number - 1].tower
+        case "supersede_delta":
+            receipts[0]["superseded"].append(receipts[0]["entries"].pop())
+        case "fold_into_other_import":
+            for generation in history.generations.values():
+                generation.tower.base_sha256 = generation.tower.sha256
+        case "skip_fold":
+            generation = next(item for item in history.generations.values() if item.receipt["entries"])
+            generation.tower.tensors, generation.receipt["step"] = first.tower.tensors, 0
+        case "misreport_lost_updates":
+            events["updates_lost"].append({"hub": "", "delta_count": 1000})
         case "admit_stale_delta":
             admission = events["delta_admitted"][-1]
             events["head_learned"].append(admission | {"time_s": 0, "generation": admission["base_generation"] + 4})
@@ -75,6 +105,27 @@ def apply_mutation(history: History, name: str) -> None:
             events["generation_activated"][-1]["content_hash"] = "0"
         case "fork_manifest":
             history.manifest_names.append("1.0")
+        case "reuse_number":
+            events["generation_committed"].append(events["generation_committed"][0])
+        case "export_other_model":
+            exports = history.export_directories["exports"]
+            exports[max(exports)] = exports[min(exports)]
+        case "release_bad_generation":
+            events["bad_generation_published"].append({"generation": last.number})
+        case "stop_commits":
+            events["progress_expected"], events["generation_committed"] = [{"group": "core", "time_s": 30}], []
+        case "stop_acknowledgements":
+            events["progress_expected"] = [{"group": history.fleet["hubs"][0]["id"], "time_s": 30}]
+            events["delta_acknowledged"] = [event for event in events["delta_acknowledged"] if event["time_s"] > 46]
+        case "restore_other_model":
+            events["backup_restored"].append({"generations": [first.number]})
+            history.export_directories["restored"][first.number] = history.export_directories["exports"][last.number]
+        case "miss_push":
+            events["operator_command"].append({"version": 1000})
+        case "sign_with_retired_key":
+            key = Ed25519PrivateKey.generate()
+            last.signature = key.sign(b"cellcascade manifest\0" + last.body)
+            events["keys_retired"].append({"public_key": key.public_key().public_bytes_raw().hex(), "time_s": 0})
         case "end_on_old_generation":
             rows["generation"][-1] -= 1
         case "exceed_budget":
@@ -89,7 +140,7 @@ def apply_mutation(history: History, name: str) -> None:
         case "serve_revoked_tower":
             events["tower_revoked"].append({"node": tower_id, "time_s": 0})
         case "fail_command":
-            events["command_finished"].append({"status": 2})
+            events["command_finished"].append({"status": 2, "expected_status": 0})
 
 
 def collect_messages(history: History, promise: str) -> set[str]:

@@ -7,49 +7,37 @@ from collections import defaultdict
 from dataclasses import dataclass
 from pathlib import Path
 
-import msgspec
 import numpy as np
-from safetensors import safe_open
-from workload import RECEIVED, SENT
+from generations import load_generation
+from safetensors.numpy import load_file
+from workload import PROVISIONAL, RECEIVED, SENT
 
 CLOCK_TOLERANCE_S = 0.15
 """The difference between two machines' clocks, plus the polling interval of a recorder."""
-
-
-@dataclass
-class Model:
-    tensors: list[np.ndarray]
-    """The weight and bias of each layer."""
-    gates: np.ndarray
-    """One row per decision type: threshold, tower temperature, hub temperature."""
-
-    def get_vector(self) -> np.ndarray:
-        return np.concatenate([tensor.ravel() for tensor in self.tensors])
-
-
-@dataclass
-class Generation:
-    sha256: str
-    parent_sha256: str | None
-    kind: str
-    restores: int | None
-    receipt: dict
-    tower: Model
-    hub: Model
+STOP_KINDS = ("kill", "terminate", "power_loss")
 
 
 @dataclass
 class TowerRecord:
+    """The records of all clients of one tower. `sent` is ordered by ID, and the responses by time."""
+
     host: str
     sent: np.ndarray
     received: np.ndarray
+    provisional: np.ndarray
+
+    def find_issued_ns(self, rows: np.ndarray) -> np.ndarray:
+        return self.sent["issued_ns"].take(np.searchsorted(self.sent["id"], rows["id"]), mode="clip")
 
 
-def load_model(path: Path) -> Model:
-    with safe_open(path, "numpy") as file:
-        metadata = json.loads(file.metadata()["cellcascade"])
-        tensors = [file.get_tensor(tensor["name"]).astype(float) for tensor in metadata["spec"]["tensors"]]
-    return Model(tensors, np.array(sorted(metadata["gates"]))[:, 1:])
+def load_tower_record(directory: Path, tower_id: str) -> TowerRecord:
+    paths = list(directory.glob(f"*/{tower_id}.*.sent"))
+    assert paths, f"{directory} has no record of the tower {tower_id}"
+    sent = np.concatenate([np.fromfile(path, SENT) for path in paths])
+    rows = np.concatenate([np.fromfile(path.with_suffix(".received"), RECEIVED) for path in paths])
+    rows = rows[rows["received_ns"].argsort(kind="stable")]
+    is_provisional = rows["flags"] & PROVISIONAL > 0
+    return TowerRecord(paths[0].parent.name, sent[sent["id"].argsort()], rows[~is_provisional], rows[is_provisional])
 
 
 class History:
@@ -59,25 +47,32 @@ class History:
         start_time = min(clock["time"] for clock in clocks.values())
         self._offsets_s = {host: row["time"] - start_time - row["monotonic_ns"] / 1e9 for host, row in clocks.items()}
         self.events = self._read_events(directory)
-        self.towers = {
-            path.stem: TowerRecord(
-                path.parent.name, np.fromfile(path, SENT), np.fromfile(path.with_suffix(".received"), RECEIVED)
-            )
-            for path in sorted(directory.glob("*/*.sent"))
-        }
-        missing_ids = {tower["id"] for tower in self.fleet["towers"]} - self.towers.keys()
-        assert not missing_ids, f"{directory} has no record of the towers {missing_ids}"
-        self.deltas = {path.name: path.read_bytes() for path in directory.glob("*/archive/deltas/*")}
-        manifest_paths = {path.name: path for path in directory.glob("*/archive/manifests/*")}
+        self.towers = {tower["id"]: load_tower_record(directory, tower["id"]) for tower in self.fleet["towers"]}
+        self.deltas = {path.name: path.read_bytes() for path in directory.glob("*/archive/*/deltas/*")}
+        manifest_paths = {path.name: path for path in directory.glob("*/archive/*/manifests/*")}
         self.manifest_names = sorted(manifest_paths)
-        self.generations: dict[int, Generation] = {}
-        for path in manifest_paths.values():
-            body, _ = msgspec.msgpack.decode(path.read_bytes())
-            _, number, parent_sha256, kind, _, restores, _, _, _, _, receipt_ref, *_ = msgspec.msgpack.decode(body)
-            receipt = msgspec.msgpack.decode((path.parents[1] / "blobs" / receipt_ref[0]).read_bytes())
-            (export_directory,) = directory.glob(f"*/exports/{number}")
-            models = [load_model(export_directory / f"{name}.safetensors") for name in ("tower", "hub")]
-            self.generations[number] = Generation(path.suffix[1:], parent_sha256, kind, restores, receipt, *models)
+        generations = sorted(map(load_generation, manifest_paths.values()), key=lambda item: item.number)
+        self.generations = {generation.number: generation for generation in generations}
+        self.export_directories = {
+            name: {int(path.parent.name): path.parent for path in directory.glob(f"*/{name}/*/hub.safetensors")}
+            for name in ("exports", "restored")
+        }
+
+    def has_equal_export(self, directory_name: str, number: int) -> bool:
+        directory, generation = self.export_directories[directory_name].get(number), self.generations[number]
+        return directory is not None and all(
+            np.array_equal(load_file(directory / f"{role}.safetensors").get(name), tensor)
+            for role, model in (("tower", generation.tower), ("hub", generation.hub))
+            for name, tensor in model.tensors.items()
+        )
+
+    def list_final_chain(self) -> list[int]:
+        """Return the newest generation and its ancestors. A recovery from the hubs can leave others behind."""
+        by_hash = {generation.sha256: generation for generation in self.generations.values()}
+        chain = [self.generations[max(self.generations)]]
+        while parent := by_hash.get(chain[-1].parent_sha256):
+            chain.append(parent)
+        return [generation.number for generation in reversed(chain)]
 
     def convert_time(self, host: str, monotonic_ns):
         return monotonic_ns / 1e9 + self._offsets_s[host]

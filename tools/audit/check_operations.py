@@ -1,0 +1,119 @@
+"""Checks of the results that an operator expects. Each yields one message per violation."""
+
+from collections.abc import Iterator
+
+import numpy as np
+from check_decisions import describe_rows, mask_intervals
+from check_fleet import list_connected_towers
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+from history import STOP_KINDS, History
+from workload import ESCALATED, POOL_ROW_COUNT, build_row_pool, mask_client
+
+MAX_PROGRESS_S = 15
+MAX_REVOCATION_S = 3
+MAX_RECONNECTION_S = 3
+MIN_ON_TIME_SHARE = 0.99
+CANARY_SHARE = 0.04
+MAX_ADDED_CANARY_COUNT = 2
+
+
+def count_escalations(history: History, start_s: float, end_s: float) -> dict[str, np.ndarray]:
+    """Return each host's on-time and low-confidence rows, except those of restarting and revoked towers."""
+    counts = {}
+    for tower_id in list_connected_towers(history):
+        tower = history.towers[tower_id]
+        issued_s = history.convert_time(tower.host, tower.find_issued_ns(tower.received))
+        stops = [(start, end + MAX_RECONNECTION_S) for start, end in history.list_faults(tower_id, *STOP_KINDS)]
+        is_selected = (start_s <= issued_s) & (issued_s < end_s) & ~mask_intervals(issued_s, stops)
+        rows = tower.received[is_selected & (tower.received["error"] == 0)]
+        numbers, inverse = np.unique(rows["generation"], return_inverse=True)
+        thresholds = np.reshape([gate.threshold for key in numbers for gate in history.generations[key].gates], (-1, 2))
+        decision_types = build_row_pool(tower_id)["type"][rows["id"] % POOL_ROW_COUNT]
+        is_low = rows["confidence"] < thresholds[inverse, decision_types].astype("f4")
+        timeouts_ns = np.where(mask_client(rows, "protocol_2"), 57e6, 60e6)
+        is_on_time = (rows["source"] == ESCALATED) & (rows["received_ns"] - tower.find_issued_ns(rows) <= timeouts_ns)
+        counts[tower.host] = counts.get(tower.host, 0) + np.array([is_on_time.sum(), is_low.sum()])
+    return counts
+
+
+def check_on_time_share(history: History) -> Iterator[str]:
+    for event in history.events["service_expected"]:
+        counts = count_escalations(history, event["time_s"], event["time_s"] + event["duration_s"])
+        on_time_count, row_count = sum(counts.values())
+        if not row_count or on_time_count < event.get("min_share", MIN_ON_TIME_SHARE) * row_count:
+            yield f"{event['name']}: {on_time_count} of {row_count} escalations were on time"
+
+
+def measure_progress_s(history: History, expectation: dict) -> float:
+    """Return the time until the core commits a generation, or until a tower of the hub gets an acknowledgement."""
+    tower_ids = {tower["id"] for tower in history.fleet["towers"] if tower["hub"] == expectation["group"]}
+    events = [event for event in history.events["delta_acknowledged"] if event["node"] in tower_ids]
+    if expectation["group"] == "core":
+        events = history.events["generation_committed"]
+    delays_s = (event["time_s"] - expectation["time_s"] for event in events)
+    return min((delay_s for delay_s in delays_s if delay_s > 0), default=np.inf)
+
+
+def check_progress(history: History) -> Iterator[str]:
+    for event in history.events["progress_expected"]:
+        if (delay_s := measure_progress_s(history, event)) > MAX_PROGRESS_S:
+            yield f"{event['group']} made no progress for {delay_s:.1f} s after {event['time_s']:.1f} s"
+
+
+def check_bad_generations(history: History) -> Iterator[str]:
+    """Only canary towers run a generation that is never released, and each bad one is rejected with a reason."""
+    released = {event["generation"] for event in history.group_events("generation_released", "stage")["all"]}
+    released |= {event["generation"] for event in history.group_events("generation_listed", "stage")["released"]}
+    served = [
+        np.unique(tower.received["generation"][tower.received["error"] == 0]) for tower in history.towers.values()
+    ]
+    for number, tower_count in zip(*np.unique(np.concatenate(served), return_counts=True), strict=True):
+        if number not in released and tower_count > CANARY_SHARE * len(history.towers) + MAX_ADDED_CANARY_COUNT:
+            yield f"generation {number} ran on {tower_count} towers and was never released"
+    listings = {event["generation"]: event for event in history.events["generation_listed"]}
+    for number in history.group_events("bad_generation_published", "generation").keys() - {None}:
+        if number in released or listings[number]["verdict"] != "rejected" or not listings[number]["reason"]:
+            yield f"bad generation {number} is {listings[number]['verdict']}; released: {number in released}"
+
+
+def check_restores(history: History) -> Iterator[str]:
+    for event in history.events["backup_restored"]:
+        for number in event["generations"]:
+            if not history.has_equal_export("restored", number):
+                yield f"generation {number} has no export after the restore that equals its archived models"
+
+
+def check_settings(history: History) -> Iterator[str]:
+    versions = {event["node"]: event["version"] for event in history.events["settings_confirmed"]}
+    expected = max((event.get("version", 0) for event in history.events["operator_command"]), default=0)
+    nodes = history.fleet["cores"] + [machine for hub in history.fleet["hubs"] for machine in hub["machines"]]
+    for node_id in [node["id"] for node in nodes] + list_connected_towers(history):
+        if (version := versions.get(node_id, 0)) != expected:
+            yield f"{node_id} ended with settings version {version}; expected {expected}"
+
+
+def check_revocations(history: History) -> Iterator[str]:
+    for event in history.events["tower_revoked"]:
+        tower, limit_s = history.towers[event["node"]], event["time_s"] + MAX_REVOCATION_S
+        times_s = history.convert_time(tower.host, tower.received["received_ns"])
+        is_served = (tower.received["source"] == ESCALATED) & (times_s > limit_s)
+        yield from describe_rows(event["node"], times_s[is_served], "hub answer after the revocation")
+        for acknowledgement in history.group_events("delta_acknowledged", "node")[event["node"]]:
+            if acknowledgement["time_s"] > limit_s:
+                yield f"{acknowledgement['delta_id']} was acknowledged after the revocation"
+
+
+def check_retired_keys(history: History) -> Iterator[str]:
+    for event in history.events["keys_retired"]:
+        key = Ed25519PublicKey.from_public_bytes(bytes.fromhex(event["public_key"]))
+        commits = [commit for commit in history.events["generation_committed"] if commit["time_s"] > event["time_s"]]
+        if not commits:
+            yield "no generation was committed after the keys were retired"
+        for number in {commit["generation"] for commit in commits} & history.generations.keys():
+            generation = history.generations[number]
+            try:
+                key.verify(generation.signature, b"cellcascade manifest\0" + generation.body)
+            except InvalidSignature:
+                continue
+            yield f"generation {number} is signed with the retired key"

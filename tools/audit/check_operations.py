@@ -71,7 +71,7 @@ def check_bad_generations(history: History) -> Iterator[str]:
     for number, tower_count in zip(*np.unique(np.concatenate(served), return_counts=True), strict=True):
         if number not in released and tower_count > CANARY_SHARE * len(history.towers) + MAX_ADDED_CANARY_COUNT:
             yield f"generation {number} ran on {tower_count} towers and was never released"
-    listings = {event["generation"]: event for event in history.events["generation_listed"]}
+    listings = {event["generation"]: event for event in history.events["generation_listed"] if event["verdict"]}
     for number in history.group_events("bad_generation_published", "generation").keys() - {None}:
         if number in released or listings[number]["verdict"] != "rejected" or not listings[number]["reason"]:
             yield f"bad generation {number} is {listings[number]['verdict']}; released: {number in released}"

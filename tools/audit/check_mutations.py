@@ -136,7 +136,8 @@ def apply_mutation(history: History, name: str) -> None:
         case "delay_rollback":
             events["generation_committed"][-1] |= {"kind": "rollback", "time_s": 0}
         case "run_unreleased_generations":
-            events["generation_released"] = events["generation_listed"] = []
+            for event in events["generation_released"] + events["generation_listed"]:
+                event["stage"] = None
         case "serve_revoked_tower":
             events["tower_revoked"].append({"node": tower_id, "time_s": 0})
         case "fail_command":

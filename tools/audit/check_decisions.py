@@ -44,7 +44,7 @@ def describe_problems(history: History, tower_id: str, rows: np.ndarray, masks: 
 
 
 def check_responses(history: History) -> Iterator[str]:
-    """Each request gets one decision. Only a stopped tower is exempt, until its first response after a start."""
+    """Each request gets one decision. Only a stopped tower is exempt, until it has answered each client again."""
     for tower_id, tower in history.towers.items():
         is_requested = np.isin(tower.received["id"], tower.sent["id"])
         if not is_requested.all():
@@ -54,9 +54,11 @@ def check_responses(history: History) -> Iterator[str]:
         response_counts = np.bincount(indices, minlength=len(tower.sent))
         sent_s = history.convert_time(tower.host, tower.sent["issued_ns"])
         received_s = history.convert_time(tower.host, rows["received_ns"])
+        client_times_s = [received_s[mask] for client in CLIENTS if (mask := mask_client(rows, client)).any()]
         stops, recoveries = [], []
         for start_s, end_s in [(0, 0), *history.list_faults(tower_id, *STOP_KINDS)]:
-            stops.append((start_s, received_s[received_s > end_s].min(initial=end_s + MAX_START_S)))
+            first_responses_s = (times_s[times_s > end_s].min(initial=np.inf) for times_s in client_times_s)
+            stops.append((start_s, min(max(first_responses_s), end_s + MAX_START_S)))
             recoveries.append((start_s, received_s[(received_s > end_s) & (rows["error"] == 0)].min(initial=np.inf)))
         is_lost = (response_counts == 0) & ~mask_intervals(sent_s, stops)
         masks = {"no response": is_lost, "several responses": response_counts > 1}

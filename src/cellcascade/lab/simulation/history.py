@@ -29,6 +29,7 @@ class SimulatedArchive(Archive):
     def __init__(self, nodes: Mapping[str, VirtualNode]) -> None:
         self.manifests, self.receipts, self.lost_numbers = {}, {}, set()
         self._nodes = nodes
+        self.release = CoreState().release
         self._blobs: dict[str, bytes] = {}
         self.proposals: dict[str, Manifest] = {}
         """By hash, oldest first."""
@@ -64,6 +65,7 @@ class SimulatedArchive(Archive):
             number: msgspec.msgpack.decode(self.read_blob(manifest.receipt), type=Receipt)
             for number, manifest in self.manifests.items()
         }
+        self.release = state.release
         return state.release.head
 
     def _read_file(self, name: str, sha256: str) -> memoryview:

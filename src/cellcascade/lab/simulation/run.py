@@ -121,18 +121,22 @@ class Simulation:
             await asyncio.sleep(self._plan.poll_interval_s)
         return True
 
-    def _list_outdated_nodes(self) -> list[str]:
+    def _list_outdated_nodes(self, allows_trial: bool = True) -> list[str]:
+        """With `allows_trial`, a tower outside the head's trial serves the released generation instead of the head."""
         if not (head := self._checker.read_head()):
             return ["the core has no current generation"]
-        fleet, served = self._plan.fleet, self._checker.served_generations
+        fleet, served, release = self._plan.fleet, self._checker.served_generations, self._checker.archive.release
+        expected = dict.fromkeys((*fleet.machines_by_id, *fleet.towers_by_id), head)
+        if allows_trial and release.canary:
+            expected |= {tower_id: release.get_target(tower_id) for tower_id in fleet.towers_by_id}
         return [
-            f"{node_id} serves generation {served.get(node_id)}, not {head}"
-            for node_id in (*fleet.machines_by_id, *fleet.towers_by_id)
-            if served.get(node_id) != head
+            f"{node_id} serves generation {served.get(node_id)}, not {number}"
+            for node_id, number in expected.items()
+            if served.get(node_id) not in (number, head)
         ]
 
     def _list_unfinished_work(self) -> list[str]:
-        problems = self._list_outdated_nodes()
+        problems = self._list_outdated_nodes(allows_trial=False)
         unfolded_ids = self._checker.acknowledged_ids - self._checker.folded_ids - self._checker.list_excused_ids()
         problems += [f"{delta_id} is in no archived receipt" for delta_id in sorted(unfolded_ids)[:1]]
         return problems + [

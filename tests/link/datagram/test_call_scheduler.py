@@ -9,7 +9,6 @@ from tests.link.virtual_link import VirtualLink
     ("conditions", "min_bytes_per_s"),
     [
         ({}, 208_000),
-        ({"round_trip_ms": 30, "jitter_ms": 8, "loss": 0.03}, 170_000),
         ({"round_trip_ms": 100}, 200_000),
         ({"rate_mbps": 1}, 95_000),
         ({"rate_mbps": 0.3}, 24_000),
@@ -21,8 +20,15 @@ def test_download_fills_the_link_without_making_escalations_late(conditions, min
     link.apply_load(10, 1)
     indices = link.apply_load(10, 14)
     assert link.synced_bytes / 15 > min_bytes_per_s
-    expected_share = float(link.conditions.round_trip_ms < 60)
-    assert link.measure_on_time_share(indices) == pytest.approx(expected_share, abs=link.conditions.loss / 3)
+    assert link.measure_on_time_share(indices) == (link.conditions.round_trip_ms < 60)
+
+
+def test_loss_and_jitter_do_not_slow_a_download_or_make_escalations_late():
+    link = VirtualLink(round_trip_ms=30, jitter_ms=8, loss=0.03)
+    link.start_download()
+    link.apply_load(20, 150)
+    assert link.synced_bytes / 150 > 170_000
+    assert link.measure_on_time_share() >= 0.998
 
 
 def test_busy_hub_is_not_mistaken_for_a_slow_link():

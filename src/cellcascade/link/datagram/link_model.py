@@ -2,7 +2,7 @@
 
 The model is a FIFO queue for each direction, both drained at the estimated rate, followed by the minimum round trip.
 A response that arrives outside the predicted range corrects the queues, and the rate integrates those corrections.
-Random loss and jitter therefore never lower the rate (journal/link-scheduler.md). This module performs no I/O.
+Random loss and jitter are therefore no congestion (journal/link-scheduler.md). This module performs no I/O.
 """
 
 import math
@@ -12,7 +12,7 @@ from dataclasses import dataclass
 RATE_TIME_CONSTANT_S = 0.1
 """Queue corrections that add up to this much change the rate by a factor of e."""
 RATE_DRIFT_GAIN, TARGET_RESIDUAL_SHARE = 0.12, 0.85
-"""Within the jitter bound, the rate drifts until responses are this share of it late. That finds the end of a fade."""
+"""Without corrections, the rate drifts until responses are as late as the mean jitter. So it rises after a fade."""
 RATE_REGRESSION_GAIN = 0.05
 """The step of a least-squares filter: the residual is independent of the exchange's size only at the true rate."""
 FADE_GROWTH_COUNT = 3

@@ -1,0 +1,56 @@
+# Loss recovery without a round trip
+
+## Problem
+
+A retry needs two round trips, so above about 17 ms version 0.1.0 missed twice the packet loss rate: 2.06% at 24 ms and 1% loss.
+
+## Copies against parity
+
+- **Copies.** A batch is sent two to four times, spread over its slack. The worker computes it once and repeats the answer.
+- **Parity.** A sliding-window XOR code with the same schedule. One datagram covers up to four unanswered batches, and its response is
+  the XOR of their answers. It is in commit bf4a1c8, "Recover lost escalations with a sliding-window XOR code".
+
+Virtual time, 60,000 rows each, before copies shared datagrams:
+
+| Load and link | Missed: copies | Missed: parity | kB/s: copies | kB/s: parity |
+| --- | --- | --- | --- | --- |
+| 100 rows/s, 24 ms, 1% loss | 0 | 26 | 75 | 49 |
+| The same, 3% | 0 | 131 | 100 | 61 |
+| The same, 1% in 5 ms bursts | 21 | 402 | 75 | 49 |
+| 800 rows/s, 1% | 15 | 20 | 187 | 183 |
+| The same with 128 features | 779 | 514 | 176 | 174 |
+| 240 rows/s, 64 features, 28 ms, 0.5% in bursts, download | 61 | 177 | 236 | 236 |
+
+Lab, one run each: 12 towers at 1,500 decisions/s and 24 ms, a third each with the first three kinds of loss above.
+
+| | Copies, with shared datagrams | Parity |
+| --- | --- | --- |
+| Missed of 56,600 rows | 22 | 148 |
+| Fullest budget window | 34% | 25% |
+| Cores: towers, hubs | 0.98, 0.60 | 1.03, 0.57 |
+| `rollout_on_lossy_links` | 23.5 s | 23.6 s |
+
+The two lab versions also differ in unrelated tower code, so their CPU figures show only that neither scheme is much cheaper.
+In virtual time, both compute at most 1.5% of the rows twice. Retries on a 10 ms link with 3% loss compute 3% twice.
+
+Copies won. A slack of 20 ms holds only two or three batches, so the code has little to amortize over, and one burst removes two of
+its symbols. Parity is better only where the budget has no room for copies, and there both miss about 1%.
+
+## Changes after the first version
+
+| Change | Why | Gain |
+| --- | --- | --- |
+| Copies share the datagram of a later batch | `avalanche_on_lossy_links` got 96.3 to 97.7% on 32 cores, against 99.98% in virtual time. Three datagrams per batch cost the towers CPU, and probably saturated the lab's two relays. | About 450 packets/s for a tower at 800 rows/s. Together with more relays and the later fixes, the lab gave 99.2 and 99.5%; the shares were not separated. |
+| The last copy does not yield to sync | With half of the budget reserved for a download, a tower at 800 rows/s had no redundancy | 99.18 to 99.76% in virtual time. Its download slows from 104 to 40 kB/s during the avalanche. |
+| A later last copy | Four worst cases were added up, which left 4 ms between copies in 5 ms bursts | 99.68 to 99.82% in the same case |
+| No copies to a worker whose delay makes them late | Hubs that answered nothing in time got 1.9 datagrams per row | Under 1.3 |
+| A worker waits at least 1 ms between calls | A late copy has no slack, and that set the worker's poll interval to zero | Not measured alone |
+| A complete answer never counts as overload | A worker marks a whole call when it sheds one late copy, and its towers then stopped their copies for 0.2 s | Not measured alone |
+
+## Failover
+
+Copies go to one worker, so they do not cover its death, and copies to two machines would compute every row twice.
+With random routing, every tower loses its first batches to a dead machine. A tower that cannot retry therefore stays with one
+worker, and only a third of the towers are affected. In virtual time at 24 ms and 240 rows/s, a death costs 0.6 rows per tower.
+In the lab it cost about five per tower, before last copies moved after one overdue datagram. Hubs there answer with more
+variation, which lengthens the timeout.

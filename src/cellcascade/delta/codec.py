@@ -134,8 +134,8 @@ def _transform_vector(vector: Floats) -> Iterator[Floats]:
 def _build_transform() -> tuple[Floats, Floats]:
     """Return the sign flips of a chunk and the Hadamard matrix. Unlike a NumPy generator, SHAKE never changes."""
     random_bytes = hashlib.shake_128(b"cellcascade update 1").digest(_CHUNK_BLOCK_COUNT * BLOCK_SIZE // 8)
-    indexes = np.arange(BLOCK_SIZE)
-    hadamard = np.where(np.bitwise_count(indexes[:, None] & indexes) & 1, -1, 1)
+    indices = np.arange(BLOCK_SIZE)
+    hadamard = np.where(np.bitwise_count(indices[:, None] & indices) & 1, -1, 1)
     return unpack_signs(np.frombuffer(random_bytes, np.uint8)).astype(np.float32), hadamard.astype(np.float32)
 
 

@@ -21,12 +21,12 @@ def meters():
 @pytest.fixture
 def create_table(create_scenario, tmp_path, meters):
     """The tables of one test share their access queues, like the relays of one host."""
-    shard_indexes = count()
+    shard_indices = count()
     access_state = memoryview(bytearray(get_access_state_bytes(build_topology(create_scenario(), [], 16).fleet)))
 
     def create(*overrides):
         scenario = create_scenario(*overrides)
-        meter = meters.enter_context(closing(TrafficMeter(tmp_path, next(shard_indexes))))
+        meter = meters.enter_context(closing(TrafficMeter(tmp_path, next(shard_indices))))
         return LinkTable(build_topology(scenario, [], 16).fleet, scenario.network, {}, meter, Random(1), access_state)
 
     return create

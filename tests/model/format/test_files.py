@@ -119,8 +119,8 @@ def test_unsuitable_graph_is_refused_by_name(tmp_path, text, message):
 
 def test_row_that_an_operator_rejects_does_not_affect_its_batch(tmp_path):
     text = """(float[N,2] x) => (float[N,2] handoff) <float[5] table = {1, 2, 3, 4, 5}> {
-        indexes = Cast<to=7>(x)
-        handoff = Gather(table, indexes)
+        indices = Cast<to=7>(x)
+        handoff = Gather(table, indices)
     }"""
     model = read_model(write_graph(tmp_path, text)).model
     logits = compute_all_logits(model, np.array([[0, 1], [0, 99], [4, 2]], np.float32))

@@ -27,9 +27,9 @@ def compress_signs(vector: Floats, spec: ModelSpec) -> tuple[Floats, int]:
 def compress_top_k(vector: Floats, spec: ModelSpec) -> tuple[Floats, int]:
     """Keep the largest values, each as a float16 and a 16-bit index gap."""
     kept_count = int(spec.parameter_count * _TOP_K_SHARE)
-    indexes = np.argpartition(np.abs(vector), -kept_count)[-kept_count:]
+    indices = np.argpartition(np.abs(vector), -kept_count)[-kept_count:]
     decoded = np.zeros_like(vector)
-    decoded[indexes] = vector[indexes].astype(np.float16)
+    decoded[indices] = vector[indices].astype(np.float16)
     return decoded, 4 * kept_count
 
 

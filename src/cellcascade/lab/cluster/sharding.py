@@ -32,10 +32,10 @@ def divide_relays(plan: Plan, host_index: int, cpu_count: int) -> list[list[str]
         tower_id: min(rate * plan.scenario.load.rows_per_request, MAX_TOWER_PACKETS_PER_S) + SYNC_PACKETS_PER_S
         for tower_id, rate in _estimate_request_rates(plan, host_index).items()
     }
-    hub_indexes = {hub.id: index for index, hub in enumerate(plan.fleet.hubs)}
+    hub_indices = {hub.id: index for index, hub in enumerate(plan.fleet.hubs)}
     server_groups = {0: plan.list_nodes(host_index, Role.CORE)}
     for machine_id in plan.list_nodes(host_index, Role.HUB):
-        group_index = hub_indexes[plan.fleet.get_hub(machine_id).id] // (HUBS_PER_RELAY * plan.host_count)
+        group_index = hub_indices[plan.fleet.get_hub(machine_id).id] // (HUBS_PER_RELAY * plan.host_count)
         server_groups.setdefault(group_index, []).append(machine_id)
     tower_groups = _divide_towers(packet_rates, PACKETS_PER_RELAY, plan.scenario.network.process_count, cpu_count)
     return tower_groups + [group for group in server_groups.values() if group]

@@ -24,12 +24,12 @@ class TrafficMeter:
         self._spool_path = links_directory / f"{shard_index}.spool"
         self._spool_path.write_bytes(b"")
         self._appender = FileAppender()
-        self._path_indexes: dict[tuple[str, ...], int] = {}
+        self._path_indices: dict[tuple[str, ...], int] = {}
         self._bytes_by_key: defaultdict[int, int] = defaultdict(int)
 
     def create_counter(self, link_names: tuple[str, ...], is_upward: bool) -> int:
         """Return the counter of the traffic that crosses all of `link_names` in one direction."""
-        return self._path_indexes.setdefault(link_names, len(self._path_indexes)) * 2 + is_upward
+        return self._path_indices.setdefault(link_names, len(self._path_indices)) * 2 + is_upward
 
     def add_bytes(self, counter: int, time_s: float, size_bytes: int) -> None:
         self._bytes_by_key[int(time_s * _BINS_PER_SECOND) << _COUNTER_BITS | counter] += size_bytes
@@ -43,16 +43,16 @@ class TrafficMeter:
         keys, sizes = np.fromfile(self._spool_path, np.int64).reshape(-1, 2).T
         record_paths = (keys & ((1 << _COUNTER_BITS) - 1)) // 2
         paths_by_link = defaultdict(list)
-        for link_names, path_index in self._path_indexes.items():
+        for link_names, path_index in self._path_indices.items():
             for link_name in link_names:
                 paths_by_link[link_name].append(path_index)
-        for link_name, path_indexes in paths_by_link.items():
-            selected = np.flatnonzero(np.isin(record_paths, path_indexes))
-            bins, bin_indexes = np.unique(keys[selected] >> _COUNTER_BITS, return_inverse=True)
+        for link_name, path_indices in paths_by_link.items():
+            selected = np.flatnonzero(np.isin(record_paths, path_indices))
+            bins, bin_indices = np.unique(keys[selected] >> _COUNTER_BITS, return_inverse=True)
             records = np.zeros(len(bins), TRAFFIC_DTYPE)
             records["time_ns"] = bins * TRAFFIC_BIN_NS
             for field, is_upward in (("up_bytes", 1), ("down_bytes", 0)):
-                records[field] = np.bincount(bin_indexes, sizes[selected] * (keys[selected] & 1 == is_upward))
+                records[field] = np.bincount(bin_indices, sizes[selected] * (keys[selected] & 1 == is_upward))
             records.tofile(self._directory / f"{link_name}.{self._shard_index}.bin")
         self._spool_path.unlink()
 

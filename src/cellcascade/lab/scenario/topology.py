@@ -53,13 +53,13 @@ def build_topology(scenario: Scenario, hosts: Sequence[str], address_block: int)
     machine_ids = [[f"hub-{hub}-{letter}" for letter in "abc"] for hub in range(len(settings.towers_per_hub))]
     tower_ids = [[f"tower-{hub}-{n}" for n in range(count)] for hub, count in enumerate(settings.towers_per_hub)]
     processes = _assign_processes(core_ids, machine_ids, tower_ids, settings, len(hosts) or 1)
-    host_indexes = {node_id: process.host_index for process in processes for node_id in process.node_ids}
-    if len(host_indexes) > MAX_NODE_COUNT:
-        raise InputError(f"the topology has {len(host_indexes)} nodes; the limit is {MAX_NODE_COUNT}")
+    host_indices = {node_id: process.host_index for process in processes for node_id in process.node_ids}
+    if len(host_indices) > MAX_NODE_COUNT:
+        raise InputError(f"the topology has {len(host_indices)} nodes; the limit is {MAX_NODE_COUNT}")
 
     is_kernel = scenario.network.mode == "kernel"
     first_address = IPv4Address(f"{10 if is_kernel else 127}.{address_block}.0.2")
-    addresses = {node_id: str(first_address + index) for index, node_id in enumerate(host_indexes)}
+    addresses = {node_id: str(first_address + index) for index, node_id in enumerate(host_indices)}
     listen_hosts = hosts or [f"127.{address_block}.0.1"]
 
     def describe_node(node_id: str, peer_ids: list[str], port: int | None = None) -> dict[str, Any]:
@@ -67,7 +67,7 @@ def build_topology(scenario: Scenario, hosts: Sequence[str], address_block: int)
         if not is_kernel:
             entry["routes"] = {peer_id: addresses[node_id] for peer_id in peer_ids if peer_id != node_id}
         if port is not None:
-            entry |= {"host": addresses[node_id] if is_kernel else listen_hosts[host_indexes[node_id]], "port": port}
+            entry |= {"host": addresses[node_id] if is_kernel else listen_hosts[host_indices[node_id]], "port": port}
         return entry
 
     core_ports = itertools.count(FIRST_CORE_PORT, PORTS_PER_CORE)

@@ -30,6 +30,12 @@ class GenerationChecker:
         }
         releases = reversed(index.get_events("generation_released"))
         self._release_times_s = {event.generation: event.time_s for event in releases if event.stage == "all"}
+        # A site that is killed just after a commit logs neither it nor the release. The hubs' logs then date both.
+        commits = reversed(index.get_events("generation_committed") + index.get_events("head_learned"))
+        self._commit_times_s = {event.generation: event.time_s for event in commits}
+        for number, manifest in history.archive.manifests.items():
+            if manifest.kind == "rollback" and number in self._commit_times_s:
+                self._release_times_s.setdefault(number, self._commit_times_s[number])
 
     def check_content_hashes(self) -> None:
         for number, manifest in self._history.archive.manifests.items():
@@ -67,8 +73,6 @@ class GenerationChecker:
 
     def list_generations(self, tower_ids: Collection[str]) -> list[GenerationRow]:
         """Describe the rollout of each generation to `tower_ids`."""
-        commits = reversed(self._history.index.get_events("generation_committed"))
-        commit_times_s = {event.generation: event.time_s for event in commits}
         pairs = {(event.generation, event.node) for event in self._history.index.get_events("generation_activated")}
         return [
             GenerationRow(
@@ -78,7 +82,7 @@ class GenerationChecker:
                 self._release_times_s.get(number),
                 self._measure_rollout_s(number, tower_ids),
                 sum((number, tower_id) in pairs for tower_id in tower_ids) / len(tower_ids),
-                commit_times_s.get(number),
+                self._commit_times_s.get(number),
             )
             for number, manifest in self._history.archive.manifests.items()
         ]

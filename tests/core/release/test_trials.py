@@ -17,7 +17,7 @@ from tests.core.support import build_batch, build_delta, build_fleet, build_pair
 from tests.core.virtual_core import PERIOD_S, run_on_core
 
 HEALTHY, WEAK, IDLE = Behavior(), Behavior(low_confidence_share=0.4), Behavior(requests_per_s=0)
-SLOWER_LOAD = LoadReport(None, 10.0, 5000)
+SLOWER_LOAD = LoadReport(None, 8.0, 5000)
 
 
 async def start_fleet(core, new_behavior=HEALTHY, new_load=FAST_LOAD):
@@ -111,7 +111,7 @@ def test_generation_that_fails_on_towers_is_rolled_back(tower_count, pair_option
         (LoadReport("loading ended the process"), "does not load: loading ended the process"),
         (LoadReport(None, 225, 0), "takes 225 ms"),
         (LoadReport(None, 5, 10), "computes 10 rows/s"),
-        (LoadReport(None, 13, 222, 1.5), "the links of 3 of 3 towers leave at most 47 ms"),
+        (LoadReport(None, 13, 222, 1.5), "the links of 3 of 3 towers leave at most 35 ms"),
     ],
 )
 @run_on_core()
@@ -336,7 +336,7 @@ async def test_avalanche_that_starts_at_the_activation_rejects_nothing(core):
 
 
 @pytest.mark.parametrize(
-    ("round_trips_ms", "expected"), [((45,), "healthy"), ((45, 45), "rejected"), ((56, 56), "healthy")]
+    ("round_trips_ms", "expected"), [((45,), "healthy"), ((45, 45), "rejected"), ((55, 55), "healthy")]
 )
 @run_on_core(tower_count=10)
 async def test_hub_model_must_fit_the_links_on_which_the_released_one_is_on_time(core, round_trips_ms, expected):
@@ -347,9 +347,9 @@ async def test_hub_model_must_fit_the_links_on_which_the_released_one_is_on_time
     assert (await wait_for_verdict(core)).verdict == expected
 
 
-def build_inverted_pair():
+def scale_hub_logits(factor):
     hub = build_pair().hub
-    tensors = {name: -array if 2 in array.shape else array for name, array in hub.tensors.items()}
+    tensors = {name: factor * array if 2 in array.shape else array for name, array in hub.tensors.items()}
     return dataclasses.replace(build_pair(), hub=build_model("mlp", 4, hub.spec.heads, tensors, trainable_names=()))
 
 
@@ -360,7 +360,7 @@ def test_outcomes_expose_an_inverted_hub_model_without_waiting_for_a_round(skip_
 
 async def check_inverted_import(core, skip_canary):
     await start_fleet(core)
-    await core.client.publish_models(build_inverted_pair(), skip_validation=True, skip_canary=skip_canary)
+    await core.client.publish_models(scale_hub_logits(-1), skip_validation=True, skip_canary=skip_canary)
     assert (await wait_for_verdict(core)).verdict == "healthy"
     for sequence in range(4):
         await core.fold_deltas(build_delta(sequence))
@@ -384,7 +384,7 @@ async def check_inverted_import(core, skip_canary):
 async def test_inverted_hub_model_is_rolled_back_only_if_no_later_import_replaces_it(core, behavior, expected):
     fleet = await start_fleet(core)
     fleet.get_behavior = lambda tower_id, content: behavior if content == 3 else HEALTHY
-    for pair in (build_inverted_pair(), build_pair(1)):
+    for pair in (scale_hub_logits(-1), build_pair(1)):
         await wait_for_verdict(core, await core.client.publish_models(pair, skip_validation=True))
 
     await core.submit_batch(build_batch(build_delta(0, sample_row_count=400)))
@@ -396,7 +396,7 @@ async def test_inverted_hub_model_is_rolled_back_only_if_no_later_import_replace
 @run_on_core()
 async def test_rollback_of_an_operator_to_an_inverted_hub_model_is_only_reported(core):
     await start_fleet(core)
-    await wait_for_verdict(core, await core.client.publish_models(build_inverted_pair(), skip_validation=True))
+    await wait_for_verdict(core, await core.client.publish_models(scale_hub_logits(-1), skip_validation=True))
     await core.fold_deltas(build_delta(0))
     await core.client.roll_back(2)
 
@@ -420,9 +420,7 @@ async def test_tied_vote_of_the_whole_fleet_does_not_delay_learning(core):
 
 @run_on_core(tower_count=25)
 async def test_lagging_hub_model_does_not_reject_a_round_that_builds_on_a_withheld_one(core):
-    hub = build_pair().hub
-    constant_hub = build_model("mlp", 4, hub.spec.heads, {name: 0 * array for name, array in hub.tensors.items()}, ())
-    await core.client.publish_models(dataclasses.replace(build_pair(), hub=constant_hub), skip_canary=True)
+    await core.client.publish_models(scale_hub_logits(0), skip_canary=True)
     await core.fold_deltas(build_delta(0, sample_row_count=500))
     assert (await wait_for_verdict(core, 3)).verdict == "withheld"
     await start_fleet(core)

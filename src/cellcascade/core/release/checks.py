@@ -22,6 +22,8 @@ MIN_SLOWDOWN_RATIO = 1.5
 """Two measurements of one hub model differ by less."""
 FIXED_COST_MARGIN = 2
 """A load report has the fastest of a few calls. Reading the weights takes up to twice as long on a busy memory bus."""
+HUB_SLACK_SHARE = 0.75
+"""Of the time that the round trip leaves. Batching, transmission and jitter take the remainder."""
 MAX_LATE_TOWER_SHARE = 0.05
 ESCALATION_FALLBACKS = tuple(f"fallbacks_total:{reason}" for reason in FALLBACK_REASONS if reason != "local_deadline")
 
@@ -193,7 +195,8 @@ def find_slack_problem(
     required_ms = _predict_response_ms(load, escalations_per_s)
     baseline_ms = _predict_response_ms(baseline, escalations_per_s) if baseline and not baseline.error else 0
     deadline_ms = (ESCALATED_DEADLINE_NS - DELIVERY_MARGINS_NS[PROTOCOL_VERSION]) / 1e6
-    slacks_ms = [deadline_ms - value for value in round_trips_ms if baseline_ms < deadline_ms - value < required_ms]
+    all_slacks_ms = (HUB_SLACK_SHARE * (deadline_ms - round_trip_ms) for round_trip_ms in round_trips_ms)
+    slacks_ms = [slack_ms for slack_ms in all_slacks_ms if baseline_ms < slack_ms < required_ms]
     if len(slacks_ms) <= MAX_LATE_TOWER_SHARE * len(round_trips_ms) or len(slacks_ms) < min(2, len(round_trips_ms)):
         return None
     return (

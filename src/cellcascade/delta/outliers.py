@@ -11,6 +11,8 @@ _MIN_PEER_COUNT = 4
 _MAX_DEVIATION_COUNT = 6
 """In median absolute deviations, about four standard deviations."""
 _MIN_LOSS_DIFFERENCE = 0.4
+_MIN_LABEL_LOSS_DIFFERENCE = 0.7
+"""Applies if the features look usual. Drift that has reached only a few towers can exceed _MIN_LOSS_DIFFERENCE."""
 _MIN_MAGNITUDE_DIFFERENCE = float(np.log(16))
 
 
@@ -46,6 +48,6 @@ class OutlierDetector:
             index = int(is_outside.argmax())
             actual, expected = np.expm1([summary[1 + index], self._medians[1 + index]])
             return f"feature {index} has mean magnitude {actual:.3g}; other towers have {expected:.3g}"
-        if has_high_loss:
+        if has_high_loss and differences[0] > _MIN_LABEL_LOSS_DIFFERENCE:
             return f"the labels contradict the model: log loss is at least {differences[0]:.2f} above other towers'"
         return None

@@ -40,6 +40,7 @@ The aiohttp rows also include the receive time, schemas and two more outputs.
 | aiohttp with a middleware, responses from NumPy arrays | 0.96 | 145 | 3,400/s |
 | No middleware, responses from `struct` | 0.83, 0.87, 0.90 | 606, 92, 0 | 3,400 to 4,500/s |
 | Also a 1.5 ms wait after a batch that had several callers | 0.67, 0.74, 0.79 | 0, 0, 0 | not measured |
+| Also the local outputs, and a direct write of the response; a busier machine | 0.70, 0.71, 0.72 | 221, 0, 440 | not measured |
 
 The wait raises the median latency of concurrent requests from 0.4 to 2.5 ms. Unlike the earlier fixed interval, it does not
 affect a sequential client.

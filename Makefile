@@ -24,7 +24,7 @@ lint: $(UV)
 test: lint
 	$(PYTHON) -m pip --python .venv/bin/python install --quiet --no-compile $(TORCH)
 	tools/fetch-programs .tools/debian etcd-server prometheus libfaketime
-	.venv/bin/pytest -q -n auto --maxprocesses 12 -m "not cluster"
+	OMP_NUM_THREADS=1 .venv/bin/pytest -q -n auto --maxprocesses 20 --dist worksteal -m "not cluster"
 	.venv/bin/pytest -q -m cluster
 
 .tools/uv/bin/uv:

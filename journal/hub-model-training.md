@@ -77,8 +77,26 @@ dominated by a few stationary phones. They are kept because they improve the cur
 | **And four times the draws** | **0.0028** | **0.0023** |
 
 The last change also lowered the hub's loss 16 generations after drift, with 8 towers, from 0.506 to 0.454. Stronger weight decay on
-towers made them 0.001 worse. The default tower model of 64 units loses 0.0037 on the training days, and 0.0036 with 1.5 standard errors:
-its steps do improve those days, so no validation on them can show the loss on others.
+towers made them 0.001 worse. The default tower model of 64 units loses 0.0037 on the training days, and 0.0036 with 1.5 standard errors.
+
+## The temperatures cause most of that loss
+
+The first explanation was that the steps fit the training days. It was wrong: with the imported temperatures, the final weights lose only
+0.0012. Each generation refits the temperatures, and a test of one standard error often passes by chance. The table gives the tower model's
+log loss, with the hub's training left out (three folds, three seeds; drift on the simulator with 30 towers).
+
+| Design | Change, training days | Change, test days | 2, 4 and 12 generations after drift |
+| --- | --- | --- | --- |
+| As above | 0.0037 | -0.0159 | 0.587, 0.551, 0.478 |
+| Each delta also moves a fifth of the way back to the imported weights | 0.0039 | -0.0132 | 0.606, 0.578, 0.550 |
+| A step above 1/16 must gain two standard errors | 0.0036 | -0.0151 | 0.587, 0.551, 0.478 |
+| **A temperature must gain two standard errors** | **0.0011** | **-0.0168** | 0.587, 0.548, 0.479 |
+| Only a lower temperature must | 0.0013 | | |
+| Both the step and the temperature must | 0.0002 | -0.0165 | 0.587, 0.548, 0.479 |
+
+The last row is best on the training days, but with 8 towers it followed drift more slowly (0.534 against 0.529 after 4 generations, 0.491
+against 0.485 after 12). In the full benchmark, the chosen rule also lowered the hub model's change from 0.0027 to 0.0010. It was selected on
+the benchmark's own folds.
 
 ## A rollback must discard samples
 

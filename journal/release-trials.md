@@ -35,11 +35,36 @@ variant rejected 40 of 40 weak generations in both fleets.
 | Also the rise must be one step, complete in the first report | 5 | 0 |
 
 The first row fails with 25 towers too, because an import's last stage has no control towers. The remaining 5 of 60 are a window
-of 0.8 s around the activation, or 0.1% of a 15-minute period. Closing it needs both models' outputs on the same rows at the tower.
-That was not built: it costs two passes of a 40 MB model at every activation, while the error costs one round of learning.
+of 0.8 s around the activation, or 0.1% of a 15-minute period.
+
+Closing it needs both models' outputs on the same rows. That seemed to cost two passes and a second model in memory, but the tower already
+has the old model's confidences for its last requests. It keeps 256 of them and runs only the new model, after the activation. On three
+tower processes, an avalanche that started at the first activation left 3 of 3 healthy imports in place, and a weak import was rejected
+after 7.2 s. The step rule remains for a tower that has nothing to replay.
+
+## A hub model that is slightly too slow
+
+A dense 405 MB model measured 13 ms per call and 222 rows/s, which passed limits of 25 ms and 100 rows/s. Towers 10 ms away then missed 86%
+of their escalations. The limits ignored the towers' round trips, the growth of calls with the load, and that the measurement is the fastest
+of three calls: one row took 24 ms on a busy machine. The hub stage now predicts the duration of two consecutive calls, with twice the fixed
+cost, and compares it with each tower's slack.
+
+The first version gave the hub all of the time that the round trip leaves. On 45 ms links it passed a 100 MB model (2.4 ms per call), which
+missed 16% in the next stage. The hub now gets three quarters. In a second run the hub stage rejected that model, but the busy machine had also
+measured it several times slower. The prediction is only as good as that measurement, so the towers' check of missed escalations remains.
+
+## Hub answers
+
+An inverted hub model passed every stage if the core had no labelled rows at the import. Towers could score hub answers only by matching
+outcomes to requests, and outcomes carry no request ID. The core instead evaluates the import on the samples in the hubs' batches. It does not
+wait for the round, which a pause or a trial may hold. The log loss alone is not enough, because under drift or swapped labels the more confident
+model has the higher loss; the error rate must be higher too. These choices were made by reasoning. On four tower processes with 5 s periods, the
+rollback came 8.1 s after the first outcome.
 
 ## Wrong guesses
 
+- Canaries that pass were assumed to reach 500 decisions soon. With uneven traffic, 2 canaries of 50 towers had 464 when the load ended, and
+  the trial held every later round. Such a set now grows too.
 - The first version compared a generation with the one released before it. Two quick imports with the same fault then hid each other:
   the second had no rise and no attributable error. The baseline now stays the same until a generation passes.
 - A fixed timeout of half a period for learned generations cannot work with periods of a few seconds, where two reports take longer.

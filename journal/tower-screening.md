@@ -34,3 +34,18 @@ The hub's refusal keeps those updates out of the sum and tells the operator whic
 
 On the simulator with drift, features times 1,000 on three of 30 towers cost 0.0012 after 16 generations, and raw dBm on one of eight cost
 0.0026. No healthy delta was refused during drift. On unseen recording days, about 2 of 900 healthy deltas were.
+
+## Drift that spreads slowly
+
+Drift on all towers at once refuses nothing. If it reaches the 30 towers over several periods, the first ones look faulty. The table gives the
+largest delay, over three seeds, with which the cascade reaches 50%, 80% or 90% of the recovery that it makes without screening.
+
+| Towers that start to drift in each period | Minimum loss difference 0.4 | **0.7** |
+| --- | --- | --- |
+| 30 | None | |
+| 10 | 1 generation; 3 to 5 deltas refused | None; none refused |
+| 3 | 2 generations; 5 to 12 deltas refused | None; none refused |
+
+Stronger regional drift would still be refused. The higher minimum accepts more deltas of a partly faulty tower. With 15%, 30% and 45% of three
+towers' labels flipped on the traces (three runs each), the hub refused 0, 27 and 79 of their 90 deltas instead of 7, 82 and 84. The cascade's log loss
+was 0.237, 0.242 and 0.242, against 0.242 in each case before, and 0.240 without a fault. The minimum of 0.4 still applies together with an unusual magnitude.

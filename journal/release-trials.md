@@ -64,7 +64,8 @@ rollback came 8.1 s after the first outcome.
 ## Wrong guesses
 
 - Canaries that pass were assumed to reach 500 decisions soon. With uneven traffic, 2 canaries of 50 towers had 464 when the load ended, and
-  the trial held every later round. Such a set now grows too.
+  the trial held every later round. Such a set now grows too. That passed in one of two further runs, and a canary with little traffic also
+  doubled the demo's trials to 11 s, so half of each set now comes from the busier half of the towers.
 - The first version compared a generation with the one released before it. Two quick imports with the same fault then hid each other:
   the second had no rise and no attributable error. The baseline now stays the same until a generation passes.
 - A fixed timeout of half a period for learned generations cannot work with periods of a few seconds, where two reports take longer.

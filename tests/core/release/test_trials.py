@@ -200,6 +200,17 @@ async def test_canary_with_few_requests_is_joined_by_other_towers(core):
     assert (await wait_for_verdict(core)).verdict == "healthy"
 
 
+@pytest.mark.parametrize("parity", [0, 1])
+@run_on_core(tower_count=26)
+async def test_only_canary_is_one_of_the_busier_towers(core, parity):
+    busy_ids = {f"t{index}" for index in (0, 1, *range(parity, 26, 2))}
+    ScriptedFleet(core, lambda tower_id, content: HEALTHY if tower_id in busy_ids else Behavior(requests_per_s=4))
+    await asyncio.sleep(7)
+    await core.client.publish_models(build_pair(1))
+
+    assert set(await wait_for_canaries(core)) < busy_ids
+
+
 @run_on_core(tower_count=25)
 async def test_lost_canary_tower_is_replaced(core):
     fleet = await start_fleet(core)

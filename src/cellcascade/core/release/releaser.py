@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import statistics
 import time
 
 from msgspec.structs import replace
@@ -17,6 +18,7 @@ from cellcascade.core.store.state import CoreState, Snapshot
 from cellcascade.generation.history import TrialProgress, Verdict
 from cellcascade.model.training.scores import merge_scores
 from cellcascade.node.context import NodeContext
+from cellcascade.telemetry.messages import REQUEST_COUNTERS
 
 REJECTION_CONDITION_S = 3600.0
 MIN_OBSERVED_INTERVAL_COUNT = 2
@@ -79,7 +81,7 @@ class Releaser:
 
     def plan_trial(self, lineage: int, has_new_hub_model: bool) -> Transition:
         """Return the transition that starts the first stage for which the fleet has nodes."""
-        fleet, serving_ids = self._context.fleet, self._list_serving_towers()
+        fleet, serving_ids = self._context.fleet, self._list_busy_towers()
         machine_ids = self._select_machines() if has_new_hub_model else ()
 
         def start_stage(state: CoreState) -> CoreState:
@@ -172,7 +174,7 @@ class Releaser:
         )
         lacks_towers = evidence.node_count < min(2, selection.count_canaries(fleet))
         if evidence.result == "split" or is_stalled or lacks_decisions or lacks_towers:
-            rank_limit = selection.find_wider_rank_limit(release, fleet, self._list_serving_towers())
+            rank_limit = selection.find_wider_rank_limit(release, fleet, self._list_busy_towers())
             return state.update_release(canary_rank_limit=rank_limit) if rank_limit else None
         return None
 
@@ -228,8 +230,12 @@ class Releaser:
     def _select_machines(self) -> tuple[str, ...]:
         return selection.select_staged_machines(self._context.fleet, self._status.get_connected_nodes())
 
-    def _list_serving_towers(self) -> set[str]:
-        return {node_id for node_id, reports in self._status.get_connected_nodes().items() if reports.is_serving()}
+    def _list_busy_towers(self) -> set[str]:
+        """Return the busier half of the towers with traffic. The others may take minutes to supply enough evidence."""
+        nodes = self._status.get_connected_nodes()
+        rates = {key: reports.compute_rate(REQUEST_COUNTERS) for key, reports in nodes.items() if reports.is_serving()}
+        median_rate = statistics.median_low(rates.values() or [0])
+        return {tower_id for tower_id, rate in rates.items() if rate >= median_rate}
 
     def _update_conditions(self, state: CoreState) -> None:
         conditions = self._context.conditions

@@ -46,7 +46,7 @@ Real daemons on a loaded, shared machine, one site paused and the witness restar
 | Build | Restart | Reboot |
 | --- | --- | --- |
 | First | 15.2 s | 18.2 s |
-| The new cluster lists only its two nodes, and the survivor's timeout counts from the loss of its quorum | 8.4 and 12.4 s | 11.5 and 12.2 s |
+| The new cluster lists only its two nodes, and the survivor's timeout counts from the loss of its quorum | 8.2 to 12.4 s in four runs | 9.4 to 12.2 s |
 
 In the first build etcd needed 4.3 s to elect a leader, because it probed the listed third member. The two changes were
 not measured apart.

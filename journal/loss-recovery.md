@@ -54,3 +54,7 @@ With random routing, every tower loses its first batches to a dead machine. A to
 worker, and only a third of the towers are affected. In virtual time at 24 ms and 240 rows/s, a death costs 0.6 rows per tower.
 In the lab it cost about five per tower, before last copies moved after one overdue datagram. Hubs there answer with more
 variation, which lengthens the timeout.
+
+With all of these changes, `avalanche_on_lossy_links` got 99.79 and 99.88% on 32 quiet cores, which misses its target of 99.95%.
+That allows about 215 misses. In the better run, the machine's death cost 140 rows, and a spike near the end of a learning period
+cost 270. The cause of that spike was not found. With 32 to 35% steal time, the same commit got 66 and 75%.

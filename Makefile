@@ -25,7 +25,7 @@ test: lint
 	$(PYTHON) -m pip --python .venv/bin/python install --quiet --no-compile $(TORCH)
 	tools/fetch-programs .tools/debian etcd-server prometheus libfaketime
 	OMP_NUM_THREADS=1 .venv/bin/pytest -q -n auto --maxprocesses 20 --dist worksteal -m "not cluster"
-	.venv/bin/pytest -q -m cluster
+	.venv/bin/pytest -q -n $$(($$(nproc) / 8)) --dist loadfile -m cluster
 
 .tools/uv/bin/uv:
 	$(PYTHON) -m venv .tools/uv

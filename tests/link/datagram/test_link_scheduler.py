@@ -95,3 +95,12 @@ def test_replayed_datagram_does_not_count_as_a_response(table):
     tower.machine.missed_heartbeat_count, expected_metrics = 3, tower.metrics.copy()
     tower.scheduler.handle_datagram(datagram, NOW_S)
     assert (tower.machine.missed_heartbeat_count, tower.metrics) == (3, expected_metrics)
+
+
+def test_due_ping_does_not_take_the_budget_of_the_control_request_that_it_precedes(table, monkeypatch):
+    tower = Tower(1, table)
+    scheduler, ping_results = tower.scheduler, [True]
+    monkeypatch.setattr(scheduler.model, "start_ping", lambda _: bool(ping_results and ping_results.pop()))
+    available_bytes = scheduler.budget.get_available_bytes(TrafficClass.CONTROL, NOW_S)
+    response_bytes = available_bytes - 2 * scheduler.datagram_overhead_bytes
+    assert scheduler.send_request(tower.machine, 0, TrafficClass.CONTROL, b"", response_bytes, print, NOW_S, NOW_S + 1)

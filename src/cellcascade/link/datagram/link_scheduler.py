@@ -138,13 +138,13 @@ class LinkScheduler:
     ) -> Transmission | None:
         """Send `payload`, or return None if the machine has no session or the budget does not allow it now."""
         self.expire_exchanges(now_s)
-        if self.model.start_ping(now_s):
-            self.send_request(machine, CALL_CHANNEL, TrafficClass.CONTROL, b"", 0, self._handle_ping, now_s, deadline_s)
         session = machine.session
         request_bytes = len(payload) + self.datagram_overhead_bytes
         response_bytes = response_payload_bytes + self.datagram_overhead_bytes
         if session is None or not self.budget.reserve_bytes(traffic_class, request_bytes, response_bytes, now_s):
             return None
+        if self.model.start_ping(now_s):  # After the reservation, so that it cannot take the bytes of this request.
+            self.send_request(machine, CALL_CHANNEL, TrafficClass.CONTROL, b"", 0, self._handle_ping, now_s, deadline_s)
         if traffic_class is TrafficClass.CONTROL:
             machine.outstanding_control_bytes += request_bytes + response_bytes
         datagram, _ = session.seal_request(channel_index, payload, deadline_s, has_fragments)

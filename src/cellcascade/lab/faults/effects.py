@@ -100,6 +100,8 @@ class FaultEffects:
         shutil.rmtree(directory)
         if isinstance(fault, specs.Restore):
             self._get_snapshot_path(fault_index, node_id).rename(directory)
+        else:
+            directory.mkdir()  # A later fault may copy it before the node has started.
         return []
 
     def _set_clock_offsets(self, daemons: list[Daemon], offset_s: int) -> None:

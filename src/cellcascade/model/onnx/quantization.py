@@ -7,7 +7,7 @@ quantizes when it loads a model; the stored weights stay float32 and keep learni
 import copy
 import functools
 from collections.abc import Mapping
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import onnx
@@ -26,6 +26,19 @@ _TENSOR_ROLES = ("weight", "scales", "sums")
 _MIN_MAGNITUDE = np.array(1e-20, np.float32)
 _CONTRIB_DOMAIN = "com.microsoft"
 _ZERO_POINT = np.array(128, np.uint8)
+
+
+class _QuantizedRows(NamedTuple):
+    """Values of a graph that represent `(codes - zero_point) * scales * scale_factor + offsets`.
+
+    `scales` and `offsets` have one value for each row. The codes of a row whose scale is 0 are arbitrary.
+    """
+
+    codes: str
+    scales: str
+    offsets: str | None
+    zero_point: NDArray[np.uint8] = np.zeros((), np.uint8)
+    scale_factor: float = 1
 
 
 def find_quantizable_layers(graph: onnx.GraphProto, tensors: Mapping[str, NDArray[Any]]) -> dict[int, str]:
@@ -51,42 +64,29 @@ def quantize_graph(
 ) -> tuple[onnx.ModelProto, dict[str, NDArray[Any]]]:
     """Rewrite `graph` in place, and return it with the tensors that it then refers to."""
     layers = find_quantizable_layers(graph.graph, tensors)
-    non_negative_names = {node.output[0] for node in graph.graph.node if node.op_type in _NON_NEGATIVE_OPERATORS}
+    operators_by_output = {node.output[0]: node.op_type for node in graph.graph.node}
     nodes, new_tensors = NodeList("cellcascade/int8", get_opset_version(graph)), dict(tensors)
     for index, node in enumerate(graph.graph.node):
         if index not in layers:
             nodes.append(node)
             continue
         weight_name, scales_name, sums_name = names = [f"cellcascade/int8/{part}{index}" for part in _TENSOR_ROLES]
-        arrays = _quantize_weight(tensors[layers[index]], bool(get_attributes(node).get("transB")))
-        new_tensors.update(zip(names, arrays, strict=True))
+        weight, scales, sums = _quantize_weight(tensors[layers[index]], bool(get_attributes(node).get("transB")))
         values = node.input[0] if node.op_type == "Gemm" else nodes.add_node("Flatten", node.input[0], axis=-1)
-        row_minima = None
-        if node.input[0] not in non_negative_names:
-            values = nodes.add_node("Sub", values, row_minima := nodes.add_row_reduction("ReduceMin", values))
-        ranges = nodes.add_node("Add", nodes.add_row_reduction("ReduceMax", values), _MIN_MAGNITUDE)
-        row_scales = nodes.add_node("Div", ranges, np.array(255, np.float32))
-        # Broadcasting operators are slow, so the scales and offsets are applied inside other kernels where possible.
-        codes = nodes.add_node(
-            "QuantizeLinear",
-            values,
-            nodes.add_node("Reshape", row_scales, np.array([-1])),
-            axis=0,
-            domain=_CONTRIB_DOMAIN,
-        )
-        zero_points = [np.zeros((), np.uint8), _ZERO_POINT] if arrays[0].dtype == np.uint8 else []
+        rows = _quantize_rows(nodes, values, operators_by_output.get(node.input[0]))
+        new_tensors.update(zip(names, (weight, scales * rows.scale_factor, sums), strict=True))
+        zero_points = rows.zero_point, _ZERO_POINT if weight.dtype == np.uint8 else ""
         product = nodes.add_node(
             "MatMulIntegerToFloat",
-            codes,
+            rows.codes,
             weight_name,
-            np.ones((), np.float32),
+            rows.scales,
             scales_name,
             *zero_points,
             domain=_CONTRIB_DOMAIN,
         )
-        product = nodes.add_node("Mul", product, row_scales)
-        if row_minima is not None:
-            product = nodes.add_node("Gemm", row_minima, sums_name, product)
+        if rows.offsets is not None:
+            product = nodes.add_node("Gemm", rows.offsets, sums_name, product)
         if node.op_type == "MatMul":
             leading_shape = nodes.add_node(
                 "Slice", nodes.add_node("Shape", node.input[0]), np.array([0]), np.array([-1])
@@ -102,6 +102,22 @@ def quantize_graph(
         graph.opset_import.append(helper.make_opsetid(_CONTRIB_DOMAIN, 1))
     needed_names = select_outputs(graph.graph, copy.deepcopy(list(graph.graph.output)))
     return graph, {name: array for name, array in new_tensors.items() if name in needed_names}
+
+
+def _quantize_rows(nodes: NodeList, values: str, source_operator: str | None) -> _QuantizedRows:
+    """Add as few nodes as the distribution of `values` allows: each costs a deep model 2% to 4% of a small call."""
+    if source_operator == "LayerNormalization":  # A symmetric range wastes few codes on a centered row.
+        magnitudes = nodes.add_row_reduction("ReduceMax", nodes.add_node("Abs", values))
+        normalized = nodes.add_node("Div", values, magnitudes)
+        codes = nodes.add_node("QuantizeLinear", normalized, np.array(1 / 127, np.float32), _ZERO_POINT)
+        return _QuantizedRows(codes, magnitudes, None, _ZERO_POINT, 1 / 127)
+    minima = None
+    if source_operator not in _NON_NEGATIVE_OPERATORS:
+        values = nodes.add_node("Sub", values, minima := nodes.add_row_reduction("ReduceMin", values))
+    scales = nodes.add_node("Div", nodes.add_row_reduction("ReduceMax", values), np.array(255, np.float32))
+    flat_scales = nodes.add_node("Reshape", scales, np.array([-1]))
+    codes = nodes.add_node("QuantizeLinear", values, flat_scales, axis=0, domain=_CONTRIB_DOMAIN)
+    return _QuantizedRows(codes, scales, minima)
 
 
 def _quantize_weight(weight: Floats, is_transposed: bool) -> tuple[NDArray[Any], Floats, Floats]:

@@ -33,5 +33,7 @@ def test_slow_model_and_long_link_shorten_the_interval(slack_ms, call_ms, expect
 def test_interval_follows_the_current_model_and_ignores_stalls():
     policy = PollPolicy(lambda: math.inf)
     record_calls(policy, [1.5] * 1000)
+    assert policy.is_model_slow
     record_calls(policy, [0.1, 0.1, 0.1, 6] * 250)
     assert policy.get_interval_ns() == 8 * 10**6
+    assert not policy.is_model_slow

@@ -21,6 +21,7 @@ class PollPolicy:
 
     def __init__(self, get_slack_ns: Callable[[], float]) -> None:
         """`get_slack_ns` returns how long an escalated row can wait at the tower and still be answered in time."""
+        self.is_model_slow = False
         self._get_slack_ns = get_slack_ns
         self._model_interval_ms = self._link_interval_ms = MAX_POLL_INTERVAL_MS
         self._call_durations_ns: list[int] = []
@@ -40,4 +41,5 @@ class PollPolicy:
             self._call_durations_ns.clear()
             interval_ms = max(_MIN_SLOW_INTERVAL_MS, math.ceil(median_ns / 1e6 / _MAX_MODEL_CPU_SHARE))
             interval_ms = min(interval_ms, _MAX_SLOW_INTERVAL_MS)
-            self._model_interval_ms = interval_ms if median_ns >= _MIN_SLOW_CALL_NS else MAX_POLL_INTERVAL_MS
+            self.is_model_slow = median_ns >= _MIN_SLOW_CALL_NS
+            self._model_interval_ms = interval_ms if self.is_model_slow else MAX_POLL_INTERVAL_MS

@@ -34,6 +34,7 @@ from cellcascade.tower.decisions.model_health import ModelHealth
 from cellcascade.tower.decisions.poll_policy import PollPolicy
 from cellcascade.tower.decisions.replay import RequestReplay
 from cellcascade.tower.decisions.row import DecisionRow, DecisionSink, deliver_errors, deliver_local_answers
+from cellcascade.tower.decisions.thread_priority import WorkerThreadPriority
 from cellcascade.tower.escalation.escalator import EscalationLink, Escalator
 
 MAX_QUEUED_ROWS = 8192
@@ -76,7 +77,7 @@ class DecisionService:
             self._run_without_warnings = contextvars.copy_context().run
 
     async def run(self) -> None:
-        monitor = asyncio.create_task(self._report_model_failures())
+        monitor = asyncio.create_task(self._monitor_model())
         try:
             await self._listener.run()
         finally:
@@ -187,8 +188,10 @@ class DecisionService:
     def count_errors(self, code: ErrorCode, count: int = 1) -> None:
         self._context.metrics[f"client_errors_total:{code.name.lower()}"] += count
 
-    async def _report_model_failures(self) -> None:
+    async def _monitor_model(self) -> None:
+        thread_priority = WorkerThreadPriority()
         while True:
+            thread_priority.update_policy(self._poll_policy.is_model_slow)
             if self.active and (failures := self._health.describe_failures(self._get_time_ns())):
                 self._context.conditions["model_failing"] = "; ".join(failures.values())
             else:

@@ -25,7 +25,7 @@ times slower than constants. All dense weights are now constants.
 | The same while a new generation loads on the same core | | | 2,970 and 3,070 |
 | At 2,330 offered | | | 99.96% and 99.5% |
 
-On a third, slower machine the same benchmark gave 1,720 rows/s per core. The target of 3,500 is missed because the core
+On a third machine, probably [without VNNI](#cpus-without-vnni), the same benchmark gave 1,720 rows/s per core. The target of 3,500 is missed because the core
 itself computes fewer than that in its slow seconds.
 
 The matrix products were 56% of a call of 96 rows, and GELU and LayerNorm 22%. The rest was broadcasting operators around the products.
@@ -53,6 +53,63 @@ A call of the 40 MB model takes 1.2 to 2.6 ms for 10 rows, and the tower uses 0.
 Scoring outcomes in calls of 32 rows blocked decisions for 5 ms. With calls of 8 rows and the fused kernels, the misses of
 `bench tower` fell from 2,219 and 3,719 to 599 of 240,165; the two changes were not measured apart, and other runs had up to
 7,800. Shorter runs had 26 of 110,000 (p99.9 13.9 ms), 81 of 120,000 and 281 of 120,000. The target holds only while the host is quiet.
+
+### Fewer nodes
+
+A built-in 40 MB MLP has two large layers and computes 10 rows in 0.5 to 1.0 ms. The dense model has as many weights, but four times
+the activations, and its quantized graph had 390 nodes. These are median milliseconds of alternating calls, on the fastest of three hosts:
+
+| Activations after LayerNorm | Nodes per layer | 40 MB, 1 row | 40 MB, 10 rows | 100 MB, 10 rows | Logit error | Verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| Minimum and range of each row | 13 | 0.93 | 2.76 | 3.96 | 0.016 | Before |
+| The bias inside the offset's `Gemm` | 14 | 0.88 | 2.77 | 4.01 | 0.016 | Dropped |
+| Row scales inside the product, no epsilon | 11 | 0.90 | 2.65 | 3.93 | 0.016 | Kept after other operators |
+| Largest magnitude of each row | 8 | 0.75 | 2.48 | 3.59 | 0.018 | Kept |
+| A fixed range of 4.5 deviations | 5 | 0.58 | 1.97 | 3.29 | 0.024 | Dropped: two outlier channels raise the error to 0.38 |
+
+Calls of 48 rows of the 100 MB model changed by -8%, 0% and +9%, so a hub's capacity did not improve. The changed actions rose from
+0.25% to 0.27% on the tower and from 0.60% to 0.73% on the hub; log loss rises by 0.02%.
+
+At 4,000 offered rows/s per core, `bench hub` then answered 2,580, 3,020 and 3,790 on time on the three hosts, and 2,670 at best with 99.9%.
+
+oneDNN, through PyTorch, needed 6.0 ms for the products of 48 rows, against 6.2 ms in ONNX Runtime, and was slower for one row.
+Huge pages made no measurable difference.
+
+### Priority of a tower's worker threads
+
+A trace of every model call showed that the event loop used 0.69 to 0.85 of its core. Before most misses it had been runnable for 4 to
+23 ms behind training, scoring or patching. Pacing limits their mean use, but a runnable thread still gets half of the CPU.
+
+One tower changed its poll interval and its threads' policy at random every 0.5 s. Late rows of about 24,500, and the threads' CPU share:
+
+| Interval | Normal priority | Nice 10 | `SCHED_IDLE` |
+| --- | --- | --- | --- |
+| 4 ms | 86, 8.8% | 111, 8.1% | 22, 4.7% |
+| 6 ms | 241, 9.3% | 103, 8.6% | 30, 8.1% |
+| 8 ms | 282, 10.3% | 255, 10.2% | 121, 9.4% |
+
+Longer intervals save up to 0.2 core but miss more, so they were dropped. On a saturated host every variant missed 6% to 11%, and
+under a permanent `SCHED_IDLE` a tower at 0.98 core had no delta folded in 120 s. Starved threads therefore get the normal priority for a second.
+
+`bench tower`, one run each, with both changes. The target allows 240 misses. The hosts' speed drifted between the runs.
+
+| Host | Median call, before and after | Misses before | Misses after | Activations under load, before and after |
+| --- | --- | --- | --- | --- |
+| 1 | 1.7, 1.5 ms | 92 (p99.9 13.9 ms) | 0 (p99.9 11.3 ms) | 2, 2 |
+| 2 | 3.4, 3.2 ms | 1,138 | 368 | 1, 0 |
+| 3 | 2.7, 2.9 ms | 702 | 1,609 | 2, 1 |
+
+Hosts 2 and 3 needed 1.5 to 2.0 ms per call regardless of its rows, against 0.9 ms on host 1. Most of host 3's later misses fell within
+nine seconds in which the event loop alone saturated the core.
+
+### CPUs without VNNI
+
+`dense_models`, shortened to 130 s, had 91.8% on time before these changes and 96.4% after, on a 32-core machine. Its `local_deadline`
+fallbacks fell from 5,433 to 1,014, and late fallbacks from 78 to 0. A traced run of 66 s had 91.8% with the changes: its hub workers
+needed 2.4 ms per call and 520 µs per row, which leaves no room for bursts.
+
+A machine of the same pool proved to be an EPYC without VNNI, where the model alone computes 2,200 rows/s. Signed weights
+are 17% faster there, but would need 7-bit activations to avoid saturation. That doubles their error and would not reach the target.
 
 ### A learned generation of the 2 GB model
 

@@ -141,6 +141,41 @@ async def test_pending_delta_of_a_rolled_back_lineage_is_folded_into_the_weights
     assert (await core.client.look_up_delta(delta.id)).state == "folded"
 
 
+@run_on_core(run_simulated_hub, core_ids=("east",))
+async def test_second_recovery_discards_a_generation_that_the_first_one_skipped(core):
+    await asyncio.sleep(5)
+    disconnect_machines(core, MACHINE_IDS[1:])
+    core.triggers["commit_started"] = lambda node: disconnect_machines(core, MACHINE_IDS)
+    await core.fold_deltas(build_delta(0))
+    for disks in (None, copy_disks(core)):
+        restore_disks(core, disks)
+        disconnect_machines(core, [])
+        await asyncio.sleep(60)
+    first, second = (event["recovered_head"] for event in core.list_events("core_state_recovered"))
+    assert first == 1 and second > MIN_SKIPPED_GENERATIONS
+    snapshot = core.get_snapshot()
+    assert build_delta(0).id not in snapshot.ledger and 2 not in snapshot.state.retained
+
+
+@run_on_core(run_simulated_hub, core_ids=("east",))
+async def test_delta_is_folded_if_hubs_hold_the_weights_of_its_lineage_but_not_the_ledger(core):
+    await asyncio.sleep(5)
+    disks = copy_disks(core)
+    await core.fold_deltas(build_delta(0))
+    await core.client.set_paused(True)
+    lineage = await core.client.publish_models(build_pair(1), True, True)
+    await asyncio.sleep(5)
+    await upload_delta(core, delta := build_delta(1, lineage=lineage))
+    for machine_id in MACHINE_IDS:
+        del core.nodes[machine_id].disk.files[f"blobs/{core.get_snapshot().head.ledger.sha256}"]
+    restore_disks(core, disks)
+    await wait_until(lambda: core.list_events("core_state_recovered"))
+    assert core.list_events("core_state_recovered")[0]["recovered_head"] == 1
+    await core.client.set_paused(False)
+    await wait_until(lambda: delta.id in core.get_snapshot().ledger)
+    assert (await core.client.look_up_delta(delta.id)).state == "folded"
+
+
 @run_on_core(run_simulated_hub, hub_ids=("hub", "other"))
 async def test_hub_that_reaches_only_the_follower_site_has_its_deltas_folded(core):
     await asyncio.sleep(5)

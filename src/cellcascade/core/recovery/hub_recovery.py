@@ -19,6 +19,7 @@ from cellcascade.generation.chain import ManifestChain
 from cellcascade.generation.manifest import Manifest, Release
 from cellcascade.generation.messages import READ_BLOB, READ_MANIFESTS, BlobRequest, ManifestRequest
 from cellcascade.generation.model_store import list_model_blobs
+from cellcascade.generation.signing import compute_manifest_hash
 from cellcascade.generation.transfer import download_blob
 from cellcascade.generation.upload import compute_disk_timeout_s
 from cellcascade.link.identity.keyring import Keyring
@@ -47,6 +48,18 @@ def skip_issued_numbers(state: CoreState, record: Record, newest: Release) -> Co
     min_generation = max(min_generation, lowest + MAX_STALENESS)  # A hub takes a smaller gap for missing manifests.
     release = replace(state.release, sequence=max(newest.sequence, min_generation * MAX_RELEASES_PER_GENERATION))
     return replace(state, release=release, min_generation=min_generation)
+
+
+def list_abandoned_generations(chain: ManifestChain, head: int) -> set[int]:
+    """Return the generations after `head`, and those that an earlier recovery skipped. Its ledger omits them."""
+    numbers_by_hash = {compute_manifest_hash(signed): number for number, signed in chain.signed_manifests.items()}
+    abandoned, max_ancestor = set(), head
+    for number in sorted(chain.manifests, reverse=True):
+        if number > max_ancestor:
+            abandoned.add(number)
+        else:
+            max_ancestor = numbers_by_hash.get(chain.manifests[number].parent_hash or "", number)
+    return abandoned
 
 
 class HubRecovery:
@@ -104,22 +117,25 @@ class HubRecovery:
             state = CoreState(release=release, paused=newest.paused, min_generation=state.min_generation)
             await self._replica.commit_state(base, state)
             return 0
-        limit = min(head.number, newest.released)
-        candidates = [number for number in numbers if number <= limit and not chain.is_rolled_back(number)]
+        abandoned = list_abandoned_generations(chain, head.number)
+        # Abandoned weights may contain deltas that hubs submit again. A lineage's first generation has none of its own.
+        usable = {key for key, manifest in chain.manifests.items() if key not in abandoned or key == manifest.lineage}
+        ancestors = [number for number in numbers if number not in abandoned]
+        candidates = [number for number in ancestors if number <= newest.released and not chain.is_rolled_back(number)]
         released = (await self._fetch_newest(candidates) or head).number
-        optional = {*state.retained, *newest.pinned, newest.rollback_target or 0} & chain.manifests.keys()
-        earlier = [chain.manifests[number] for number in numbers if number <= head.number]
+        optional = {*state.retained, *newest.pinned, newest.rollback_target or 0} & usable
+        earlier = [chain.manifests[number] for number in numbers if number in usable]
         for lineage in sorted({manifest.lineage for manifest in earlier}):  # Hubs may hold its unfolded deltas.
             if lineage_head := await self._fetch_newest(item.number for item in earlier if item.lineage == lineage):
                 optional.add(lineage_head.number)
         retained = [
             number
             for number in sorted({*optional, released, head.number})
-            if number <= head.number and await self._fetch_models([chain.manifests[number]])
+            if await self._fetch_models([chain.manifests[number]])
         ]
         for ref in list_audit_blobs(head):  # The core may have failed before it archived this generation.
             await self._fetch_blobs([ref])
-        once_released = (*state.released_generations, newest.rollback_target, released)
+        once_released = {*state.released_generations, newest.rollback_target, released} - abandoned
         state = replace(
             state,
             release=replace(
@@ -134,7 +150,7 @@ class HubRecovery:
             paused=state.paused if newest is base.state.release else newest.paused,
             validation_rows=state.validation_rows if await self._fetch_blobs([state.validation_rows]) else None,
         )
-        kept = sorted(number for number in chain.manifests if number <= head.number)
+        kept = sorted(usable)
         base = dataclasses.replace(
             base,
             state=state,

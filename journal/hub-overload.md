@@ -186,7 +186,7 @@ A worker on a CPU at full speed answers 3,000 to 3,150 rows/s, and the model alo
 The target does not define capacity. All figures above use the model's rate, on which the full scenario reaches about 80%. After
 that miss, an independent reviewing model judged the highest goodput over a sweep to be the more natural meaning, because the model's rate
 allows nothing for I/O or encryption. It is also the less strict one: it detects a collapse, such as the 2,340 rows/s without
-shedding, but not a constant overhead. [The results](../docs/results.md#overload) give both.
+shedding, but not a constant overhead.
 
 At `0be4d60`, six runs had a goodput of 6,284 to 6,784 rows/s, which was 96% to 104% of a serving capacity of about 6,550, and recovered in
 0.2 s. A seventh, under a profiler, reached 71%. Two runs of `07ad29a`, with the same shedding code, did not reproduce this: 73% and 84%.

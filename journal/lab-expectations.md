@@ -48,3 +48,27 @@ CPU use, steal time and stalls, so that this is visible without a second run.
 
 The first run also showed six towers staying on an old generation for 518 s. They had become canaries of a 40 MB import
 0.1 s after a small patch was released, and skipped the patch.
+
+## Fitting 150 towers on one machine
+
+| Placement on 32 CPUs | Length | Steal time | On time |
+| --- | --- | --- | --- |
+| 8 towers per process, pinned, with idle polling, on 29 of the CPUs | 420 s | 0 to 25% | 86% by the progress display; stopped before its check |
+| 5 per process, not pinned | 55 s, with a 10 MB model | 0.2% | 99.52%, no late fallback |
+| The same (chosen) | 420 s | 7.8% | 91.6% |
+
+Pinning left six CPUs for 13 real-time relay and load processes. Their 99th percentile of send lag stayed near 45 ms even after the
+steal time had fallen, which matches the kernel's throttling of real-time tasks for 50 ms in each second. In the quiet short run, the
+38 ms links had 96% during the avalanche and fibre 99.9%, so waiting for a CPU still costs the long links their slack.
+
+An avalanche of 60 towers at 24 ms and 1% loss misses in four spikes of 100 to 200 rows: the machine's death, its
+restart, and each activation, when all towers of the host load a model in the same instant. Hub cgroups were not throttled in any of
+them, which refuted the first guess. The cause within the towers was not found.
+
+## What only the large runs found
+
+- With default polls and reports, `reconnection_flood` crashed towers. After an outage the control budget is nearly empty, and a ping
+  took the bytes that a call had just checked.
+- Three of 10,000 simulation seeds failed, where the first 1,000 had passed.
+- A chaos seed missed `rollback_count`, because the site died between a commit and its log line. The checker had not tested the
+  convergence of such a rollback either. It now dates it from the hubs' logs.

@@ -102,13 +102,19 @@ under a permanent `SCHED_IDLE` a tower at 0.98 core had no delta folded in 120 s
 Hosts 2 and 3 needed 1.5 to 2.0 ms per call regardless of its rows, against 0.9 ms on host 1. Most of host 3's later misses fell within
 nine seconds in which the event loop alone saturated the core.
 
+Two further runs on each host missed 17,792 and 4,483 (host 1, which by then stalled at any load; 289 and 3 violations), 151 and 1,096
+(host 2), and 0 and 24 (host 3). Four of the nine runs met the target, including all three with a median call below 2 ms.
+
 ### CPUs without VNNI
 
 `dense_models`, shortened to 130 s, had 91.8% on time before these changes and 96.4% after, on a 32-core machine. Its `local_deadline`
 fallbacks fell from 5,433 to 1,014, and late fallbacks from 78 to 0. A traced run of 66 s had 91.8% with the changes: its hub workers
 needed 2.4 ms per call and 520 µs per row, which leaves no room for bursts.
 
-A machine of the same pool proved to be an EPYC without VNNI, where the model alone computes 2,200 rows/s. Signed weights
+The full scenario had 79.8% on time and 87,470 late fallbacks, on a machine without VNNI and with 7% steal time. All 83 deltas were
+folded. The earlier code did not run on that machine, so a part of `SCHED_IDLE` in those delays is not excluded.
+
+Another machine of the same pool proved to be an EPYC without VNNI, where the model alone computes 2,200 rows/s. Signed weights
 are 17% faster there, but would need 7-bit activations to avoid saturation. That doubles their error and would not reach the target.
 
 ### A learned generation of the 2 GB model

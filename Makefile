@@ -22,7 +22,7 @@ lint: $(UV)
 	.venv/bin/python tools/generate_configuration_docs.py --check
 
 test: lint
-	$(PYTHON) -m pip --python .venv/bin/python install --quiet --no-compile $(TORCH)
+	$(UV) tool run --quiet pip --python .venv/bin/python install --quiet --no-compile $(TORCH)
 	tools/fetch-programs .tools/debian etcd-server prometheus libfaketime
 	OMP_NUM_THREADS=1 .venv/bin/pytest -q -n auto --maxprocesses 20 --dist worksteal -m "not cluster"
 	.venv/bin/pytest -q -n $$(($$(nproc) / 8)) --dist loadfile -m cluster

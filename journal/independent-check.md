@@ -2,12 +2,148 @@
 
 The lab starts the daemons, injects the faults and judges the result, and it calls production code to do so. Its kills keep
 the page cache, its full disk is a file size limit, and its recomputation uses the production gate and fold. A shared wrong
-assumption would pass. [tools/audit](../tools/audit/README.md) was therefore written separately from the product and the lab,
-and imports neither. The client protocol and the deployment came from the docs alone. The layouts of manifests, receipts and
-deltas, and the fold's arithmetic, had to be read from the source. It reads only the IP headers of a link's packets, so
-version 2 of the tower link needed no change to it.
+assumption would pass. A model that had written neither the product nor the lab therefore wrote
+[tools/audit](../tools/audit/README.md), which imports neither. Models also ran every check on this page; no person reviewed them.
+The client protocols and the deployment came from the docs. The stored layouts, the log events, and the arithmetic of the gate,
+the compact rows and the fold had to be read from the source.
 
-## Promises and evidence
+## The checks of 0.2.0
+
+### Promises and evidence
+
+| Check | Promise | Evidence |
+| --- | --- | --- |
+| `one_decision` | One final decision per request; a fallback has a reason; protocol 2 gets a provisional record | Client records. A stopped tower is exempt until at most 5 s after its start. |
+| `true_label` | `local` arrives in 20 ms, `escalated` in 60 ms | The clocks of protocol 1, HTTP and Python clients. No fault is exempt. |
+| `deadline` | Some answer arrives in 60 ms | The same, and raw protocol 2. Only a pause is exempt. |
+| `generation_match` | The tag names the generation that computed the decision | Every record is recomputed in float64 from the archive, with the scorer, the blend and the compact encoding |
+| `delta_durability` | An acknowledged delta is synced on two machines | Files hashed on the hubs' disks; power loss |
+| `exactly_once` | It is folded once, also across imports, rollbacks and the loss of the core | Receipts of the final chain; a second implementation of the fold; the weights descend from the import of the delta's base |
+| `staleness` | Stale deltas are refused, and verdicts are final | The raw delta's base against the head that the admitting machine logged |
+| `monotonic_generation`, `convergence` | A tower's generation only rises, and reaches the head | The tags that all its clients received |
+| `content_hash` | No number is reused, even after a restore of the whole core | Both sites' archives, listings, exports, and all nodes' logs |
+| `link_budget` | Budgets hold in every 10 s, and traffic follows the tree | Packets captured on each sender |
+| `rollback_time`, `on_time_share` | A rollback takes 5 s; 99% of escalations are on time in marked intervals | Client records. These limits are the audit's own, and looser than the lab's targets. |
+| `bad_generation` | It is refused or rolled back, with a reason | Listings, and the towers whose clients saw it |
+| `two_of_three` | Two nodes commit or acknowledge within 15 s of their start | Logs |
+| `restore` | A backup's generations return | Exports against the archive |
+| `settings`, `revocation`, `key_rotation` | Pushes reach every node; revoked and retired credentials are refused | Logs, client records, signatures |
+| `process_failure` | No daemon exits, and commands end as documented | Exit statuses |
+
+Not covered: outages of days, more than 27 towers, models above 40 KB, served ONNX, int8 or GPU models, schema changes,
+`AsyncTowerClient`, IPv6, systemd and its quotas, rate-limited or fading links, the priority of escalations over sync, and an
+overloaded hub. Only two tower links were measured singly.
+
+### Method
+
+Ten virtual machines (AMD EPYC, two cores each) ran two sites, the witness, one hub on three machines, a second hub on one,
+27 towers and the operator. Their speeds differ, and their network tunnels use their own CPUs. Settings were the defaults, except
+for a delta period of 5 s, a generation period of 8 s and the model sizes under `[capacity]`. The MTU was 1,500 bytes. Machines without
+towers lost 0.5% of what they sent, so the LAN and the core's links were lossy too.
+
+| Towers on one machine | Decisions/s of each | Round trip | Loss toward the hub |
+| --- | --- | --- | --- |
+| 2, with HTTP and Python clients as well | 2,000 (600 to 1,200 in the upgrade) and 400 | 30 ms | 1% |
+| 14 | 50 | 39 ms | 1% |
+| 11, beside the witness | 50 | 12 ms | 3%, with 1% duplication and 2% reordering |
+
+| Time, s | Fault schedule |
+| --- | --- |
+| 41 to 57 | Repeated pauses of 10 to 90 ms, of the busy towers and then of their Python clients |
+| 58 to 100 | For each role: a pause, and kills with an old, an empty and a corrupt disk |
+| 108 to 162 | Four partitions, one of them one-way; two full disks; two clock steps |
+| 172 to 260 | Wrong labels and 40% escalations, each with and without validation; a hub model that takes 70 ms |
+| 260 to 300 | `pause`, a forced import with 40% escalations, a hub machine killed, `rollback`, `resume`, another import |
+| 315 to 400 | One hub machine and one site are down. Others restart, and later lose power. |
+| 412; 425 | `backup`; power loss of everything, after which nine nodes have a bad disk |
+| 456 to 525 | Only the second hub follows the core. It is cut off, and all core disks are wiped. `exclude`, `restore`, `rollback --to`. |
+| 544 to 578 | `pause`, `rollback`, all core disks restored from a copy made at 35 s, `resume`. Only the last run has the pause. |
+
+| Time, s | Upgrade schedule |
+| --- | --- |
+| 0 to 140 | `914ac29` learns, and is upgraded in the order of [upgrade.md](../docs/upgrade.md) |
+| 148 to 250 | Two pushes, with a tower down during the first; `backup`; a push with wrong hub ports, which must revert |
+| 250 to 395 | Revocation, re-homing, both rotations, `retire-keys` |
+| 415 to 485 | Power loss of everything. Three disks return from before the upgrade, and two empty. `restore`, a rollback to generation 1, and calls with retired certificates. |
+
+### Results
+
+Each column is one run. The last two have the final source, except that `20603c3` lacks one fix of the tower's link scheduler.
+
+| | Faults, `84f12a2` | Upgrade, `da232bc` | Faults, `2f59183` | Upgrade, `20603c3` | Faults, `4d5fad8` |
+| --- | --- | --- | --- | --- | --- |
+| Decisions, all recomputed | 2,341,553 | 1,349,370 | 2,337,494 | 1,350,484 | 2,347,317 |
+| Wrong answers; reused numbers | 0; 0 | 0; 0 | 0; 0 | 0; 0 | 0; 0 |
+| False labels: Python; protocol 1; HTTP | 0; 89; 80 | 0; 4; 0 | 0; 6; 2 | 0; 38; 0 | 0; 2; 2 |
+| False labels before a tower's upgrade | | 476 | | 435 | |
+| First answers after 60 ms | 458 | 94 | 182 | 124 | 135 |
+| Unanswered, because a start took over 5 s | 3,895 | 19 | 421 | 0 | 0 |
+| Highest steal time of a tower machine in 20 s | 23% | 11% | 10% | 12% | 13% |
+| Deltas acknowledged | 2,531 | 2,105 | 2,609 | 2,230 | 2,742 |
+| Lost without an exclusion | **25** | 0 | 0 | 0 | 0 |
+| Lost by `exclude`, and reported exactly | 82 | | 0 | | 48 |
+| On time in the avalanche with a machine loss | **76.5%** | | 99.88% | | 99.32% |
+| On time before; during the upgrade of hubs and towers | | 96.4%; 93.2% | | 98.2%; 97.3% | |
+| Slowest return of two nodes | 12.0 s | | 8.5 s | | 14.0 s |
+| Slowest rollback | 2.4 s | 1.7 s | 1.6 s | 2.1 s | 1.6 s |
+| `restore` | **Failed** | Passed | Passed | Passed | Passed |
+
+**The last run failed four checks, and passed the other sixteen.**
+
+| Check | Violation |
+| --- | --- |
+| `true_label` | Four `local` answers arrived after 20 ms. A protocol 1 or HTTP label is set before delivery. |
+| `deadline` | 135 first answers arrived after 60 ms; 131 of them on the machine with 14 towers and the highest steal time. |
+| `on_time_share` | 98.7% in an interval without faults. All 42 misses were on that machine, whose 39 ms links had 93.7%. The record cannot separate the machine from the product. |
+| `bad_generation` | A learned canary that was never released ran on 5 of 27 towers, where the docs allowed 3. Another trial reached 6. `find_wider_rank_limit` raises the limit to the next busy tower, which also admits every tower ranked before it. |
+
+In each fault run, validation refused two bad imports. Of the three that skipped it, two reached one tower and the slow hub model none.
+The highest budget ratio was 0.75. `check_mutations.py` reported all 42 violations that it inserted into the last record.
+
+The upgrade also failed `on_time_share` while versions were mixed, and at `da232bc` in two later intervals (98.8% and 98.5%).
+At `20603c3`, the later intervals had 99.9%, 99.8% and 99.1%. That run upgraded with a canary still in its trial, against the
+documented order, and no check found harm from it. In the run before it, the pushed `clip_norm` and `max_outcome_rows` appeared in the
+receipts and the raw deltas.
+
+### Findings
+
+| Finding | Evidence | Outcome |
+| --- | --- | --- |
+| A rollback and then the loss of all core disks lost the pending deltas, although hubs held their weights | The 25 above | Fixed in `1baf6d8`. With a single site on one machine, 8 of 8 were lost before, and 7 of 7 folded afterwards. |
+| `restore` never finished while the fleet was learning | Each commit invalidated its replication | Fixed; 12 s at `2f59183` |
+| A core on old disks told the operator that a generation did not exist | `export`, before the recovery | Fixed |
+| A leader with an empty disk fetched all 32 generations before it could commit | 19 s with 40 KB models | Fixed; commits resumed 9 s after the power returned, instead of 24 s |
+| A tower took stalls of its own CPU for a full link | 6,178 `LINK_BUDGET` fallbacks in 24 s, at 0.62 of the budget | Fixed, and tested in virtual time. The later runs had less steal time on that machine, so they do not confirm it. |
+| A retired operator certificate gets "Connection reset by peer" after 30 s, without the cause | | Open |
+| `status` counts a revoked tower as disconnected, and warns about it | | Open |
+
+Comparing the tests with those of `914ac29` found two more. In both, a rewritten fault test had become easier, and failed with its old parameters.
+
+| Test | What had changed | With the old parameters | Outcome |
+| --- | --- | --- | --- |
+| A worker with a quarter of its CPU | It asserted only that some rate limit existed | Goodput was 1 to 2.5% of the capacity | Fixed; the test asserts 70% |
+| Every hub machine is slow | Delays of 2 to 40 ms instead of 55 and 150 ms | 1.9 requests per row; the limit was 1.3 | Fixed; the test is back |
+
+Removed tests of the worker and of the HTTP listener were replaced, and `fleet_9000` got its longer faults back.
+
+### Mistakes of the check itself
+
+- At `2f59183`, `delta_durability` first reported nine deltas whose second copy appeared 153 to 166 ms after the acknowledgement.
+  The tower's log also preceded the first copy's, which suggested the clocks. A UDP exchange with one machine then measured
+  191 ms between the two machines' wall clocks, above the tolerance of 150 ms. With the measured offsets in `clock.json`,
+  the unchanged check passed. The last three columns use them.
+- A first upgrade run, at `84f12a2`, lost power before it reached the rotation, because a push takes 15 s. Its 978,943 answers were right
+  and its 1,434 deltas folded. Starting a recorder at real-time priority made about 500 answers late, so recorders now get
+  that priority after their imports.
+- The first fault run started its load while 14 towers were still starting on two cores. Later runs space the starts, and begin the
+  load at 13 s instead of 6 s.
+- Neither later fault run tested the fix of the first finding: in one, a round committed before the core was lost, and in the other,
+  the rollback stayed in its lineage. Only the run on one machine confirms it.
+- One traffic recorder was killed during its last line, which was removed from the last record.
+
+## The checks of 0.1.0
+
+### Promises and evidence
 
 | Promise | Evidence |
 | --- | --- |
@@ -31,7 +167,7 @@ rate limit that stays active, a single-site core and CPU quotas. Neither the pri
 judged. Twenty towers shared an address, so only two tower links were measured singly. Before
 `0be4d60`, the network's MTU was 60,000 bytes, so TCP links carried fewer headers than they would at 1,500.
 
-## Method
+### Method
 
 Ten virtual machines (AMD EPYC, 24 cores in all) ran two core sites, the witness, one hub on three machines, a second hub on
 one, 22 towers on two, and the operator. Two towers got 2,000 decisions/s and the others 50, in Poisson bursts. Deltas were
@@ -46,14 +182,14 @@ sealed every 3 s, and the generation period was 4 s.
 A power loss cannot be timed to a millisecond. The daemon is therefore stopped with SIGSTOP at `commit_started`,
 `generation_committed` or a delta's write, and loses its unsynced writes seconds later.
 
-## Can the checks fail?
+### Can the checks fail?
 
 `check_mutations.py` inserts 25 violations into a real record, one at a time. All 25 were reported.
 
 A control run replaced `os.fsync` with a no-op on the hub machines and cut the power once. It lost 25 of 132 acknowledged
 deltas, which `exactly_once` reported. The hashes of the copies still matched: only the power loss tests durability.
 
-## Results
+### Results
 
 | | Mixed, `58f7fd8` | Combined, `97d7662` | Mixed, `e73b650` | Mixed, `84a85b9` | Mixed, `2700925` | Combined, `2700925` | Overload, `2700925` | Mixed, `757569b` | Overload, `757569b` |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -93,7 +229,7 @@ machines from that of the change.
 | Overload | 17 local answers, up to 28.4 ms | Requests within 4 ms, on four towers of one machine. They overlap a recorded CPU stall of 14.8 ms. |
 | Overload | 11 `TIMEOUT` fallbacks, 60.1 to 61.7 ms | Four occasions while the hub was slow, on the machine with twenty towers. No recorded stall, and the recorder was under 2 ms late. That machine's 55,686 expired escalations took 51.1 ms at the median and 57.3 ms at p99.9, so the 10 ms of `escalated_margin_ms` is nearly used up with twenty towers on four cores. |
 
-## Findings
+### Findings
 
 No check reported these. They came from reading the timelines.
 
@@ -110,7 +246,7 @@ No check reported these. They came from reading the timelines.
 
 A tower that restarts with its disk and watermark answers `not_ready` for up to about 0.15 s, and escalates again after 0.3 to 0.9 s.
 
-### Fallback reasons with a slow hub
+#### Fallback reasons with a slow hub
 
 These are the twenty towers with 500 decisions/s, during 31 s of the overload schedule's CPU fault.
 
@@ -129,7 +265,7 @@ The two towers with 2,000 decisions/s escalate more than the 1,215 rows/s that a
 36,629 `LINK_BUDGET` fallbacks to 460. In the 0.5 s before each of the 460, it sent at least 1,200 rows/s, as estimated from
 the client's latencies. The one on the healthy hub still reports its full link: 6,776 fallbacks before the fix, and 6,835 after.
 
-## The check of `0be4d60`
+### The check of `0be4d60`
 
 The fault injector had been lost, so both schedules were rebuilt from the description above, and each was run once. They are
 not the same as before:
@@ -155,7 +291,7 @@ not the same as before:
 | Slowest rollback | 1.7 s | 2.0 s |
 
 Both runs failed the `deadline` check. All 25 mutations of the mixed record were reported. Two stall recorders had written to one
-line of that record, which was split by hand; `record_stalls.py` now writes each line with one call.
+line of that record, which was split afterwards; `record_stalls.py` now writes each line with one call.
 
 | Schedule | Late decisions | Evidence |
 | --- | --- | --- |
@@ -176,7 +312,7 @@ With all three slow machines up, these towers got 1,190 answers/s, where a quart
 runs were 30% and 53% on time, on other machines and with another injector and hub model. This check therefore cannot exclude a
 regression. [hub-overload.md](hub-overload.md#a-hub-with-a-quarter-of-its-cpu) has a probable cause, and compares both designs.
 
-## The check of `07ad29a`
+### The check of `07ad29a`
 
 The mixed schedule was run once. **It failed the `deadline` check with 25 late decisions, and passed the other twelve checks.**
 The overload and combined schedules were not run.

@@ -72,3 +72,7 @@ them, which refuted the first guess. The cause within the towers was not found.
 - Three of 10,000 simulation seeds failed, where the first 1,000 had passed.
 - A chaos seed missed `rollback_count`, because the site died between a commit and its log line. The checker had not tested the
   convergence of such a rollback either. It now dates it from the hubs' logs.
+
+All three seeds lost every core disk more than once. Recovery selected generations by comparing their numbers, which a jump makes
+meaningless: it kept a skipped generation, and dropped a stored lineage. It now follows `parent_hash`. It also searched for manifests
+only near the reported numbers, and now asks each hub machine for its whole list.

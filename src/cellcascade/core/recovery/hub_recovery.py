@@ -174,9 +174,11 @@ class HubRecovery:
                 held_numbers[machine_id] = response.numbers
 
         await asyncio.gather(*map(list_manifests, self._reports))
-        self._check_majorities(held_numbers)
+        listed_numbers = {number for held in held_numbers.values() for number in held}
+        if {release.head for release in self._reports.values()} - {0} - listed_numbers:
+            self._check_majorities(held_numbers)
         numbers: set[int] = set()
-        for number in sorted({number for held in held_numbers.values() for number in held}, reverse=True):
+        for number in sorted(listed_numbers, reverse=True):
             if number not in numbers:
                 holder_ids = [machine_id for machine_id, held in held_numbers.items() if number in held]
                 numbers |= await self._fetch_range(holder_ids, number)

@@ -8,7 +8,7 @@ import msgspec
 
 from cellcascade.config.fleet import Role
 from cellcascade.generation.manifest import Signed
-from cellcascade.link.rpc import Empty, Method, Priority
+from cellcascade.link.rpc import Method, Priority
 from cellcascade.storage.blob_ref import Sha256
 
 ACTIVATION_QUORUM = 2
@@ -101,10 +101,6 @@ class BlobPart(IntEnum):
     """The little-endian CRC-32 of each block of the blob."""
 
 
-class ManifestNumbers(msgspec.Struct, frozen=True):
-    numbers: list[int]
-
-
 class BlobRequest(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     sha256: Sha256
     offset: Annotated[int, msgspec.Meta(ge=0)]
@@ -127,7 +123,6 @@ RECORD_ACTIVATION = Method("activation.record.v1", Activation, list[str], (Role.
 """Returns the IDs of the machines that have stored the activation durably."""
 FORWARD_ACTIVATIONS = Method("activation.forward.v1", list[tuple[str, Activation]], bool, (Role.HUB,))
 POLL_MACHINE = Method("machine.poll.v1", MachinePoll, MachineStatus, (Role.HUB,))
-LIST_MANIFESTS = Method("manifest.list.v1", Empty, ManifestNumbers, (Role.CORE,))
 READ_MANIFESTS = Method("manifest.read.v1", ManifestRequest, ManifestList, tuple(Role))
 READ_BLOB = Method("blob.read.v1", BlobRequest, BlobChunk, tuple(Role), Priority.SYNC)
 RELAY_CHUNK = Method("chunk.relay.v1", BlobRequest, BlobChunk, (Role.HUB,), Priority.SYNC)

@@ -4,23 +4,21 @@ import asyncio
 import contextlib
 import math
 from collections import deque
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 from typing import Protocol
 
 from cellcascade.generation.manifest import Signed
 from cellcascade.generation.messages import (
-    LIST_MANIFESTS,
     READ_BLOB,
     READ_MANIFESTS,
     BlobChunk,
     BlobPart,
     BlobRequest,
     ManifestList,
-    ManifestNumbers,
     ManifestRequest,
 )
 from cellcascade.generation.waiting import cancel_tasks
-from cellcascade.link.rpc import CallError, Empty, Peer, Router, Transport, UnreachableError
+from cellcascade.link.rpc import CallError, Peer, Router, Transport, UnreachableError
 from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
 from cellcascade.storage.blob_store import CHECKSUM_BLOCK_BYTES, CHECKSUM_BYTES, BlobStore
 
@@ -164,13 +162,3 @@ def add_manifest_handler(router: Router, get_signed_manifest: Callable[[int], Si
         return ManifestList([signed for number in numbers if (signed := get_signed_manifest(number))])
 
     router.add_handler(READ_MANIFESTS, read_manifests)
-
-
-def add_chain_handlers(router: Router, signed_manifests: Mapping[int, Signed]) -> None:
-    """Serve READ_MANIFESTS and LIST_MANIFESTS from a hub machine's manifests."""
-
-    async def list_manifests(peer: Peer, request: Empty) -> ManifestNumbers:
-        return ManifestNumbers(sorted(signed_manifests))
-
-    add_manifest_handler(router, signed_manifests.get)
-    router.add_handler(LIST_MANIFESTS, list_manifests)

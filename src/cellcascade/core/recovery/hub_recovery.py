@@ -1,7 +1,6 @@
 """Makes a state that may be old current again, from what the hubs have reported and still store."""
 
 import asyncio
-import contextlib
 import dataclasses
 from collections.abc import Collection, Iterable, Mapping
 
@@ -18,13 +17,13 @@ from cellcascade.core.store.state import CoreState, Snapshot
 from cellcascade.delta.records import MAX_STALENESS
 from cellcascade.generation.chain import ManifestChain
 from cellcascade.generation.manifest import Manifest, Release
-from cellcascade.generation.messages import LIST_MANIFESTS, READ_BLOB, READ_MANIFESTS, BlobRequest, ManifestRequest
+from cellcascade.generation.messages import READ_BLOB, READ_MANIFESTS, BlobRequest, ManifestRequest
 from cellcascade.generation.model_store import list_model_blobs
 from cellcascade.generation.signing import compute_manifest_hash
 from cellcascade.generation.transfer import download_blob
 from cellcascade.generation.upload import compute_disk_timeout_s
 from cellcascade.link.identity.keyring import Keyring
-from cellcascade.link.rpc import CallError, Empty, RetryLaterError, Transport
+from cellcascade.link.rpc import CallError, RetryLaterError, Transport
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.blob_ref import BlobRef
 from cellcascade.storage.watermarked_file import Freshness
@@ -165,23 +164,18 @@ class HubRecovery:
         return head.number
 
     async def _fetch_manifests(self) -> set[int]:
-        """Add every manifest that a reporting machine holds to the chain; return their numbers."""
-        held_numbers: dict[str, list[int]] = {}
-
-        async def list_manifests(machine_id: str) -> None:
-            with contextlib.suppress(CallError):
-                response = await self._transport.call_method(machine_id, LIST_MANIFESTS, Empty())
-                held_numbers[machine_id] = response.numbers
-
-        await asyncio.gather(*map(list_manifests, self._reports))
-        listed_numbers = {number for held in held_numbers.values() for number in held}
-        if {release.head for release in self._reports.values()} - {0} - listed_numbers:
-            self._check_majorities(held_numbers)
+        """Add the manifests around each generation that a report names to the chain; return their numbers."""
         numbers: set[int] = set()
-        for number in sorted(listed_numbers, reverse=True):
-            if number not in numbers:
-                holder_ids = [machine_id for machine_id, held in held_numbers.items() if number in held]
-                numbers |= await self._fetch_range(holder_ids, number)
+        for release in dict.fromkeys(self._reports.values()):
+            machine_ids = [machine_id for machine_id, report in self._reports.items() if report == release]
+            pending = {release.head, release.released, release.rollback_target or 0} - {0}
+            while pending:
+                pending.remove(number := max(pending))
+                if number not in numbers:
+                    new_numbers = await self._fetch_range(machine_ids, number) - numbers
+                    numbers |= new_numbers
+                    # Only `restores` leads across an earlier skip of numbers.
+                    pending |= {self._chain.manifests[item].restores or 0 for item in new_numbers} - {0}
         return numbers
 
     async def _fetch_range(self, machine_ids: list[str], number: int) -> set[int]:

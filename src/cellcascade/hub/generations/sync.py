@@ -10,7 +10,7 @@ from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.manifest_store import ManifestStore
 from cellcascade.generation.messages import POLL_HUB, Activation, HubPoll, HubStatus
 from cellcascade.generation.model_store import load_spec
-from cellcascade.generation.transfer import add_blob_handler, add_chain_handlers, download_blob
+from cellcascade.generation.transfer import add_blob_handler, add_manifest_handler, download_blob
 from cellcascade.generation.waiting import SYNC_ERRORS, consume_event
 from cellcascade.hub.generations.activation_register import ActivationRegister
 from cellcascade.hub.generations.chunk_relay import ChunkRelay
@@ -52,7 +52,7 @@ class HubGenerationSync:
         self._register = ActivationRegister(context, transport, router)
         self._release_changed = asyncio.Event()
         add_blob_handler(router, blobs)
-        add_chain_handlers(router, store.signed_manifests)
+        add_manifest_handler(router, store.signed_manifests.get)
         router.add_handler(POLL_HUB, self._handle_tower_poll)
 
     async def run(self) -> None:

@@ -73,6 +73,14 @@ them, which refuted the first guess. The cause within the towers was not found.
 - A chaos seed missed `rollback_count`, because the site died between a commit and its log line. The checker had not tested the
   convergence of such a rollback either. It now dates it from the hubs' logs.
 
-All three seeds lost every core disk more than once. Recovery selected generations by comparing their numbers, which a jump makes
-meaningless: it kept a skipped generation, and dropped a stored lineage. It now follows `parent_hash`. It also searched for manifests
-only near the reported numbers, and now asks each hub machine for its whole list.
+All three seeds lost every core disk. In two, recovery selected generations by comparing their numbers, which a jump makes
+meaningless: it kept a skipped generation, and dropped a stored lineage. It now follows `parent_hash`.
+
+Seed 7950 is not fixed. Recovery searches for manifests only near the reported numbers, so it misses a lineage from before an earlier jump
+that a disconnected hub still holds. Asking each hub machine for its whole list fixed that seed, and made others worse for a reason that was not found:
+
+| Search for manifests | Failing seeds of 10,000 | Deltas reported as lost, of about 375,000 |
+| --- | --- | --- |
+| Near the reported numbers (kept) | 7950 | 15,515 |
+| Whole lists, from most machines of every hub (commit `6690f69`) | 1046, 3550, 3708 | 19,917 |
+| Whole lists, waiting only if a reported generation is missing | 1046, 2594, 3550, 4136, 4635, 8164 | 18,361 |

@@ -24,9 +24,6 @@ REMOVED_SETTINGS = {
 }
 """`table.key`, and what the software does instead."""
 
-RENAMED_SETTINGS: dict[str, str] = {}
-"""The old `table.key`, and the new one. The value keeps its meaning and unit."""
-
 REMOVED_TABLES = ("cascade",)
 
 
@@ -35,7 +32,7 @@ def find_obsolete_settings(document: Table) -> list[str]:
 
 
 def _find_obsolete_keys(document: Table) -> list[str]:
-    paths = (name.split(".") for name in REMOVED_SETTINGS | RENAMED_SETTINGS)
+    paths = (name.split(".") for name in REMOVED_SETTINGS)
     return [
         f"{table}.{key}"
         for table, key in paths
@@ -49,11 +46,7 @@ def migrate_settings(document: Table) -> list[str]:
     for name in _find_obsolete_keys(document):
         table, key = name.split(".")
         value = document[table].pop(key)
-        if new_name := RENAMED_SETTINGS.get(name):
-            new_table, new_key = new_name.split(".")
-            document.setdefault(new_table, {}).setdefault(new_key, value)
-            changes.append(f"Renamed {name} to {new_name}.")
-        elif (name, value) == ("release.canary_enabled", False):
+        if (name, value) == ("release.canary_enabled", False):
             document[table]["canary_share"] = 0.0
             changes.append(f"Replaced {name} = false by release.canary_share = 0.")
         else:

@@ -204,7 +204,7 @@ def split_fleet(fleet: FleetOption = DEFAULT_FLEET_PATH, as_json: JsonOption = F
 
 @fleet_app.command("migrate")
 def migrate_fleet(fleet: FleetOption = DEFAULT_FLEET_PATH, as_json: JsonOption = False) -> None:
-    """Remove or rename the settings that this release no longer has, and update the generated files."""
+    """Remove the settings that this release no longer has, and update the generated files."""
     changes = migrate_fleet_file(fleet)
     load_fleet(fleet)
     if (fleet.parent / AUTHORITY_DIRECTORY).is_dir():

@@ -9,7 +9,9 @@ from cellcascade.config.links import LinkSettings
 from cellcascade.config.telemetry import TelemetrySettings
 from cellcascade.core.dashboard.fleet_status import FleetStatus
 from cellcascade.link.rpc import Peer, RejectedError, Router
-from cellcascade.telemetry.messages import COUNTER_NAMES, REPORT_HUB, REPORT_TOWER, HubReport
+from cellcascade.telemetry.escalations import EscalationAccount, MissCause, sum_histogram_increments
+from cellcascade.telemetry.messages import COUNTER_NAMES, REPORT_HUB, REPORT_TOWER, HubReport, NodeReport
+from cellcascade.telemetry.problems import list_problems
 from cellcascade.telemetry.reporting import CoreTelemetry, HubTelemetry, TowerTelemetry
 from tests.telemetry.support import (
     DirectTransport,
@@ -72,6 +74,8 @@ async def test_summary_has_the_rates_between_the_last_two_reports(budget_per_dir
         {"timeout": 25},
         2 * expected_ratio,
         {},
+        {},
+        {},
     )
     assert (summary.towers.max_budget_ratio, summary.towers.transfer_share) == (expected_ratio, 0.25)
     assert [hub.tower_generations for hub in summary.hubs] == [[3, None], [None]]
@@ -103,7 +107,7 @@ async def test_repeated_reordered_and_restarted_reports_are_not_counted_twice():
         (2, 2, 12),
     ]:
         await site.send_report(build_report(uptime_s, {"decisions_total": decision_count}, boot_id))
-    assert site.status.compute_hub_totals("hub-0")["decisions_total"] == 307
+    assert site.status.compute_hub_totals("hub-0").counters["decisions_total"] == 307
 
 
 @pytest.mark.parametrize("counter_count", [3, len(COUNTER_NAMES) + 2])
@@ -143,3 +147,53 @@ async def test_reports_of_core_nodes_carry_versions_and_bounded_conditions():
         report = site.status.create_summarizer().states["witness"].report
         assert (report.software_version, report.settings_version) == (__version__, 7)
         assert report.conditions == {f"problem_{index}": "x" * 300 for index in range(8)}
+
+
+async def test_miss_causes_stage_times_and_link_figures_reach_the_summary_and_the_log():
+    fleet, events = build_fleet((1,), telemetry=TelemetrySettings(report_interval_s=0.01)), []
+    context, account = create_context(fleet, "tower-0-0", events.append), EscalationAccount()
+    context.metrics.update(link_round_trip_seconds=0.038, link_loss_ratio=0.02, link_mtu_bytes=1280)
+    site, router, reports = CoreSite(build_fleet((1,))), Router(), []
+
+    async def handle_report(peer, report):
+        reports.append(report)
+        account.record_times(0.0004, 0.001, 0.038, 0.004, 98)
+        account.record_times(0.0004, 0.001, 0.055, 0.004, 2)
+        account.record_miss(MissCause.LINK_LOSS, 7)
+        account.record_miss(MissCause.HUB_QUEUE, 1)
+        context.metrics["escalated_total"] += 100
+        context.metrics["fallbacks_total:timeout"] += 8
+        return {}
+
+    router.add_handler(REPORT_TOWER, handle_report)
+    transport = DirectTransport(Peer("tower-0-0", Role.TOWER), {"hub-0-a": router})
+    async with run_components(TowerTelemetry(context, transport, account=account)):
+        await wait_until(lambda: len(reports) >= 3)
+    for report in reports[:3]:
+        await site.send_report(report)
+    (tower,) = site.status.create_summarizer().list_towers("tower-0-0").towers
+    assert (tower.round_trip_ms, tower.loss_ratio, tower.mtu_bytes) == (38, 0.02, 1280)
+    assert "1280 bytes" in tower.conditions["path_mtu_reduced"]
+    assert [time.p99_ms for time in tower.traffic.stage_times.values()] == [0.5, 1, None, 5]
+    assert tower.traffic.stage_times["link"].mean_ms == pytest.approx(38.34, abs=0.02)
+    assert "hub-0 (92.6% on time, link_loss)" in str(list_problems(None, site.get_summary()))
+    assert site.status.compute_hub_totals("hub-0").histograms[:, :-1].sum(axis=1).tolist() == [200] * 4
+    assert [event["misses"] for event in events] == [{"link_loss": 7, "hub_queue": 1}] * len(reports)
+
+
+def test_histogram_increments_are_exact_when_a_total_wraps():
+    account = EscalationAccount()
+    account.record_times(0, 0, 0.25, 0, 2**32 - 1)
+    earlier = account.encode_histograms()
+    account.record_times(0, 0, 0.25, 0, 3)
+    increments = sum_histogram_increments([(earlier, account.encode_histograms()), (b"", earlier)])
+    assert increments[2, -2:].tolist() == [3, 750]
+
+
+def test_reports_are_compatible_with_version_0_2_in_both_directions():
+    old_type = msgspec.defstruct(
+        "OldReport", [(field.name, field.type) for field in msgspec.structs.fields(NodeReport)[:20]], array_like=True
+    )
+    report = build_report(1, {}, round_trip_ms=9, histograms=EscalationAccount().encode_histograms(), loss_ppm=1)
+    forwarded = msgspec.msgpack.encode(msgspec.msgpack.decode(msgspec.msgpack.encode(report), type=old_type))
+    assert msgspec.msgpack.decode(forwarded, type=NodeReport) == build_report(1, {}, round_trip_ms=9)

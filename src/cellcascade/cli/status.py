@@ -19,6 +19,7 @@ from cellcascade.cli.tables import format_fields, format_share, format_table, re
 from cellcascade.generation.operator_messages import CoreStatus
 from cellcascade.link.rpc import CallError, Empty, UnreachableError
 from cellcascade.model.training.scores import Quality, summarize_scores
+from cellcascade.telemetry.escalations import BUCKET_BOUNDS_MS, STAGES, StageTime
 from cellcascade.telemetry.problems import build_status_document, list_problems
 from cellcascade.telemetry.summary import (
     GET_FLEET_SUMMARY,
@@ -85,6 +86,8 @@ def _format_status(core: CoreStatus | None, summary: FleetSummary) -> str:
         "Low confidence": format_share(traffic.low_confidence_share, 1),
         "On time": f"unknown; {on_time} on the connected towers" if summary.has_outage else on_time,
         "Fallbacks": _format_rates(traffic.fallbacks_per_s),
+        "Miss causes": _format_rates(traffic.misses_per_s),
+        "Escalation time": _format_stage_times(traffic.stage_times),
         "Errors": _format_rates(traffic.errors_per_s),
         "Unsent deltas": f"{towers.outbox_deltas:,}",
         "Software": _format_versions(nodes.software_versions),
@@ -124,9 +127,12 @@ def _describe_core(core: CoreStatus) -> dict[str, object]:
 
 
 def _describe_hub(hub: HubSummary) -> dict[str, object]:
+    misses_per_s = hub.towers.traffic.misses_per_s
     measurements = {
         "decisions/s": f"{hub.towers.traffic.decisions_per_s:,.0f}",
         "on time": format_share(hub.towers.traffic.on_time_share, 2),
+        "main miss cause": max(misses_per_s, key=misses_per_s.__getitem__, default=None),
+        "busiest worker": format_share(hub.max_worker_utilization),
         **_describe_quality(hub.towers),
         "access link": format_share(hub.access_budget_ratio),
         "core link": format_share(hub.core_budget_ratio),
@@ -172,14 +178,23 @@ def _describe_node(role: str, node: NodeSummary) -> dict[str, object]:
         "settings": node.settings_version,
         "watermark": "persistent" if node.has_persistent_watermark else "volatile",
     }
+    if role == "machine":
+        fields["worker utilization"] = " ".join(
+            UNKNOWN if ratio is None else format_share(ratio) for ratio in node.worker_utilizations
+        )
     if role == "tower":
         fields |= {
             "decisions/s": f"{node.traffic.decisions_per_s:,.0f}",
             "on time": format_share(node.traffic.on_time_share, 2),
+            "round trip": node.round_trip_ms and f"{node.round_trip_ms} ms",
+            "link loss": format_share(node.loss_ratio, 2),
+            "mtu": node.mtu_bytes,
+            f"{'/'.join(STAGES)} ms": "/".join(f"{time.mean_ms:.1f}" for time in node.traffic.stage_times.values()),
             **_describe_quality(node),
             "unsent deltas": node.outbox_deltas,
             "errors": _format_rates(node.traffic.errors_per_s),
             "fallbacks": _format_rates(node.traffic.fallbacks_per_s),
+            "miss causes": _format_rates(node.traffic.misses_per_s),
         }
     if node.generation is None:
         fields = {name: UNKNOWN if index else "disconnected" for index, name in enumerate(fields)}
@@ -211,7 +226,14 @@ def _format_versions(counts: Mapping[str, int] | Mapping[int, int]) -> str:
 
 
 def _format_rates(rates: Mapping[str, float]) -> str:
-    return ", ".join(f"{name} {rate:,.1f}/s" for name, rate in rates.items())
+    return ", ".join(f"{name} {rate:,.1f}/s" for name, rate in sorted(rates.items(), key=lambda item: -item[1]))
+
+
+def _format_stage_times(stage_times: Mapping[str, StageTime]) -> str:
+    return ", ".join(
+        f"{stage} {time.mean_ms:.1f} ms (p99 {f'<= {time.p99_ms:g}' if time.p99_ms else f'> {BUCKET_BOUNDS_MS[-2]}'})"
+        for stage, time in stage_times.items()
+    )
 
 
 def _join_sections(*sections: str) -> str:

@@ -10,11 +10,13 @@ from cellcascade.generation.load_report import LoadReport
 from cellcascade.link.rpc import Empty, Method
 from cellcascade.model.training.scores import Scores
 from cellcascade.protocol.client import ErrorCode, FallbackReason
+from cellcascade.telemetry.escalations import HISTOGRAM_BYTES, MISS_CAUSES
 
 LINK_COUNTERS = ("link_bytes_total:up", "link_bytes_total:down")
 FALLBACK_REASONS = tuple(reason.name.lower() for reason in FallbackReason if reason)
 CLIENT_ERRORS = tuple(code.name.lower() for code in ErrorCode if code)
 ERROR_COUNTERS = tuple(f"client_errors_total:{code}" for code in CLIENT_ERRORS)
+MISS_COUNTERS = tuple(f"escalation_misses_total:{cause}" for cause in MISS_CAUSES)
 REQUEST_COUNTERS = ("decisions_total", *ERROR_COUNTERS)
 COUNTER_NAMES = (
     *LINK_COUNTERS,
@@ -24,6 +26,7 @@ COUNTER_NAMES = (
     "training_failures_total",
     *(f"fallbacks_total:{reason}" for reason in FALLBACK_REASONS),
     *ERROR_COUNTERS,
+    *MISS_COUNTERS,
 )
 """Keys of `NodeContext.metrics`, in wire order. A change other than an append needs new method versions."""
 _COUNTER_INDICES = {name: index for index, name in enumerate(COUNTER_NAMES)}
@@ -38,7 +41,7 @@ Explanation = Annotated[str, msgspec.Meta(max_length=MAX_EXPLANATION_LENGTH)]
 
 
 class NodeReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """The state of a node. A value that the role does not have is 0."""
+    """The state of a node. A value that the role does not have is 0. An older receiver ignores appended fields."""
 
     boot_id: Unsigned
     uptime_ms: Unsigned
@@ -67,6 +70,14 @@ class NodeReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """By generation, what the hub machine found when it loaded it."""
     round_trip_ms: Unsigned = 0
     """Of the tower's link, without queueing."""
+    loss_ppm: Unsigned | None = None
+    """The exchanges per million that get no response on the tower's link."""
+    mtu_bytes: Unsigned = 0
+    """The path MTU of the tower's link, tunnel overhead included."""
+    histograms: Annotated[bytes, msgspec.Meta(max_length=HISTOGRAM_BYTES)] = b""
+    """The result of `EscalationAccount.encode_histograms`."""
+    worker_utilization_percents: Annotated[tuple[Unsigned | None, ...], msgspec.Meta(max_length=256)] = ()
+    """By worker index. None for a worker that does not respond."""
 
     def sum_counters(self, names: Iterable[str]) -> int:
         return sum(self.counters[index] for name in names if (index := _COUNTER_INDICES[name]) < len(self.counters))

@@ -1,5 +1,6 @@
 """Converts a node's metrics and conditions to Prometheus metric families."""
 
+import itertools
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -9,10 +10,17 @@ from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, Metric, generate_latest
 from cellcascade import __version__
 from cellcascade.model.training.scores import Quality
 from cellcascade.node.context import NodeContext
+from cellcascade.telemetry.escalations import BUCKET_BOUNDS_MS, STAGES, Histograms
 
 CONTENT_TYPE = CONTENT_TYPE_PLAIN_0_0_4
-LABEL_NAMES = {"fallbacks_total": "reason", "link_bytes_total": "direction"}
+LABEL_NAMES = {
+    "fallbacks_total": "reason",
+    "escalation_misses_total": "cause",
+    "link_bytes_total": "direction",
+    "worker_utilization_ratio": "worker",
+}
 """The name of the label whose value follows the colon in a metric's key. The default is `kind`."""
+_HISTOGRAM_NAME = "escalation_stage_seconds"
 
 
 class Sample(NamedTuple):
@@ -52,18 +60,33 @@ def list_quality_samples(prefix: str, quality: Quality | None, labels: dict[str,
                     )
 
 
+def list_histogram_samples(prefix: str, histograms: Histograms, labels: dict[str, str]) -> Iterator[Sample]:
+    name = prefix + _HISTOGRAM_NAME
+    for stage, (*row_counts, sum_ms) in zip(STAGES, histograms.tolist(), strict=True):
+        stage_labels = labels | {"stage": stage}
+        for bound_ms, row_count in zip(BUCKET_BOUNDS_MS, itertools.accumulate(row_counts), strict=True):
+            yield Sample(
+                f"{name}_bucket", row_count, stage_labels | {"le": str(bound_ms / 1000).replace("inf", "+Inf")}
+            )
+        yield Sample(f"{name}_count", sum(row_counts), stage_labels)
+        yield Sample(f"{name}_sum", sum_ms / 1000, stage_labels)
+
+
 def format_samples(prefix: str, samples: Iterable[Sample]) -> bytes:
     families: dict[str, Metric] = {}
     for key, value, labels in samples:
         name, _, label_value = key.partition(":")
         if label_value:
             labels = {**labels, LABEL_NAMES.get(name.removeprefix("fleet_"), "kind"): label_value}
-        if name not in families:
-            description = f"{name.replace('_', ' ').capitalize()}."
-            families[name] = Metric(prefix + name.removesuffix("_total"), description, _get_type(name))
-        families[name].add_sample(prefix + name, labels, value)
+        family = name.rpartition("_")[0] if _HISTOGRAM_NAME in name else name
+        if family not in families:
+            description = f"{family.replace('_', ' ').capitalize()}."
+            families[family] = Metric(prefix + family.removesuffix("_total"), description, _get_type(family))
+        families[family].add_sample(prefix + name, labels, value)
     return generate_latest(_Collector([families[name] for name in sorted(families)]))
 
 
 def _get_type(name: str) -> str:
+    if name.endswith(_HISTOGRAM_NAME):
+        return "histogram"
     return "counter" if name.endswith("_total") else "gauge"

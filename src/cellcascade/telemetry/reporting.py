@@ -12,41 +12,94 @@ from msgspec.structs import replace
 from cellcascade import __version__
 from cellcascade.generation.load_report import LoadReport
 from cellcascade.link.rpc import CallError, Empty, Peer, RejectedError, RetryLaterError, Router, Transport
-from cellcascade.model.training.scores import Scores
+from cellcascade.model.training.scores import Scores, summarize_scores
 from cellcascade.node.context import NodeContext
+from cellcascade.telemetry.escalations import MISS_CAUSES, STAGES, EscalationAccount
 from cellcascade.telemetry.messages import (
     COUNTER_NAMES,
     GAUGE_NAMES,
     MAX_CONDITION_COUNT,
     MAX_EXPLANATION_LENGTH,
     MAX_NAME_LENGTH,
+    MISS_COUNTERS,
     REPORT_CORE,
     REPORT_HUB,
     REPORT_TOWER,
     HubReport,
     NodeReport,
 )
+from cellcascade.telemetry.metrics import Sample, list_histogram_samples, list_quality_samples
 
 TOWER_REPORT_TIMEOUT_S = 1.0
 """Short enough that a tower passes two dead machines before the core counts it as disconnected."""
+_LINK_GAUGES = ("link_round_trip_seconds", "link_loss_ratio", "link_mtu_bytes")
 
 
 class TowerTelemetry:
     """Reports to one hub machine, and moves to the next one after a failure."""
 
-    def __init__(self, context: NodeContext, transport: Transport, get_scores: Callable[[], Scores] = tuple) -> None:
+    def __init__(
+        self,
+        context: NodeContext,
+        transport: Transport,
+        get_scores: Callable[[], Scores] = tuple,
+        account: EscalationAccount | None = None,
+    ) -> None:
         self._context = context
         self._transport = transport
         self._get_scores = get_scores
+        self._account = account or EscalationAccount()
+        self._logged_totals = self._account.miss_counts.copy(), self._account.get_histograms()
         self._machine_index = context.random.getrandbits(16)
 
     async def run(self) -> None:
-        await _send_reports(self._context, self._send_report)
+        try:
+            await _send_reports(self._context, self._send_report, self._update_context)
+        finally:
+            self._log_escalations()
+
+    async def list_samples(self) -> list[Sample]:
+        """Return the tower's metrics that are not in `NodeContext.metrics`."""
+        return [
+            *list_quality_samples("", summarize_scores(self._get_scores()), {}),
+            *list_histogram_samples("", self._account.get_histograms(), {}),
+        ]
+
+    def _update_context(self) -> None:
+        context = self._context
+        context.metrics.update(zip(MISS_COUNTERS, self._account.miss_counts, strict=True))
+        mtu_bytes, configured_bytes = context.metrics.get("link_mtu_bytes", 0), context.fleet.links.mtu_bytes
+        explanation = f"the tower limits packets to {mtu_bytes:.0f} bytes, because the path drops larger ones"
+        explanation += f"; links.mtu_bytes is {configured_bytes}"
+        context.set_condition("path_mtu_reduced", explanation if 0 < mtu_bytes < configured_bytes else None)
+        self._log_escalations()
+
+    def _log_escalations(self) -> None:
+        """Log the growth of the account since the last such event, after a miss or if there is an audit archive."""
+        logged_counts, logged_histograms = self._logged_totals
+        if self._account.miss_counts == logged_counts and self._context.archive is None:
+            return
+        counts, histograms = self._logged_totals = self._account.miss_counts.copy(), self._account.get_histograms()
+        misses = {
+            name: new - old for name, new, old in zip(MISS_CAUSES, counts, logged_counts, strict=True) if new > old
+        }
+        times = dict(zip(STAGES, (histograms - logged_histograms).tolist(), strict=True))
+        if misses or any(times["link"]):
+            link = {name: self._context.metrics.get(name) for name in _LINK_GAUGES}
+            self._context.log.emit_event("escalation_account", "info", misses=misses, times=times, **link)
 
     async def _send_report(self, report: NodeReport) -> None:
         machines = self._context.fleet.get_hub(self._context.node_id).machines
         machine = machines[self._machine_index % len(machines)]
-        report = replace(report, scores=self._get_scores())
+        round_trip_s, loss_ratio, mtu_bytes = map(self._context.metrics.get, _LINK_GAUGES)
+        report = replace(
+            report,
+            scores=self._get_scores(),
+            round_trip_ms=max(round(1000 * round_trip_s), 1) if round_trip_s else 0,
+            loss_ppm=None if loss_ratio is None else round(1e6 * loss_ratio),
+            mtu_bytes=int(mtu_bytes or 0),
+            histograms=self._account.encode_histograms(),
+        )
         try:
             await self._transport.call_method(machine.id, REPORT_TOWER, report, TOWER_REPORT_TIMEOUT_S)
         except CallError:
@@ -89,7 +142,10 @@ class HubTelemetry:
     async def _send_report(self, site_id: str, report: NodeReport) -> None:
         """A failed report is not repeated: the core would take an old report as proof that its tower is connected."""
         towers, self._unsent_by_site[site_id] = self._unsent_by_site[site_id], {}
-        report = replace(report, loads=self._get_load_reports())
+        worker_count = self._context.fleet.machines_by_id[self._context.node_id].worker_count
+        ratios = [self._context.metrics.get(f"worker_utilization_ratio:{index}") for index in range(worker_count)]
+        percents = tuple(None if ratio is None else round(100 * ratio) for ratio in ratios)
+        report = replace(report, loads=self._get_load_reports(), worker_utilization_percents=percents)
         try:
             await self._transport.call_method(site_id, REPORT_HUB, HubReport(report, towers))
             self._unreachable_site_ids.discard(site_id)
@@ -120,12 +176,17 @@ class CoreTelemetry:
             await self._transport.call_method(site_id, REPORT_CORE, report)
 
 
-async def _send_reports(context: NodeContext, send_report: Callable[[NodeReport], Awaitable[None]]) -> None:
+async def _send_reports(
+    context: NodeContext,
+    send_report: Callable[[NodeReport], Awaitable[None]],
+    update_context: Callable[[], None] = lambda: None,
+) -> None:
     """Call `send_report` periodically. A random phase spreads the reports of nodes that start together."""
     loop = asyncio.get_running_loop()
     boot_id, start_s = context.random.getrandbits(32), loop.time()
     await asyncio.sleep(context.random.random() * context.fleet.telemetry.report_interval_s)
     while True:
+        update_context()
         await send_report(_build_report(context, boot_id, int((loop.time() - start_s) * 1000)))
         await asyncio.sleep(context.fleet.telemetry.report_interval_s)
 
@@ -143,5 +204,4 @@ def _build_report(context: NodeContext, boot_id: int, uptime_ms: int) -> NodeRep
         settings_version=context.settings_version,
         has_persistent_watermark=context.has_persistent_watermark,
         conditions={name[:MAX_NAME_LENGTH]: text[:MAX_EXPLANATION_LENGTH] for name, text in conditions},
-        round_trip_ms=round(1000 * context.metrics.get("link_round_trip_seconds", 0)),
     )

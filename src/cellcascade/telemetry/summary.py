@@ -6,6 +6,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from operator import itemgetter
+from typing import TypeVar
 
 import msgspec
 
@@ -13,7 +14,10 @@ from cellcascade.config.fleet import Fleet, Hub, Role
 from cellcascade.errors import InputError
 from cellcascade.link.rpc import Empty, Method
 from cellcascade.model.training.scores import Quality, Scores, merge_scores, summarize_scores
+from cellcascade.telemetry.escalations import MISS_CAUSES, StageTime, sum_histogram_increments, summarize_histograms
 from cellcascade.telemetry.messages import CLIENT_ERRORS, COUNTER_NAMES, FALLBACK_REASONS, LINK_COUNTERS, NodeReport
+
+NumberT = TypeVar("NumberT", int, float)
 
 MAX_MATCHED_TOWERS = 500
 MAX_QUERY_LENGTH = 253
@@ -47,6 +51,10 @@ class Traffic(msgspec.Struct, frozen=True):
     link_mbps: float
     """The rate that counts against the budget: both directions, or the busier one with `budget_per_direction`."""
     errors_per_s: dict[str, float]
+    misses_per_s: dict[str, float] = {}
+    """By cause."""
+    stage_times: dict[str, StageTime] = {}
+    """Of the answered escalations."""
 
     @property
     def error_share(self) -> float:
@@ -73,6 +81,10 @@ class NodeSummary(msgspec.Struct, frozen=True):
     software_version: str | None = None
     settings_version: int | None = None
     has_persistent_watermark: bool | None = None
+    round_trip_ms: int | None = None
+    loss_ratio: float | None = None
+    mtu_bytes: int | None = None
+    worker_utilizations: list[float | None] = []
 
 
 class NodeCounts(msgspec.Struct, frozen=True):
@@ -101,6 +113,8 @@ class TowerGroup(msgspec.Struct, frozen=True):
     outbox_deltas: int
     quality: Quality | None
     hub_quality: Quality | None
+    max_round_trip_ms: int | None = None
+    max_loss_ratio: float | None = None
 
 
 class HubSummary(msgspec.Struct, frozen=True):
@@ -118,6 +132,7 @@ class HubSummary(msgspec.Struct, frozen=True):
     """No machine reports, so the figures of the towers are unknown rather than 0."""
     nodes: NodeCounts
     condition_counts: dict[str, int]
+    max_worker_utilization: float | None = None
 
 
 class FleetSummary(msgspec.Struct, frozen=True):
@@ -260,6 +275,7 @@ class FleetSummarizer:
             is_unreachable=all(machine.generation is None for machine in machines),
             nodes=self._count_nodes(node_ids),
             condition_counts={name: len(ids) for name, ids in self._group_by_condition(node_ids).items()},
+            max_worker_utilization=_find_maximum(ratio for node in machines for ratio in node.worker_utilizations),
         )
 
     def _summarize_group(self, tower_ids: list[str]) -> TowerGroup:
@@ -279,6 +295,8 @@ class FleetSummarizer:
             outbox_deltas=sum(state.report.outbox_deltas for state in states),
             quality=summarize_scores(merge_scores(state.report.scores for state in states)),
             hub_quality=summarize_scores(merge_scores(self.hub_scores.get(key, ()) for key in connected_ids)),
+            max_round_trip_ms=_find_maximum(state.report.round_trip_ms for state in states) or None,
+            max_loss_ratio=_compute_share(_find_maximum(state.report.loss_ppm for state in states), 1e6),
         )
 
     def _summarize_node(self, node_id: str) -> NodeSummary:
@@ -299,6 +317,10 @@ class FleetSummarizer:
             software_version=report.software_version,
             settings_version=report.settings_version,
             has_persistent_watermark=report.has_persistent_watermark,
+            round_trip_ms=report.round_trip_ms or None,
+            loss_ratio=_compute_share(report.loss_ppm, 1e6),
+            mtu_bytes=report.mtu_bytes or None,
+            worker_utilizations=[_compute_share(percent, 100) for percent in report.worker_utilization_percents],
         )
 
     def _get_budget_mbps(self, node_id: str) -> float:
@@ -324,6 +346,10 @@ class FleetSummarizer:
             fallbacks_per_s=fallbacks_per_s,
             link_mbps=self._compute_link_mbps(sums),
             errors_per_s={code: rate for code in CLIENT_ERRORS if (rate := rates[f"client_errors_total:{code}"])},
+            misses_per_s={name: rate for name in MISS_CAUSES if (rate := rates[f"escalation_misses_total:{name}"])},
+            stage_times=summarize_histograms(
+                sum_histogram_increments((item.previous_report.histograms, item.report.histograms) for item in states)
+            ),
         )
 
     def _compute_link_mbps(self, rates: Sequence[float]) -> float:
@@ -346,5 +372,9 @@ def _compute_transfer_share(states: list[NodeState]) -> float | None:
     return _compute_share(received_bytes, sum(state.report.transfer_size_bytes for state in states))
 
 
-def _compute_share(part: float, total: float) -> float | None:
-    return part / total if total else None
+def _compute_share(part: float | None, total: float) -> float | None:
+    return part / total if total and part is not None else None
+
+
+def _find_maximum(values: Iterable[NumberT | None]) -> NumberT | None:
+    return max([value for value in values if value is not None], default=None)

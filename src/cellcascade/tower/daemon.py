@@ -12,7 +12,6 @@ from cellcascade.link.datagram.tower_link import TowerLink
 from cellcascade.link.identity.credentials import Credentials
 from cellcascade.link.rpc import Router
 from cellcascade.model.spec import Model
-from cellcascade.model.training.scores import summarize_scores
 from cellcascade.model.training.update import DEFAULT_ONNX_TRAINER
 from cellcascade.node.context import NodeContext
 from cellcascade.node.process import run_components
@@ -20,7 +19,7 @@ from cellcascade.settings.store import SettingsStore
 from cellcascade.settings.sync import SettingsSync
 from cellcascade.telemetry.certificate_monitor import CertificateMonitor
 from cellcascade.telemetry.endpoints import HttpEndpoints
-from cellcascade.telemetry.metrics import Sample, list_quality_samples
+from cellcascade.telemetry.escalations import EscalationAccount
 from cellcascade.telemetry.reporting import TowerTelemetry
 from cellcascade.tower.api.inference_api import InferenceApi
 from cellcascade.tower.decisions.service import DecisionService
@@ -41,6 +40,7 @@ async def run_tower(
     context: NodeContext, credentials: Credentials, settings: SettingsStore, run_directory: Path
 ) -> None:
     """Run until cancelled, then answer the requests in progress before the link closes."""
+    account = EscalationAccount()
     link = TowerLink(context, credentials)
     sender = DeltaSender(context, link, lambda: sync.is_downloading())
     trainer = TowerTrainer(context, sender.seal_delta)
@@ -56,9 +56,7 @@ async def run_tower(
 
         return switch_generation
 
-    async def list_samples() -> list[Sample]:
-        return list(list_quality_samples("", summarize_scores(trainer.get_scores()), {}))
-
+    telemetry = TowerTelemetry(context, link, trainer.get_scores, account)
     sync = TowerGenerationSync(context, link, credentials.keyring, prepare_generation)
     components = asyncio.create_task(
         run_components(
@@ -69,10 +67,10 @@ async def run_tower(
             service,
             service.replay,
             sync,
-            TowerTelemetry(context, link, trainer.get_scores),
+            telemetry,
             SettingsSync(context, link, Router(), settings),
             CertificateMonitor(context, credentials),
-            HttpEndpoints(context, InferenceApi(service).list_routes(), list_samples),
+            HttpEndpoints(context, InferenceApi(service).list_routes(), telemetry.list_samples),
         )
     )
     try:

@@ -1,11 +1,12 @@
 """The metrics that a core site exports for the whole fleet. No label holds a tower ID."""
 
 import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 
+from cellcascade.core.dashboard.fleet_status import HubTotals
 from cellcascade.generation.operator_messages import CoreStatus
 from cellcascade.model.training.scores import summarize_scores
-from cellcascade.telemetry.metrics import Sample, list_quality_samples
+from cellcascade.telemetry.metrics import Sample, list_histogram_samples, list_quality_samples
 from cellcascade.telemetry.summary import HubSummary
 
 _SCORED_GENERATION_COUNT = 4
@@ -28,7 +29,7 @@ def list_core_samples(core: CoreStatus) -> Iterator[Sample]:
         yield Sample("failed_generation_timestamp_seconds", failed.timestamp_seconds, labels)
 
 
-def list_hub_samples(hub: HubSummary, totals: Mapping[str, int], released: int) -> Iterator[Sample]:
+def list_hub_samples(hub: HubSummary, totals: HubTotals, released: int) -> Iterator[Sample]:
     labels, generation_counts = {"hub": hub.id}, hub.towers.generation_counts
     gauges = {
         "towers": hub.towers.tower_count,
@@ -41,9 +42,16 @@ def list_hub_samples(hub: HubSummary, totals: Mapping[str, int], released: int) 
         "core_budget_ratio": hub.core_budget_ratio,
         "certificate_expiry_timestamp_seconds": hub.certificate_expiry_timestamp_seconds or math.nan,
         "volatile_watermark_nodes": hub.nodes.volatile_watermark_count,
+        "max_round_trip_seconds": (hub.towers.max_round_trip_ms or math.nan) / 1000,
+        "max_loss_ratio": math.nan if hub.towers.max_loss_ratio is None else hub.towers.max_loss_ratio,
     }
-    for key, value in {**gauges, **totals}.items():
+    for key, value in {**gauges, **totals.counters}.items():
         yield Sample(f"fleet_{key}", value, labels)
+    yield from list_histogram_samples("fleet_", totals.histograms, labels)
+    for machine in hub.machines:
+        for index, ratio in enumerate(machine.worker_utilizations):
+            if ratio is not None:
+                yield Sample(f"fleet_worker_utilization_ratio:{index}", ratio, labels | {"machine": machine.id})
     for name, count in hub.condition_counts.items():
         yield Sample("fleet_condition_nodes", count, labels | {"condition": name})
     for software_version, count in hub.nodes.software_versions.items():

@@ -1,7 +1,7 @@
 """A core site's in-memory record of the newest report of every node."""
 
 import asyncio
-from collections import OrderedDict
+from collections import OrderedDict, defaultdict
 from collections.abc import Sequence
 
 import msgspec
@@ -9,6 +9,7 @@ import msgspec
 from cellcascade.link.rpc import Empty, Peer, Router
 from cellcascade.model.training.scores import Scores
 from cellcascade.node.context import NodeContext
+from cellcascade.telemetry.escalations import Histograms, sum_histogram_increments
 from cellcascade.telemetry.messages import (
     COUNTER_NAMES,
     REPORT_CORE,
@@ -71,6 +72,21 @@ class NodeReports(msgspec.Struct, frozen=True, gc=False):
         )
 
 
+class HubTotals:
+    """The growth of the counters of a hub's towers since this site started. A tower's restart does not lower it."""
+
+    def __init__(self) -> None:
+        self.counters = dict.fromkeys(COUNTER_NAMES, 0)
+        self.histograms: Histograms = sum_histogram_increments(())
+
+    def add_increments(self, pairs: Sequence[tuple[NodeReport, NodeReport]]) -> None:
+        """Add the growth within each pair of an earlier and a later report of one boot."""
+        increments = [later.compute_increments(earlier) for earlier, later in pairs]
+        for name, *column in zip(COUNTER_NAMES, *increments, strict=True):
+            self.counters[name] += sum(column)
+        self.histograms += sum_histogram_increments((earlier.histograms, later.histograms) for earlier, later in pairs)
+
+
 class FleetStatus:
     def __init__(self, context: NodeContext, router: Router) -> None:
         self.hub_scores: dict[str, Scores] = {}
@@ -85,7 +101,7 @@ class FleetStatus:
         self._counted_reports: dict[str, NodeReport] = {}
         """Each tower's newest report that its hub's totals include. The first report of a boot adds nothing."""
         self._fleet = context.fleet
-        self._totals_by_hub_id: dict[str, dict[str, int]] = {}
+        self._totals_by_hub_id: defaultdict[str, HubTotals] = defaultdict(HubTotals)
         router.add_handler(REPORT_HUB, self._handle_report)
         router.add_handler(REPORT_CORE, self._handle_core_report)
         router.add_handler(GET_FLEET_SUMMARY, self._handle_summary_request)
@@ -115,12 +131,10 @@ class FleetStatus:
         )
         return min((generations[-2] for generations in by_hub), default=0)
 
-    def compute_hub_totals(self, hub_id: str) -> dict[str, int]:
-        """Return the growth of the hub's towers' counters since this site started. A restart does not lower it."""
-        for tower in self._context.fleet.towers_by_hub_id.get(hub_id, ()):
-            if tower.id in self._reports:
-                self._update_totals(hub_id, tower.id)
-        return self._totals_by_hub_id.get(hub_id, {})
+    def compute_hub_totals(self, hub_id: str) -> HubTotals:
+        towers = self._context.fleet.towers_by_hub_id.get(hub_id, ())
+        self._update_totals(hub_id, [tower.id for tower in towers if tower.id in self._reports])
+        return self._totals_by_hub_id[hub_id]
 
     def create_summarizer(self) -> FleetSummarizer:
         """The result holds an immutable snapshot, so another thread may use it."""
@@ -144,7 +158,7 @@ class FleetStatus:
                 continue
             counted = self._counted_reports.setdefault(tower_id, tower_report)
             if counted.boot_id != tower_report.boot_id:
-                self._update_totals(hub_id, tower_id)
+                self._update_totals(hub_id, [tower_id])
                 self._counted_reports[tower_id] = tower_report
             self._store_report(self._connected_towers, tower_id, tower_report, now_s)
         return Empty()
@@ -168,14 +182,10 @@ class FleetStatus:
         connected[node_id] = self._reports[node_id] = reports
         connected.move_to_end(node_id)
 
-    def _update_totals(self, hub_id: str, tower_id: str) -> None:
-        if hub_id not in self._totals_by_hub_id:
-            self._totals_by_hub_id[hub_id] = dict.fromkeys(COUNTER_NAMES, 0)
-        totals, newest = self._totals_by_hub_id[hub_id], self._reports[tower_id].newest
-        increments = newest.compute_increments(self._counted_reports[tower_id])
-        for name, increment in zip(COUNTER_NAMES, increments, strict=True):
-            totals[name] += increment
-        self._counted_reports[tower_id] = newest
+    def _update_totals(self, hub_id: str, tower_ids: list[str]) -> None:
+        newest = {tower_id: self._reports[tower_id].newest for tower_id in tower_ids}
+        self._totals_by_hub_id[hub_id].add_increments([(self._counted_reports[key], newest[key]) for key in newest])
+        self._counted_reports |= newest
 
     def _expire_nodes(self) -> None:
         """Delete the nodes that the fleet file no longer lists, and disconnect those without a recent report."""

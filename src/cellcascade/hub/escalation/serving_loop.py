@@ -33,7 +33,7 @@ class ServingLoop:
         self._unsent_answers: tuple[ModelCall[Handle], Floats] | None = None
         self._iteration_s = 0.0
         self._answered_row_count = 0
-        self._model_time_s = 0.0
+        self._model_time_s = self._busy_s = 0.0
 
     def set_models(self, models: Mapping[int, LoadedModel]) -> None:
         """Serve exactly `models`. Another thread may call this."""
@@ -47,6 +47,7 @@ class ServingLoop:
             "escalations_shed_total": self._scheduler.shed_row_count,
             "escalation_requests_rejected_total": self._endpoint.rejected_request_count,
             "model_seconds_total": self._model_time_s,
+            "busy_seconds_total": self._busy_s,
         }
 
     def serve_forever(self) -> NoReturn:
@@ -54,6 +55,7 @@ class ServingLoop:
             start_s = self.busy_since_s = time.monotonic()
             self.serve_call()
             self._iteration_s = time.monotonic() - start_s
+            self._busy_s += self._iteration_s
             if not (self._scheduler.has_requests() or self._endpoint.has_backlog or self._unsent_answers):
                 self.busy_since_s = math.inf
                 if (idle_s := self._scheduler.get_poll_interval_s() - self._iteration_s) > 0:

@@ -74,6 +74,7 @@ class WorkerPool:
                 while True:
                     await asyncio.sleep(HEARTBEAT_INTERVAL_S)
                     self._update_conditions()
+                    self._update_utilization()
                     for generation in self._generations.values():
                         if generation.admission and generation.admission.done():
                             generation.admission.result()  # An unexpected exception ends the daemon.
@@ -201,6 +202,12 @@ class WorkerPool:
         self._update_conditions()
         self._changed.set()
         self._changed.clear()
+
+    def _update_utilization(self) -> None:
+        for index in range(self._machine.worker_count):
+            self._context.metrics.pop(key := f"worker_utilization_ratio:{index}", None)
+            if index in self._workers and (ratio := self._workers[index].compute_utilization()) is not None:
+                self._context.metrics[key] = ratio
 
     def _update_conditions(self) -> None:
         for index, worker in self._workers.items():

@@ -5,7 +5,8 @@ import contextlib
 import os
 import signal
 import sys
-from collections import defaultdict
+import time
+from collections import defaultdict, deque
 from collections.abc import AsyncIterator
 
 import msgspec
@@ -46,11 +47,20 @@ class WorkerProcess:
         self._process = process
         self._metrics = metrics
         self._missed_heartbeat_count = -_STARTUP_HEARTBEATS
+        self._busy_samples: deque[tuple[float, float]] = deque(maxlen=5)
+        """The time of each recent heartbeat, and its `busy_seconds_total`."""
         self._load_reports = asyncio.Queue[LoadReport | None]()
         self.exit_code = asyncio.create_task(self._read_replies())
 
     def is_responsive(self) -> bool:
         return 0 <= self._missed_heartbeat_count <= 2 and not self.exit_code.done()
+
+    def compute_utilization(self) -> float | None:
+        """Return the share of the last 2 s in which the worker was busy, or None if it does not respond."""
+        if len(self._busy_samples) < 2 or not self.is_responsive():
+            return None
+        (start_s, start_busy_s), *_, (end_s, end_busy_s) = self._busy_samples
+        return min((end_busy_s - start_busy_s) / max(end_s - start_s, HEARTBEAT_INTERVAL_S), 1)
 
     def describe_exit(self) -> str:
         code = self.exit_code.result()
@@ -99,6 +109,7 @@ class WorkerProcess:
                     continue
                 for name, total in reply.totals.items():
                     self._metrics[name] += total - previous_totals.get(name, 0)
+                self._busy_samples.append((time.monotonic(), reply.totals["busy_seconds_total"]))
                 previous_totals, self._missed_heartbeat_count = reply.totals, 0
         exit_code = await self._process.wait()
         self._load_reports.put_nowait(None)

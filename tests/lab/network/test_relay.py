@@ -59,7 +59,7 @@ async def test_datagrams_are_delayed_partitioned_and_counted_with_headers(prepar
         _, tower_address = await loop.sock_recvfrom(link.hub, 2000)
         link.hub.sendto(b"r" * 300, tower_address)
         assert await loop.sock_recvfrom(link.tower, 2000) == (b"r" * 300, link.address)
-        assert time.monotonic() - start_s > 0.095
+        assert time.monotonic() - start_s >= 0.1
 
         await link.control.add_impairment(PARTITION)
         link.tower.sendto(b"lost", link.address)

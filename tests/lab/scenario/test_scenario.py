@@ -6,6 +6,7 @@ import pytest
 from cellcascade.config.fleet import Role, load_fleet
 from cellcascade.errors import InputError
 from cellcascade.lab.faults.schedule import FAULT_KINDS, resolve_faults
+from cellcascade.lab.load.arrivals import compute_tower_rates
 from cellcascade.lab.network.links import find_route
 from cellcascade.lab.scenario.file import load_scenario
 from cellcascade.lab.scenario.plan import load_plan
@@ -134,3 +135,12 @@ def test_cores_and_hubs_get_their_own_hosts(create_scenario):
     assert (hosts[Role.CORE], hosts[Role.HUB], hosts[Role.TOWER]) == ({0}, {1, 2, 3}, {4, 5})
     with pytest.raises(InputError, match="none for the towers"):
         build_topology(scenario, list("abcd"), 16)
+
+
+def test_tower_processes_carry_similar_rates(create_scenario):
+    scenario = create_scenario("topology={towers_per_hub=[150], towers_per_process=5}", "load.decisions_per_s=600")
+    fleet, processes, _ = build_topology(scenario, [], 16)
+    rates = dict(zip(fleet.towers_by_id, compute_tower_rates(scenario.load, 150, scenario.seed), strict=True))
+    totals = [sum(map(rates.pop, process.node_ids)) for process in processes if process.role is Role.TOWER]
+    assert not rates
+    assert totals == pytest.approx([3000] * 30, rel=0.05)

@@ -21,16 +21,19 @@ def measure_host_usage(directory: Path, host: HostInfo) -> HostUsage | None:
         return None
     cpu_seconds_by_process = defaultdict(list)
     for sample in read_json_lines(directory / "resources.jsonl", ResourceSample):
-        cpu_seconds_by_process[sample.process].append((sample.time_ns, sample.cpu_seconds))
+        cpu_seconds_by_process[sample.process, sample.role].append((sample.time_ns, sample.cpu_seconds))
     times_ns = np.arange(host.start_ns, host.load_end_ns + 1, 10**9)
-    cpu_seconds = np.zeros(len(times_ns))
-    for points in map(np.array, cpu_seconds_by_process.values()):
-        cpu_seconds += np.interp(times_ns, points[:, 0], points[:, 1])
+    cpu_seconds, lab_cpu_seconds = np.zeros(len(times_ns)), 0.0
+    for (_, role), points in cpu_seconds_by_process.items():
+        process_seconds = np.interp(times_ns, *np.transpose(points))
+        cpu_seconds += process_seconds
+        lab_cpu_seconds += float(np.ptp(process_seconds)) if role == "lab" else 0
     cpu_count = steal_samples[0].cpu_count
     stalls = sorted((item for item in steal_samples if item.max_ms >= MIN_STALL_MS), key=lambda item: -item.max_ms)
     return HostUsage(
         cpu_count=cpu_count,
         peak_busy_share=float(np.diff(cpu_seconds).max(initial=0)) / cpu_count,
+        lab_cpu_cores=lab_cpu_seconds / max(1, len(times_ns) - 1),
         steal_share=sum(item.mean_ms for item in steal_samples) / 1000 / steal_samples[-1].time_s,
         stalls=sorted((item.time_s, item.max_ms) for item in stalls[:MAX_LISTED_STALLS]),
     )

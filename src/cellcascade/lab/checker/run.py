@@ -47,6 +47,7 @@ def build_report(history: History) -> Report:
     shares = figures.compute_series("on_time", "low_confidence")
     load_seconds = (hosts[0].load_end_ns - hosts[0].start_ns) / 1e9
     hub_cpu_seconds = sum(host.hub_cpu_seconds for host in hosts)
+    usages = [summary.usage for summary in history.summaries if summary.usage]
     return Report(
         scenario_name=history.run.scenario_name,
         seed=history.run.seed,
@@ -79,6 +80,10 @@ def build_report(history: History) -> Report:
         escalations_per_hub_cpu_second=compute_ratio(figures.get_total("on_time"), hub_cpu_seconds),
         hub_cpu_cores=hub_cpu_seconds / load_seconds,
         tower_cpu_cores=sum(host.tower_cpu_seconds for host in hosts) / load_seconds,
+        lab_cpu_cores=sum(usage.lab_cpu_cores for usage in usages),
+        steal_share=compute_ratio(
+            sum(usage.steal_share * usage.cpu_count for usage in usages), sum(usage.cpu_count for usage in usages)
+        ),
         max_link_budget_ratio=max(map(max, link_ratios.values()), default=0.0),
         generation_count=len(rows),
         max_rollout_seconds=find_longest_rollout_s(rows, is_rollback=False),

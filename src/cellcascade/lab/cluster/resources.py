@@ -44,20 +44,23 @@ class ResourceMeter:
         self._name = name
         self._role = role
         self._directories = directories
-        self._cpu_seconds_by_pid: dict[int, float] = {}
+        self._cpu_seconds_by_group: dict[int, float] = {}
         self._lock = threading.Lock()
 
     def select_pids(self, groups: defaultdict[int, list[int]]) -> list[int]:
         return groups[group_id] if (group_id := self.group_id) else []
 
     def update_cpu_seconds(self, pids: Iterable[int]) -> float:
-        """Read the CPU time of `pids`, and return the total of every process seen so far."""
+        """Read the CPU time of `pids` and of their exited children, and return the total across restarts."""
         with self._lock:
+            totals: defaultdict[int, float] = defaultdict(float)
             for pid in pids:
-                with contextlib.suppress(psutil.Error):
+                with contextlib.suppress(psutil.Error, ProcessLookupError):
                     times = psutil.Process(pid).cpu_times()
-                    self._cpu_seconds_by_pid[pid] = times.user + times.system
-            return sum(self._cpu_seconds_by_pid.values())
+                    totals[os.getpgid(pid)] += times.user + times.system + times.children_user + times.children_system
+            for group_id, total in totals.items():
+                self._cpu_seconds_by_group[group_id] = max(total, self._cpu_seconds_by_group.get(group_id, 0))
+            return sum(self._cpu_seconds_by_group.values())
 
     def take_sample(self, pids: Sequence[int]) -> ResourceSample:
         memory_bytes: Counter[str] = Counter()

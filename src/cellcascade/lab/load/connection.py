@@ -1,6 +1,8 @@
 """A non-blocking connection to a tower's client socket, which labels and timestamps each decision."""
 
-import heapq
+import bisect
+import contextlib
+import math
 import select
 import socket
 import time
@@ -10,44 +12,47 @@ from collections.abc import Callable
 import numpy as np
 from numpy.typing import NDArray
 
-from cellcascade.protocol.client import FrameDecoder, FrameKind, Records, get_decision_dtype
-from cellcascade.protocol.labelling import FALLBACK_AGE_NS, label_record, split_records
+from cellcascade.lab.ticker import Ticker
+from cellcascade.protocol.client import FrameDecoder, FrameKind, Records, Source, get_decision_dtype
+from cellcascade.protocol.labelling import FALLBACK_AGE_NS, get_max_age_ns, label_record, split_records
 
 RECEIVE_BYTES = 65_536
 MAX_UNSENT_BYTES = 16 << 20
+MAX_POLL_TIMES = 1 << 17
+
+Times = NDArray[np.int64]
 
 
-class Poller:
-    """Waits for the sockets and the fallback timers of many connections."""
+class Poller(Ticker):
+    """Remembers when it polled, because those are the times at which a client could return a fallback."""
 
     def __init__(self) -> None:
-        self.epoll = select.epoll()
-        self.connections: dict[int, Connection] = {}
-        self._timers: list[tuple[int, int, int, Connection]] = []
+        super().__init__()
+        self._poll_times_ns: list[int] = []
 
-    def schedule_fallback(self, due_ns: int, connection: "Connection", request_id: int) -> None:
-        heapq.heappush(self._timers, (due_ns, id(connection), request_id, connection))
+    def poll_connections(self) -> int:
+        """Read the ready connections, and return the time afterwards."""
+        self.poll_readers()
+        if len(self._poll_times_ns) == MAX_POLL_TIMES:
+            del self._poll_times_ns[: MAX_POLL_TIMES // 16]
+        self._poll_times_ns.append(now_ns := time.monotonic_ns())
+        return now_ns
 
-    def handle_events(self, timeout_ns: int) -> None:
-        """Handle the ready sockets and the expired timers, after waiting up to `timeout_ns` for one."""
-        timers = self._timers
-        while timers and not timers[0][3].is_pending(timers[0][2]):
-            heapq.heappop(timers)
-        if timers:
-            timeout_ns = min(timeout_ns, timers[0][0] - time.monotonic_ns())
-        # select() has a timeout in microseconds. epoll rounds up to a millisecond, which would delay every send.
-        if timeout_ns <= 0 or select.select([self.epoll], [], [], timeout_ns / 1e9)[0]:
-            for descriptor, events in self.epoll.poll(0):
-                self.connections[descriptor].handle_events(events)
-        while timers and timers[0][0] <= time.monotonic_ns():
-            _, _, request_id, connection = heapq.heappop(timers)
-            connection.return_fallback(request_id)
+    def find_poll_ns(self, due_ns: int) -> int | None:
+        """Return the end of the first poll from `due_ns` on, or None if there has been none."""
+        index = bisect.bisect_left(self._poll_times_ns, due_ns)
+        return self._poll_times_ns[index] if index < len(self._poll_times_ns) else None
 
 
 class Connection:
-    """Connects on demand. Frames that cannot be delivered are discarded, and their rows stay without a response."""
+    """Connects on demand. Frames that cannot be delivered are discarded, and their rows stay without a response.
 
-    def __init__(self, socket_path: str, poller: Poller, timeout_s: float, get_issued_ns: Callable[[int], int]) -> None:
+    A label depends only on the times of reads and polls, so those are recorded, and the labels are set in batches.
+    """
+
+    def __init__(
+        self, socket_path: str, poller: Poller, timeout_s: float, get_issued_ns: Callable[[Records], Times]
+    ) -> None:
         self._socket_path = socket_path
         self._poller = poller
         self._timeout_ns = int(timeout_s * 1e9)
@@ -56,21 +61,13 @@ class Connection:
         self._decoder = FrameDecoder()
         self._unsent = bytearray()
         self._waiting_since_ns: int | None = None
-        self._received: defaultdict[int, list[tuple[bytes, int]]] = defaultdict(list)
-        """Labelled decision records and the time at which they were returned, by frame width."""
-        self._provisional_records: dict[int, tuple[int, bytes]] = {}
-        """The frame width and the record of each row that awaits its final record."""
+        self._reads: list[tuple[FrameDecoder, bytes, int]] = []
+        self._labelled: defaultdict[int, list[tuple[bytes, int]]] = defaultdict(list)
+        """Decision records and the time at which they were returned, by frame width."""
+        self._provisional_records: dict[int, tuple[int, bytes, int]] = {}
+        """The frame width, the record and the fallback's due time of each row that awaits its final record."""
         self._fallback_ids: set[int] = set()
         """The rows whose provisional record was returned. Only their first final record is discarded."""
-
-    def is_pending(self, request_id: int) -> bool:
-        return request_id in self._provisional_records
-
-    def return_fallback(self, request_id: int) -> None:
-        if self.is_pending(request_id):
-            width, record = self._provisional_records.pop(request_id)
-            self._fallback_ids.add(request_id)
-            self._received[width].append((record, time.monotonic_ns()))
 
     def send_frame(self, frame: bytes, now_ns: int) -> None:
         is_timed_out = self._waiting_since_ns is not None and now_ns - self._waiting_since_ns > self._timeout_ns
@@ -92,65 +89,95 @@ class Connection:
             self._unsent += frame[sent_bytes:]
             self._poller.epoll.modify(stream, select.EPOLLIN | select.EPOLLOUT)
 
-    def handle_events(self, events: int) -> None:
+    def take_decisions(self) -> list[tuple[Records, Times]]:
+        """Return the labelled decision records since the last call, with the time at which each was returned."""
+        frames = defaultdict(list)
+        for decoder, data, received_ns in self._reads:
+            for kind, width, payloads in decoder.decode_runs(data):
+                if kind == FrameKind.DECISIONS:
+                    frames[width].append((b"".join(payloads), received_ns))
+        batches = {width: self._label_records(width, *_join_records(width, items)) for width, items in frames.items()}
+        for request_id in list(self._provisional_records):
+            self._return_due_fallback(request_id, math.inf)
+        for width, items in self._labelled.items():
+            records, times_ns = _join_records(width, items)
+            if width in batches:
+                records = np.frombuffer(batches[width][0].tobytes() + records.tobytes(), records.dtype)
+                times_ns = np.concatenate([batches[width][1], times_ns])
+            order = np.lexsort([records["request_id"], times_ns])
+            batches[width] = records.take(order), times_ns[order]
+        self._reads.clear()
+        self._labelled.clear()
+        return list(batches.values())
+
+    def close(self) -> None:
+        if self._socket is not None:
+            self._poller.remove_reader(self._socket.fileno())
+            self._socket.close()
+        self._socket, self._decoder, self._waiting_since_ns = None, FrameDecoder(), None
+        self._unsent.clear()
+
+    def _handle_events(self) -> None:
         assert self._socket is not None
         try:
-            if events == select.EPOLLOUT:
-                del self._unsent[: self._socket.send(self._unsent)]
-                if not self._unsent:
-                    self._poller.epoll.modify(self._socket, select.EPOLLIN)
-            elif data := self._socket.recv(RECEIVE_BYTES):
-                received_ns = time.monotonic_ns()
+            if data := self._socket.recv(RECEIVE_BYTES):
+                self._reads.append((self._decoder, data, time.monotonic_ns()))
                 self._waiting_since_ns = None
-                for kind, width, payload in self._decoder.decode_frames(data):
-                    if kind == FrameKind.DECISIONS:
-                        self._label_records(width, payload, received_ns)
             else:
                 self.close()
         except BlockingIOError:
             pass
         except OSError:
             self.close()
+        if self._unsent:
+            with contextlib.suppress(OSError):
+                del self._unsent[: self._socket.send(self._unsent)]
+            if not self._unsent:
+                self._poller.epoll.modify(self._socket, select.EPOLLIN)
 
-    def take_decisions(self) -> list[tuple[Records, NDArray[np.int64]]]:
-        """Return the decision records since the last call, with the arrival time of each."""
-        batches = []
-        for width, frames in self._received.items():
-            payloads, times_ns = zip(*frames, strict=True)
-            dtype = get_decision_dtype(width)
-            row_counts = np.fromiter(map(len, payloads), np.int64) // dtype.itemsize
-            batches.append((np.frombuffer(b"".join(payloads), dtype), np.repeat(times_ns, row_counts)))
-        self._received.clear()
-        return batches
-
-    def close(self) -> None:
-        if self._socket is not None:
-            del self._poller.connections[self._socket.fileno()]
-            self._socket.close()
-        self._socket, self._decoder, self._waiting_since_ns = None, FrameDecoder(), None
-        self._unsent.clear()
-
-    def _label_records(self, width: int, payload: bytes, received_ns: int) -> None:
-        records = []
-        for request_id, is_provisional, record in split_records(width, payload):
-            issued_ns = self._get_issued_ns(request_id)
+    def _label_records(self, width: int, records: Records, received_ns: Times) -> tuple[Records, Times]:
+        """Return the timely local answers, which need no work for each row, and add the others to `_labelled`."""
+        issued_ns = self._get_issued_ns(records)
+        is_final = records["source"] == Source.LOCAL.value
+        if is_final.any():
+            is_final &= received_ns - issued_ns <= get_max_age_ns(records[is_final.argmax()].tobytes())
+        indices = np.flatnonzero(~is_final)
+        rows = split_records(width, records.take(indices).tobytes())
+        for (request_id, is_provisional, record), start_ns, end_ns in zip(
+            rows, issued_ns[indices].tolist(), received_ns[indices].tolist(), strict=True
+        ):
             if is_provisional:
-                self._provisional_records[request_id] = width, record
-                self._poller.schedule_fallback(issued_ns + FALLBACK_AGE_NS, self, request_id)
-            elif request_id in self._fallback_ids:
+                self._provisional_records[request_id] = width, record, max(end_ns, start_ns + FALLBACK_AGE_NS)
+                continue
+            if end_ns - start_ns >= FALLBACK_AGE_NS and request_id in self._provisional_records:
+                self._return_due_fallback(request_id, end_ns)
+            if request_id in self._fallback_ids:
                 self._fallback_ids.remove(request_id)
             else:
-                _, provisional_record = self._provisional_records.pop(request_id, (0, None))
-                records.append(label_record(record, provisional_record, received_ns - issued_ns))
-        if records:
-            self._received[width].append((b"".join(records), received_ns))
+                _, provisional_record, _ = self._provisional_records.pop(request_id, (0, None, 0))
+                self._labelled[width].append((label_record(record, provisional_record, end_ns - start_ns), end_ns))
+        return records.compress(is_final), received_ns[is_final]
+
+    def _return_due_fallback(self, request_id: int, before_ns: float) -> None:
+        width, record, due_ns = self._provisional_records[request_id]
+        if (returned_ns := self._poller.find_poll_ns(due_ns)) and returned_ns < before_ns:
+            del self._provisional_records[request_id]
+            self._fallback_ids.add(request_id)
+            self._labelled[width].append((record, returned_ns))
 
     def _connect(self) -> socket.socket | None:
         stream = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
         if stream.connect_ex(self._socket_path):
             stream.close()
             return None
-        self._poller.epoll.register(stream, select.EPOLLIN)
-        self._poller.connections[stream.fileno()] = self
+        self._poller.add_reader(stream.fileno(), self._handle_events)
         self._socket = stream
         return stream
+
+
+def _join_records(width: int, frames: list[tuple[bytes, int]]) -> tuple[Records, Times]:
+    """Return the records of `frames`, which are payloads with their times, and the time of each record."""
+    payloads, times_ns = zip(*frames, strict=True)
+    dtype = get_decision_dtype(width)
+    row_counts = np.fromiter(map(len, payloads), np.int64) // dtype.itemsize
+    return np.frombuffer(b"".join(payloads), dtype), np.repeat(times_ns, row_counts)

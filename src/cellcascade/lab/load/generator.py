@@ -18,6 +18,7 @@ from cellcascade.lab.load.recorder import LoadProgress, Recorder
 from cellcascade.lab.load.row_pool import RowPool, create_workload
 from cellcascade.lab.load.tower_load import TowerLoad
 from cellcascade.lab.scenario.plan import Plan, load_plan
+from cellcascade.lab.ticker import TICK_NS, sleep_until_tick
 
 PROGRESS_INTERVAL_NS = 250_000_000
 DRAIN_NS = 750_000_000
@@ -84,9 +85,11 @@ def _create_towers(
 def _run_schedules(schedules: list[Iterator[int]], poller: Poller) -> None:
     """Resume each schedule at the time that it yields. Responses never hold a schedule back: the load is open-loop."""
     heap = [(0, index, schedule) for index, schedule in enumerate(schedules)]
+    now_ns = 0
     while heap:
-        poller.handle_events(heap[0][0] - time.monotonic_ns())
-        now_ns = time.monotonic_ns()
+        if heap[0][0] > now_ns and time.monotonic_ns() // TICK_NS == now_ns // TICK_NS:
+            sleep_until_tick()
+        now_ns = poller.poll_connections()
         while heap and heap[0][0] <= now_ns and time.monotonic_ns() < now_ns + MAX_POLL_INTERVAL_NS:
             _, index, schedule = heap[0]
             if (due_ns := next(schedule, None)) is None:

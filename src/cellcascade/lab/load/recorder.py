@@ -69,8 +69,8 @@ class Recorder:
         requests["issued_ns"] = scheduled_ns
         return requests
 
-    def get_scheduled_ns(self, request_id: int) -> int:
-        return self._scheduled_ns.item(request_id % len(self._scheduled_ns))
+    def get_scheduled_ns(self, decisions: Records) -> NDArray[np.int64]:
+        return self._scheduled_ns[np.asarray(decisions["request_id"] % len(self._scheduled_ns), np.intp)]
 
     def record_requests(self, requests: Records, sent_ns: NDArray[np.int64]) -> None:
         records = np.empty(len(requests), REQUEST_DTYPE)
@@ -84,14 +84,14 @@ class Recorder:
         slots = np.asarray(decisions["request_id"] % len(self._pool_indices), np.intp)
         pool_indices = self._pool_indices[slots]
         labels = self._pool.labels[pool_indices]
-        is_decided = decisions["error"] == ErrorCode.NONE
+        is_decided = decisions["error"] == ErrorCode.NONE.value
         records = np.zeros(len(decisions), DECISION_DTYPE)
         records["row_index"] = np.minimum(decisions["request_id"], np.iinfo(np.uint32).max)
         records["received_ns"] = received_ns
         for field in ("generation", "reason", "action", "tower_confidence"):
             records[field] = decisions[field]
         records["reason"][decisions["flags"] & DecisionFlag.REDUCED_PRECISION.value > 0] = REASON_REDUCED_PRECISION
-        error_sources = np.where(decisions["error"] == ErrorCode.NOT_READY, SOURCE_NOT_READY, SOURCE_ERROR)
+        error_sources = np.where(decisions["error"] == ErrorCode.NOT_READY.value, SOURCE_NOT_READY, SOURCE_ERROR)
         records["source"] = sources = np.where(is_decided, decisions["source"], error_sources)
         records["label_probability"][is_decided] = decisions["probabilities"][is_decided, labels[is_decided]]
         self._appender.append_bytes(self._decision_path, records.tobytes())
@@ -106,10 +106,11 @@ class Recorder:
         ]
         self._appender.append_bytes(self._sample_path, msgspec.json.Encoder().encode_lines(samples))
 
-        shows_confidence = is_decided & (decisions["reason"] != FallbackReason.LOCAL_DEADLINE)
-        is_low_confidence = sources[shows_confidence] != Source.LOCAL
+        shows_confidence = is_decided & (decisions["reason"] != FallbackReason.LOCAL_DEADLINE.value)
+        is_low_confidence = sources[shows_confidence] != Source.LOCAL.value
         self._pool.is_low_confidence[pool_indices[shows_confidence]] = is_low_confidence
-        is_on_time = (sources == Source.ESCALATED) & (received_ns - self._scheduled_ns[slots] <= ESCALATED_DEADLINE_NS)
+        ages_ns = received_ns - self._scheduled_ns[slots]
+        is_on_time = (sources == Source.ESCALATED.value) & (ages_ns <= ESCALATED_DEADLINE_NS)
         self._progress.decision_count += int(is_decided.sum())
         self._progress.correct_count += int((is_decided & (decisions["action"] == labels)).sum())
         self._progress.low_confidence_count += int(is_low_confidence.sum())

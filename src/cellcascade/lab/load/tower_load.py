@@ -41,12 +41,15 @@ class TowerLoad:
         for slice_start_ns in range(first_slice_ns, end_ns, slice_ns):
             requests = self._plan_requests(start_ns, slice_start_ns, slice_start_ns + slice_ns)
             payload, payload_bytes = requests.tobytes(), rows_per_request * requests.itemsize
+            frames = [
+                encode_frame(FrameKind.REQUESTS, self.pool.feature_count, payload[offset : offset + payload_bytes])
+                for offset in range(0, len(payload), payload_bytes)
+            ]
             sent_ns = []
-            for index, due_ns in enumerate(requests["issued_ns"][::rows_per_request].tolist()):
+            for frame, due_ns in zip(frames, requests["issued_ns"][::rows_per_request].tolist(), strict=True):
                 yield due_ns
                 sent_ns.append(now_ns := time.monotonic_ns())
-                rows = payload[index * payload_bytes : (index + 1) * payload_bytes]
-                self.connection.send_frame(encode_frame(FrameKind.REQUESTS, self.pool.feature_count, rows), now_ns)
+                self.connection.send_frame(frame, now_ns)
             if slice_start_ns + slice_ns >= end_ns:
                 # The last slices of all towers end together. Recording them now would delay the last responses.
                 yield end_ns + 2 * ESCALATED_DEADLINE_NS

@@ -1,6 +1,5 @@
 """The relay of kernel links: it reads every IP packet between two nodes from a TUN device, and writes it back."""
 
-import asyncio
 import fcntl
 import os
 import socket
@@ -28,10 +27,10 @@ class PacketCapture:
         self._wheel = wheel
         self._descriptor = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
         fcntl.ioctl(self._descriptor, _TUNSETIFF, struct.pack("16sH22x", CAPTURE_DEVICE.encode(), _TUN_FLAGS))
-        asyncio.get_running_loop().add_reader(self._descriptor, self._forward_packet)
+        wheel.add_reader(self._descriptor, self._forward_packet)
 
     def close(self) -> None:
-        asyncio.get_running_loop().remove_reader(self._descriptor)
+        self._wheel.remove_reader(self._descriptor)
         os.close(self._descriptor)
 
     def _forward_packet(self) -> None:

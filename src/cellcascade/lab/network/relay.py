@@ -3,7 +3,7 @@
 import asyncio
 import mmap
 import sys
-from contextlib import ExitStack, closing
+from contextlib import AsyncExitStack, closing
 from pathlib import Path
 from random import Random
 
@@ -26,7 +26,7 @@ async def run_relay(spec: ShardSpec) -> None:
     with (Path(spec.socket_directory) / "access-queues").open("ab+") as file:
         file.truncate(get_access_state_bytes(plan.fleet))
         access_state = memoryview(mmap.mmap(file.fileno(), 0))
-    with ExitStack() as stack:
+    async with asyncio.TaskGroup() as tasks, AsyncExitStack() as stack:
         meter = stack.enter_context(closing(TrafficMeter(Path(spec.host_history_directory) / "links", spec.index)))
         random = Random(f"{plan.scenario.seed}:{spec.node_ids[0]}")
         table = LinkTable(plan.fleet, plan.scenario.network, plan.tower_links, meter, random, access_state)
@@ -36,13 +36,15 @@ async def run_relay(spec: ShardSpec) -> None:
         else:
             for node_id in spec.node_ids:
                 await _open_routes(stack, plan, node_id, table, wheel)
+        if plan.scenario.network.mode == "kernel" or spec.node_ids[0] in plan.fleet.towers_by_id:
+            stack.callback(tasks.create_task(wheel.run_ticks()).cancel)
         announce_ready()
         while line := await asyncio.to_thread(sys.stdin.buffer.readline):
             table.set_impairments(msgspec.json.decode(line, type=list[Impairment]))
             write_message("applied")
 
 
-async def _open_routes(stack: ExitStack, plan: Plan, node_id: str, table: LinkTable, wheel: TimerWheel) -> None:
+async def _open_routes(stack: AsyncExitStack, plan: Plan, node_id: str, table: LinkTable, wheel: TimerWheel) -> None:
     fleet, relay_host = plan.fleet, plan.addresses[node_id]
     # A loopback source address cannot reach another host.
     source_host = relay_host if fleet.cores[0].host.startswith("127.") else "0.0.0.0"

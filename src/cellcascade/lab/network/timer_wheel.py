@@ -1,34 +1,49 @@
-"""Runs many callbacks at their due times with one event loop timer for each millisecond."""
+"""Reads a relay's packets and sends the due ones, once per tick."""
 
 import asyncio
-import heapq
+import math
 import time
+from collections import defaultdict
 from collections.abc import Callable
 from typing import Any
 
-TICKS_PER_SECOND = 1000
+from cellcascade.lab.ticker import TICK_NS, Ticker, sleep_until_tick
+
+TICKS_PER_S = 1e9 / TICK_NS
+MAX_POLLS_PER_TICK = 64
+TICKS_PER_YIELD = 8
+"""The event loop of a relay that carries packets has only control messages to handle."""
 
 
-class TimerWheel:
-    """Sends packets at CLOCK_MONOTONIC times, rounded to the nearest tick. A failed send is a lost packet."""
+class TimerWheel(Ticker):
+    """Sends each packet at the first tick that is not before its CLOCK_MONOTONIC time. A failed send is a loss."""
 
     def __init__(self) -> None:
-        self._loop = asyncio.get_running_loop()
-        self._sends_by_tick: dict[int, list[tuple[Callable[..., object], tuple[Any, ...]]]] = {}
-        self._ticks: list[int] = []
+        super().__init__()
+        self._sends_by_tick: defaultdict[int, list[tuple[Callable[..., object], tuple[Any, ...]]]] = defaultdict(list)
+        self._next_tick = time.monotonic_ns() // TICK_NS
 
     def schedule_send(self, due_s: float, send: Callable[..., object], *arguments: Any) -> None:
-        tick = int(due_s * TICKS_PER_SECOND + 0.5)
-        if (sends := self._sends_by_tick.get(tick)) is None:
-            sends = self._sends_by_tick[tick] = []
-            heapq.heappush(self._ticks, tick)
-            self._loop.call_later(tick / TICKS_PER_SECOND - time.monotonic(), self._send_until, tick)
-        sends.append((send, arguments))
+        self._sends_by_tick[max(math.ceil(due_s * TICKS_PER_S), self._next_tick)].append((send, arguments))
 
-    def _send_until(self, last_tick: int) -> None:
-        """Also run the earlier ticks, because the loop's rounding may fire two adjacent timers out of order."""
-        while self._ticks and self._ticks[0] <= last_tick:
-            for send, arguments in self._sends_by_tick.pop(heapq.heappop(self._ticks)):
+    async def run_ticks(self) -> None:
+        while True:
+            for _ in range(TICKS_PER_YIELD):
+                sleep_until_tick()
+                self._handle_tick()
+            await asyncio.sleep(0)
+
+    def _handle_tick(self) -> None:
+        self._send_due_packets()
+        for _ in range(MAX_POLLS_PER_TICK):
+            if not self.poll_readers():
+                break
+        self._send_due_packets()
+
+    def _send_due_packets(self) -> None:
+        first_tick, self._next_tick = self._next_tick, time.monotonic_ns() // TICK_NS
+        for tick in range(first_tick, self._next_tick + 1):
+            for send, arguments in self._sends_by_tick.pop(tick, ()):
                 try:
                     send(*arguments)
                 except OSError:

@@ -1,17 +1,17 @@
 """Relays the datagrams between one tower and its hub's machines, like a NAT device."""
 
-import asyncio
 import socket
 import struct
 import time
+from functools import partial
 from typing import NamedTuple
 
 from cellcascade.lab.network.links import Channel, LinkTable
 from cellcascade.lab.network.timer_wheel import TimerWheel
 
+MAX_DATAGRAM_BYTES = 16_384
 UDP_HEADER_BYTES = 28
 """IPv4 and UDP headers."""
-MAX_DATAGRAM_BYTES = 65_535
 MAX_MAPPINGS = 32
 RECEIVE_BUFFER_BYTES = 1 << 20
 
@@ -33,7 +33,6 @@ class _Endpoint(NamedTuple):
 
 class UdpRelay:
     def __init__(self, tower_id: str, relay_host: str, source_host: str, table: LinkTable, wheel: TimerWheel) -> None:
-        self._loop = asyncio.get_running_loop()
         self._source_host = source_host
         self._wheel = wheel
         self._endpoints: dict[Address, _Endpoint] = {}
@@ -44,7 +43,7 @@ class UdpRelay:
             for port in machine.udp_ports:
                 address = socket.gethostbyname(machine.host), port
                 endpoint = self._endpoints[address] = _Endpoint(address, self._open_socket(relay_host, port), *channels)
-                self._loop.add_reader(endpoint.listener, self._forward_upward, endpoint)
+                wheel.add_reader(endpoint.listener.fileno(), partial(self._forward_upward, endpoint))
 
     def close(self) -> None:
         for udp_socket in (*self._mappings.values(), *(endpoint.listener for endpoint in self._endpoints.values())):
@@ -71,7 +70,7 @@ class UdpRelay:
         if len(self._mappings) >= MAX_MAPPINGS:
             self._close_socket(self._mappings.pop(next(iter(self._mappings))))
         outward = self._open_socket(self._source_host, 0)
-        self._loop.add_reader(outward, self._forward_downward, outward, tower_address)
+        self._wheel.add_reader(outward.fileno(), partial(self._forward_downward, outward, tower_address))
         return outward
 
     def _open_socket(self, host: str, port: int) -> socket.socket:
@@ -82,7 +81,7 @@ class UdpRelay:
         return udp_socket
 
     def _close_socket(self, udp_socket: socket.socket) -> None:
-        self._loop.remove_reader(udp_socket)
+        self._wheel.remove_reader(udp_socket.fileno())
         udp_socket.close()
 
 

@@ -76,6 +76,7 @@ class HostUsage(msgspec.Struct):
     cpu_count: int
     peak_busy_share: float
     """The highest CPU use of the daemons, relays and load processes, as a share of `cpu_count`."""
+    lab_cpu_cores: float
     steal_share: float
     stalls: list[tuple[float, float]]
     """The end of each of the worst 250 ms intervals, and the milliseconds that the hypervisor took from one CPU."""
@@ -148,6 +149,11 @@ class Report(msgspec.Struct, kw_only=True):
     escalations_per_hub_cpu_second: float | None
     hub_cpu_cores: float
     tower_cpu_cores: float
+    """Means over the load, with child processes."""
+    lab_cpu_cores: float
+    """The same for the relays and load processes."""
+    steal_share: float | None
+    """The share of all hosts' CPU time that their hypervisors took."""
     max_link_budget_ratio: float
     generation_count: int
     max_rollout_seconds: float | None

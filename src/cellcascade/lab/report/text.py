@@ -20,7 +20,7 @@ def format_summary(report: Report) -> dict[str, str]:
         "Cluster": f"{report.tower_count:,} towers, {report.process_count:,} processes, "
         f"ready in {report.ready_seconds:.1f} s, {len(report.faults)} faults and actions",
         "CPU": f"towers {report.tower_cpu_cores:.2f} cores, hubs {report.hub_cpu_cores:.2f} cores, "
-        f"quotas: {report.cpu_quotas}",
+        f"lab {report.lab_cpu_cores:.2f} cores, quotas: {report.cpu_quotas}",
         "Decisions": f"{report.decision_count:,}, of which {report.low_confidence_count:,} had low confidence; "
         f"{report.unavailable_count:,} requests found their tower unavailable",
         "On-time escalations": f"{_format_figure(report.on_time_escalation_share, '.3%')} "

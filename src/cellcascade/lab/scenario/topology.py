@@ -1,5 +1,6 @@
 """Builds the fleet of a scenario, and assigns its nodes to addresses, processes and hosts."""
 
+import heapq
 import itertools
 import socket
 from collections.abc import Iterator, Sequence
@@ -11,7 +12,8 @@ import msgspec
 
 from cellcascade.config.fleet import FLEET_FORMAT_VERSION, Fleet, Role
 from cellcascade.errors import InputError
-from cellcascade.lab.scenario.file import Scenario, TopologySettings
+from cellcascade.lab.load.arrivals import compute_tower_rates
+from cellcascade.lab.scenario.file import Scenario
 from cellcascade.lab.scenario.plan import ProcessPlan
 
 ADDRESS_BLOCKS = range(16, 255)
@@ -52,7 +54,7 @@ def build_topology(scenario: Scenario, hosts: Sequence[str], address_block: int)
     core_ids = ["core-a", "core-b", "witness"] if settings.replicated_core else ["core-a"]
     machine_ids = [[f"hub-{hub}-{letter}" for letter in "abc"] for hub in range(len(settings.towers_per_hub))]
     tower_ids = [[f"tower-{hub}-{n}" for n in range(count)] for hub, count in enumerate(settings.towers_per_hub)]
-    processes = _assign_processes(core_ids, machine_ids, tower_ids, settings, len(hosts) or 1)
+    processes = _assign_processes(core_ids, machine_ids, tower_ids, scenario, len(hosts) or 1)
     host_indices = {node_id: process.host_index for process in processes for node_id in process.node_ids}
     if len(host_indices) > MAX_NODE_COUNT:
         raise InputError(f"the topology has {len(host_indices)} nodes; the limit is {MAX_NODE_COUNT}")
@@ -98,10 +100,11 @@ def _assign_processes(
     core_ids: list[str],
     machine_ids: list[list[str]],
     tower_ids: list[list[str]],
-    settings: TopologySettings,
+    scenario: Scenario,
     host_count: int,
 ) -> list[ProcessPlan]:
     """Give each tower host an equal, contiguous share of the towers. Hub machines and cores rotate over their hosts."""
+    settings = scenario.topology
     first_hub_host = settings.core_host_count if host_count > 1 else 0
     first_tower_host = first_hub_host + settings.hub_host_count if host_count > 1 else 0
     if not (tower_hosts := range(first_tower_host, host_count)):
@@ -114,8 +117,27 @@ def _assign_processes(
     processes = [ProcessPlan(Role.CORE, (node_id,), next(core_hosts)) for node_id in core_ids]
     processes += [ProcessPlan(Role.HUB, (node_id,), next(hub_hosts)) for node_id in itertools.chain(*machine_ids)]
     towers = tuple(itertools.chain(*tower_ids))
+    rates = dict(zip(towers, compute_tower_rates(scenario.load, len(towers), scenario.seed).tolist(), strict=True))
+    hub_indices = {tower_id: index for index, members in enumerate(tower_ids) for tower_id in members}
     for index, host_index in enumerate(tower_hosts):
         share = towers[len(towers) * index // len(tower_hosts) : len(towers) * (index + 1) // len(tower_hosts)]
-        for start in range(0, len(share), settings.towers_per_process):
-            processes.append(ProcessPlan(Role.TOWER, share[start : start + settings.towers_per_process], host_index))
+        size = settings.towers_per_process
+        groups = [share[start : start + size] for start in range(0, len(share), size)]
+        # Only processes of the same hubs exchange towers, so that a fault on one hub's towers hits few others.
+        for _, hub_groups in itertools.groupby(groups, lambda group: set(map(hub_indices.get, group))):
+            processes += [ProcessPlan(Role.TOWER, group, host_index) for group in _balance_load([*hub_groups], rates)]
     return processes
+
+
+def _balance_load(groups: list[tuple[str, ...]], rates: dict[str, float]) -> list[tuple[str, ...]]:
+    """Return groups of the same sizes with similar total rates: the busiest tower joins the least loaded group."""
+    tower_ids = list(itertools.chain(*groups))
+    members: list[list[str]] = [[] for _ in groups]
+    heap = [(0.0, index) for index in range(len(groups))]
+    for tower_id in sorted(tower_ids, key=lambda tower_id: -rates[tower_id]):
+        total_rate, index = heapq.heappop(heap)
+        members[index].append(tower_id)
+        if len(members[index]) < len(groups[index]):
+            heapq.heappush(heap, (total_rate + rates[tower_id], index))
+    balanced = [tuple(sorted(group, key=tower_ids.index)) for group in members]
+    return sorted(balanced, key=lambda group: tower_ids.index(group[0]))

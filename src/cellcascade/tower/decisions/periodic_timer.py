@@ -8,22 +8,23 @@ import asyncio
 import ctypes
 import math
 import os
+import random
 import time
 from collections.abc import Callable
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _IntervalTimerSpec = ctypes.c_long * 4  # struct itimerspec: the interval and the first delay, in s and ns.
-_PHASE_MULTIPLIER_NS = 2_654_435_761
 
 
 class PeriodicTimer:
-    """The timers of a process that have equal intervals expire together, so that they share a wake-up."""
+    """Each timer has its own phase, so that the towers of one process do not wait for each other at every poll."""
 
     def __init__(self, callback: Callable[[], None]) -> None:
         self.interval_ns: float = math.inf
         """Infinity while the timer is stopped."""
         self._callback = callback
         self._descriptor = -1
+        self._phase_ns = random.getrandbits(32)
 
     def start(self, interval_ns: int) -> None:
         """Run the callback every `interval_ns`. Expirations during a stall result in one call."""
@@ -32,7 +33,7 @@ class PeriodicTimer:
         if descriptor < 0:
             raise OSError(ctypes.get_errno(), "timerfd_create failed")
         self._descriptor, self.interval_ns = descriptor, interval_ns
-        delay_ns = interval_ns - (time.monotonic_ns() + os.getpid() * _PHASE_MULTIPLIER_NS) % interval_ns
+        delay_ns = interval_ns - (time.monotonic_ns() + self._phase_ns) % interval_ns
         spec = _IntervalTimerSpec(*divmod(interval_ns, 10**9), *divmod(delay_ns, 10**9))
         result = _libc.timerfd_settime(descriptor, 0, spec, None)
         assert result == 0, f"timerfd_settime rejected interval_ns={interval_ns}"

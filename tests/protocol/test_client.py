@@ -32,4 +32,4 @@ def test_corrupt_stream_decodes_to_its_own_prefix_or_raises_input_error(frames, 
         decoded = decoder.decode_frames(stream)
     except InputError:
         return
-    assert stream.startswith(b"".join(encode_frame(*frame, decoder.version) for frame in decoded))
+    assert stream.startswith(b"".join(encode_frame(*frame) for frame in decoded))

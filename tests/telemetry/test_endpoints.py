@@ -9,7 +9,7 @@ from aiohttp import web
 from prometheus_client.parser import text_string_to_metric_families
 
 from cellcascade.telemetry import endpoints
-from cellcascade.telemetry.endpoints import MAX_REQUEST_BYTES, HttpEndpoints
+from cellcascade.telemetry.endpoints import MAX_REQUEST_BYTES, HttpEndpoints, read_body
 from tests.telemetry.support import (
     build_fleet,
     create_context,
@@ -26,7 +26,7 @@ COMPRESSED = gzip.compress(bytes(2 * MAX_REQUEST_BYTES))
 
 
 async def echo_body(request):
-    return web.Response(body=await request.read())
+    return web.Response(body=await read_body(request))
 
 
 @pytest.fixture

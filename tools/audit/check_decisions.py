@@ -64,20 +64,19 @@ def check_responses(history: History) -> Iterator[str]:
         masks = {"no response": is_lost, "several responses": response_counts > 1}
         yield from describe_problems(history, tower_id, tower.sent, masks)
         is_recovering = (rows["error"] == NOT_READY) & mask_intervals(sent_s[indices], recoveries)
-        needs_provisional = mask_client(rows, "protocol_2") & (rows["source"] == ESCALATED)
+        needs_provisional = mask_client(rows, "native") & (rows["source"] == ESCALATED)
         masks = {
             "error instead of a decision": (rows["error"] != 0) & ~is_recovering,
             "reason contradicts source": (rows["error"] == 0) & ((rows["source"] == FALLBACK) != (rows["reason"] != 0)),
             "no provisional record": needs_provisional & ~np.isin(rows["id"], tower.provisional["id"]),
-            "code of version 2": mask_client(rows, "protocol_1") & ((rows["flags"] > 0) | (rows["reason"] > 7)),
         }
         yield from describe_problems(history, tower_id, rows, masks)
 
 
 def check_labels(history: History) -> Iterator[str]:
-    """No fault excuses a false label. Protocol 2 leaves the label to the client, so the Python client's is checked."""
+    """No fault excuses a false label. A native client sets its own label, so the Python client's is checked."""
     for tower_id, tower in history.towers.items():
-        rows = tower.received[~mask_client(tower.received, "protocol_2")]
+        rows = tower.received[~mask_client(tower.received, "native")]
         latencies_ms = (rows["received_ns"] - tower.find_issued_ns(rows)) / 1e6
         masks = {
             "local after 20 ms": (rows["source"] == LOCAL) & (latencies_ms > 20),
@@ -124,7 +123,6 @@ def check_outputs(history: History) -> Iterator[str]:
                     np.abs(expected - probabilities).max(axis=1) < TOLERANCE for expected in (local, exact, reduced)
                 )
                 is_hub = np.where(rows["flags"] & REDUCED_PRECISION, is_reduced, is_exact)
-                is_hub |= is_reduced & mask_client(rows, "protocol_1")  # Version 1 has no flags.
                 action_probabilities = probabilities[np.arange(len(rows)), rows["action"]]
                 masks = {
                     "wrong probabilities": ~np.where(is_escalated, is_hub, is_local),

@@ -13,7 +13,7 @@ from workload import ESCALATED, LOCAL, REDUCED_PRECISION, mask_client
 
 MUTATIONS = {
     "one_decision": ["drop_response", "duplicate_response", "return_not_ready", "drop_provisional_records"],
-    "true_label": ["delay_protocol_1", "delay_http", "delay_python", "delay_escalated"],
+    "true_label": ["delay_http", "delay_python", "delay_escalated"],
     "deadline": ["delay_provisional_record"],
     "generation_match": ["retag_decision", "use_first_hub_model", "label_escalation_local", "invert_precision_flags"],
     "delta_durability": ["delay_copies"],
@@ -58,7 +58,7 @@ def apply_mutation(history: History, name: str) -> None:
         case "drop_provisional_records":
             for record in history.towers.values():
                 record.provisional = record.provisional[:-1]
-        case "delay_protocol_1" | "delay_http" | "delay_python":
+        case "delay_http" | "delay_python":
             for received in (record.received for record in history.towers.values()):
                 is_selected = mask_client(received, name.removeprefix("delay_")) & (received["source"] == LOCAL)
                 received["received_ns"][np.flatnonzero(is_selected)[-1:]] += 20_000_000

@@ -31,7 +31,7 @@ def count_escalations(history: History, start_s: float, end_s: float) -> dict[st
         thresholds = np.reshape([gate.threshold for key in numbers for gate in history.generations[key].gates], (-1, 2))
         decision_types = build_row_pool(tower_id)["type"][rows["id"] % POOL_ROW_COUNT]
         is_low = rows["confidence"] < thresholds[inverse, decision_types].astype("f4")
-        timeouts_ns = np.where(mask_client(rows, "protocol_2"), 57e6, 60e6)
+        timeouts_ns = np.where(mask_client(rows, "native"), 57e6, 60e6)
         is_on_time = (rows["source"] == ESCALATED) & (rows["received_ns"] - tower.find_issued_ns(rows) <= timeouts_ns)
         counts[tower.host] = counts.get(tower.host, 0) + np.array([is_on_time.sum(), is_low.sum()])
     return counts

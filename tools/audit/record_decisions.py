@@ -21,18 +21,18 @@ from workload import (
 
 HEADER = struct.Struct("<BBHI")
 REQUESTS, DECISIONS, OUTCOMES, OUTCOME_STATUS, SCHEMA = 1, 2, 3, 4, 7
-RESPONSE_KINDS = {1: (DECISIONS, OUTCOME_STATUS), 2: (DECISIONS, OUTCOME_STATUS, SCHEMA)}
+VERSION = 2
+RESPONSE_KINDS = (DECISIONS, OUTCOME_STATUS, SCHEMA)
 OUTCOME_INTERVAL_NS = 500_000_000
 OUTCOME_ROW_COUNT = 32
 MEAN_FRAME_ROW_COUNT = 3
 
 
 class TowerRecorder:
-    def __init__(self, socket_path: Path, version: int, rows_per_s: float, output_directory: Path) -> None:
+    def __init__(self, socket_path: Path, rows_per_s: float, output_directory: Path) -> None:
         self.connection: socket.socket | None = None
         self.next_request_ns = self.next_outcome_ns = time.monotonic_ns()
-        self._next_id = create_first_id(client := f"protocol_{version}")
-        self._version = version
+        self._next_id = create_first_id(client := "native")
         self._socket_path = socket_path
         self._mean_interval_ns = 1e9 * MEAN_FRAME_ROW_COUNT / rows_per_s
         self._pool = build_row_pool(socket_path.stem)
@@ -72,7 +72,7 @@ class TowerRecorder:
             if len(payload := self._input[HEADER.size : HEADER.size + payload_bytes]) < payload_bytes:
                 return
             del self._input[: HEADER.size + payload_bytes]
-            assert version == self._version and kind in RESPONSE_KINDS[version], f"{version=}, {kind=}, {payload=}"
+            assert version == VERSION and kind in RESPONSE_KINDS, f"{version=}, {kind=}, {payload=}"
             if kind == DECISIONS:
                 size = 24 + 4 * width
                 records = (timestamp + payload[start : start + size] for start in range(0, payload_bytes, size))
@@ -84,7 +84,7 @@ class TowerRecorder:
             if self.connection.connect_ex(str(self._socket_path)):
                 self._close_connection()
                 return
-        self._output += HEADER.pack(self._version, kind, FEATURE_COUNT, len(payload)) + payload
+        self._output += HEADER.pack(VERSION, kind, FEATURE_COUNT, len(payload)) + payload
         try:
             del self._output[: self.connection.send(self._output)]
         except (BlockingIOError, ConnectionError):
@@ -100,13 +100,12 @@ class TowerRecorder:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("towers", nargs="+", metavar="SOCKET=ROWS_PER_S")
-    parser.add_argument("--protocol", type=int, choices=RESPONSE_KINDS, default=2)
     parser.add_argument("--output", type=Path, required=True)
     parser.add_argument("--duration-s", type=float, required=True)
     parser.add_argument("--settle-s", type=float, default=40, help="final interval without outcomes")
     options = parser.parse_args()
     pairs = (tower.split("=") for tower in options.towers)
-    recorders = [TowerRecorder(Path(path), options.protocol, float(rate), options.output) for path, rate in pairs]
+    recorders = [TowerRecorder(Path(path), float(rate), options.output) for path, rate in pairs]
     start_ns = time.monotonic_ns()
     end_ns = start_ns + options.duration_s * 1e9
     for recorder in recorders:

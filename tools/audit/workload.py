@@ -23,7 +23,7 @@ RECEIVED = np.dtype(
 LOCAL, ESCALATED, FALLBACK = 1, 2, 3
 NOT_READY = 1
 PROVISIONAL, REDUCED_PRECISION = 1, 2
-CLIENTS = ("protocol_1", "protocol_2", "http", "python")
+CLIENTS = ("native", "http", "python")
 _CLIENT_SHIFT = 56
 
 

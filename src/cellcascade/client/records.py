@@ -9,8 +9,8 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from cellcascade.errors import InputError
-from cellcascade.model.client_schema import ClientSchema, Inputs
-from cellcascade.model.schema import IMPLICIT_INPUT_NAME, InputSpec
+from cellcascade.model.client_schema import ClientInput, ClientSchema, Inputs
+from cellcascade.model.schema import IMPLICIT_INPUT_NAME
 from cellcascade.model.spec import Floats
 from cellcascade.protocol.client import (
     ErrorCode,
@@ -117,7 +117,7 @@ def _convert_features(
         if rows.ndim == 2:
             return ClientSchema((), class_names, ignore_unknown), inputs, rows
     specs = (
-        InputSpec(name, "float32" if array.dtype.kind == "f" else "int64", array.shape[1:])
+        ClientInput(name, "float32" if array.dtype.kind == "f" else "int64", array.shape[1:])
         for name, array in inputs.items()
     )
     client_schema = ClientSchema(tuple(specs), class_names, ignore_unknown)

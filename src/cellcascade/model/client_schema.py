@@ -10,17 +10,34 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cellcascade.errors import InputError
-from cellcascade.model.schema import IMPLICIT_INPUT_NAME, InputSpec, Schema
+from cellcascade.model.schema import (
+    IMPLICIT_INPUT_NAME,
+    MAX_RANK,
+    MAX_VALUE_COUNT,
+    InputSpec,
+    InputType,
+    Name,
+    Schema,
+    check_inputs,
+)
 from cellcascade.model.spec import DecisionType, Floats, LabelledRows
 
 Inputs = Mapping[str, NDArray[Any]]
 """Arrays by input name. Their first axis is the row."""
+MAX_ASSEMBLED_VALUE_COUNT = 1 << 20
+"""Bounds the rows of one message after defaults have widened them."""
+
+
+class ClientInput(msgspec.Struct, frozen=True):
+    name: Name
+    dtype: InputType
+    shape: Annotated[tuple[Annotated[int, msgspec.Meta(ge=1)], ...], msgspec.Meta(max_length=MAX_RANK)]
 
 
 class ClientSchema(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True, dict=True):
-    """What a client's records contain. The default describes those of protocol version 1."""
+    """What a client's records contain."""
 
-    inputs: tuple[InputSpec, ...] = ()
+    inputs: Annotated[tuple[ClientInput, ...], msgspec.Meta(max_length=MAX_VALUE_COUNT)] = ()
     """If empty, a record has one unnamed float32 input."""
     class_names: Annotated[tuple[str, ...], msgspec.Meta(max_length=256)] = ()
     """What the label of an outcome indexes. If empty, it indexes the generation's classes."""
@@ -28,8 +45,7 @@ class ClientSchema(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unkno
     """Discard the inputs, trailing values and outcomes of classes that the generation lacks, instead of failing."""
 
     def __post_init__(self) -> None:
-        if self.inputs:
-            Schema(self.inputs, ())  # Checks the names and the size.
+        check_inputs([(item.name, item.shape) for item in self.inputs])
 
     @cached_property
     def values_dtype(self) -> np.dtype[np.void]:
@@ -56,7 +72,9 @@ class ClientSchema(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unkno
         features = inputs.get(IMPLICIT_INPUT_NAME) if len(inputs) == 1 else None
         if features is not None and features.dtype == np.float32 and is_complete_row(schema, features.shape[1:]):
             return features
-        rows = np.empty((count_rows(inputs), schema.column_count), np.float32)
+        if (row_count := count_rows(inputs)) > (max_row_count := MAX_ASSEMBLED_VALUE_COUNT // schema.column_count):
+            raise InputError(f"the inputs have {row_count} rows; the limit for this schema is {max_row_count}")
+        rows = np.empty((row_count, schema.column_count), np.float32)
         rows[:] = schema.default_row
         inputs = _split_unnamed_input(schema, inputs, self.ignore_unknown)
         if not self.ignore_unknown and (unknown := inputs.keys() - schema.column_slices.keys()):
@@ -80,22 +98,20 @@ class ClientSchema(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unkno
             raise InputError(f"labels has {len(labels)} values; expected {len(features)}")
         if not self.class_names and not self.ignore_unknown:
             return LabelledRows(decision_types, features, labels)
-        pairs = list(zip(decision_types.tolist(), labels.tolist(), strict=True))
-        indices_by_pair = {pair: self._find_class_index(schema, *pair) for pair in set(pairs)}
-        indices = np.array([indices_by_pair[pair] for pair in pairs])
-        is_known = indices >= 0
-        return LabelledRows(decision_types[is_known], features[is_known], indices[is_known].astype(np.uint8))
-
-    def _find_class_index(self, schema: Schema, decision_type: int, label: int) -> int:
-        """Return -1 for a class that is ignored."""
-        names = map_class_names(schema).get(decision_type, ())
-        if not self.class_names:
-            return label if label < len(names) else -1
-        if label >= len(self.class_names):
+        if self.class_names and (label := labels.max(initial=0)) >= len(self.class_names):
             raise InputError(f"an outcome has label {label}; the client declared {len(self.class_names)} class_names")
-        if (name := self.class_names[label]) not in names and not self.ignore_unknown:
-            raise InputError(f"unknown class {name[:128]!r}; decision type {decision_type} has {list(names)}")
-        return names.index(name) if name in names else -1
+        names_by_type, indices = map_class_names(schema), np.full(len(labels), -1, np.int16)
+        for decision_type, names in names_by_type.items():
+            index_by_name, table = {name: index for index, name in enumerate(names)}, np.full(256, -1, np.int16)
+            client_names = self.class_names or names
+            table[: len(client_names)] = [index_by_name.get(name, -1) for name in client_names]
+            np.copyto(indices, table[labels], where=decision_types == decision_type)
+        is_known = indices >= 0
+        if not self.ignore_unknown and not is_known.all():
+            name, decision_type = self.class_names[labels[is_known.argmin()]], decision_types[is_known.argmin()]
+            expected = list(names_by_type.get(decision_type, ()))
+            raise InputError(f"unknown class {name[:128]!r}; decision type {decision_type} has {expected}")
+        return LabelledRows(decision_types[is_known], features[is_known], indices[is_known].astype(np.uint8))
 
 
 class SchemaAnnouncement(msgspec.Struct, frozen=True):

@@ -8,6 +8,7 @@ import hashlib
 import itertools
 import math
 import textwrap
+from collections import Counter
 from collections.abc import Mapping, Sequence
 from functools import cached_property
 from typing import Annotated, Literal
@@ -19,6 +20,7 @@ from numpy.typing import ArrayLike, NDArray
 from cellcascade.errors import InputError
 
 MAX_VALUE_COUNT = 1024
+MAX_RANK = 16
 MAX_CLASS_COUNT = 255
 MAX_FEATURE_MAGNITUDE = 1e9
 """Larger features could overflow float32 inside a model."""
@@ -118,9 +120,7 @@ class Schema(msgspec.Struct, frozen=True, dict=True):
     format_version: Literal[1] = 1
 
     def __post_init__(self) -> None:
-        _check_unique("the input names", [item.name for item in self.inputs])
-        if (value_count := sum(item.value_count for item in self.inputs)) > MAX_VALUE_COUNT:
-            raise InputError(f"the inputs have {value_count:,} values per row; the limit is {MAX_VALUE_COUNT:,}")
+        check_inputs([(item.name, item.shape) for item in self.inputs])
 
     @cached_property
     def identity(self) -> int:
@@ -194,6 +194,13 @@ def decode_schema(data: bytes) -> Schema:
         raise InputError(f"invalid schema: {error}") from error
 
 
+def check_inputs(shapes: Sequence[tuple[str, tuple[int, ...]]]) -> None:
+    """Raise InputError unless inputs with these names and shapes form a valid row."""
+    _check_unique("the input names", [name for name, _ in shapes])
+    if (value_count := sum(math.prod(shape) for _, shape in shapes)) > MAX_VALUE_COUNT:
+        raise InputError(f"the inputs have {value_count:,} values per row; the limit is {MAX_VALUE_COUNT:,}")
+
+
 def _check_unique(description: str, names: Sequence[str]) -> None:
     if len(set(names)) != len(names):
-        raise InputError(f"{description} repeat {max(names, key=names.count)!r}")
+        raise InputError(f"{description} repeat {Counter(names).most_common(1)[0][0]!r}")

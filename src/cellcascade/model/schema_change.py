@@ -50,7 +50,7 @@ def list_breaking_changes(schema: Schema, current: Schema) -> list[str]:
             changes.append(f"input {item.name!r} changes from {other} to {item}")
         elif missing_count > 0:
             changes.append(f"input {item.name!r} has {missing_count} new values without defaults")
-        else:  # Version 1 clients address columns by position.
+        else:  # Clients without named inputs address columns by position.
             start, current_columns = schema.column_slices[item.name].start, current.column_slices.get(item.name)
             if start != current_columns.start if current_columns else start < current.column_count:
                 changes.append(f"input {item.name!r} takes other columns of the row; add new values at its end")

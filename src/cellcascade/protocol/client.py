@@ -4,6 +4,7 @@
 """
 
 import struct
+from collections.abc import Iterator
 from enum import IntEnum, IntFlag
 from functools import lru_cache
 from typing import NamedTuple
@@ -17,11 +18,8 @@ PROTOCOL_VERSION = 2
 MAX_PAYLOAD_BYTES = 1 << 20
 LOCAL_DEADLINE_NS = 20_000_000
 ESCALATED_DEADLINE_NS = 60_000_000
-DELIVERY_MARGINS_NS = {1: 6_000_000, 2: 3_000_000}
-"""The part of each deadline that is reserved for timer delay and delivery, by protocol version.
-
-A version 1 client cannot fall back by itself, so its margin must cover a delay of the tower as well as its own.
-"""
+DELIVERY_MARGIN_NS = 3_000_000
+"""The part of each deadline that is reserved for timer delay and delivery."""
 
 _HEADER = struct.Struct("<BBHI")  # Version, kind, width, payload size in bytes.
 
@@ -41,9 +39,9 @@ class FrameKind(IntEnum):
     PROTOCOL_ERROR = 5
     """The payload is a UTF-8 message. The tower then closes the connection."""
     CLIENT_SCHEMA = 6
-    """Client to tower, since version 2. A JSON `ClientSchema` that describes the records of the following frames."""
+    """Client to tower. A JSON `ClientSchema` that describes the records of the following frames."""
     SCHEMA = 7
-    """Tower to client, since version 2. A JSON `SchemaAnnouncement`, before the first response that depends on it."""
+    """Tower to client. A JSON `SchemaAnnouncement`, before the first response that depends on it."""
 
 
 class Source(IntEnum):
@@ -69,12 +67,10 @@ class FallbackReason(IntEnum):
     HUB_ERROR = 7
     """The hub model failed on the row or returned a value that is not finite."""
     LINK_LATENCY = 8
-    """The link's round trip is too long for the deadline. A version 1 client receives `TIMEOUT`."""
+    """The link's round trip is too long for the deadline."""
 
 
 class DecisionFlag(IntFlag):
-    """A version 1 client receives no flags, and no provisional records."""
-
     PROVISIONAL = 1
     """The tower's answer to a row that it escalates, labelled as a `TIMEOUT` fallback. The final record follows."""
     REDUCED_PRECISION = 2
@@ -183,35 +179,30 @@ def build_outcomes(decision_types: ArrayLike, labels: ArrayLike, features: NDArr
     return records
 
 
-def encode_frame(kind: int, width: int, payload: bytes, version: int = PROTOCOL_VERSION) -> bytes:
+def encode_frame(kind: int, width: int, payload: bytes) -> bytes:
     if len(payload) > MAX_PAYLOAD_BYTES:
         raise InputError(f"frame payload has {len(payload)} bytes; the limit is {MAX_PAYLOAD_BYTES}")
-    return _HEADER.pack(version, kind, width, len(payload)) + payload
+    return _HEADER.pack(PROTOCOL_VERSION, kind, width, len(payload)) + payload
 
 
 class FrameDecoder:
     """Splits a byte stream into frames."""
 
     def __init__(self) -> None:
-        self.version = 0
-        """The protocol version of the stream's first frame, which all its frames must have."""
-        self._remainder = b""
+        self.partial_frame = b""
 
     def decode_frames(self, data: bytes) -> list[Frame]:
         """Return the frames that `data` completes. After an InputError, the stream cannot be resynchronized."""
         return [Frame(kind, width, payload) for kind, width, payloads in self.decode_runs(data) for payload in payloads]
 
-    def decode_runs(self, data: bytes) -> list[FrameRun]:
-        """Like `decode_frames`, but parse a repeated header only once."""
-        data = self._remainder + data
-        runs = []
+    def decode_runs(self, data: bytes) -> Iterator[FrameRun]:
+        """Like `decode_frames`, but parse a repeated header only once. Exhaust the result before the next call."""
+        data = self.partial_frame + data
         offset, size_bytes, header_bytes = 0, len(data), _HEADER.size
         while len(header := data[offset : offset + header_bytes]) == header_bytes:
             version, kind, width, payload_bytes = _HEADER.unpack(header)
-            if version != self.version or not version:
-                if self.version or version not in DELIVERY_MARGINS_NS:
-                    raise InputError(f"frame has protocol version {version}; expected {self.version or '1 or 2'}")
-                self.version = version
+            if version != PROTOCOL_VERSION:
+                raise InputError(f"client protocol version {version} is not supported; expected {PROTOCOL_VERSION}")
             if payload_bytes > MAX_PAYLOAD_BYTES:
                 raise InputError(f"frame payload has {payload_bytes} bytes; the limit is {MAX_PAYLOAD_BYTES}")
             payloads = []
@@ -220,6 +211,5 @@ class FrameDecoder:
                 payloads.append(data[start:offset])
             if not payloads:
                 break
-            runs.append((kind, width, payloads))
-        self._remainder = data[offset:]
-        return runs
+            yield kind, width, payloads
+        self.partial_frame = data[offset:]

@@ -5,24 +5,23 @@ from collections.abc import Callable
 from typing import Any, TypeVar
 
 from cellcascade.protocol.client import (
-    DELIVERY_MARGINS_NS,
+    DELIVERY_MARGIN_NS,
     ESCALATED_DEADLINE_NS,
     LOCAL_DEADLINE_NS,
-    PROTOCOL_VERSION,
     DecisionFlag,
     FallbackReason,
     Source,
     get_decision_struct,
 )
 
-FALLBACK_AGE_NS = ESCALATED_DEADLINE_NS - DELIVERY_MARGINS_NS[PROTOCOL_VERSION]
+FALLBACK_AGE_NS = ESCALATED_DEADLINE_NS - DELIVERY_MARGIN_NS
 """A client waits for a row's final record until the row has this age. It then returns the provisional record."""
 _RETURN_MARGIN_NS = 500_000
 """Allowance for the time between the client's last clock reading and its caller's."""
 _CONVERSION_NS_PER_ROW = 5_000
 _MAX_LOCAL_AGE_NS = LOCAL_DEADLINE_NS - _RETURN_MARGIN_NS
 _MAX_ESCALATED_AGE_NS = ESCALATED_DEADLINE_NS - _RETURN_MARGIN_NS
-_MAX_AGES_NS = {Source.LOCAL.value: _MAX_LOCAL_AGE_NS, Source.ESCALATED.value: _MAX_ESCALATED_AGE_NS}
+_MAX_AGES_NS = (_MAX_LOCAL_AGE_NS, _MAX_ESCALATED_AGE_NS)
 _SOURCE_OFFSET, _FLAGS_OFFSET, _HEADER_BYTES = 17, 22, 24
 _LATE_LOCAL_LABEL = bytes([Source.LOCAL_FALLBACK, FallbackReason.LOCAL_DEADLINE])
 _PROVISIONAL = DecisionFlag.PROVISIONAL.value
@@ -39,11 +38,6 @@ def split_records(width: int, payload: bytes) -> list[tuple[int, bool, bytes]]:
 
 def unpack_record(record: bytes) -> tuple[Any, ...]:
     return get_decision_struct((len(record) - _HEADER_BYTES) // 4).unpack(record)
-
-
-def get_max_age_ns(record: bytes) -> float:
-    """Return the age of the request up to which `label_record` keeps `record`."""
-    return _MAX_AGES_NS.get(record[_SOURCE_OFFSET], math.inf)
 
 
 def label_record(record: bytes, provisional_record: bytes | None, age_ns: int) -> bytes:
@@ -100,7 +94,7 @@ class PendingCall:
         while True:
             age_ns = now_ns - self._issued_ns
             result = convert([label_record(*pair, age_ns) for pair in pairs])
-            max_age_ns = min([limit for limit in _MAX_AGES_NS.values() if limit >= age_ns], default=math.inf)
+            max_age_ns = min([limit for limit in _MAX_AGES_NS if limit >= age_ns], default=math.inf)
             expiry_ns = self._issued_ns + max_age_ns
             if (now_ns := get_time_ns()) <= expiry_ns:
                 if send:

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import time
+import zlib
 from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
 from http import HTTPStatus
@@ -15,6 +16,7 @@ from aiohttp.typedefs import Handler
 from cellcascade.errors import InputError
 from cellcascade.node.context import NodeContext
 from cellcascade.telemetry.metrics import CONTENT_TYPE, Sample, format_samples, list_node_samples
+from cellcascade.telemetry.sliced_reader import SlicedReader
 
 MAX_REQUEST_BYTES = 1 << 20
 MAX_CONNECTION_COUNT = 1024
@@ -34,6 +36,23 @@ class HttpError(Exception):
 
 def build_json_response(value: object, status: int = HTTPStatus.OK) -> web.Response:
     return web.Response(body=msgspec.json.encode(value), status=status, content_type="application/json")
+
+
+async def read_body(request: web.Request) -> bytes:
+    """Return the decompressed body. aiohttp would decompress the whole of an oversized one in order to discard it."""
+    data = await request.read()
+    if (encoding := request.headers.get("Content-Encoding", "identity")).lower() == "identity":
+        return data
+    decompressor = zlib.decompressobj(32 + zlib.MAX_WBITS)  # Detects a gzip or zlib header.
+    try:
+        data = decompressor.decompress(data, MAX_REQUEST_BYTES + 1)
+    except zlib.error as error:
+        raise InputError(f"Content-Encoding is {encoding!r}, but the body is not valid gzip or deflate") from error
+    if len(data) > MAX_REQUEST_BYTES:
+        raise web.HTTPRequestEntityTooLarge(MAX_REQUEST_BYTES, len(data))
+    if not decompressor.eof:
+        raise InputError("the compressed body is truncated")
+    return data
 
 
 class HttpEndpoints:
@@ -67,12 +86,12 @@ class HttpEndpoints:
         await asyncio.Future()
 
     async def _serve_port(self, host: str, port: int) -> None:
-        def accept_connection() -> web.RequestHandler:
+        def accept_connection() -> SlicedReader:
             assert runner.server is not None
             if len(self._last_active_s) >= MAX_CONNECTION_COUNT:
                 self._close_idle_connections(time.monotonic())
             self._last_active_s[connection := runner.server()] = time.monotonic()
-            return connection
+            return SlicedReader(connection)
 
         loop = asyncio.get_running_loop()
         application = web.Application(client_max_size=MAX_REQUEST_BYTES)
@@ -80,7 +99,11 @@ class HttpEndpoints:
             web.route(route.method, route.path, partial(self._call_handler, route.handler)) for route in self._routes
         )
         runner = web.AppRunner(
-            application, access_log=None, logger=_DISABLED_LOGGER, shutdown_timeout=_SHUTDOWN_TIMEOUT_S
+            application,
+            access_log=None,
+            auto_decompress=False,
+            logger=_DISABLED_LOGGER,
+            shutdown_timeout=_SHUTDOWN_TIMEOUT_S,
         )
         await runner.setup()
         try:

@@ -158,6 +158,8 @@ async def test_health_follows_the_active_generation(tower):
         ("handoff/infer", build_body(data=[[1, 2], 3]), 400, "shape [1, 3]"),
         ("handoff/infer", build_body(data=[1, "2", 3]), 400, "got `str` - at `$[1]`"),
         ("handoff/infer", build_body(shape=[1025, 3], data=[0] * 3075), 400, "exceeds 1024 rows"),
+        ("handoff/infer", build_body(shape=[9] * 170_000), 400, "exceeds 65536 values"),
+        ("handoff/infer", build_body(data=[[[[0]]]] * 3000), 400, "8192 arrays"),
         ("handoff/infer", build_body(data=[0] * 32769), 400, "32768 elements"),
         ("handoff/infer", build_body(shape=[2, 3], data=[1, 2, 3, 4, 5, 1e300]), 400, "(row 1)"),
         ("handoff/infer", build_body(data=None, parameters={"binary_data_size": 12}), 400, "shape [1, 3]"),

@@ -1,23 +1,14 @@
 import struct
 
-import pytest
-
 from cellcascade.protocol.client import DecisionFlag, FallbackReason, Source
 from cellcascade.tower.decisions.row import DecisionRow, deliver_decisions, deliver_local_answers
 from tests.cascade import load_served_model
 
 
-@pytest.mark.parametrize(
-    ("version", "expected"),
-    [(1, [(0, 2, 0, 0), (1, 3, 4, 0)]), (2, [(0, 3, 4, 1), (1, 3, 4, 1), (0, 2, 0, 2), (1, 3, 8, 0)])],
-)
-def test_version_1_gets_one_record_per_request_and_only_its_own_codes(version, expected):
+def test_each_uncertain_row_gets_a_provisional_and_a_final_record():
+    expected = [(0, 3, 4, 1), (1, 3, 4, 1), (0, 2, 0, 2), (1, 3, 8, 0)]
     model, stream = load_served_model(1, for_hub=False), bytearray()
-    rows = [
-        DecisionRow(lambda _, data, *__: stream.extend(data), model, index, 0, 0, b"", (1, 0, 0)) for index in range(2)
-    ]
-    for row in rows:
-        row.protocol_version = version
+    rows = [DecisionRow(lambda _, data: stream.extend(data), model, index, 0, 0, b"", (1, 0, 0)) for index in range(2)]
     deliver_local_answers(model, [], rows)
     deliver_decisions(rows[:1], Source.ESCALATED, FallbackReason.NONE, DecisionFlag.REDUCED_PRECISION)
     deliver_decisions(rows[1:], Source.LOCAL_FALLBACK, FallbackReason.LINK_LATENCY)

@@ -15,6 +15,7 @@ from cellcascade.client import (
     sync_client,
 )
 from cellcascade.protocol.client import (
+    DecisionFlag,
     ErrorCode,
     FrameDecoder,
     FrameKind,
@@ -36,13 +37,16 @@ FEATURES = draw_features(200)
 
 
 def encode_requests(features):
-    """Return a version 1 frame."""
     payload = build_requests(np.arange(len(features)), 0, 0, features).tobytes()
-    return encode_frame(FrameKind.REQUESTS, features.shape[1], payload, version=1)
+    return encode_frame(FrameKind.REQUESTS, features.shape[1], payload)
 
 
 def decode_decisions(frame):
-    return np.frombuffer(frame.payload, get_decision_dtype(frame.width))
+    """Return the final records of `frame`."""
+    records = np.frombuffer(
+        frame.payload if frame.kind == FrameKind.DECISIONS else b"", get_decision_dtype(frame.width)
+    )
+    return records[records["flags"] != DecisionFlag.PROVISIONAL]
 
 
 @pytest.mark.parametrize("decision_type", DecisionType)
@@ -124,24 +128,6 @@ async def test_client_falls_back_without_a_final_record(tower, request_decisions
     assert (await request_decisions(0, FEATURES[:1]))[0].generation == 2
 
 
-@pytest.mark.parametrize(
-    ("threshold", "delay_ms", "reason"), [(0, 19, FallbackReason.LOCAL_DEADLINE), (2, 59, FallbackReason.TIMEOUT)]
-)
-async def test_version_1_label_is_checked_again_at_the_write(tower, monkeypatch, threshold, delay_ms, reason):
-    def encode_with_stall(*arguments):
-        tower.now_ns += delay_ms * 10**6
-        return encode_frame(*arguments)
-
-    monkeypatch.setattr(client_listener, "encode_frame", encode_with_stall)
-    await tower.activate_generation(1, threshold)
-    reader, writer = await asyncio.open_unix_connection(tower.socket_path)
-    writer.write(encode_requests(FEATURES[:1]))
-    (record,) = decode_decisions(*FrameDecoder().decode_frames(await reader.read(1 << 16)))
-    writer.close()
-    assert (record["source"], record["reason"], record["flags"]) == (Source.LOCAL_FALLBACK, reason, 0)
-    assert record["probabilities"] == pytest.approx(compute_expected(create_pair(1).tower, FEATURES[:1])[0], abs=1e-4)
-
-
 async def test_idle_connections_do_not_lock_out_clients(tower, request_decisions, monkeypatch):
     monkeypatch.setattr(client_listener, "MAX_CONNECTION_COUNT", 4)
     await request_decisions(0, FEATURES[:1])
@@ -219,7 +205,8 @@ async def test_clients_reconnect_after_a_restart(tower, client):
     ("frame", "message"),
     [
         (b"GET / HTTP/1.1\r\n", "version"),
-        (struct.pack("<BBHI", 1, 1, 8, 2**31), "limit"),
+        (struct.pack("<BBHI", 1, 1, 8, 0), "client protocol version 1 is not supported"),
+        (struct.pack("<BBHI", 2, 1, 8, 2**31), "limit"),
         (encode_frame(FrameKind.REQUESTS, FEATURE_COUNT, b"123"), "multiple"),
         (2 * encode_frame(FrameKind.REQUESTS, FEATURE_COUNT, bytes(10 + 2 * FEATURE_COUNT)), "multiple"),
         (encode_frame(FrameKind.DECISIONS, 0, b""), "kind"),
@@ -260,7 +247,8 @@ async def test_escalations_expire_after_the_polling_of_their_connection_stops(to
     async with asyncio.timeout(30):
         while poll_timer.interval_ns < np.inf:
             await asyncio.sleep(0.01)
-        tower.now_ns += 55 * 10**6
+        await reader.read(1 << 16)  # The provisional records.
+        tower.now_ns += 58 * 10**6
         frames = FrameDecoder().decode_frames(await reader.read(1 << 16))
     writer.close()
     reasons = np.concatenate([decode_decisions(frame)["reason"] for frame in frames])

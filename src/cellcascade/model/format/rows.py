@@ -47,14 +47,15 @@ def check_rows(rows: LabelledRows, spec: ModelSpec) -> None:
         raise InputError(f"rows have {rows.features.shape[1]} features; the model reads {spec.feature_count}")
     if not (has_bounded_norm(rows.features) or np.abs(rows.features).max() <= MAX_FEATURE_MAGNITUDE):
         raise InputError(f"a feature is NaN or its magnitude exceeds {MAX_FEATURE_MAGNITUDE:g}")
-    class_counts = {int(head.decision_type): head.class_count for head in spec.heads}
-    pairs = list(zip(rows.decision_types.tolist(), rows.labels.tolist(), strict=True))
-    for decision_type, label in dict.fromkeys(pairs):
-        if label >= (class_count := class_counts.get(decision_type, 0)):
-            raise InputError(
-                f"row {pairs.index((decision_type, label))} has label {label}; "
-                f"decision type {decision_type} has {class_count} classes"
-            )
+    class_counts = bytearray(256)
+    for head in spec.heads:
+        class_counts[head.decision_type] = head.class_count
+    if (is_invalid := rows.labels >= np.frombuffer(class_counts, np.uint8).take(rows.decision_types)).any():
+        decision_type = rows.decision_types[index := is_invalid.argmax()]
+        raise InputError(
+            f"row {index} has label {rows.labels[index]}; "
+            f"decision type {decision_type} has {class_counts[decision_type]} classes"
+        )
 
 
 def compute_encoded_rows_bytes(row_count: int, feature_count: int) -> int:

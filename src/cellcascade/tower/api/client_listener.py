@@ -4,8 +4,7 @@ import asyncio
 import contextlib
 import math
 import socket
-import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from operator import attrgetter
 from pathlib import Path
 
@@ -21,6 +20,8 @@ MAX_CONNECTION_COUNT = 1024
 """A further connection replaces the one that has been idle the longest."""
 MAX_UNSENT_BYTES = 2 << 20
 """A client that leaves more than this unread is disconnected."""
+MAX_STEP_ROWS = 128
+"""After work that costs as much as this many request rows, a connection yields to the event loop."""
 _READ_BYTES = 64 << 10
 _ACCEPT_RETRY_S = 0.1
 _POLL_COUNT = 8
@@ -38,7 +39,10 @@ class ClientConnection:
         self.is_readable = True
         """False after the end of the client's stream, a protocol error or `close`."""
         self.remaining_poll_count = 0
-        self.last_active_ns = time.monotonic_ns()
+        self.last_active_ns = get_time_ns()
+        self.backlog: Iterator[int] | None = None
+        """The unfinished work on the last read. Nothing more is read until it has finished."""
+        self.has_reader = False
         self.client_schema = ClientSchema()
         self.schema: Schema | None = None
         """The schema that was last announced to the client."""
@@ -48,47 +52,38 @@ class ClientConnection:
         self._decoder = FrameDecoder()
         self._unsent = bytearray()
 
-    @property
-    def protocol_version(self) -> int:
-        """The version of the client's frames, in which the tower responds."""
-        return self._decoder.version or 1
+    def read_frames(self) -> Iterator[FrameRun]:
+        """Yield the frames that the available bytes complete, and update `remaining_poll_count`."""
+        data, frame_count = self._read_bytes(), 0
+        for run in self._decoder.decode_runs(data):
+            frame_count += len(run[2]) if run[0] != FrameKind.CLIENT_SCHEMA else 0
+            yield run
+        if len(data) == _READ_BYTES or self._decoder.partial_frame:
+            self.remaining_poll_count = 0  # More bytes follow, and later requests wait behind them.
+        elif frame_count > 1:
+            self.remaining_poll_count = _POLL_COUNT
+        elif self.remaining_poll_count:
+            self.remaining_poll_count -= 1
 
-    def read_frames(self) -> list[FrameRun]:
-        """Return the frames that the available bytes complete."""
+    def write_decisions(self, width: int, records: bytes) -> None:
+        self.write_frame(FrameKind.DECISIONS, width, records)
+
+    def write_frame(self, kind: FrameKind, width: int, payload: bytes) -> None:
+        frame = encode_frame(kind, width, payload)
+        was_blocked, sent_bytes = bool(self._unsent), 0
         try:
-            if data := self.socket.recv(_READ_BYTES):
-                self.last_active_ns = time.monotonic_ns()
-                return self._decoder.decode_runs(data)
-            self.stop_reading()
-        except BlockingIOError:
-            pass
-        except OSError:
-            self.close()
-        return []
-
-    def write_decisions(self, width: int, records: bytes, expiry_ns: float = math.inf) -> int | None:
-        return self.write_frame(FrameKind.DECISIONS, width, records, expiry_ns)
-
-    def write_frame(self, kind: FrameKind, width: int, payload: bytes, expiry_ns: float = math.inf) -> int | None:
-        """After `expiry_ns`, send nothing and return the time. No work may separate the clock reading from `send`."""
-        frame = encode_frame(kind, width, payload, self.protocol_version)
-        was_blocked, send, sent_bytes = bool(self._unsent), self.socket.send, 0
-        try:
-            if (now_ns := self._get_time_ns()) > expiry_ns:
-                return now_ns
             if not was_blocked:
-                sent_bytes = send(frame)
+                sent_bytes = self.socket.send(frame)
         except BlockingIOError:
             pass
         except OSError:
             self.close()
-            return None
+            return
         self._unsent += frame[sent_bytes:]
         if len(self._unsent) > MAX_UNSENT_BYTES:
             self.close()
         elif self._unsent and not was_blocked:
             self._loop.add_writer(self.socket.fileno(), self._handle_writable)
-        return None
 
     def stop_reading(self) -> None:
         """Close the connection once the requests that it has already sent have their decisions."""
@@ -109,6 +104,18 @@ class ClientConnection:
             self._loop.remove_writer(self.socket.fileno())
             self.socket.close()
             self._on_closed(self)
+
+    def _read_bytes(self) -> bytes:
+        try:
+            if data := self.socket.recv(_READ_BYTES):
+                self.last_active_ns = self._get_time_ns()
+                return data
+            self.stop_reading()
+        except BlockingIOError:
+            pass
+        except OSError:
+            self.close()
+        return b""
 
     def _handle_writable(self) -> None:
         try:
@@ -132,7 +139,7 @@ class ClientListener:
         self,
         context: NodeContext,
         socket_path: Path,
-        handle_frames: Callable[[ClientConnection, list[FrameRun]], None],
+        handle_frames: Callable[[ClientConnection, Iterator[FrameRun]], Iterator[int]],
         process_batch: Callable[[], None],
         poll_policy: PollPolicy,
         get_time_ns: Callable[[], int],
@@ -161,7 +168,7 @@ class ClientListener:
                         continue
                     connection = ClientConnection(client_socket, self._connections.remove, self._get_time_ns)
                     self._connections.append(connection)
-                    loop.add_reader(client_socket.fileno(), self._handle_readable, connection)
+                    self._schedule_connection(connection)
                     if len(self._connections) > MAX_CONNECTION_COUNT:
                         min(self._connections, key=attrgetter("last_active_ns")).close()
             finally:
@@ -187,37 +194,53 @@ class ClientListener:
         return listener
 
     def _handle_readable(self, connection: ClientConnection) -> None:
-        self._read_connection(connection)
+        self._serve_connection(connection)
+        self._schedule_connection(connection)
         self._process_batch()
-        if connection.remaining_poll_count and connection.is_readable:
-            with contextlib.suppress(OSError):  # Without a free descriptor, the connection remains event-driven.
-                if not self._polled_connections:
-                    self.poll_timer.start(self._poll_policy.get_interval_ns())
-                asyncio.get_running_loop().remove_reader(connection.socket.fileno())
-                self._polled_connections.append(connection)
 
     def _poll_connections(self) -> None:
         is_interval_current = self.poll_timer.interval_ns == self._poll_policy.get_interval_ns()
         connections, self._polled_connections = self._polled_connections, []
         for connection in connections:
-            if connection.is_readable:
-                self._read_connection(connection)
-            if connection.is_readable and connection.remaining_poll_count and is_interval_current:
-                self._polled_connections.append(connection)
-            elif connection.is_readable:
-                asyncio.get_running_loop().add_reader(connection.socket.fileno(), self._handle_readable, connection)
+            self._serve_connection(connection)
+            if not is_interval_current:
+                connection.remaining_poll_count = 0
+            self._schedule_connection(connection)
         if not self._polled_connections:
             self.poll_timer.stop()
         self._process_batch()
 
-    def _read_connection(self, connection: ClientConnection) -> None:
+    def _schedule_connection(self, connection: ClientConnection) -> None:
+        """Serve `connection` again in the next loop iteration, at the next poll, or when it has data."""
+        if not connection.is_readable:
+            return
+        needs_reader = True
+        if connection.backlog:
+            asyncio.get_running_loop().call_soon(self._handle_readable, connection)
+            needs_reader = False
+        elif connection.remaining_poll_count:
+            with contextlib.suppress(OSError):  # Without a free descriptor, the connection remains event-driven.
+                if self.poll_timer.interval_ns == math.inf:
+                    self.poll_timer.start(self._poll_policy.get_interval_ns())
+                self._polled_connections.append(connection)
+                needs_reader = False
+        if needs_reader and not connection.has_reader:
+            asyncio.get_running_loop().add_reader(connection.socket.fileno(), self._handle_readable, connection)
+        elif connection.has_reader and not needs_reader:
+            asyncio.get_running_loop().remove_reader(connection.socket.fileno())
+        connection.has_reader = needs_reader
+
+    def _serve_connection(self, connection: ClientConnection) -> None:
+        if not connection.is_readable:
+            return
+        steps = connection.backlog or self._handle_frames(connection, connection.read_frames())
+        connection.backlog, total_cost_rows = None, 0
         try:
-            runs = connection.read_frames()
-            if sum([len(payloads) for kind, _, payloads in runs if kind != FrameKind.CLIENT_SCHEMA]) > 1:
-                connection.remaining_poll_count = _POLL_COUNT
-            elif connection.remaining_poll_count:
-                connection.remaining_poll_count -= 1
-            self._handle_frames(connection, runs)
+            for cost_rows in steps:
+                total_cost_rows += cost_rows
+                if total_cost_rows >= MAX_STEP_ROWS:
+                    connection.backlog = steps
+                    return
         except InputError as error:
             self._context.metrics["client_errors_total:protocol"] += 1
             connection.write_frame(FrameKind.PROTOCOL_ERROR, 0, str(error).encode())

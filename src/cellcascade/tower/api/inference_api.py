@@ -16,16 +16,9 @@ from cellcascade.model.client_schema import ClientSchema, count_rows
 from cellcascade.model.schema import IMPLICIT_INPUT_NAME
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import DecisionType
-from cellcascade.protocol.client import (
-    DELIVERY_MARGINS_NS,
-    PROTOCOL_VERSION,
-    DecisionFlag,
-    ErrorCode,
-    FallbackReason,
-    Source,
-)
+from cellcascade.protocol.client import DELIVERY_MARGIN_NS, DecisionFlag, ErrorCode, FallbackReason, Source
 from cellcascade.protocol.labelling import unpack_record
-from cellcascade.telemetry.endpoints import HttpError, build_json_response
+from cellcascade.telemetry.endpoints import HttpError, build_json_response, read_body
 from cellcascade.tower.api.immediate_response import ImmediateResponse
 from cellcascade.tower.api.inference_metadata import (
     SERVER_METADATA,
@@ -38,8 +31,6 @@ from cellcascade.tower.decisions.service import DecisionService
 DECISION_TYPES = {decision_type.label: decision_type for decision_type in DecisionType}
 SOURCE_NAMES = {source.value: source.name.lower() for source in Source}
 REASON_NAMES = {reason.value: reason.name.lower() if reason else "" for reason in FallbackReason}
-_EXTRA_MARGIN_NS = DELIVERY_MARGINS_NS[1] - DELIVERY_MARGINS_NS[PROTOCOL_VERSION]
-"""Like a version 1 client, an HTTP client cannot fall back by itself."""
 _TCP_INFO = struct.Struct("52xI")  # struct tcp_info, up to tcpi_last_data_recv.
 
 
@@ -90,7 +81,7 @@ class InferenceApi:
         return build_json_response(describe_configuration(*self._find_model(request)))
 
     async def _request_decisions(self, request: web.Request) -> web.StreamResponse:
-        body = await request.read()
+        body = await read_body(request)
         model, decision_type = self._find_model(request)
         row_count = 1
         try:
@@ -107,13 +98,14 @@ class InferenceApi:
 
         response = ImmediateResponse(request)
         output = model.schema.get_output(request.match_info["name"])
-        age_ns = _measure_receive_delay_ns(request) + _EXTRA_MARGIN_NS
+        # An HTTP client has no provisional answer to fall back to, so it gets a second margin.
+        age_ns = _measure_receive_delay_ns(request) + DELIVERY_MARGIN_NS
         decision_types = [int(decision_type)] * row_count
         await self._service.build_response(decision_types, features, age_ns, encode_decisions, response.send_message)
         return response
 
     async def _add_outcomes(self, request: web.Request) -> web.Response:
-        body = await request.read()
+        body = await read_body(request)
         model, decision_type = self._find_model(request)
         try:
             header, inputs = _decode_inputs(request, body, model)

@@ -11,12 +11,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cellcascade.errors import InputError
-from cellcascade.model.schema import MAX_VALUE_COUNT
+from cellcascade.model.schema import MAX_RANK, MAX_VALUE_COUNT
 from cellcascade.telemetry.endpoints import MAX_REQUEST_BYTES
 
 MAX_ROW_COUNT = 1024
 MAX_ELEMENT_COUNT = 32 * MAX_ROW_COUNT
 """Limits of the features of one request. Decoding or queueing more would delay the decisions of other clients."""
+_MAX_JSON_CONTAINER_COUNT = 8 * MAX_ROW_COUNT
+_MAX_JSON_VALUE_COUNT = 2 * MAX_ELEMENT_COUNT
 HEADER_LENGTH_NAME = "Inference-Header-Content-Length"
 DTYPES = {
     f"{name}{8 * size_bytes}": np.dtype(f"<{kind}{size_bytes}")
@@ -50,7 +52,7 @@ class Parameters(msgspec.Struct, frozen=True):
 
 class InputTensor(msgspec.Struct):
     name: str
-    shape: Annotated[tuple[Size, ...], msgspec.Meta(min_length=1, max_length=16)]
+    shape: Annotated[tuple[Size, ...], msgspec.Meta(min_length=1, max_length=MAX_RANK)]
     datatype: str
     data: msgspec.Raw = _NULL
     """Decoded only after its length is checked."""
@@ -83,6 +85,7 @@ def decode_request(headers: Mapping[str, str], data: bytes) -> tuple[InferenceRe
     length_text = headers.get(HEADER_LENGTH_NAME, str(len(body)))
     if not length_text.isdecimal() or len(length_text) > 9 or (offset := int(length_text)) > len(body):
         raise InputError(f"{HEADER_LENGTH_NAME} must be a number up to the body size ({len(body)})")
+    _check_json_size(body[:offset])
     try:
         header = _REQUEST_DECODER.decode(body[:offset])
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
@@ -103,6 +106,17 @@ def decode_request(headers: Mapping[str, str], data: bytes) -> tuple[InferenceRe
     return header, arrays
 
 
+def _check_json_size(text: memoryview) -> None:
+    """Count punctuation, because the decoder checks the length of an array only after it has built every element."""
+    if len(text) > _MAX_JSON_CONTAINER_COUNT:
+        commas, arrays, objects = (np.count_nonzero(np.frombuffer(text, np.uint8) == mark) for mark in b",[{")
+        if commas > _MAX_JSON_VALUE_COUNT or arrays + objects > _MAX_JSON_CONTAINER_COUNT:
+            raise InputError(
+                f"the JSON exceeds {_MAX_JSON_VALUE_COUNT} values, or {_MAX_JSON_CONTAINER_COUNT} arrays and objects"
+                "; split the request, or flatten its data"
+            )
+
+
 def _check_sizes(tensors: list[InputTensor]) -> None:
     feature_count = 0
     for tensor in tensors:
@@ -110,7 +124,8 @@ def _check_sizes(tensors: list[InputTensor]) -> None:
         feature_count += element_count if tensor.name != "labels" else 0
         if 0 in tensor.shape:
             raise InputError(f"input {tensor.name!r} has shape {list(tensor.shape)}; expected at least one value")
-        if tensor.shape[0] > MAX_ROW_COUNT or max(element_count, feature_count) > MAX_ELEMENT_COUNT:
+        row_count = element_count if tensor.name == "labels" else tensor.shape[0]
+        if row_count > MAX_ROW_COUNT or max(element_count, feature_count) > MAX_ELEMENT_COUNT:
             raise InputError(
                 f"input {tensor.name!r} exceeds {MAX_ROW_COUNT} rows, or the inputs exceed {MAX_ELEMENT_COUNT} elements"
                 "; split the request"

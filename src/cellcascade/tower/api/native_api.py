@@ -1,5 +1,6 @@
 """Answers the frames of the native client protocol."""
 
+from collections.abc import Iterator
 from functools import lru_cache
 from typing import Protocol
 
@@ -19,8 +20,11 @@ from cellcascade.protocol.client import (
     get_request_dtype,
     get_request_struct,
 )
-from cellcascade.tower.api.client_listener import ClientConnection
+from cellcascade.tower.api.client_listener import MAX_STEP_ROWS, ClientConnection
 from cellcascade.tower.decisions.row import DecisionSink
+
+MAX_CLIENT_SCHEMA_BYTES = 256 << 10
+_FRAME_COST_ROWS = 8
 
 
 class Backend(Protocol):
@@ -28,7 +32,7 @@ class Backend(Protocol):
 
     active: ServedModel | None
 
-    def queue_requests(self, feature_count: int, payload: bytes, sink: DecisionSink, version: int) -> None: ...
+    def queue_requests(self, feature_count: int, payload: bytes, sink: DecisionSink, arrival_ns: int) -> None: ...
 
     def reject_requests(self, sink: DecisionSink, request_ids: list[int], code: ErrorCode) -> None: ...
 
@@ -41,26 +45,38 @@ class NativeApi:
     def __init__(self, service: Backend) -> None:
         self._service = service
 
-    def handle_frames(self, connection: ClientConnection, runs: list[FrameRun]) -> None:
-        """Raise InputError for a protocol error."""
-        model = self._service.active
-        if runs and model and connection.schema is not model.schema:
-            _announce_schema(connection, model)
+    def handle_frames(self, connection: ClientConnection, runs: Iterator[FrameRun]) -> Iterator[int]:
+        """Yield the cost of each step, in request rows. Raise InputError for a protocol error."""
         for kind, width, payloads in runs:
             if kind == FrameKind.REQUESTS:
-                _check_payload_size(payloads[0], get_request_struct(width).size)
-                self._queue_requests(connection, width, b"".join(payloads))
+                record_bytes = get_request_struct(width).size
+                _check_payload_size(payloads[0], record_bytes)
+                payload, step_bytes = b"".join(payloads), MAX_STEP_ROWS * record_bytes
+                for offset in range(0, len(payload) or 1, step_bytes):
+                    self._announce_schema(connection)
+                    self._queue_requests(connection, width, records := payload[offset : offset + step_bytes])
+                    yield max(len(records) // record_bytes, _FRAME_COST_ROWS, len(connection.client_schema.inputs))
             elif kind == FrameKind.OUTCOMES:
                 _check_payload_size(payloads[0], get_outcome_dtype(width).itemsize)
                 for payload in payloads:
+                    self._announce_schema(connection)
                     code, message = self._add_outcomes(connection, width, payload)
                     if code:
                         self._service.count_errors(code)
                     connection.write_frame(FrameKind.STATUS, code, message.encode())
-            elif kind == FrameKind.CLIENT_SCHEMA and connection.protocol_version > 1:
+                    yield max(_FRAME_COST_ROWS, len(connection.client_schema.inputs))
+            elif kind == FrameKind.CLIENT_SCHEMA:
                 connection.client_schema = _decode_client_schema(payloads[-1])
+                yield max(_FRAME_COST_ROWS, len(connection.client_schema.inputs))
             else:
-                raise InputError(f"a version {connection.protocol_version} client cannot send a frame of kind {kind}")
+                raise InputError(f"a client cannot send a frame of kind {kind}")
+
+    def _announce_schema(self, connection: ClientConnection) -> None:
+        if (model := self._service.active) and connection.schema is not model.schema:
+            if connection.schema != model.schema:
+                announcement = SchemaAnnouncement(model.generation, model.schema)
+                connection.write_frame(FrameKind.SCHEMA, 0, msgspec.json.encode(announcement))
+            connection.schema = model.schema
 
     def _queue_requests(self, connection: ClientConnection, width: int, payload: bytes) -> None:
         model, client_schema, sink = self._service.active, connection.client_schema, connection.write_decisions
@@ -74,7 +90,7 @@ class NativeApi:
                 return
             records = build_requests(records["request_id"], records["issued_ns"], records["decision_type"], rows)
             width, payload = model.feature_count, records.tobytes()
-        self._service.queue_requests(width, payload, sink, connection.protocol_version)
+        self._service.queue_requests(width, payload, sink, connection.last_active_ns)
 
     def _add_outcomes(self, connection: ClientConnection, width: int, payload: bytes) -> tuple[ErrorCode, str]:
         model, client_schema = self._service.active, connection.client_schema
@@ -91,21 +107,14 @@ class NativeApi:
         return ErrorCode.NONE, ""
 
 
-def _announce_schema(connection: ClientConnection, model: ServedModel) -> None:
-    if connection.protocol_version > 1 and connection.schema != model.schema:
-        announcement = SchemaAnnouncement(model.generation, model.schema)
-        connection.write_frame(FrameKind.SCHEMA, 0, msgspec.json.encode(announcement))
-    connection.schema = model.schema
-
-
 @lru_cache(maxsize=16)
 def _decode_client_schema(payload: bytes) -> ClientSchema:
+    if len(payload) > MAX_CLIENT_SCHEMA_BYTES:
+        raise InputError(f"CLIENT_SCHEMA frame has {len(payload)} bytes; the limit is {MAX_CLIENT_SCHEMA_BYTES}")
     try:
-        client_schema = msgspec.json.decode(payload, type=ClientSchema)
-        _ = client_schema.values_dtype  # NumPy limits the number of dimensions.
+        return msgspec.json.decode(payload, type=ClientSchema)
     except (msgspec.DecodeError, ValueError, RecursionError) as error:
         raise InputError(f"invalid CLIENT_SCHEMA frame: {error}") from error
-    return client_schema
 
 
 def _check_payload_size(payload: bytes, record_bytes: int) -> None:

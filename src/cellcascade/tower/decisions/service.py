@@ -18,9 +18,8 @@ from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import Floats, LabelledRows, Model
 from cellcascade.node.context import NodeContext
 from cellcascade.protocol.client import (
-    DELIVERY_MARGINS_NS,
+    DELIVERY_MARGIN_NS,
     LOCAL_DEADLINE_NS,
-    PROTOCOL_VERSION,
     ErrorCode,
     FallbackReason,
     Records,
@@ -141,7 +140,7 @@ class DecisionService:
         issued_ns = self._get_time_ns() - age_ns
         call, finished = PendingCall(range(len(features)), issued_ns), asyncio.Event()
 
-        def store_records(width: int, payload: bytes, expiry_ns: float = math.inf) -> None:
+        def store_records(width: int, payload: bytes) -> None:
             for record in split_records(width, payload):
                 call.add_record(*record)
             if call.return_at_ns == -math.inf:
@@ -150,7 +149,7 @@ class DecisionService:
         if len(features):
             pack, rows = get_request_struct(features.shape[1]).pack, enumerate(decision_types)
             requests = [pack(index, issued_ns, item, features[index].tobytes()) for index, item in rows]
-            self.queue_requests(features.shape[1], b"".join(requests), store_records, PROTOCOL_VERSION)
+            self.queue_requests(features.shape[1], b"".join(requests), store_records, issued_ns)
             self._schedule_timer()
             await finished.wait()
         return call.build_result(partial(encode, call.list_local_records()), self._get_time_ns, send)
@@ -160,7 +159,7 @@ class DecisionService:
         if len(rows):
             self._on_outcomes(rows)
 
-    def queue_requests(self, feature_count: int, payload: bytes, sink: DecisionSink, version: int) -> None:
+    def queue_requests(self, feature_count: int, payload: bytes, sink: DecisionSink, arrival_ns: int) -> None:
         layout = get_request_struct(feature_count)
         model, queued_rows = self.active, self._queued_rows
         if model is None:
@@ -170,12 +169,9 @@ class DecisionService:
         elif len(queued_rows) >= MAX_QUEUED_ROWS:
             code = ErrorCode.OVERLOADED
         else:
-            now_ns = self._get_time_ns()
             for request_id, issued_ns, decision_type, features in layout.iter_unpack(payload):
-                issued_ns = issued_ns if 0 < issued_ns < now_ns else now_ns
-                queued_rows.append(
-                    DecisionRow(sink, model, request_id, issued_ns, decision_type, features, (), 0.0, version)
-                )
+                issued_ns = issued_ns if 0 < issued_ns < arrival_ns else arrival_ns
+                queued_rows.append(DecisionRow(sink, model, request_id, issued_ns, decision_type, features))
             return
         self.reject_requests(sink, [request[0] for request in layout.iter_unpack(payload)], code)
 
@@ -271,7 +267,7 @@ class DecisionService:
         local_rows: list[DecisionRow] = []
         late_rows: list[DecisionRow] = []
         for row in confident_rows:
-            is_late = row.issued_ns - DELIVERY_MARGINS_NS[row.protocol_version] < late_ns
+            is_late = row.issued_ns - DELIVERY_MARGIN_NS < late_ns
             (late_rows if is_late else local_rows).append(row)
         deliver_local_answers(model, local_rows, uncertain_rows)
         if late_rows:

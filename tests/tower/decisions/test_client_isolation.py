@@ -1,0 +1,86 @@
+"""A large or invalid message delays neither other connections nor the requests that follow it."""
+
+import asyncio
+import socket
+
+import msgspec
+import numpy as np
+import pytest
+
+from cellcascade.client import InputError
+from cellcascade.protocol.client import FrameDecoder, FrameKind, build_outcomes, build_requests, encode_frame
+from tests.cascade import FEATURE_COUNT, draw_features
+
+
+def encode_requests(row_count):
+    records = build_requests(np.arange(row_count), 0, 0, draw_features(row_count))
+    return encode_frame(FrameKind.REQUESTS, FEATURE_COUNT, records.tobytes())
+
+
+async def send_in_iterations(connection, data, get_count):
+    """Return the increase of `get_count` in each of 200 loop iterations, which take less than two poll intervals."""
+    counts = [get_count()]
+    sender = asyncio.create_task(asyncio.get_running_loop().sock_sendall(connection, data))
+    for _ in range(200):
+        await asyncio.sleep(0)
+        counts.append(get_count())
+    await sender
+    return np.diff(counts)
+
+
+@pytest.fixture
+async def connection(tower):
+    """A connection whose requests have overlapped, so that the tower polls it."""
+    await tower.activate_generation(1, threshold=0)
+    with socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK) as connection:
+        connection.connect(str(tower.socket_path))
+        connection.send(2 * encode_requests(1))
+        await asyncio.get_running_loop().sock_recv(connection, 1 << 16)
+        yield connection
+
+
+async def test_request_behind_a_large_outcome_frame_waits_for_at_most_one_poll(tower, connection):
+    outcomes = encode_frame(FrameKind.OUTCOMES, FEATURE_COUNT, build_outcomes(0, 0, draw_features(7000)).tobytes())
+    connection.send(2 * encode_requests(1) + outcomes[:100])
+    await asyncio.get_running_loop().sock_recv(connection, 1 << 16)
+    data = outcomes[100:] + encode_requests(1)
+    assert sum(await send_in_iterations(connection, data, lambda: tower.context.metrics["decisions_total"])) == 1
+
+
+async def test_small_request_overtakes_a_large_frame_of_another_connection(tower, connection):
+    await asyncio.get_running_loop().sock_sendall(connection, encode_requests(7000))
+    while tower.context.metrics["decisions_total"] == 2:
+        await asyncio.sleep(0)
+    reader, writer = await asyncio.open_unix_connection(tower.socket_path)
+    writer.write(encode_requests(1))
+    while FrameDecoder().decode_frames(await reader.read(1 << 16))[-1].kind != FrameKind.DECISIONS:
+        pass
+    writer.close()
+    assert tower.context.metrics["decisions_total"] < 3500
+
+
+async def test_many_small_frames_are_spread_over_loop_iterations(tower, connection):
+    frame = encode_frame(FrameKind.OUTCOMES, FEATURE_COUNT, build_outcomes(0, 0, draw_features(1)).tobytes())
+    counts = await send_in_iterations(connection, 1000 * frame, lambda: len(tower.outcomes))
+    while len(tower.outcomes) < 1000:
+        counts = np.append(counts, await send_in_iterations(connection, b"", lambda: len(tower.outcomes)))
+    assert 0 < counts.max() <= 32
+
+
+@pytest.mark.parametrize(
+    ("input_count", "shape", "message"),
+    [(1, [999] * 170_000, "the limit is 262144"), (1, [999] * 50_000, "length <= 16"), (4000, [], "length <= 1024")],
+    ids=["bytes", "dimensions", "inputs"],
+)
+async def test_oversized_client_schema_is_refused_before_its_size_is_computed(tower, input_count, shape, message):
+    payload = msgspec.json.encode({"inputs": [{"name": "x", "dtype": "float32", "shape": shape}] * input_count})
+    reader, writer = await asyncio.open_unix_connection(tower.socket_path)
+    writer.write(encode_frame(FrameKind.CLIENT_SCHEMA, 0, payload))
+    (reply,) = FrameDecoder().decode_frames(await reader.read())
+    writer.close()
+    assert reply.kind == FrameKind.PROTOCOL_ERROR and message in reply.payload.decode()
+
+
+async def test_narrow_outcomes_are_refused_before_they_are_widened(client):
+    with pytest.raises(InputError, match="the limit for this schema"):
+        await client.report_outcomes(0, np.empty((250_000, 0)), 0)

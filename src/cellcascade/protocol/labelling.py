@@ -19,9 +19,9 @@ FALLBACK_AGE_NS = ESCALATED_DEADLINE_NS - DELIVERY_MARGIN_NS
 _RETURN_MARGIN_NS = 500_000
 """Allowance for the time between the client's last clock reading and its caller's."""
 _CONVERSION_NS_PER_ROW = 5_000
-_MAX_LOCAL_AGE_NS = LOCAL_DEADLINE_NS - _RETURN_MARGIN_NS
+MAX_LOCAL_AGE_NS = LOCAL_DEADLINE_NS - _RETURN_MARGIN_NS
 _MAX_ESCALATED_AGE_NS = ESCALATED_DEADLINE_NS - _RETURN_MARGIN_NS
-_MAX_AGES_NS = (_MAX_LOCAL_AGE_NS, _MAX_ESCALATED_AGE_NS)
+_MAX_AGES_NS = (MAX_LOCAL_AGE_NS, _MAX_ESCALATED_AGE_NS)
 _SOURCE_OFFSET, _FLAGS_OFFSET, _HEADER_BYTES = 17, 22, 24
 _LATE_LOCAL_LABEL = bytes([Source.LOCAL_FALLBACK, FallbackReason.LOCAL_DEADLINE])
 _PROVISIONAL = DecisionFlag.PROVISIONAL.value
@@ -42,7 +42,7 @@ def unpack_record(record: bytes) -> tuple[Any, ...]:
 
 def label_record(record: bytes, provisional_record: bytes | None, age_ns: int) -> bytes:
     """Return `record` if its source is true `age_ns` after the request was issued, and otherwise the fallback."""
-    if age_ns > _MAX_LOCAL_AGE_NS and record[_SOURCE_OFFSET] == Source.LOCAL:
+    if age_ns > MAX_LOCAL_AGE_NS and record[_SOURCE_OFFSET] == Source.LOCAL:
         return record[:_SOURCE_OFFSET] + _LATE_LOCAL_LABEL + record[_SOURCE_OFFSET + len(_LATE_LOCAL_LABEL) :]
     if age_ns > _MAX_ESCALATED_AGE_NS and record[_SOURCE_OFFSET] == Source.ESCALATED and provisional_record:
         return provisional_record

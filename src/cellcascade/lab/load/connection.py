@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from cellcascade.lab.ticker import Ticker
 from cellcascade.protocol.client import FrameDecoder, FrameKind, Records, Source, get_decision_dtype
-from cellcascade.protocol.labelling import FALLBACK_AGE_NS, get_max_age_ns, label_record, split_records
+from cellcascade.protocol.labelling import FALLBACK_AGE_NS, MAX_LOCAL_AGE_NS, label_record, split_records
 
 RECEIVE_BYTES = 65_536
 MAX_UNSENT_BYTES = 16 << 20
@@ -138,9 +138,7 @@ class Connection:
     def _label_records(self, width: int, records: Records, received_ns: Times) -> tuple[Records, Times]:
         """Return the timely local answers, which need no work for each row, and add the others to `_labelled`."""
         issued_ns = self._get_issued_ns(records)
-        is_final = records["source"] == Source.LOCAL.value
-        if is_final.any():
-            is_final &= received_ns - issued_ns <= get_max_age_ns(records[is_final.argmax()].tobytes())
+        is_final = (records["source"] == Source.LOCAL.value) & (received_ns - issued_ns <= MAX_LOCAL_AGE_NS)
         indices = np.flatnonzero(~is_final)
         rows = split_records(width, records.take(indices).tobytes())
         for (request_id, is_provisional, record), start_ns, end_ns in zip(

@@ -18,11 +18,11 @@ from cellcascade.client import Source
 from tests.local_fleet import LocalFleet
 from tests.waiting import block_until
 
-CORE_IDS = {"sqlite": ["north"], "etcd": ["north", "south", "witness"]}
+CORE_IDS = {"single": ["north"], "etcd": ["north", "south", "witness"]}
 MACHINE_IDS = ["hub-a", "hub-b", "hub-c"]
-SETTINGS = {"learning": {"delta_period_s": 1.0, "preload_onnx_runtime": True}, "release": {"generation_period_s": 1.0}}
+SETTINGS = {"learning": {"delta_period_s": 1.0}, "release": {"generation_period_s": 1.0}}
 LAUNCHER = """
-from cellcascade.link import authority
+from cellcascade.admin import authority
 authority.CA_VALIDITY_DAYS = authority.DEFAULT_VALIDITY_DAYS = 365_000
 from cellcascade.cli.main import main
 main()

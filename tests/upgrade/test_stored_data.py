@@ -1,4 +1,4 @@
-"""Today's daemons open everything that version 0.1.0 stored. tools/record_stored_data.py made the fixture."""
+"""Today's daemons open everything that earlier releases stored. tools/record_stored_data.py made the fixtures."""
 
 import asyncio
 import json
@@ -40,11 +40,13 @@ async def check_core(client, expected):
     await client.roll_back(to=4)
 
 
-@pytest.mark.parametrize("store", ["sqlite", "etcd"])
-def test_a_fleet_continues_from_the_data_of_the_previous_release(tmp_path, store):
+@pytest.mark.parametrize(
+    ("version", "store"), [("0.1.0", "sqlite"), ("0.1.0", "etcd"), ("0.2.0", "single"), ("0.2.0", "etcd")]
+)
+def test_a_fleet_continues_from_the_data_of_an_earlier_release(tmp_path, version, store):
     if store == "etcd" and not shutil.which("etcd"):
         pytest.skip("etcd is not installed")
-    with tarfile.open(Path(__file__).with_name("0.1.0.tar.xz")) as archive:
+    with tarfile.open(Path(__file__).with_name(f"{version}.tar.xz")) as archive:
         archive.extraction_filter = getattr(tarfile, "data_filter", None)
         archive.extractall(tmp_path)
     expected = json.loads((tmp_path / store / "expected.json").read_text())
@@ -59,7 +61,7 @@ def test_a_fleet_continues_from_the_data_of_the_previous_release(tmp_path, store
         check_decisions(fleet, expected, Source.ESCALATED)
         fleet.start_nodes("core")
         call_core(fleet.directory / "fleet.toml", None, lambda client: check_core(client, expected))
-        if store == "sqlite":
+        if store != "etcd":
             files = ["--tower=models/tower.safetensors", "--hub=models/hub.onnx"]
             fleet.run_command("publish", *files, "--skip-validation", "--skip-canary")
         assert not fleet.read_events("node_failed") and not fleet.read_events("core_state_lost")

@@ -8,7 +8,7 @@ import msgspec
 
 from cellcascade.admin.core_client import CoreClient
 from cellcascade.core.service import CoreService
-from cellcascade.delta.messages import OFFER_BATCH, SUBMIT_BATCH, BatchHeader, BatchOffer, Overlap
+from cellcascade.delta.messages import OFFER_BATCH, SUBMIT_BATCH, BatchHeader, BatchOffer
 from cellcascade.delta.records import Receipt
 from cellcascade.lab.simulation.daemons import KEYRING
 from cellcascade.lab.simulation.loop import VirtualLoop
@@ -61,8 +61,8 @@ class VirtualCore:
     async def offer_deltas(self, *deltas, refusals=()):
         offer = BatchOffer([delta.id for delta in deltas], list(refusals))
         overlap = await self.nodes["m0"].call_method(await self.get_leader_id(), OFFER_BATCH, offer)
-        assert overlap.head_generation == self.get_snapshot().head.number
-        return msgspec.structs.replace(overlap, head_generation=Overlap().head_generation)
+        assert self.get_snapshot().released.number in overlap.required
+        return msgspec.structs.replace(overlap, required=[])
 
     async def fold_deltas(self, *deltas):
         head = (await self.get_release()).head
@@ -83,7 +83,7 @@ class VirtualCore:
 
     def list_folded_sequences(self):
         receipts = [self.read_receipt(number) for number in self.get_snapshot().manifests]
-        return sorted(entry.id.sequence for receipt in receipts for entry in receipt.entries + receipt.lost)
+        return sorted(entry.id.sequence for receipt in receipts for entry in receipt.entries)
 
     def list_events(self, name):
         return [event for event in self.events if event["event"] == name]

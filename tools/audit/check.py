@@ -47,7 +47,6 @@ def print_figures(history: History) -> None:
     print("generations:", dict(Counter(generation.kind for generation in history.generations.values())))
     print("deltas acknowledged:", len(history.group_events("delta_acknowledged", "delta_id")))
     print("deltas in receipts:", len(check_deltas.list_folds(history)))
-    print("deltas lost by an exclusion:", len(check_deltas.list_excluded_deltas(history)))
     for name in ("refused", "discarded"):
         print(f"deltas {name}:", dict(Counter(event["reason"] for event in history.events[f"delta_{name}"])))
     for host, stalls in history.group_events("stall", "host").items():

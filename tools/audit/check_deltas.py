@@ -1,6 +1,7 @@
 """Checks of the deltas. Each yields one message per violation."""
 
 import hashlib
+import itertools
 from collections import defaultdict
 from collections.abc import Iterator
 
@@ -22,7 +23,7 @@ def get_base(history: History, delta_id: str) -> int:
 
 def list_folds(history: History) -> defaultdict[str, list[int]]:
     folds = defaultdict(list)
-    for number in history.list_final_chain():
+    for number in sorted(history.generations):
         for entry in history.generations[number].receipt["entries"]:
             folds[format_delta_id(entry)].append(number)
     return folds
@@ -38,23 +39,28 @@ def check_copies(history: History) -> Iterator[str]:
             yield f"{delta_id} was acknowledged at {acknowledgement['time_s']:.2f} s with copies on {nodes}"
 
 
-def list_excluded_deltas(history: History) -> set[str]:
-    """Return the deltas that an excluded hub had deleted, because a generation that only it held had folded them."""
-    folds, hub_ids = list_folds(history), history.group_events("hub_excluded", "hub")
-    lost_numbers = history.generations.keys() - history.list_final_chain()
-    entries = [entry for number in lost_numbers for entry in history.generations[number].receipt["entries"]]
-    return {format_delta_id(entry) for entry in entries if entry[2] in hub_ids} - folds.keys()
-
-
 def check_receipts(history: History) -> Iterator[str]:
-    """Only `cellcascade exclude` may lose a delta, and the core must then report it."""
-    folds, excluded_ids = list_folds(history), list_excluded_deltas(history)
-    for delta_id in sorted(folds.keys() | history.group_events("delta_acknowledged", "delta_id").keys() - excluded_ids):
-        if len(folds[delta_id]) != 1:
+    """A delta is in a generation that the core has kept or got back. Only a skip of numbers permits a refold."""
+    folds, generations = list_folds(history), history.generations
+    bases = {item.tower.sha256: item.tower.base_sha256 for item in generations.values() if item.receipt["entries"]}
+
+    def list_ancestors(number: int) -> set[str]:
+        hashes, sha256 = set(), generations[number].tower.sha256
+        while sha256 in bases and sha256 not in hashes:
+            hashes.add(sha256)
+            sha256 = bases[sha256]
+        return hashes
+
+    kept = {*history.list_final_chain(), *history.group_events("generation_adopted", "generation")} & generations.keys()
+    kept_hashes = set().union(*map(list_ancestors, kept))
+    for delta_id in sorted(folds.keys() | history.group_events("delta_acknowledged", "delta_id").keys()):
+        is_repeated = any(
+            all(map(generations.__contains__, range(first, last)))
+            or generations[first].tower.sha256 in list_ancestors(last) - {generations[last].tower.sha256}
+            for first, last in itertools.combinations(folds[delta_id], 2)
+        )
+        if is_repeated or not any(generations[number].tower.sha256 in kept_hashes for number in folds[delta_id]):
             yield f"{delta_id} is folded into the generations {folds[delta_id]}"
-    reported_count = sum({event["hub"]: event["delta_count"] for event in history.events["updates_lost"]}.values())
-    if reported_count != len(excluded_ids):
-        yield f"exclusions lost {len(excluded_ids)} deltas, and the core reported {reported_count}"
 
 
 def check_lineages(history: History) -> Iterator[str]:

@@ -24,7 +24,6 @@ MUTATIONS = {
         "supersede_delta",
         "fold_into_other_import",
         "skip_fold",
-        "misreport_lost_updates",
     ],
     "staleness": ["admit_stale_delta", "refuse_folded_delta"],
     "monotonic_generation": ["retag_decision"],
@@ -94,8 +93,6 @@ def apply_mutation(history: History, name: str) -> None:
         case "skip_fold":
             generation = next(item for item in history.generations.values() if item.receipt["entries"])
             generation.tower.tensors, generation.receipt["step"] = first.tower.tensors, 0
-        case "misreport_lost_updates":
-            events["updates_lost"].append({"hub": "", "delta_count": 1000})
         case "admit_stale_delta":
             admission = events["delta_admitted"][-1]
             events["head_learned"].append(admission | {"time_s": 0, "generation": admission["base_generation"] + 4})

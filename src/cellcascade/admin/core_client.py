@@ -15,7 +15,7 @@ from cellcascade.errors import InputError
 from cellcascade.generation import operator_messages as messages
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.model_store import list_model_blobs, load_model, load_spec
-from cellcascade.generation.recovery_messages import CONFIRM_REQUEST, DECLARE_NEW_FLEET
+from cellcascade.generation.recovery_messages import CONFIRM_REQUEST, DECLARE_NEW_FLEET, Confirmation
 from cellcascade.generation.transfer import PeerSource, download_blob
 from cellcascade.generation.upload import compute_disk_timeout_s, upload_blob
 from cellcascade.link.http.transport import HttpTransport
@@ -31,7 +31,7 @@ from cellcascade.storage.file_disk import FileDisk
 DEFAULT_TIMEOUT_S = 30.0
 CALL_TIMEOUT_S = 3.0
 COPY_TIMEOUT_S = 1800.0
-"""An archived generation or a validation set is copied to a second core node before its commit."""
+"""Covers the copy of a generation or a validation set to a second core node, or of a rollback's weights to a hub."""
 RETRY_INTERVAL_S = 0.1
 
 CommandT = TypeVar("CommandT", messages.RollbackRequest, messages.PauseRequest, messages.PinRequest)
@@ -113,7 +113,7 @@ class CoreClient:
 
         while (generation := await self.run_on_leader(advance_import)) is None:
             pass
-        await self.call_leader(CONFIRM_REQUEST, request.request_id)
+        await self.call_leader(CONFIRM_REQUEST, Confirmation(request.request_id))
         if progress:
             progress(total_bytes, total_bytes)
         return generation
@@ -131,6 +131,7 @@ class CoreClient:
         await self.get_status()  # The short timeout of this call skips a dead site quickly.
         while not await self.run_on_leader(advance_upload):
             pass
+        await self.call_leader(CONFIRM_REQUEST, Confirmation(request.request_id))
 
     async def fetch_models(self, number: int | None = None) -> ModelPair:
         """Download the verified models of generation `number`; by default, of the released generation."""
@@ -175,25 +176,31 @@ class CoreClient:
         self, method: Method[CommandT, ResponseT], request: CommandT, timeout_s: float = CALL_TIMEOUT_S
     ) -> ResponseT:
         response = await self.call_leader(method, request, timeout_s)
-        await self.call_leader(CONFIRM_REQUEST, request.request_id)
+        confirmation = Confirmation(request.request_id, isinstance(request, messages.RollbackRequest))
+        await self.run_on_leader(
+            lambda site_id: self.transport.call_method(site_id, CONFIRM_REQUEST, confirmation, CALL_TIMEOUT_S),
+            COPY_TIMEOUT_S if confirmation.awaits_weights else None,
+        )
         return response
 
-    async def run_on_leader(self, operation: Callable[[str], Awaitable[ResponseT]]) -> ResponseT:
+    async def run_on_leader(
+        self, operation: Callable[[str], Awaitable[ResponseT]], timeout_s: float | None = None
+    ) -> ResponseT:
         loop = asyncio.get_running_loop()
         errors: dict[str, str] = {}
-        deadline_s = None
+        deadline_s, timeout_s = None, timeout_s or self._timeout_s
         while True:
             site_id = self._site_ids[0]
             try:
                 return await operation(site_id)
             except (RetryLaterError, UnreachableError) as error:
                 errors[site_id] = str(error)
-            deadline_s = deadline_s or loop.time() + self._timeout_s
+            deadline_s = deadline_s or loop.time() + timeout_s
             self._site_ids.rotate()
             if len(errors) == len(self._site_ids):
                 if loop.time() >= deadline_s:
                     details = "; ".join(errors.values())
-                    raise UnreachableError(f"no core site served the call within {self._timeout_s:g} s: {details}")
+                    raise UnreachableError(f"no core site served the call within {timeout_s:g} s: {details}")
                 await asyncio.sleep(RETRY_INTERVAL_S)
 
 

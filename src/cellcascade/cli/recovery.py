@@ -1,6 +1,7 @@
 """The commands that protect the core against the loss of its disks: `backup`, `restore` and `exclude`."""
 
 import asyncio
+import time
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -71,16 +72,16 @@ def exclude_hubs(
     credentials: CredentialsOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Let a recovering core continue without these hubs. Generations that only they hold are lost."""
+    """Let a recovering core continue without these hubs. It reads their generations when they return."""
 
     async def wait_for_recovery(client: "CoreClient") -> RecoveryStatus:
-        if not (status := await client.call_leader(EXCLUDE_HUBS, Exclusion(hubs))).is_recovering:
+        if not (status := await client.call_leader(EXCLUDE_HUBS, Exclusion(hubs, time.time()))).is_recovering:
             raise InputError("the core is not waiting for any hub; nothing was excluded")
         for _ in range(RECOVERY_POLL_COUNT):
             if status.awaited_hub_ids or not status.is_recovering:
                 break
             await asyncio.sleep(RECOVERY_POLL_INTERVAL_S)
-            status = await client.call_leader(EXCLUDE_HUBS, Exclusion(hubs))
+            status = await client.call_leader(EXCLUDE_HUBS, Exclusion(hubs, time.time()))
         return status
 
     status = call_core(fleet, credentials, wait_for_recovery)

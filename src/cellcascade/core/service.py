@@ -5,11 +5,11 @@ from functools import partial
 
 from cellcascade.core.dashboard.fleet_status import FleetStatus
 from cellcascade.core.folding.batch_intake import BatchIntake
-from cellcascade.core.folding.ledger_service import LedgerService
 from cellcascade.core.folding.round_committer import RoundCommitter
 from cellcascade.core.recovery.backup import BackupService
 from cellcascade.core.recovery.coordinator import RecoveryCoordinator
 from cellcascade.core.recovery.hub_reports import HubReports
+from cellcascade.core.recovery.inventory_service import InventoryService
 from cellcascade.core.relay import add_relay_handlers
 from cellcascade.core.release.importer import Importer
 from cellcascade.core.release.operator_service import OperatorService
@@ -48,11 +48,11 @@ class CoreService:
             reports = HubReports(context, transport, router, replica)
             add_release_handlers(router, replica, reports, keyring)
             add_relay_handlers(context, transport, router)
-            BackupService(context, router, replica, leadership, keyring)
-            LedgerService(context, router, replica, leadership)
+            BackupService(context, router, replica, leadership, reports, keyring)
             self._runners += [
                 leadership.run,
                 importer.run,
+                InventoryService(context, transport, router, replica, leadership, intake, keyring).run,
                 RecoveryCoordinator(context, transport, router, replica, leadership, reports, keyring).run,
                 RoundCommitter(context, replica, leadership, self.fleet_status, intake, importer, releaser).run,
                 releaser.run,

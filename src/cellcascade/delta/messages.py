@@ -9,7 +9,6 @@ from typing import Annotated
 import msgspec
 
 from cellcascade.config.fleet import Role
-from cellcascade.delta.id_set import DeltaIdSet
 from cellcascade.delta.records import DeltaId, Refusal
 from cellcascade.link.rpc import Method, Priority
 from cellcascade.link.upload import UploadChunk, UploadProgress
@@ -31,11 +30,11 @@ class Overlap(msgspec.Struct, frozen=True):
     """The IDs, among those offered or submitted, that the core already has."""
 
     folded: list[DeltaId] = []
-    """Listed by the receipt of a committed generation. Copies are deleted once two machines store `head_generation`."""
+    """Listed by the receipt of a committed generation. Copies are deleted once two machines store `required`."""
     queued: list[DeltaId] = []
     """In a batch of a round that is not committed yet. The hub keeps its copies and offers them again."""
-    head_generation: int = 0
-    """In the response to an offer: a generation whose ledger contains `folded`."""
+    required: list[int] = []
+    """In the response to an offer: see `Release.list_required_generations`."""
 
 
 class BatchHeader(msgspec.Struct, frozen=True):
@@ -47,15 +46,29 @@ class BatchHeader(msgspec.Struct, frozen=True):
     """No delta of the batch has an older base. The core rejects the batch if its ledger has a later horizon."""
 
 
-class LedgerStatus(msgspec.Struct, frozen=True):
+class Inventory(msgspec.Struct, frozen=True):
     horizon: int
+    """The hub's horizon, for the next ledger."""
+    generations: dict[int, int] = {}
+    """The lineage of each complete generation that the machine offers. The core reads those that it has lost."""
+    lineages: list[int] = []
+    """The lineages of the machine's deltas."""
+
+
+class InventoryStatus(msgspec.Struct, frozen=True):
+    horizon: int = 0
     """The hub's horizon in the core's ledger."""
-    min_generation: int
-    """The first generation after the core last lost state, or 1."""
+    min_generation: int = 1
+    """The first generation after the core last lost state."""
+    required: list[int] = []
+    """See `Release.list_required_generations`."""
+    known: list[int] = []
+    """The offered generations whose deltas are in `required`, or have exceeded `release.retained_branches`."""
+    blocked_lineages: list[int] = []
+    """The core takes no batch of these lineages yet: it awaits an offered generation, or its round is full."""
 
 
-OFFER_BATCH = Method("batch.offer.v1", BatchOffer, Overlap, (Role.HUB,))
+OFFER_BATCH = Method("batch.offer.v2", BatchOffer, Overlap, (Role.HUB,))
 SUBMIT_BATCH = Method("batch.submit.v2", UploadChunk[BatchHeader], UploadProgress[Overlap], (Role.HUB,), Priority.SYNC)
 """If the result names any ID, the core discarded the whole batch."""
-REPORT_FOLDED = Method("batch.folded.v1", DeltaIdSet, LedgerStatus, (Role.HUB,))
-"""Adds the hub's horizon to the next ledger and, after the core has lost state, the hub's folded IDs."""
+REPORT_INVENTORY = Method("batch.inventory.v1", Inventory, InventoryStatus, (Role.HUB,))

@@ -95,8 +95,5 @@ class Receipt(msgspec.Struct, frozen=True):
     entries: list[ReceiptEntry] = []
     step: float = 1.0
     lost: list[ReceiptEntry] = msgspec.field(default_factory=list, name="superseded")
-    """Deltas whose update was not applied, because every core disk had lost the weights of their lineage.
-
-    Release 0.1 also listed here each delta whose lineage an import had replaced.
-    """
+    """Deltas whose update was not applied. Only the receipts of releases 0.1 and 0.2 have any."""
     format_version: Literal[1] = 1

@@ -7,13 +7,14 @@ import msgspec
 from cellcascade.generation.manifest import GenerationKind
 from cellcascade.model.training.scores import Scores
 
-Verdict = Literal["in_trial", "healthy", "unverified", "unhealthy", "rejected", "withheld", "rolled_back"]
+Verdict = Literal["in_trial", "healthy", "unverified", "unhealthy", "rejected", "withheld", "rolled_back", "replaced"]
 """
 `unverified`: released, and replaced before its trial had enough evidence.
 `unhealthy`: failed its trial, but stayed released because an operator chose it or nothing preceded it.
 `rejected`: failed validation or its trial, and was rolled back automatically.
 `withheld`: committed and never released, without a fault being found.
 `rolled_back`: discarded by the rollback of an operator, or together with a rejected generation.
+`replaced`: the core lost it, continued without it, and later got it back from a hub or a backup.
 """
 
 Stage = Literal["hubs", "canary", "fleet"]

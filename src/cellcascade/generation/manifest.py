@@ -37,7 +37,9 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     gates: tuple[Gate, ...]
     receipt: BlobRef
     ledger: BlobRef | None = None
-    """The IDs of all deltas folded so far. Hubs keep the head's ledger, so a core that lost its disks can recover."""
+    """The IDs of the deltas in the tower model. A generation is complete with both models and this ledger."""
+    has_exact_ledger: bool = False
+    """False up to release 0.2, whose ledgers list the deltas of all lineages, and whose core kept only the newest."""
 
     @property
     def content_hash(self) -> str:
@@ -50,7 +52,7 @@ class Release(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     """Which generations towers should run. The release with the highest `sequence` is current."""
 
     format_version: Literal[1, 2] = 2
-    """Version 1 lacks the fields from `staged` on."""
+    """Version 1 lacks the fields from `staged` on. Release 0.2 ignores those from `validation_rows` on."""
     sequence: int
     head: int
     """The newest committed generation."""
@@ -67,9 +69,18 @@ class Release(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     """A generation above `released` that only the hub machines `staged_machine_ids` load, and no tower runs."""
     staged_machine_ids: tuple[str, ...] = ()
     paused: bool = False
-    """Only the core reads this and `pinned`. The hubs' copies let them survive the loss of all core disks."""
+    """Only the core reads this and the next three fields. In the hubs' copies, they survive the loss of its disks."""
     pinned: tuple[int, ...] = ()
     """The generations that an operator keeps restorable."""
+    validation_rows: BlobRef | None = None
+    min_generation: int = 1
+    """The first generation after the core last lost state."""
+    branch_tips: tuple[int, ...] = ()
+    """The generations whose deltas no other one contains, least recently used first. Every hub stores them."""
+
+    def list_required_generations(self) -> list[int]:
+        """Return the generations that a hub must store before it deletes the deltas that were folded so far."""
+        return [number for number in (self.released, *reversed(self.branch_tips)) if number]
 
     def get_target(self, tower_id: str) -> int:
         """Return the generation that `tower_id` should run."""

@@ -42,6 +42,16 @@ class ManifestStore(ManifestChain):
             await asyncio.to_thread(self._disk.write_file, f"manifests/{manifest.number}", data)
         return manifest
 
+    def sync_manifest(self, number: int) -> bool:
+        """Make the file of generation `number` durable, and return whether that succeeded. This blocks."""
+        try:
+            if self._disk.get_size(name := f"manifests/{number}") is None:
+                self._disk.write_file(name, msgspec.msgpack.encode(self.signed_manifests[number]))
+            self._disk.sync_file(name)
+        except OSError:
+            return False
+        return True
+
     async def fetch_manifests(self, transport: Transport, peer_id: str, numbers: Iterable[int]) -> None:
         """Save those of `numbers` that the chain lacks and `peer_id` holds; raise CallError or InputError."""
         missing = sorted(set(numbers) - self.manifests.keys())

@@ -19,6 +19,11 @@ CORE_WATCH_S = 30.0
 class CorePoll(msgspec.Struct, frozen=True):
     release: Signed | None
     """The newest release that the hub machine holds. The core never commits below it."""
+    stored_generation: int = 0
+    """The newest complete generation on the machine's disk."""
+    newest_manifest: int = 0
+    """The highest generation number that the machine has seen. A manifest can arrive before its release."""
+    unix_time_s: float = 0.0
 
 
 class CoreRelease(msgspec.Struct, frozen=True):
@@ -81,6 +86,8 @@ class MachineStatus(msgspec.Struct, frozen=True, kw_only=True):
     loaded: tuple[int, ...]
     is_lagging: bool
     """If set, towers activate generations without waiting for this machine."""
+    stored: dict[int, int] = {}
+    """The lineage of each complete generation on the machine's disk."""
 
 
 class ManifestRequest(msgspec.Struct, frozen=True):

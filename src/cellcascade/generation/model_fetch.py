@@ -3,11 +3,11 @@
 import asyncio
 import contextlib
 import errno
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
 
 from cellcascade.errors import InputError
-from cellcascade.generation.manifest import ModelRef
+from cellcascade.generation.manifest import Manifest, ModelRef
 from cellcascade.generation.messages import BlobRequest
 from cellcascade.generation.model_patch import ModelPatcher
 from cellcascade.generation.model_store import list_model_blobs, load_spec
@@ -53,6 +53,17 @@ def list_plans(spec_ref: BlobRef, history: Iterable[ModelRef]) -> list[DownloadP
         base, patch = edge
         plans.append(DownloadPlan(base, (patch, *plans[-1].patches)))
     return plans
+
+
+def list_superseded_generations(descendant: Manifest, history: Collection[Manifest]) -> set[int]:
+    """Return the other generations in `history` whose deltas are all in the tower model of `descendant`."""
+    ancestors = {plan.base for plan in list_plans(descendant.tower.spec, (item.tower for item in history))[1:]}
+
+    def is_repeated(item: Manifest) -> bool:
+        has_ledger = descendant.kind == "learned" or descendant.ledger == item.ledger
+        return item.tower.spec == descendant.tower.spec and item.number < descendant.number and has_ledger
+
+    return {item.number for item in history if item.tower.spec in ancestors or is_repeated(item)}
 
 
 class ModelFetcher:

@@ -11,6 +11,14 @@ from cellcascade.storage.blob_ref import BlobRef
 
 class Exclusion(msgspec.Struct, frozen=True):
     hub_ids: Annotated[list[NodeId], msgspec.Meta(max_length=4096)]
+    unix_time_s: float = 0.0
+    """The operator's wall clock, with which the core checks its own."""
+
+
+class Confirmation(msgspec.Struct, frozen=True):
+    request_id: str
+    awaits_weights: bool = False
+    """Whether a hub must also store the generation that the request committed, or a later one."""
 
 
 class RecoveryStatus(msgspec.Struct, frozen=True):
@@ -37,8 +45,8 @@ class RestoreProgress(msgspec.Struct, frozen=True):
 _OPERATOR = (Role.OPERATOR,)
 DECLARE_NEW_FLEET = Method("operator.declare_new.v1", Empty, Empty, _OPERATOR)
 """States that nothing was ever published, so an empty core need not wait for the hubs."""
-CONFIRM_REQUEST = Method("operator.confirm.v1", str, Empty, _OPERATOR)
-"""Returns once a hub holds the release of the request with this ID, or if no hub is connected."""
+CONFIRM_REQUEST = Method("operator.confirm.v2", Confirmation, Empty, _OPERATOR)
+"""Returns once a hub holds the request's release, or if no hub is connected."""
 EXCLUDE_HUBS = Method("operator.exclude.v1", Exclusion, RecoveryStatus, _OPERATOR)
 READ_BACKUP_INDEX = Method("operator.backup.v1", Empty, BackupIndex, _OPERATOR)
 RESTORE_BACKUP = Method("operator.restore.v1", BackupIndex, RestoreProgress, _OPERATOR)

@@ -1,12 +1,35 @@
 """What a hub machine knows about generations, as delta admission needs it."""
 
+from collections.abc import Callable, Collection, Iterable
 from typing import Protocol
 
 from cellcascade.generation.manifest import Manifest
 from cellcascade.model.spec import ModelSpec
 
 
+class StoredGenerations(Protocol):
+    """The complete generations on the machine's disk, with which the hub can replace what the core loses."""
+
+    list_pending_lineages: Callable[[], set[int] | None]
+    """Set by the delta service: returns the lineages of the machine's deltas, or None until it has loaded them."""
+
+    def get_lineages(self) -> dict[int, int]:
+        """Return the lineage of each stored generation."""
+
+    def list_offers(self) -> dict[int, int]:
+        """Return the part of `get_lineages` that a core without its state may need."""
+
+    def handle_known_generations(self, known: Iterable[int], required: Collection[int]) -> None:
+        """Permit the deletion of `known` if the machine stores `required`, which the core keeps in their place."""
+
+    def has_copied_peers(self) -> bool:
+        """Return whether both peers answer, and store nothing that this machine still has to copy."""
+
+
 class GenerationView(Protocol):
+    @property
+    def stored(self) -> StoredGenerations: ...
+
     def is_caught_up(self) -> bool:
         """Return whether this process has learned the head from the core, directly or through its LAN peers."""
 
@@ -15,9 +38,6 @@ class GenerationView(Protocol):
 
     def get_released(self) -> int:
         """Return the generation that is released to all towers, or 0. It is below the head during a canary trial."""
-
-    def get_stored_generation(self) -> int:
-        """Return the newest generation whose models and ledger are on the machine's disk, or 0."""
 
     def get_core_contact_age_s(self) -> float:
         """Return an upper bound on the time since the core had no generation above `get_head()`; may be infinite."""

@@ -1,6 +1,8 @@
 """What every component of a node receives from its process."""
 
+import time
 from collections import defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from random import Random
 
@@ -24,6 +26,8 @@ class NodeContext:
     """A few small files that a restore of `disk` does not rewind. They may be lost, but are never old."""
     has_persistent_watermark: bool = False
     """Whether `watermark` outlives a reboot. If not, it outlives only a restart of the process."""
+    get_unix_time_s: Callable[[], float] = time.time
+    """The wall clock, which may be wrong. The simulator replaces it."""
     settings_version: int = 0
     """The version of the signed settings in `fleet`; 0 while the node runs its own fleet file."""
     offered_settings_version: int = 0

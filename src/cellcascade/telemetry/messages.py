@@ -54,8 +54,8 @@ class NodeReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     transfer_received_bytes: Unsigned = 0
     outbox_deltas: Unsigned = 0
     certificate_expiry_timestamp_seconds: Unsigned = 0
-    drained_generation: Unsigned = 0
-    """Every delta that the hub machine received while its head was below this generation is folded or refused."""
+    reserved: Unsigned = 0
+    """Keeps the later fields at their indices."""
     replayed_rows: Unsigned = 0
     """The last requests of the previous generation on which the tower has also run `generation`."""
     replayed_low_confidence_increase: Unsigned = 0

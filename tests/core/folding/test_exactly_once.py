@@ -77,6 +77,20 @@ async def test_round_of_a_deposed_leader_is_not_folded_when_it_leads_again(core)
 
 
 @run_on_core()
+async def test_late_commit_of_a_deposed_leader_does_not_void_the_round_of_its_successor(core):
+    old_leader = core.nodes[await core.get_leader_id()]
+    await core.submit_batch(build_batch(build_delta(0)))
+    old_leader.disk.before_change = old_leader.process.pause  # Its next write is that of the new generation.
+    await wait_until(lambda: len(core.list_events("leadership_acquired")) == 2)
+    old_leader.disk.before_change = None
+    await core.submit_batch(build_batch(build_delta(0), build_delta(1)))
+    old_leader.process.resume()
+    await asyncio.sleep(PERIOD_S)
+
+    assert core.list_folded_sequences() == [0, 1]
+
+
+@run_on_core()
 async def test_pending_deltas_apply_after_an_import_that_replaces_only_the_hub_model(core):
     queued, saved = build_delta(0), build_delta(1)
     await core.submit_batch(build_batch(queued))

@@ -5,7 +5,6 @@ from msgspec.structs import replace
 
 from cellcascade.delta.fold import recompute_tower_patch
 from cellcascade.delta.patch import apply_patch
-from tests.core.release.scripted_fleet import ScriptedFleet
 from tests.core.support import CORE_IDS, build_batch, build_delta, build_pair
 from tests.core.virtual_core import run_on_core
 
@@ -75,32 +74,12 @@ async def test_delta_from_before_a_rollback_never_changes_the_restored_weights(c
 
 
 @run_on_core(retained_generations=2, generation_period_s=4)
-async def test_replaced_weights_are_retained_until_every_hub_has_drained(core):
-    fleet = ScriptedFleet(core)
+async def test_replaced_weights_outlast_the_retained_generations(core):
     await core.client.publish_models(build_pair(1), skip_canary=True)
     for sequence in range(1, 9):
         await core.fold_deltas(build_delta(sequence, lineage=2))
     await core.fold_deltas(build_delta(0))
     await assert_folded(core, build_delta(0), 11, build_pair().tower)
-    await core.wait_for_head(12)
-
-    for sequence in range(9, 16):
-        fleet.drained_generation = core.get_snapshot().head.number
-        await core.fold_deltas(build_delta(sequence, lineage=2))
-
-    assert core.get_snapshot().find_lineage_heads().keys() == {2}
-
-
-@run_on_core()
-async def test_delta_whose_weights_no_core_disk_holds_is_reported_as_lost(core):
-    await core.client.publish_models(build_pair(1))
-    base = core.get_snapshot()
-    await core.services[await core.get_leader_id()].replica.commit_state(base, replace(base.state, retained=(2,)))
-
-    await core.fold_deltas(build_delta(0))
-
-    assert (await core.client.look_up_delta(build_delta(0).id)).state == "lost"
-    assert "1 deltas are lost" in (await core.client.get_status()).history[0].cause
 
 
 @run_on_core()

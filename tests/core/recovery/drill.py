@@ -87,12 +87,18 @@ class Drill(RunningFleet):
         acknowledged_ids = {event["delta_id"] for event in self.read_events("delta_acknowledged")}
         self.wait_for_generations(4)
         archive = Archive([self.directory / "archive"], violations := Violations())
-        folds = Counter(str(entry.id) for number in archive.manifests for entry in archive.list_folded(number))
-        lost_count = len(acknowledged_ids - folds.keys())
-        reports = [*self.read_events("updates_lost"), *self.read_events("deltas_lost")]
-        reported_count = sum(event["delta_count"] for event in reports)
-        print(f"{len(acknowledged_ids)} acknowledged, {lost_count} lost, {reported_count} reported lost", flush=True)
-        assert not violations.examples and max(folds.values()) == 1 and lost_count <= reported_count
+        retained = [item["number"] for item in self.run_command("generations", "--limit=256") if item["retained"]]
+
+        def count_folds(numbers):
+            return Counter(
+                str(entry.id) for key in archive.list_ancestors(numbers) for entry in archive.receipts[key].entries
+            )
+
+        retained = archive.manifests.keys() & retained
+        lost_count = len(acknowledged_ids - count_folds(retained).keys())
+        print(f"{len(acknowledged_ids)} acknowledged, {lost_count} in no retained generation", flush=True)
+        assert not violations.examples and not lost_count
+        assert all(count == 1 for number in retained for count in count_folds([number]).values())
 
 
 @contextlib.contextmanager

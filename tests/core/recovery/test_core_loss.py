@@ -6,7 +6,7 @@ import msgspec
 import pytest
 
 from cellcascade.admin.backup import restore_backup, write_backup
-from cellcascade.core.recovery.hub_recovery import MIN_SKIPPED_GENERATIONS
+from cellcascade.core.recovery.numbering import MIN_SKIPPED_GENERATIONS
 from cellcascade.delta.messages import Overlap
 from cellcascade.delta.upload import UPLOAD_DELTA, DeltaHeader
 from cellcascade.errors import InputError
@@ -74,7 +74,8 @@ def test_restored_core_waits_for_the_most_advanced_hub_or_its_exclusion(core_ids
         recovered = snapshot.manifests[snapshot.state.min_generation]
         assert recovered.number > MIN_SKIPPED_GENERATIONS and build_delta(0).id in snapshot.ledger
         assert (recovered.content_hash == lost.content_hash) != is_excluded
-        assert [event["delta_count"] for event in core.list_events("updates_lost")] == [1] * is_excluded
+        assert (await core.client.fetch_models(lost.number)).gates == lost.gates
+        assert (snapshot.state.get_verdict(lost.number) == "replaced") == is_excluded
 
     run_test()
 
@@ -85,7 +86,7 @@ async def test_repeated_restores_and_exclusions_issue_different_numbers(core):
     disconnect_machines(core, MACHINE_IDS)
     for _ in range(2):
         restore_disks(core, disks)
-        await core.client.call_leader(EXCLUDE_HUBS, Exclusion(["hub"]))
+        await core.client.call_leader(EXCLUDE_HUBS, Exclusion(["hub"], core.nodes["admin"].get_unix_time_s()))
         await core.get_leader_id()
         numbers += [(await core.get_release()).head, await core.client.publish_models(build_pair(1))]
     assert numbers == sorted(set(numbers))
@@ -135,6 +136,7 @@ async def test_pending_delta_of_a_rolled_back_lineage_is_folded_into_the_weights
     await core.client.roll_back(1)
     await asyncio.sleep(5)
     restore_disks(core)
+    await asyncio.sleep(20)
     assert (await core.client.fetch_models(2)).tower.spec == build_pair(1).tower.spec
     await core.client.set_paused(False)
     await wait_until(lambda: delta.id in core.get_snapshot().ledger)
@@ -142,7 +144,7 @@ async def test_pending_delta_of_a_rolled_back_lineage_is_folded_into_the_weights
 
 
 @run_on_core(run_simulated_hub, core_ids=("east",))
-async def test_second_recovery_discards_a_generation_that_the_first_one_skipped(core):
+async def test_second_recovery_keeps_a_skipped_generation_with_its_ledger_and_does_not_serve_it(core):
     await asyncio.sleep(5)
     disconnect_machines(core, MACHINE_IDS[1:])
     core.triggers["commit_started"] = lambda node: disconnect_machines(core, MACHINE_IDS)
@@ -154,26 +156,20 @@ async def test_second_recovery_discards_a_generation_that_the_first_one_skipped(
     first, second = (event["recovered_head"] for event in core.list_events("core_state_recovered"))
     assert first == 1 and second > MIN_SKIPPED_GENERATIONS
     snapshot = core.get_snapshot()
-    assert build_delta(0).id not in snapshot.ledger and 2 not in snapshot.state.retained
+    assert build_delta(0).id in snapshot.ledger and 2 in snapshot.state.release.branch_tips
+    assert snapshot.released.tower.spec == snapshot.manifests[1].tower.spec
 
 
 @run_on_core(run_simulated_hub, core_ids=("east",))
-async def test_delta_is_folded_if_hubs_hold_the_weights_of_its_lineage_but_not_the_ledger(core):
+async def test_weights_whose_ledger_no_hub_holds_are_not_recovered(core):
     await asyncio.sleep(5)
-    disks = copy_disks(core)
     await core.fold_deltas(build_delta(0))
-    await core.client.set_paused(True)
-    lineage = await core.client.publish_models(build_pair(1), True, True)
     await asyncio.sleep(5)
-    await upload_delta(core, delta := build_delta(1, lineage=lineage))
     for machine_id in MACHINE_IDS:
         del core.nodes[machine_id].disk.files[f"blobs/{core.get_snapshot().head.ledger.sha256}"]
-    restore_disks(core, disks)
+    restore_disks(core)
     await wait_until(lambda: core.list_events("core_state_recovered"))
     assert core.list_events("core_state_recovered")[0]["recovered_head"] == 1
-    await core.client.set_paused(False)
-    await wait_until(lambda: delta.id in core.get_snapshot().ledger)
-    assert (await core.client.look_up_delta(delta.id)).state == "folded"
 
 
 @run_on_core(run_simulated_hub, hub_ids=("hub", "other"))

@@ -3,7 +3,7 @@ from unittest import mock
 
 import pytest
 
-from cellcascade.core.recovery.hub_recovery import MIN_SKIPPED_GENERATIONS
+from cellcascade.core.recovery.numbering import MIN_SKIPPED_GENERATIONS
 from cellcascade.core.store.interface import StoreUnavailableError
 from cellcascade.delta.messages import Overlap
 from cellcascade.generation.messages import POLL_CORE, READ_MANIFESTS, CorePoll, ManifestRequest

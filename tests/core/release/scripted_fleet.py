@@ -39,7 +39,6 @@ class ScriptedFleet:
         self.disconnected_ids = set()
         self.round_trips_ms = {}
         self.replayed_row_count = 256
-        self.drained_generation = 0
         self.towers_by_generation = defaultdict(set)
         self._core, self._random = core, np.random.default_rng(seed)
         self._metrics = {tower_id: Counter() for tower_id in core.network.fleet.towers_by_id}
@@ -111,4 +110,4 @@ class ScriptedFleet:
         numbers = filter(None, (release.rollback_target, release.released, release.canary, staged))
         loads = {number: self.get_load(machine_id, self._get_content(number)) for number in numbers}
         uptime_ms = int(asyncio.get_running_loop().time() * 1000)
-        return NodeReport(1, uptime_ms, (), drained_generation=self.drained_generation, loads=loads)
+        return NodeReport(1, uptime_ms, (), loads=loads)

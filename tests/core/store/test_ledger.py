@@ -2,8 +2,7 @@ import msgspec
 import pytest
 
 from cellcascade.core.store.ledger import Ledger, decode_ledger
-from cellcascade.delta.id_set import DeltaIdSet
-from cellcascade.delta.messages import REPORT_FOLDED
+from cellcascade.delta.messages import REPORT_INVENTORY, Inventory
 from cellcascade.delta.records import DeltaId, ReceiptEntry
 from cellcascade.link.rpc import RetryLaterError
 from tests.core.support import build_batch, build_delta
@@ -18,7 +17,7 @@ def test_size_does_not_grow_with_restarts_or_outages():
     ledger, sizes = Ledger(), []
     for number in range(1, 5000):
         entries = [build_entry(number // 7 + 1, number % 7), build_entry(0, number + number // 5)]
-        ledger = ledger.add_generation(number, entries, {"hub": DeltaIdSet(horizon=max(0, number - 20))}, ["hub"])
+        ledger = ledger.add_generation(number, entries, {"hub": max(0, number - 20)}, ["hub"])
         sizes.append(len(msgspec.msgpack.encode(ledger)))
     assert max(sizes[4000:]) == max(sizes[:1000]) < 300
 
@@ -28,7 +27,7 @@ def test_ids_of_version_1_expire_only_after_every_hub_has_passed_them():
     ledger = decode_ledger(msgspec.msgpack.encode([{f"t0.{0:016x}": [[0, 3]]}]), 5)
     for number, hub_id in enumerate("aabb", 10):
         assert old_id in ledger
-        ledger = ledger.add_generation(number, [build_entry(1, number, "a")], {hub_id: DeltaIdSet(horizon=6)}, "ab")
+        ledger = ledger.add_generation(number, [build_entry(1, number, "a")], {hub_id: 6}, "ab")
         ledger = decode_ledger(msgspec.msgpack.encode(ledger), number)
     assert old_id not in ledger
 
@@ -37,10 +36,10 @@ def test_ids_of_version_1_expire_only_after_every_hub_has_passed_them():
 async def test_forgotten_delta_from_a_restored_hub_is_not_folded_again(core):
     for sequence in range(2):
         await core.fold_deltas(build_delta(sequence))
-    await core.nodes["m0"].call_method(await core.get_leader_id(), REPORT_FOLDED, DeltaIdSet(horizon=3))
+    await core.nodes["m0"].call_method(await core.get_leader_id(), REPORT_INVENTORY, Inventory(horizon=3))
     await core.fold_deltas(build_delta(5))
     assert build_delta(0).id in core.get_snapshot().ledger  # Its range ends in generation 3.
-    await core.nodes["m0"].call_method(await core.get_leader_id(), REPORT_FOLDED, DeltaIdSet(horizon=4))
+    await core.nodes["m0"].call_method(await core.get_leader_id(), REPORT_INVENTORY, Inventory(horizon=4))
     await core.submit_batch(build_batch(build_delta(6)), horizon=4)
     await core.wait_for_head(5)
 

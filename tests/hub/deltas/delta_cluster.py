@@ -12,7 +12,7 @@ from cellcascade.config.deltas import DeltaSettings
 from cellcascade.config.fleet import CoreNode, Fleet, Hub, HubMachine, Tower
 from cellcascade.config.release import ReleaseSettings
 from cellcascade.delta.content import build_delta_content
-from cellcascade.delta.messages import OFFER_BATCH, REPORT_FOLDED, SUBMIT_BATCH, LedgerStatus, Overlap
+from cellcascade.delta.messages import OFFER_BATCH, REPORT_INVENTORY, SUBMIT_BATCH, InventoryStatus, Overlap
 from cellcascade.delta.records import Batch, Delta, DeltaId
 from cellcascade.delta.upload import UPLOAD_DELTA, DeltaHeader
 from cellcascade.hub.deltas.service import DeltaService
@@ -47,6 +47,7 @@ class StubView:
         self.head = 10
         self.core_contact_age_s = 0.0
         self.stored_generation = None
+        self.stored = self
         self.rolled_back = set()
         self.imports = [1]
         self.is_head_canary = False
@@ -57,8 +58,19 @@ class StubView:
     def get_head(self):
         return self.head
 
-    def get_stored_generation(self):
-        return self.stored_generation or self.head
+    def get_lineages(self):
+        return {
+            number: self.get_manifest(number).lineage for number in range(1, 1 + (self.stored_generation or self.head))
+        }
+
+    def list_offers(self):
+        return {}
+
+    def handle_known_generations(self, known, required):
+        pass
+
+    def has_copied_peers(self):
+        return True
 
     def get_released(self):
         return self.head - self.is_head_canary
@@ -154,7 +166,7 @@ class DeltaCluster:
             self.refusals += offer.refusals
             self.offered_ids += offer.delta_ids
             folded_ids = [delta_id for delta_id in offer.delta_ids if delta_id in self.list_folded_ids()]
-            return Overlap(folded_ids, head_generation=self.core_head)
+            return Overlap(folded_ids, required=[self.core_head])
 
         async def handle_chunk(peer, chunk):
             partial_batches[peer] = data = partial_batches.get(peer, b"")[: chunk.offset] + chunk.data
@@ -164,11 +176,11 @@ class DeltaCluster:
             self.batches.append(msgspec.msgpack.decode(data, type=Batch))
             return UploadProgress(result=Overlap())
 
-        async def handle_folded_ids(peer, folded):
-            self.core_horizon = max(self.core_horizon, folded.horizon)
-            return LedgerStatus(self.core_horizon, 1)
+        async def handle_inventory(peer, inventory):
+            self.core_horizon = max(self.core_horizon, inventory.horizon)
+            return InventoryStatus(self.core_horizon, required=[self.core_head])
 
-        node.router.add_handler(REPORT_FOLDED, handle_folded_ids)
+        node.router.add_handler(REPORT_INVENTORY, handle_inventory)
         node.router.add_handler(OFFER_BATCH, handle_offer)
         node.router.add_handler(SUBMIT_BATCH, handle_chunk)
 

@@ -30,7 +30,7 @@ def remove_second_fsync(monkeypatch):
         else:
             self._context.disk.delete_file(f"{COPY_DIRECTORY}/{delta_id}")
             self._context.disk.append_file(f"{COPY_DIRECTORY}/{delta_id}", data)
-            self._add_copy(delta_id, payload)
+            self._add_copy(delta_id, payload, data)
 
     monkeypatch.setattr(DeltaStore, "write_copy", write_unsynced_replica)
 

@@ -120,17 +120,6 @@ class FleetStatus:
         self._expire_nodes()
         return {**self._connected_towers, **self._connected_machines}
 
-    def compute_drained_generation(self) -> int:
-        """Return the `drained_generation` of the whole fleet. Any two machines of a hub hold all of its deltas."""
-        nodes = self.get_connected_nodes()
-        by_hub = (
-            sorted(
-                nodes[machine.id].newest.drained_generation if machine.id in nodes else 0 for machine in hub.machines
-            )
-            for hub in self._context.fleet.hubs
-        )
-        return min((generations[-2] for generations in by_hub), default=0)
-
     def compute_hub_totals(self, hub_id: str) -> HubTotals:
         towers = self._context.fleet.towers_by_hub_id.get(hub_id, ())
         self._update_totals(hub_id, [tower.id for tower in towers if tower.id in self._reports])

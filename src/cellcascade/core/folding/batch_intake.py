@@ -27,8 +27,6 @@ MAX_REPORTED_DELTA_COUNT = 50_000
 MAX_BATCHES_IN_MEMORY = 6
 MAX_BATCH_OVERHEAD_BYTES = 16 << 20
 """Allowance for a batch's entries and samples, besides 8 bytes for each parameter."""
-MIN_PARAMETER_LIMIT = 1 << 24
-"""Admits the batches of a lineage whose spec the core has lost."""
 
 
 @dataclass
@@ -36,8 +34,7 @@ class Round:
     """The batches for one generation. A round exists only in memory: if it is lost, hubs submit its deltas again."""
 
     lineage: int
-    batch_sum: BatchSum | None
-    """None if the core has lost the weights of `lineage`."""
+    batch_sum: BatchSum
     first_head: int
     """The head when the round opened. No generation up to it has folded any of `entries`."""
     entries: dict[DeltaId, ReceiptEntry] = field(default_factory=dict)
@@ -78,8 +75,7 @@ class BatchIntake:
         return sum(len(round_.entries) for round_ in self._list_rounds())
 
     def list_queued_samples(self) -> list[bytes]:
-        sums = filter(None, (round_.batch_sum for round_ in self._list_rounds()))
-        return [sample for batch_sum in sums for sample in batch_sum.sample_set.samples]
+        return [sample for round_ in self._list_rounds() for sample in round_.batch_sum.sample_set.samples]
 
     def report_unfolded_delta(self, delta_id: DeltaId) -> DeltaReport:
         for round_ in self._list_rounds():
@@ -89,6 +85,9 @@ class BatchIntake:
 
     def list_lineages(self) -> list[int]:
         return list(self._open_rounds)
+
+    def is_round_full(self, lineage: int) -> bool:
+        return lineage in self._open_rounds and len(self._open_rounds[lineage].entries) >= MAX_ROUND_DELTA_COUNT
 
     async def discard_rounds(self) -> None:
         async with self._round_lock:
@@ -116,8 +115,18 @@ class BatchIntake:
                 overlap.queued.append(delta_id)
         return overlap
 
-    async def _handle_offer(self, peer: Peer, offer: BatchOffer) -> Overlap:
+    async def _fence_other_site(self) -> None:
+        """Make a former leader's unfinished commit fail, or read its result, before a hub resubmits its deltas."""
         self._leadership.check_can_commit()
+        if self._replica.snapshot.state.collector_id != (node_id := self._context.node_id):
+            async with self._round_lock:
+                if self._replica.snapshot.state.collector_id != node_id:
+                    base = await self._replica.read_snapshot()
+                    self._open_rounds.clear()
+                    await self._replica.commit_state(base, msgspec.structs.replace(base.state, collector_id=node_id))
+
+    async def _handle_offer(self, peer: Peer, offer: BatchOffer) -> Overlap:
+        await self._fence_other_site()
         overlap = self._find_overlap(offer.delta_ids)
         known_ids = {*overlap.folded, *overlap.queued}
         for delta_id in offer.delta_ids:
@@ -130,7 +139,8 @@ class BatchIntake:
             self._hub_reports[refusal.id] = DeltaReport("refused", reason=refusal.reason)
         while len(self._hub_reports) > MAX_REPORTED_DELTA_COUNT:
             self._hub_reports.popitem(last=False)
-        return msgspec.structs.replace(overlap, head_generation=self._replica.snapshot.state.release.head)
+        release = self._replica.snapshot.state.release
+        return msgspec.structs.replace(overlap, required=release.list_required_generations())
 
     async def _handle_chunk(self, peer: Peer, chunk: UploadChunk[BatchHeader]) -> UploadProgress[Overlap]:
         self._leadership.check_can_commit()
@@ -160,18 +170,14 @@ class BatchIntake:
 
     async def _check_batch_size(self, size_bytes: int) -> None:
         specs = [await self._read_tower_spec(lineage) for lineage in self._replica.snapshot.find_lineage_heads()]
-        parameter_count = max([MIN_PARAMETER_LIMIT, *(spec.parameter_count for spec in specs if spec)])
+        parameter_count = max((spec.parameter_count for spec in specs), default=0)
         if size_bytes > (limit_bytes := 8 * parameter_count + MAX_BATCH_OVERHEAD_BYTES):
             raise InputError(f"the batch has {size_bytes} bytes; the limit for the tower models is {limit_bytes}")
 
-    async def _read_tower_spec(self, lineage: int) -> ModelSpec | None:
-        """Return None if no retained generation belongs to `lineage`."""
+    async def _read_tower_spec(self, lineage: int) -> ModelSpec:
         snapshot = self._replica.snapshot
-        if snapshot.head is None or lineage > snapshot.head.number:
-            raise RetryLaterError(f"the core has no generation {lineage} yet")
-        number = snapshot.find_lineage_heads().get(lineage)
-        if number is None:
-            return None
+        if (number := snapshot.find_lineage_heads().get(lineage)) is None:
+            raise RetryLaterError(f"the core holds no generation of lineage {lineage} yet")
         return decode_spec(await self._replica.blobs.read_blob(snapshot.manifests[number].tower.spec))
 
     def _load_batch(self, name: str, ref: BlobRef, machine_id: str) -> Batch:
@@ -190,6 +196,7 @@ class BatchIntake:
         return batch
 
     async def _add_batch(self, batch: Batch, horizon: int) -> Overlap:
+        await self._fence_other_site()
         spec = await self._read_tower_spec(batch.lineage)
         async with self._round_lock:
             snapshot = self._replica.snapshot
@@ -201,14 +208,11 @@ class BatchIntake:
                 return overlap
             round_ = self._open_rounds.get(batch.lineage)
             if round_ is None:
-                round_ = Round(
-                    batch.lineage, BatchSum(spec, batch.lineage) if spec else None, snapshot.state.release.head
-                )
-            if len(round_.entries) + len(batch.entries) > MAX_ROUND_DELTA_COUNT:
+                round_ = Round(batch.lineage, BatchSum(spec, batch.lineage), snapshot.state.release.head)
+            if self.is_round_full(batch.lineage):
                 raise RetryLaterError(f"the round is full: it holds {len(round_.entries)} deltas")
             try:
-                if round_.batch_sum is not None:
-                    await asyncio.to_thread(round_.batch_sum.add_batch, batch)
+                await asyncio.to_thread(round_.batch_sum.add_batch, batch)
             except asyncio.CancelledError:
                 self._open_rounds.pop(batch.lineage, None)  # The thread still modifies the sum.
                 raise

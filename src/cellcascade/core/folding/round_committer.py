@@ -2,13 +2,10 @@
 
 import asyncio
 
-from msgspec.structs import replace
-
 from cellcascade.core.dashboard.fleet_status import FleetStatus
 from cellcascade.core.folding.batch_intake import BatchIntake, Round
 from cellcascade.core.folding.candidate import build_candidate
 from cellcascade.core.folding.deferred_validation import DeferredValidator
-from cellcascade.core.folding.ledger_service import report_lost_deltas
 from cellcascade.core.folding.validation import validate_import
 from cellcascade.core.polling import repeat_step
 from cellcascade.core.release.importer import Importer
@@ -18,7 +15,6 @@ from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import ConflictError, Replica, Successor
 from cellcascade.core.store.state import CoreState, Snapshot
 from cellcascade.delta.merge import BatchSum
-from cellcascade.delta.records import MAX_STALENESS, Receipt
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest
 from cellcascade.link.rpc import RetryLaterError
@@ -102,18 +98,13 @@ class RoundCommitter:
         is_expired = any(ids.horizon > round_.first_head for ids in base.ledger.hubs.values())
         if is_expired or any(delta_id in base.ledger for delta_id in round_.entries):
             raise RetryLaterError("discarded the round: another commit folded some of its deltas")
+        if base.state.collector_id != self._context.node_id:
+            raise RetryLaterError(f"discarded the round: {base.state.collector_id} has begun to collect batches")
         if self._is_held(base.state):
             raise RetryLaterError("discarded the round: releases were paused, or another generation was published")
-        if parent := base.find_lineage_heads().get(lineage):
-            if round_.batch_sum is None:
-                raise RetryLaterError(f"discarded the round: the weights of lineage {lineage} were just recovered")
-            await self._fold_round(base, base.manifests[parent], round_.batch_sum)
-            return
-        # Only the loss of every core disk removes weights for which a hub holds deltas. The receipt reports that.
-        cause = f"{len(round_.entries)} deltas are lost, because no core disk holds the weights of lineage {lineage}"
-        receipt = Receipt(lost=list(round_.entries.values()))
-        await commit_rollback(self._replica, base, base.state.release.released, cause, receipt=receipt)
-        report_lost_deltas(self._context, "deltas_lost", len(round_.entries), lineage=lineage)
+        if not (parent := base.find_lineage_heads().get(lineage)):
+            raise RetryLaterError(f"discarded the round: the core no longer retains the weights of lineage {lineage}")
+        await self._fold_round(base, base.manifests[parent], round_.batch_sum)
 
     async def _fold_round(self, base: Snapshot, parent: Manifest, batch_sum: BatchSum) -> None:
         assert base.head is not None and base.released is not None
@@ -162,6 +153,7 @@ class RoundCommitter:
             cause=f"{len(batch_sum.entries)} deltas folded into generation {parent.number}",
             lineage=lineage,
             pair=candidate.pair,
+            ledger=await self._replica.read_ledger(base, parent),
             samples=candidate.state if is_served else samples,
             release_generation=release_generation,
             patch_base=parent,
@@ -175,14 +167,6 @@ class RoundCommitter:
             scored = released if released.content_hash == parent.content_hash else parent
             hub_scores = merge_scores(candidate.hub_scores.values())
             base = base.replace_state(base.state.update_record(scored.number, hub_scores=hub_scores))
-        manifest = await self._replica.commit_generation(self._retire_lineages(base), successor)
+        manifest = await self._replica.commit_generation(base, successor)
         if rejection:
             self._context.log.emit_event("round_rejected", "warning", generation=manifest.number, reason=rejection)
-
-    def _retire_lineages(self, base: Snapshot) -> Snapshot:
-        """Stop retaining the head of each lineage of which no hub can hold a delta any more."""
-        newest = {manifest.lineage: number for number, manifest in base.manifests.items()}
-        margin = MAX_STALENESS + self._context.fleet.release.retained_generations
-        oldest = self._status.compute_drained_generation() - margin
-        heads = {key: number for key, number in base.state.lineage_heads.items() if newest.get(key, 0) >= oldest}
-        return base.replace_state(replace(base.state, lineage_heads=heads))

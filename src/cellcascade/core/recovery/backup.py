@@ -1,26 +1,27 @@
 """Lists what an operator's backup must hold, and makes the generations of a backup restorable again."""
 
 import asyncio
-import dataclasses
 
 import msgspec
 from msgspec.structs import replace
 
-from cellcascade.core.recovery.hub_recovery import skip_issued_numbers
+from cellcascade.core.recovery.adoption import adopt_state, extend_chain
+from cellcascade.core.recovery.hub_reports import HubReports
+from cellcascade.core.recovery.numbering import skip_issued_numbers
 from cellcascade.core.release.rollback import commit_rollback
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.maintenance import list_state_blobs
-from cellcascade.core.store.replica import Replica, decode_manifest_list, encode_manifest_list
-from cellcascade.core.store.replicated_blobs import Proposal, list_audit_blobs, list_pair_blobs
+from cellcascade.core.store.replica import Replica, decode_manifest_list
+from cellcascade.core.store.replicated_blobs import Proposal, list_audit_blobs, list_essential_blobs
 from cellcascade.core.store.state import CoreState, Snapshot
 from cellcascade.errors import InputError
+from cellcascade.generation.chain import ManifestChain
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.recovery_messages import READ_BACKUP_INDEX, RESTORE_BACKUP, BackupIndex, RestoreProgress
 from cellcascade.generation.signing import verify_record
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import Empty, Peer, RetryLaterError, Router
 from cellcascade.node.context import NodeContext
-from cellcascade.storage.blob_ref import compute_blob_ref
 
 REPLICATION_STEP_S = 10.0
 PINNED_VERSION_COUNT = 100
@@ -35,11 +36,13 @@ class BackupService:
         router: Router,
         replica: Replica,
         leadership: Leadership,
+        reports: HubReports,
         keyring: Keyring,
     ) -> None:
         self._context = context
         self._replica = replica
         self._leadership = leadership
+        self._reports = reports
         self._keyring = keyring
         router.add_handler(READ_BACKUP_INDEX, self._read_index)
         router.add_handler(RESTORE_BACKUP, self._restore_backup)
@@ -51,7 +54,7 @@ class BackupService:
             raise InputError("the core has no generation yet")
         refs, generations = list_state_blobs(snapshot), []
         for manifest in map(snapshot.manifests.__getitem__, snapshot.state.retained):
-            pair_refs = await asyncio.to_thread(list_pair_blobs, blobs.local, manifest)
+            pair_refs = await asyncio.to_thread(list_essential_blobs, blobs.local, manifest)
             missing = await blobs.list_missing(all_refs := pair_refs + list_audit_blobs(manifest))
             if not set(missing) & set(pair_refs):
                 refs += [ref for ref in all_refs if ref not in missing]
@@ -93,29 +96,36 @@ class BackupService:
 
     async def _merge_backup(self, base: Snapshot, backup: Snapshot) -> list[int]:
         """Retain the backup's generations, and return them. Release its models only if the core has nothing newer."""
-        manifests = dict(sorted((backup.manifests | base.manifests).items()))
-        generations = [number for number in backup.state.retained if manifests[number] == backup.manifests[number]]
-        state, is_newer = base.state, backup.state.release.head > base.state.release.head
-        if base.head is None:
-            release = replace(backup.state.release, sequence=state.release.sequence)
-            state, base = replace(backup.state, release=release, min_generation=state.min_generation), backup
+        context, replica, chain = self._context, self._replica, ManifestChain(self._keyring)
+        extend_chain(chain, base)
+        numbers = extend_chain(chain, backup)
+        state, release = base.state, backup.state.release
+        is_newer = release.sequence > state.release.sequence or release.head >= state.next_generation
         if is_newer:
-            state = skip_issued_numbers(state, base.record, backup.state.release)
-        state = replace(
-            state,
-            retained=tuple(sorted({*state.retained, *generations})),
-            recovered=tuple(generations),
-            recovered_until=state.next_generation + self._context.fleet.release.retained_generations,
-        )
-        signed_manifests = dict(sorted((backup.signed_manifests | base.signed_manifests).items()))
-        if is_newer:
-            base = dataclasses.replace(base, state=state, manifests=manifests, signed_manifests=signed_manifests)
-            await commit_rollback(self._replica, base, backup.state.release.released, "an operator restored a backup")
-            return generations
-        data, blobs = encode_manifest_list(list(signed_manifests.values())), self._replica.blobs
-        proposal = Proposal(base.record.version, frozenset([compute_blob_ref(data)]))
-        await blobs.pin_proposal(proposal)
-        state = replace(state, manifests=await asyncio.to_thread(blobs.local.write_blob, data))
-        await blobs.replicate_proposal(proposal)
-        await self._replica.commit_state(base, state)
-        return generations
+            state = replace(state, recovered_release=state.release)
+            state = skip_issued_numbers(state, [release], await self._reports.read_confirmed_time_s(), context.random)
+        known = state.recovered_release
+        if release.head < state.min_generation and release.sequence > known.sequence:
+            state = _restore_commands(state, backup.state)
+        base = base.add_manifests(chain.signed_manifests.values()).replace_state(state)
+        base = await adopt_state(context, replica, base, backup, numbers)
+        numbers = [number for number in numbers if number in base.state.retained]
+        released = release.released if release.released in numbers else state.release.released
+        if released and (is_newer or (base.head is None and release.sequence >= known.sequence)):
+            base = base.replace_state(base.state.update_record(released, verdict="unverified", reason=""))
+            await commit_rollback(replica, base, released, "an operator restored a backup")
+        else:
+            await replica.commit_snapshot(base)
+        return numbers
+
+
+def _restore_commands(state: CoreState, backup: CoreState) -> CoreState:
+    """Repeat the commands in `backup` that no hub had reported, unless an operator has since overridden them."""
+    known, pinned = state.recovered_release, set(state.release.pinned)
+    pinned |= set(backup.release.pinned) - set(known.pinned)
+    if state.paused == known.paused:
+        state = replace(state, paused=backup.paused)
+    if state.validation_rows == known.validation_rows:
+        state = replace(state, validation_rows=backup.validation_rows)
+    known = replace(known, sequence=backup.release.sequence)
+    return replace(state, recovered_release=known).update_release(pinned=tuple(sorted(pinned)))

@@ -1,9 +1,9 @@
 """Suspends commits while the core's state may be old, until every hub has reported or an operator has excluded it."""
 
 import asyncio
-import math
 
 from cellcascade.core.polling import repeat_step
+from cellcascade.core.recovery.generation_fetcher import GenerationFetcher
 from cellcascade.core.recovery.hub_recovery import HubRecovery
 from cellcascade.core.recovery.hub_reports import CONNECTED_POLL_COUNT, HubReports, list_majority_hubs
 from cellcascade.core.store.leadership import Leadership
@@ -61,11 +61,11 @@ class RecoveryCoordinator:
         stale, fleet = await self._replica.read_snapshot(), self._context.fleet
         if not self._reports.needs_recovery():
             return
-        reports = await self._reports.collect_reports(stale.record.epoch, math.inf)
+        reports = await self._reports.collect_reports(stale.record.epoch)
         now_s, grace_s = asyncio.get_running_loop().time(), CONNECTED_POLL_COUNT * fleet.distribution.poll_interval_s
         if stale.record.epoch != self._epoch:
             self._epoch, self._incomplete_s = stale.record.epoch, now_s
-        is_empty = stale.head is None and not any(report.head for report in reports.values())
+        is_empty = stale.head is None and not any(report.release.head for report in reports.values())
         reported_ids = list_majority_hubs(fleet, reports)
         is_declared_new = self._is_declared_new and now_s > self._start_s + fleet.distribution.poll_interval_s
         is_new_fleet = is_empty and (is_declared_new or len(reported_ids) == len(fleet.hubs))
@@ -82,9 +82,12 @@ class RecoveryCoordinator:
         if self._leadership.get_leader_id() != self._context.node_id:
             return
         if is_complete or now_s > self._incomplete_s + grace_s:
-            recovery = HubRecovery(self._context, self._transport, self._replica, self._keyring, reports)
+            fetcher = GenerationFetcher(
+                self._context, self._transport, self._replica, self._keyring, reports, self._excluded_ids
+            )
+            recovery = HubRecovery(self._context, self._replica, self._keyring, self._reports, fetcher)
             try:
-                await recovery.recover_state(stale, self._excluded_ids, is_complete)
+                await recovery.recover_state(stale, reports, is_complete)
             except SYNC_ERRORS as error:
                 self._suspend_commits(f"cannot read the newest generation back from the hubs yet: {error}")
                 raise
@@ -107,8 +110,9 @@ class RecoveryCoordinator:
             raise InputError(f"the fleet has no hub {', '.join(unknown_ids)}")
         if not self._reports.needs_recovery():
             return RecoveryStatus(False, [])
+        self._reports.operator_clock_offset_s = exclusion.unix_time_s - asyncio.get_running_loop().time()
         if new_ids := sorted(set(exclusion.hub_ids) - self._excluded_ids):
             self._excluded_ids.update(new_ids)
             self._context.log.emit_event("operator_command", operator=peer.node_id, command="exclude", hubs=new_ids)
-        reports = await self._reports.collect_reports(snapshot.record.epoch, math.inf)
+        reports = await self._reports.collect_reports(snapshot.record.epoch)
         return RecoveryStatus(True, self._list_awaited_hubs(list_majority_hubs(fleet, reports)))

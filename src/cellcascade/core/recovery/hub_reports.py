@@ -2,22 +2,31 @@
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Container
 
 import msgspec
+from msgspec.structs import replace
 
 from cellcascade.config.fleet import Fleet, Role
 from cellcascade.core.store.replica import Replica
 from cellcascade.generation.manifest import Release
-from cellcascade.generation.recovery_messages import CONFIRM_REQUEST
+from cellcascade.generation.messages import CorePoll
+from cellcascade.generation.recovery_messages import CONFIRM_REQUEST, Confirmation
 from cellcascade.link.rpc import CallError, Empty, Method, Peer, RejectedError, RetryLaterError, Router, Transport
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.watermarked_file import Freshness
 
-NO_RELEASE = Release(sequence=0, head=0, released=0)
 CONNECTED_POLL_COUNT = 3
 """A connected machine reports within this many poll intervals."""
 SITE_TIMEOUT_S = 1.0
+MAX_CLOCK_DIFFERENCE_S = 2.0
+
+
+class Report(msgspec.Struct, frozen=True):
+    release: Release
+    poll: CorePoll
+    """Its `unix_time_s` is extrapolated to the time of the query."""
 
 
 class ReportQuery(msgspec.Struct, frozen=True):
@@ -25,7 +34,7 @@ class ReportQuery(msgspec.Struct, frozen=True):
     max_age_s: float
 
 
-LIST_REPORTS = Method("core.reports.v1", ReportQuery, dict[str, Release], (Role.CORE,))
+LIST_REPORTS = Method("core.reports.v2", ReportQuery, dict[str, Report], (Role.CORE,))
 
 
 def list_majority_hubs(fleet: Fleet, machine_ids: Container[str]) -> list[str]:
@@ -37,16 +46,18 @@ def list_majority_hubs(fleet: Fleet, machine_ids: Container[str]) -> list[str]:
 
 class HubReports:
     def __init__(self, context: NodeContext, transport: Transport, router: Router, replica: Replica) -> None:
+        self.operator_clock_offset_s = math.inf
+        """The wall clock of the last operator who excluded a hub, minus the event loop's time."""
         self._context = context
         self._transport = transport
         self._replica = replica
-        self._reports: dict[str, tuple[int, float, Release]] = {}
-        """By machine ID: the store's epoch, the time and the release at its last poll."""
+        self._reports: dict[str, tuple[int, float, Report]] = {}
+        """By machine ID: the store's epoch, the time and the content of its last poll."""
         self._newest_sequence = 0
         router.add_handler(LIST_REPORTS, self._handle_query)
         router.add_handler(CONFIRM_REQUEST, self._confirm_request)
 
-    def add_report(self, machine_id: str, release: Release) -> None:
+    def add_report(self, machine_id: str, release: Release, poll: CorePoll) -> None:
         """Record a poll. A quorum read must follow its arrival, so that a newer release proves a lost commit."""
         snapshot = self._replica.snapshot
         if release.sequence > max(self._newest_sequence, snapshot.state.release.sequence):
@@ -55,7 +66,7 @@ class HubReports:
             head, log = snapshot.state.release.head, self._context.log
             log.emit_event("core_state_lost", "error", head=head, hub_head=release.head, machine=machine_id)
         self._newest_sequence = max(self._newest_sequence, release.sequence)
-        self._reports[machine_id] = snapshot.record.epoch, asyncio.get_running_loop().time(), release
+        self._reports[machine_id] = snapshot.record.epoch, asyncio.get_running_loop().time(), Report(release, poll)
 
     def needs_recovery(self) -> bool:
         """Return whether the core has lost commits, or cannot prove that it has not."""
@@ -63,40 +74,54 @@ class HubReports:
         is_current = snapshot.record.version and snapshot.record.freshness is Freshness.CURRENT
         return not is_current or self._newest_sequence > snapshot.state.release.sequence
 
-    async def collect_reports(self, epoch: int, max_age_s: float) -> dict[str, Release]:
+    async def collect_reports(self, epoch: int, max_age_s: float = math.inf) -> dict[str, Report]:
         """Return each machine's newest report in `epoch`, to this site or to the other."""
         query = ReportQuery(epoch, max_age_s)
-        reports: list[tuple[str, Release]] = []
+        reports: list[tuple[str, Report]] = []
         for site_id in self._context.fleet.site_ids:
             if site_id != self._context.node_id:
                 with contextlib.suppress(CallError):
                     reports += (await self._transport.call_method(site_id, LIST_REPORTS, query, SITE_TIMEOUT_S)).items()
         reports += self._select_reports(query).items()
-        return dict(sorted(reports, key=lambda item: item[1].sequence))
+        return dict(sorted(reports, key=lambda item: item[1].release.sequence))
 
-    def _select_reports(self, query: ReportQuery) -> dict[str, Release]:
-        oldest_s = asyncio.get_running_loop().time() - query.max_age_s
+    async def read_confirmed_time_s(self) -> float | None:
+        """Return this site's wall clock, or None unless that of a hub machine or of the operator agrees with it."""
+        reports = await self.collect_reports(self._replica.snapshot.record.epoch)
+        times_s = [report.poll.unix_time_s for report in reports.values()]
+        times_s.append(asyncio.get_running_loop().time() + self.operator_clock_offset_s)
+        now_s = self._context.get_unix_time_s()
+        return now_s if any(abs(time_s - now_s) <= MAX_CLOCK_DIFFERENCE_S for time_s in times_s) else None
+
+    def _select_reports(self, query: ReportQuery) -> dict[str, Report]:
+        now_s, machines = asyncio.get_running_loop().time(), self._context.fleet.machines_by_id
         return {
-            machine_id: release
-            for machine_id, (epoch, time_s, release) in self._reports.items()
-            if epoch == query.epoch and time_s >= oldest_s and machine_id in self._context.fleet.machines_by_id
+            machine_id: replace(report, poll=replace(report.poll, unix_time_s=report.poll.unix_time_s + now_s - time_s))
+            for machine_id, (epoch, time_s, report) in self._reports.items()
+            if epoch == query.epoch and now_s - time_s <= query.max_age_s and machine_id in machines
         }
 
-    async def _handle_query(self, peer: Peer, query: ReportQuery) -> dict[str, Release]:
+    async def _handle_query(self, peer: Peer, query: ReportQuery) -> dict[str, Report]:
         return self._select_reports(query)
 
-    async def _confirm_request(self, peer: Peer, request_id: str) -> Empty:
+    async def _confirm_request(self, peer: Peer, request: Confirmation) -> Empty:
         snapshot, fleet = await self._replica.read_snapshot(), self._context.fleet
         if self.needs_recovery():
             raise RetryLaterError(f"{self._context.node_id} is comparing its state with the hubs")
-        if snapshot.state.get_request_result(request_id) is None:
+        if (head := snapshot.state.get_request_result(request.request_id)) is None:
             raise RejectedError("the core lost state during the command; check its effect with `cellcascade status`")
         max_age_s = CONNECTED_POLL_COUNT * fleet.distribution.poll_interval_s
         reports = await self.collect_reports(snapshot.record.epoch, max_age_s)
 
-        def has_witness(sequence: int) -> bool:
-            return bool(list_majority_hubs(fleet, {key for key in reports if reports[key].sequence >= sequence}))
+        def has_witness(sequence: int, stored_generation: int = 0) -> bool:
+            machine_ids = {
+                machine_id
+                for machine_id, report in reports.items()
+                if report.release.sequence >= sequence and report.poll.stored_generation >= stored_generation
+            }
+            return bool(list_majority_hubs(fleet, machine_ids))
 
-        if has_witness(1) and not has_witness(snapshot.state.release.sequence):
-            raise RetryLaterError("the command is committed, but no hub has stored its release yet")
+        if has_witness(1) and not has_witness(snapshot.state.release.sequence, head * request.awaits_weights):
+            awaited = f"generation {head}" if request.awaits_weights else "its release"
+            raise RetryLaterError(f"the command is committed, but no hub has stored {awaited} yet")
         return Empty()

@@ -11,10 +11,12 @@ from cellcascade.core.folding.import_precision import validate_import_precision
 from cellcascade.core.folding.validation import validate_import
 from cellcascade.core.release.releaser import Releaser
 from cellcascade.core.store.leadership import Leadership
+from cellcascade.core.store.ledger import Ledger
 from cellcascade.core.store.replica import ConflictError, Replica, Successor, Transition
 from cellcascade.core.store.state import CoreState, Snapshot
 from cellcascade.delta.records import MAX_STALENESS
 from cellcascade.errors import InputError
+from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.model_store import load_model
 from cellcascade.generation.operator_messages import PUBLISH, PublishProgress, PublishRequest
 from cellcascade.generation.transfer_time import check_model_sizes
@@ -133,7 +135,8 @@ class Importer:
             settings = self._context.fleet.learning
             is_validated = await asyncio.to_thread(validate_import, pair, current, samples, settings, trusted_rows)
         pair = await asyncio.to_thread(validate_import_precision, pair, samples, request.skip_validation)
-        lineage = _select_lineage(base, pair)
+        repeated = _find_repeated_generation(base, pair)
+        lineage = repeated.lineage if repeated else base.state.next_generation
         if base.released is None or request.skip_canary:
             transition: Transition = partial(CoreState.release_head, lineage=lineage)
         else:
@@ -144,6 +147,7 @@ class Importer:
             cause=f"publish{options} by {operator_id}",
             lineage=lineage,
             pair=pair,
+            ledger=await self._replica.read_ledger(base, repeated) if repeated else Ledger(),
             samples=samples,
             release_generation=transition,
             request_id=request.request_id,
@@ -155,11 +159,11 @@ class Importer:
         await self._replica.commit_generation(base.replace_state(state), successor)
 
 
-def _select_lineage(base: Snapshot, pair: ModelPair) -> int:
+def _find_repeated_generation(base: Snapshot, pair: ModelPair) -> Manifest | None:
     """An import starts a lineage, unless it repeats a recent tower model. Pending deltas then apply like stale ones."""
     released, tower_spec = base.released, compute_spec_ref(pair.tower.spec)
     if released is not None and released.feature_count == pair.hub.spec.feature_count:
-        recent = list(base.manifests.values())[-1 - MAX_STALENESS :]
-        if any(manifest.lineage == released.lineage and manifest.tower.spec == tower_spec for manifest in recent):
-            return released.lineage
-    return base.state.next_generation
+        for number in reversed(base.state.retained[-1 - MAX_STALENESS :]):
+            if (manifest := base.manifests[number]).lineage == released.lineage and manifest.tower.spec == tower_spec:
+                return manifest
+    return None

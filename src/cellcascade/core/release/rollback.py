@@ -6,9 +6,9 @@ from typing import NamedTuple
 import msgspec
 
 from cellcascade.core.folding.recent_rows import roll_back_samples
+from cellcascade.core.store.ledger import Ledger, decode_ledger
 from cellcascade.core.store.replica import Replica, Successor
 from cellcascade.core.store.state import CoreState, Snapshot
-from cellcascade.delta.records import Receipt
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.model_store import load_model
@@ -21,6 +21,7 @@ from cellcascade.storage.blob_store import BlobStore
 class StoredGeneration(NamedTuple):
     manifest: Manifest
     pair: ModelPair
+    ledger: Ledger
 
 
 async def commit_rollback(
@@ -30,7 +31,6 @@ async def commit_rollback(
     cause: str,
     *,
     request_id: str | None = None,
-    receipt: Receipt | None = None,
     distrust_samples: bool = False,
 ) -> Manifest:
     """Release the content of `target` to all towers, as the next generation.
@@ -38,7 +38,9 @@ async def commit_rollback(
     An operator's call has a `request_id`. That, or `distrust_samples`, also discards the samples since `target`.
     """
     if isinstance(target, int):
-        target = StoredGeneration(base.manifests[target], await replica.blobs.load_pair(base.manifests[target]))
+        manifest = base.manifests[target]
+        pair = await replica.blobs.load_pair(manifest)
+        target = StoredGeneration(manifest, pair, await replica.read_ledger(base, manifest))
     restores = target.manifest.number
     lineage, lineage_head = target.manifest.lineage, _find_continuing_head(base, target.manifest)
     if request_id is not None and lineage_head is None:
@@ -71,9 +73,9 @@ async def commit_rollback(
         cause=cause,
         lineage=lineage,
         pair=target.pair,
+        ledger=target.ledger,
         samples=samples,
         release_generation=release_generation,
-        receipt=receipt or Receipt(),
         restores=restores,
         request_id=request_id,
     )
@@ -98,7 +100,11 @@ async def load_archived_generation(context: NodeContext, base: Snapshot, number:
             raise InputError(f"manifests/{names[0]} does not have the hash in its name")
         manifest, blobs = msgspec.msgpack.decode(signed.body, type=Manifest), BlobStore(archive)
         tower, hub = load_model(blobs, manifest.tower.spec), load_model(blobs, manifest.hub.spec)
-        return StoredGeneration(manifest, ModelPair(tower, hub, manifest.gates))
+        if manifest.ledger and manifest.has_exact_ledger:
+            ledger = decode_ledger(blobs.read_blob(manifest.ledger), number)
+        else:
+            ledger = base.ledger
+        return StoredGeneration(manifest, ModelPair(tower, hub, manifest.gates), ledger)
 
     try:
         return await asyncio.to_thread(read_generation)

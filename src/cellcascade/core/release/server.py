@@ -1,7 +1,8 @@
 """Serves the release and the manifests to hubs."""
 
-from cellcascade.core.recovery.hub_reports import NO_RELEASE, HubReports
+from cellcascade.core.recovery.hub_reports import HubReports
 from cellcascade.core.store.replica import Replica
+from cellcascade.core.store.state import NO_RELEASE
 from cellcascade.generation.manifest import Release
 from cellcascade.generation.messages import POLL_CORE, CorePoll, CoreRelease
 from cellcascade.generation.signing import verify_record
@@ -14,11 +15,12 @@ def add_release_handlers(router: Router, replica: Replica, reports: HubReports, 
     async def handle_poll(peer: Peer, poll: CorePoll) -> CoreRelease:
         snapshot = await replica.read_snapshot()
         if poll.release is None:
-            reports.add_report(peer.node_id, NO_RELEASE)
+            release = NO_RELEASE
         elif poll.release == snapshot.signed_release:
-            reports.add_report(peer.node_id, snapshot.state.release)
+            release = snapshot.state.release
         else:
-            reports.add_report(peer.node_id, verify_record(poll.release, Release, keyring))
+            release = verify_record(poll.release, Release, keyring)
+        reports.add_report(peer.node_id, release, poll)
         if reports.needs_recovery():
             raise RetryLaterError("the core is comparing its state with the hubs")
         return CoreRelease(snapshot.signed_release)

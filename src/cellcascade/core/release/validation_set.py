@@ -36,7 +36,7 @@ class ValidationSetService:
                 if missing := await blobs.list_missing([rows]):
                     return PublishProgress(missing=missing)
                 await self._check_and_replicate(base, rows)
-            state = replace(base.state, validation_rows=rows).add_request(request.request_id)
+            state = replace(base.state, validation_rows=rows).update_release().add_request(request.request_id)
             await self._replica.commit_state(base, state)
             blobs.unpin_import(request.request_id)
             command = "validation clear" if rows is None else "validation set"

@@ -39,7 +39,9 @@ def select_first_state(checkpoints: Sequence[Checkpoint], quorum_size: int, unix
     freshness = sorted(checkpoint.state.freshness for checkpoint in checkpoints)[-quorum_size]
     epoch = 1 + max(max(checkpoint.state.epoch, checkpoint.promised_epoch) for checkpoint in checkpoints)
     epoch = max(epoch, min(int(unix_time_s) - EPOCH_ORIGIN_UNIX_S, MAX_CLOCK_EPOCH))
-    return Record(epoch * VERSIONS_PER_EPOCH, max(checkpoint.state for checkpoint in checkpoints).value, freshness)
+    # Under a wrong clock, a restored checkpoint can have a higher epoch than the current ones.
+    states = [item.state for item in checkpoints if freshness < Freshness.CURRENT or item.state.freshness is freshness]
+    return Record(epoch * VERSIONS_PER_EPOCH, max(states).value, freshness)
 
 
 class CheckpointFile:

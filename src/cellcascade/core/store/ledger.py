@@ -1,51 +1,66 @@
-"""The ledger: the IDs of the folded deltas that a hub may still submit. This module does no I/O.
+"""A ledger: the IDs of folded deltas that a hub may still submit. This module does no I/O.
+
+A generation's ledger lists the deltas in its tower model. The core's ledger is the union of those of all generations
+that it has held since it last lost state, so no parent of a fold contains a delta that the core's ledger lacks.
 
 Each hub raises its own horizon, past deltas that it will never submit again. The core rejects a batch that reaches
 below the horizon, so a forgotten ID is never folded twice.
 """
 
 from collections.abc import Collection, Iterable, Mapping
+from functools import cached_property
 from typing import Literal
 
 import msgspec
 
 from cellcascade.delta.id_set import DeltaIdSet, DeltaIdSetV1, get_boot_key
 from cellcascade.delta.records import DeltaId, ReceiptEntry
+from cellcascade.storage.blob_ref import compute_blob_ref
 
 UNKNOWN_HUB = ""
 """The key of the IDs from format version 1, which named no hubs. They expire at the lowest horizon of all hubs."""
 
 
-class Ledger(msgspec.Struct, frozen=True):
+class Ledger(msgspec.Struct, frozen=True, dict=True):
     hubs: dict[str, DeltaIdSet] = {}
     format_version: Literal[2] = 2
 
+    @cached_property
+    def _sets_by_boot_key(self) -> dict[str, list[DeltaIdSet]]:
+        index: dict[str, list[DeltaIdSet]] = {}
+        for ids in self.hubs.values():
+            for key in ids.ranges:
+                index.setdefault(key, []).append(ids)
+        return index
+
     def __contains__(self, delta_id: DeltaId) -> bool:
-        key = get_boot_key(delta_id)
-        return any(delta_id in ids for ids in self.hubs.values() if key in ids.ranges)
+        return any(delta_id in ids for ids in self._sets_by_boot_key.get(get_boot_key(delta_id), ()))
 
     def get_horizon(self, hub_id: str) -> int:
         return self.hubs[hub_id].horizon if hub_id in self.hubs else 0
 
+    def merge_ledger(self, other: "Ledger") -> "Ledger":
+        hubs = {hub_id: ids.copy() for hub_id, ids in self.hubs.items()}
+        for hub_id, ids in other.hubs.items():
+            hubs.setdefault(hub_id, DeltaIdSet()).update(ids)
+        return Ledger(hubs)
+
     def add_generation(
-        self,
-        number: int,
-        entries: Collection[ReceiptEntry],
-        hub_updates: Mapping[str, DeltaIdSet],
-        hub_ids: Iterable[str],
+        self, number: int, entries: Collection[ReceiptEntry], horizons: Mapping[str, int], hub_ids: Iterable[str]
     ) -> "Ledger":
         """Return the ledger of generation `number`. Without `entries` it is unchanged, so hubs already hold it."""
         if not entries:
             return self
-        hubs = {hub_id: ids.copy() for hub_id, ids in self.hubs.items()}
+        hubs = self.merge_ledger(Ledger({key: DeltaIdSet(horizon=value) for key, value in horizons.items()})).hubs
         for entry in entries:
             assert entry.id not in self, f"generation {number} would fold delta {entry.id} a second time"
             hubs.setdefault(entry.hub_id, DeltaIdSet()).add_id(entry.id, number)
-        for hub_id, update in hub_updates.items():
-            hubs.setdefault(hub_id, DeltaIdSet()).update(update)
         if UNKNOWN_HUB in hubs:
             hubs[UNKNOWN_HUB].raise_horizon(min(map(self.get_horizon, hub_ids), default=0))
         return Ledger(hubs)
+
+
+EMPTY_LEDGER = compute_blob_ref(msgspec.msgpack.encode(Ledger()))
 
 
 def decode_ledger(data: bytes, generation: int) -> Ledger:

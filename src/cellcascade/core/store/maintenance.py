@@ -6,7 +6,7 @@ import dataclasses
 import msgspec
 
 from cellcascade.core.polling import repeat_step
-from cellcascade.core.store.replica import Replica
+from cellcascade.core.store.replica import LOST_VALIDATION_ROWS, Replica
 from cellcascade.core.store.replicated_blobs import list_audit_blobs, list_generation_blobs
 from cellcascade.core.store.state import Snapshot
 from cellcascade.generation.manifest import Signed
@@ -54,9 +54,21 @@ class Maintenance:
             await self._collect_garbage(snapshot)
             await self._repair_blobs(snapshot)
             await self._collect_garbage(snapshot)
+        self._context.set_condition("commands_lost", "; ".join(await self._list_lost_commands(snapshot)) or None)
         if self._completed_inputs is None:
             self._context.log.emit_event("recovery_finished", generation=snapshot.state.release.head)
         self._completed_inputs = inputs
+
+    async def _list_lost_commands(self, snapshot: Snapshot) -> list[str]:
+        """Describe the operator's commands whose data the core has lost with its disks."""
+        state, problems = snapshot.state, []
+        if snapshot.head is None and state.recovered_release.head:
+            problems.append("the released models are lost; run `cellcascade restore`, `rollback --to` or `publish`")
+        if state.validation_rows and await self._fetch_missing([state.validation_rows]):
+            problems.append(LOST_VALIDATION_ROWS)
+        if numbers := sorted(set(state.release.pinned) - set(state.retained)):
+            problems.append(f"the pinned generations {numbers} are lost; run `cellcascade restore` or `unpin`")
+        return problems
 
     async def _collect_garbage(self, snapshot: Snapshot) -> None:
         """Do nothing while a spec is missing, because its tensors would look unreferenced."""
@@ -97,10 +109,9 @@ class Maintenance:
 
     async def _recover_models(self, snapshot: Snapshot) -> None:
         """If a model in use cannot be fetched, let recovery select the generations that the hubs do hold."""
-        release = snapshot.state.release
         try:
-            for number in sorted({release.released, release.head, *snapshot.find_lineage_heads().values()}):
-                await self._blobs.fetch_models(snapshot.manifests[number])
+            for number in snapshot.list_used_generations():
+                await self._blobs.fetch_generation(snapshot.manifests[number])
         except BlobUnavailableError:
             if await self._replica.read_snapshot() is snapshot:  # Otherwise the peers may have collected the blob.
                 record = msgspec.structs.replace(snapshot.record, freshness=Freshness.OUTDATED)
@@ -137,6 +148,5 @@ class Maintenance:
 
 
 def list_state_blobs(snapshot: Snapshot) -> list[BlobRef]:
-    ledger = snapshot.head.ledger if snapshot.head else None
     state = snapshot.state
-    return [ref for ref in (state.manifests, ledger, state.samples, state.validation_rows) if ref is not None]
+    return [ref for ref in (state.manifests, snapshot.ledger_ref, state.samples, state.validation_rows) if ref]

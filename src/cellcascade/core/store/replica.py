@@ -1,6 +1,7 @@
 """One core node's view of the committed state, and the only path that changes that state."""
 
 import asyncio
+import dataclasses
 import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
@@ -13,7 +14,6 @@ from cellcascade.core.store.interface import Record, Store
 from cellcascade.core.store.ledger import Ledger, decode_ledger
 from cellcascade.core.store.replicated_blobs import PIN_PROPOSAL, MissingBlobs, Proposal, ReplicatedBlobs
 from cellcascade.core.store.state import CoreState, Snapshot
-from cellcascade.delta.id_set import DeltaIdSet
 from cellcascade.delta.records import Receipt
 from cellcascade.errors import InputError
 from cellcascade.generation.history import ReleaseRecord
@@ -27,11 +27,12 @@ from cellcascade.model.format.tensors import compute_spec_ref
 from cellcascade.model.spec import Model, ModelPair
 from cellcascade.node.context import NodeContext
 from cellcascade.node.notifier import Notifier
-from cellcascade.storage.blob_ref import compute_blob_ref
+from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
 from cellcascade.storage.blob_store import MissingBlobError
 from cellcascade.storage.watermarked_file import Freshness
 
 RECENT_MANIFEST_COUNT = 256
+LOST_VALIDATION_ROWS = "the trusted validation set is damaged or lost; run `cellcascade restore` or `validation set`"
 MIN_READ_INTERVAL_S = 0.1
 """Bounds the rate of quorum reads, which cost CPU time on all three nodes, for any number of polling hubs."""
 
@@ -67,6 +68,8 @@ class Successor:
     cause: str
     lineage: int
     pair: ModelPair
+    ledger: Ledger
+    """The deltas that the tower model contains besides those of `receipt`."""
     samples: bytes | None
     release_generation: Transition
     """Receives the state in which this generation is the unreleased head. It runs in another thread."""
@@ -90,8 +93,8 @@ class Replica:
         self.snapshot = Snapshot(Record(), CoreState(), None, {}, {}, Ledger())
         """The newest version that this node has read. It is committed, but may be out of date."""
         self.snapshot_changed = Notifier()
-        self.ledger_updates: dict[str, DeltaIdSet] = {}
-        """By hub ID: the horizon and the recovered IDs for the next ledger."""
+        self.horizons: dict[str, int] = {}
+        """By hub ID: the horizon for the next ledger."""
         self.blobs = ReplicatedBlobs(context, transport, router)
         self._context = context
         self._store = store
@@ -130,39 +133,52 @@ class Replica:
         except MissingBlobError:
             return None
 
+    async def read_ledger(self, base: Snapshot, manifest: Manifest) -> Ledger:
+        """Return the deltas in the retained generation `manifest`, or a superset if its ledger is not exact."""
+        if manifest.ledger and manifest.has_exact_ledger and manifest.ledger != base.state.ledger:
+            return await self.load_ledger(manifest.ledger, manifest.number)
+        return base.ledger
+
+    async def load_ledger(self, ref: BlobRef, generation: int) -> Ledger:
+        return await asyncio.to_thread(decode_ledger, await self.blobs.read_blob(ref), generation)
+
     async def read_validation_rows(self, base: Snapshot) -> bytes | None:
-        """Return the trusted validation rows, if any are set. Raise InputError if their only copy is damaged."""
+        """Return the trusted validation rows, if any are set. Raise InputError if no core node holds them."""
         try:
             return await self.blobs.read_blob(base.state.validation_rows) if base.state.validation_rows else None
         except CallError as error:
-            if self.blobs.has_peers:
+            if not self.blobs.is_loss(error):
                 raise
-            raise InputError("the trusted validation set is damaged; repeat `cellcascade validation set`") from error
+            raise InputError(LOST_VALIDATION_ROWS) from error
 
     async def commit_state(self, base: Snapshot, state: CoreState) -> None:
         """Replace `base` with `state`, whose blobs are already replicated, or raise ConflictError."""
+        for number in base.expired_tips:  # Logged first, because the process may end just after the commit.
+            self._context.log.emit_event("branch_expired", generation=number, kept=state.release.branch_tips)
+        previous = self.snapshot.state
         record = await self._store.swap_record("state", base.record, msgspec.msgpack.encode(state))
         if record is None:
             raise ConflictError(f"another commit replaced version {base.record.version} of the core state")
+        for number in state.recovered:
+            if number not in previous.recovered or state.min_generation != previous.min_generation:
+                self._context.log.emit_event("generation_adopted", generation=number)
         await self._load_record(record)
 
     async def commit_generation(self, base: Snapshot, successor: Successor) -> Manifest:
         """Make `successor` durable in two locations, then commit and release it as the successor of `base`'s head."""
-        manifest, state, contents = await asyncio.to_thread(self._build_successor, base, successor)
-        refs = {*await asyncio.to_thread(lambda: [compute_blob_ref(content) for content in contents])}
-        for model_ref, model in ((manifest.tower, successor.pair.tower), (manifest.hub, successor.pair.hub)):
-            refs |= {model_ref.spec, *model.spec.list_blobs()}
-        proposal = Proposal(base.record.version, frozenset(refs))
-        await self.blobs.pin_proposal(proposal)
-        await asyncio.to_thread(self._write_blobs, successor.pair, contents)
-        await self.blobs.replicate_proposal(proposal)
+        manifest, snapshot, contents = await asyncio.to_thread(self._build_successor, base, successor)
+        state = await self._replicate_blobs(snapshot, contents, (successor.pair.tower, successor.pair.hub))
         self._log_generation("commit_started", manifest)
-        await self.commit_state(base, state)
+        await self.commit_state(snapshot, state)
         self._log_generation("generation_committed", manifest)
         self._context.metrics[f"generations_committed_total:{manifest.kind}"] += 1
         self._context.metrics["deltas_folded_total"] += len(successor.receipt.entries)
         self._log_release(manifest, state.release)
         return manifest
+
+    async def commit_snapshot(self, base: Snapshot) -> None:
+        """Commit the changed state, manifests and ledger of `base`. Its generations must be replicated already."""
+        await self.commit_state(base, await self._replicate_blobs(base))
 
     async def commit_release(self, base: Snapshot, state: CoreState) -> None:
         """Like `commit_state`, for a state that may move the head to its next stage."""
@@ -176,12 +192,35 @@ class Replica:
         await self.blobs.pin_proposal(proposal)
         return MissingBlobs(await self.blobs.list_missing(proposal.refs))
 
-    def _build_successor(self, base: Snapshot, successor: Successor) -> tuple[Manifest, CoreState, list[bytes]]:
-        """Return the manifest, the state, and the content of every blob of theirs except the two models'."""
+    async def _replicate_blobs(
+        self, snapshot: Snapshot, contents: Sequence[bytes] = (), models: Sequence[Model] = ()
+    ) -> CoreState:
+        """Store the arguments on two nodes, and return the state that names the manifests and ledger of `snapshot`."""
+        listed = {*sorted(snapshot.manifests)[-RECENT_MANIFEST_COUNT:], *snapshot.state.retained}
+        manifests = [snapshot.signed_manifests[number] for number in sorted(listed)]
+        contents = [encode_manifest_list(manifests), msgspec.msgpack.encode(snapshot.ledger), *contents]
+        refs = await asyncio.to_thread(lambda: [compute_blob_ref(content) for content in contents])
+        refs += [ref for model in models for ref in (compute_spec_ref(model.spec), *model.spec.list_blobs())]
+
+        def write_blobs() -> None:
+            for model in models:
+                save_model(self.blobs.local, model)
+            for content in contents:
+                self.blobs.local.write_blob(content)
+
+        proposal = Proposal(snapshot.record.version, frozenset(refs))
+        await self.blobs.pin_proposal(proposal)
+        await asyncio.to_thread(write_blobs)
+        await self.blobs.replicate_proposal(proposal)
+        return replace(snapshot.state, manifests=refs[0], ledger=refs[1])
+
+    def _build_successor(self, base: Snapshot, successor: Successor) -> tuple[Manifest, Snapshot, list[bytes]]:
+        """Return the manifest, `base` with it as the head, and the generation's blobs except the two models'."""
         fleet, parent, number = self._context.fleet, base.head, base.state.next_generation
-        entries = (*successor.receipt.entries, *successor.receipt.lost)
-        ledger = base.ledger.add_generation(number, entries, self.ledger_updates, [hub.id for hub in fleet.hubs])
-        receipt_data, ledger_data = msgspec.msgpack.encode(successor.receipt), msgspec.msgpack.encode(ledger)
+        additions = number, successor.receipt.entries, self.horizons, [hub.id for hub in fleet.hubs]
+        core_ledger = base.ledger.merge_ledger(successor.ledger).add_generation(*additions)
+        receipt_data = msgspec.msgpack.encode(successor.receipt)
+        ledger_data = msgspec.msgpack.encode(successor.ledger.add_generation(*additions))
         patch_base = successor.patch_base
         manifest = Manifest(
             number=number,
@@ -197,6 +236,7 @@ class Replica:
             gates=successor.pair.gates,
             receipt=compute_blob_ref(receipt_data),
             ledger=compute_blob_ref(ledger_data),
+            has_exact_ledger=True,
         )
         record = ReleaseRecord(
             generation=number,
@@ -205,33 +245,22 @@ class Replica:
             cause=successor.cause,
             restores=successor.restores,
         )
+        base = base.add_manifests([sign_record(manifest, self._keyring)]).retain_branch(number, fleet.release)
         state = replace(base.state, lineage_heads=base.state.lineage_heads or base.find_lineage_heads())
-        state = successor.release_generation(state.add_generation(manifest, record, fleet.release.retained_generations))
+        state = successor.release_generation(state.add_generation(manifest, record, fleet.release))
         if successor.request_id is not None:
             state = state.add_request(successor.request_id)
-        listed = {*sorted(base.signed_manifests)[1 - RECENT_MANIFEST_COUNT :], *state.retained}
-        older = [signed for old, signed in base.signed_manifests.items() if old in listed]
-        manifests_data = encode_manifest_list([*older, sign_record(manifest, self._keyring)])
-        samples_ref = None if successor.samples is None else compute_blob_ref(successor.samples)
-        state = replace(state, manifests=compute_blob_ref(manifests_data), samples=samples_ref)
-        contents = (
-            manifests_data,
-            receipt_data,
-            ledger_data,
-            successor.tower_patch,
-            successor.hub_patch,
-            successor.samples,
-        )
-        return manifest, state, [content for content in contents if content is not None]
+        state = replace(state, samples=None if successor.samples is None else compute_blob_ref(successor.samples))
+        contents = (receipt_data, ledger_data, successor.tower_patch, successor.hub_patch, successor.samples)
+        snapshot = dataclasses.replace(base, state=state, ledger=core_ledger)
+        return manifest, snapshot, [content for content in contents if content is not None]
 
-    def _write_blobs(self, pair: ModelPair, contents: Sequence[bytes]) -> None:
-        save_model(self.blobs.local, pair.tower)
-        save_model(self.blobs.local, pair.hub)
-        for content in contents:
-            self.blobs.local.write_blob(content)
+    def _is_newer(self, record: Record) -> bool:
+        """A store that restarts from restored disks under a wrong clock can have a lower epoch."""
+        return record.version > self.snapshot.record.version or record.epoch != self.snapshot.record.epoch
 
     async def _load_record(self, record: Record) -> None:
-        if record.version <= self.snapshot.record.version:
+        if not self._is_newer(record):
             return
         state = msgspec.msgpack.decode(record.value, type=CoreState) if record.value else CoreState()
         try:
@@ -245,20 +274,19 @@ class Replica:
             snapshot = await self.build_snapshot(
                 record, CoreState(paused=state.paused, min_generation=state.next_generation)
             )
-        if record.version > self.snapshot.record.version:
+        if self._is_newer(record):
             self.snapshot = snapshot
             self.snapshot_changed.notify_waiters()
 
     async def build_snapshot(self, record: Record, state: CoreState) -> Snapshot:
-        manifests, signed_manifests, ledger = {}, {}, Ledger()
+        snapshot = Snapshot(record, state, None, {}, {}, Ledger())
         if state.manifests is not None:
-            for signed in decode_manifest_list(await self.blobs.read_blob(state.manifests)):
-                manifest = msgspec.msgpack.decode(signed.body, type=Manifest)
-                manifests[manifest.number], signed_manifests[manifest.number] = manifest, signed
-            if ledger_ref := manifests[state.release.head].ledger:
-                ledger = decode_ledger(await self.blobs.read_blob(ledger_ref), state.release.head)
-        signed_release = sign_record(state.release, self._keyring) if manifests and self._keyring.signing_key else None
-        return Snapshot(record, state, signed_release, manifests, signed_manifests, ledger)
+            snapshot = snapshot.add_manifests(decode_manifest_list(await self.blobs.read_blob(state.manifests)))
+        if ledger_ref := snapshot.ledger_ref:
+            snapshot = dataclasses.replace(snapshot, ledger=await self.load_ledger(ledger_ref, state.release.head))
+        if snapshot.head and self._keyring.signing_key:
+            snapshot = dataclasses.replace(snapshot, signed_release=sign_record(state.release, self._keyring))
+        return snapshot
 
     def _log_generation(self, event: str, manifest: Manifest) -> None:
         log = self._context.log

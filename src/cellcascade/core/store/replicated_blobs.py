@@ -26,7 +26,7 @@ from cellcascade.storage.blob_ref import BlobRef
 from cellcascade.storage.blob_store import BlobStore, MissingBlobError
 
 MAX_PINNED_PROPOSALS = 16
-MAX_PINNED_IMPORTS = 2
+MAX_PINNED_IMPORTS = 3
 
 
 class Proposal(msgspec.Struct, frozen=True):
@@ -47,9 +47,10 @@ def list_peer_ids(context: NodeContext) -> list[str]:
     return [core.id for core in context.fleet.cores if core.id != context.node_id]
 
 
-def list_pair_blobs(blobs: BlobStore, manifest: Manifest) -> list[BlobRef]:
-    """Return the two specs and, if `blobs` holds them, the tensors. This blocks."""
-    return list_model_blobs(blobs, manifest.tower.spec) + list_model_blobs(blobs, manifest.hub.spec)
+def list_essential_blobs(blobs: BlobStore, manifest: Manifest) -> list[BlobRef]:
+    """Return the exact ledger, the two specs and, if `blobs` holds them, the tensors. This blocks."""
+    ledgers = [manifest.ledger] if manifest.ledger and manifest.has_exact_ledger else []
+    return ledgers + list_model_blobs(blobs, manifest.tower.spec) + list_model_blobs(blobs, manifest.hub.spec)
 
 
 def list_audit_blobs(manifest: Manifest) -> list[BlobRef]:
@@ -58,7 +59,7 @@ def list_audit_blobs(manifest: Manifest) -> list[BlobRef]:
 
 
 def list_generation_blobs(blobs: BlobStore, manifest: Manifest) -> list[BlobRef]:
-    return list_audit_blobs(manifest) + list_pair_blobs(blobs, manifest)
+    return list_audit_blobs(manifest) + list_essential_blobs(blobs, manifest)
 
 
 class ReplicatedBlobs:
@@ -95,18 +96,18 @@ class ReplicatedBlobs:
             await self.fetch_blob(ref)
             return await asyncio.to_thread(self.local.read_blob, ref)
 
-    async def fetch_models(self, manifest: Manifest) -> None:
-        """Download the missing blobs of both models. A single site has no peers, so it reads them from the hubs."""
+    async def fetch_generation(self, manifest: Manifest) -> None:
+        """Download the missing essential blobs. A single site has no peers, so it reads them from the hubs."""
         fleet, source = self._context.fleet, self._source
         if fleet.hubs and not self.has_peers:
             source = HubSource(fleet, self._transport, list(fleet.machines_by_id))
         for model in (manifest.tower, manifest.hub):
             await download_blob(self.local, source, model.spec)
-            for ref in await asyncio.to_thread(list_model_blobs, self.local, model.spec):
-                await download_blob(self.local, source, ref)
+        for ref in await self.list_missing(await asyncio.to_thread(list_essential_blobs, self.local, manifest)):
+            await download_blob(self.local, source, ref)
 
     async def load_pair(self, manifest: Manifest) -> ModelPair:
-        await self.fetch_models(manifest)
+        await self.fetch_generation(manifest)
         tower = await asyncio.to_thread(load_model, self.local, manifest.tower.spec)
         return ModelPair(tower, await asyncio.to_thread(load_model, self.local, manifest.hub.spec), manifest.gates)
 

@@ -5,11 +5,14 @@ together with its receipt, its release and the ledger of folded deltas.
 """
 
 import dataclasses
+from collections.abc import Iterable
 from typing import Any, Literal, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
+from cellcascade.config.release import ReleaseSettings
+from cellcascade.core.store.branches import add_branch_tip
 from cellcascade.core.store.interface import Record
 from cellcascade.core.store.ledger import Ledger
 from cellcascade.errors import InputError
@@ -19,6 +22,7 @@ from cellcascade.storage.blob_ref import BlobRef
 
 REMEMBERED_REQUEST_COUNT = 32
 RECENT_RECORD_COUNT = 64
+NO_RELEASE = Release(sequence=0, head=0, released=0)
 
 
 class Trial(NamedTuple):
@@ -31,9 +35,9 @@ class Trial(NamedTuple):
 
 
 class CoreState(msgspec.Struct, frozen=True, kw_only=True):
-    format_version: Literal[1, 2] = 2
-    """Version 1 lacks the fields from `history` on."""
-    release: Release = Release(sequence=0, head=0, released=0)
+    format_version: Literal[1, 2, 3] = 3
+    """Version 1 lacks the fields from `history` on, and version 2 those from `recovered_release` on."""
+    release: Release = NO_RELEASE
     """Its `head` is 0 before the first generation."""
     manifests: BlobRef | None = None
     """The recent and the retained manifests, in ascending order."""
@@ -59,14 +63,25 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
     min_generation: int = 1
     """Lower numbers may have been issued by commits that the core has lost."""
     recovered: tuple[int, ...] = ()
-    """Generations that were read back from hubs or a backup. They stay retained up to the head `recovered_until`."""
+    """The generations below `min_generation` that the core has got back. They stay up to the head `recovered_until`."""
     recovered_until: int = 0
+    recovered_release: Release = NO_RELEASE
+    """The release from which the core continued when it last lost state."""
+    ledger: BlobRef | None = None
+    """The core's ledger. If None, it is that of the head."""
+    collector_id: str | None = None
+    """The only site that may commit a round."""
 
     @property
     def next_generation(self) -> int:
         return max(self.release.head + 1, self.min_generation)
 
-    def add_generation(self, manifest: Manifest, record: ReleaseRecord, retained_count: int) -> "CoreState":
+    def has_retained(self, generation: int) -> bool:
+        """Return whether the core has held `generation` since it last lost state, so that its ledger covers it."""
+        is_new = self.min_generation <= generation <= self.release.head
+        return is_new or generation in self.recovered or generation in self.retained
+
+    def add_generation(self, manifest: Manifest, record: ReleaseRecord, settings: ReleaseSettings) -> "CoreState":
         """Make `manifest` the head without releasing it. This ends the trial of an unreleased generation."""
         number, release, state = manifest.number, self.release, self
         assert number == self.next_generation, f"generation {number} is not the next one, {self.next_generation}"
@@ -81,6 +96,8 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
                 state = state.update_record(old, verdict="rolled_back", reason=f"by generation {number}")
         released = [old for old in self.released_generations if old < restores]
         lineage_heads = {manifest.lineage: number} | self.lineage_heads
+        # A hub that holds a delta of an older lineage also holds a generation of it.
+        lineage_heads = dict(sorted(lineage_heads.items(), key=lambda item: item[1])[-1 - settings.retained_branches :])
         candidates = (*self.retained, number)
         unvalidated = {
             key: baseline
@@ -88,7 +105,8 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
             if number - RECENT_RECORD_COUNT < key <= restores
         }
         required = {
-            *candidates[-retained_count:],
+            *candidates[-settings.retained_generations :],
+            *release.branch_tips,
             *released[-2:],
             self._select_healthiest(released),
             release.rollback_target,
@@ -122,7 +140,8 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
     def update_release(self, **changes: Any) -> "CoreState":
         """Return the state with the next release, whose fields differ by `changes`."""
         release = replace(self.release, format_version=2, sequence=self.release.sequence + 1, **changes)
-        return replace(self, format_version=2, release=replace(release, paused=self.paused))
+        copied = {"paused": self.paused, "validation_rows": self.validation_rows, "min_generation": self.min_generation}
+        return replace(self, format_version=3, release=replace(release, **copied))
 
     def set_lineage_head(self, lineage: int, generation: int) -> "CoreState":
         return replace(self, lineage_heads=self.lineage_heads | {lineage: generation})
@@ -165,7 +184,7 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
             to = release.released if release.staged or release.canary else release.rollback_target
         if to is None:
             raise InputError(f"no retained generation was released before the head, which is {release.head}")
-        if to >= release.head:
+        if to >= (release.head or self.min_generation):
             raise InputError(f"cannot roll back to generation {to}: the head is {release.head}")
         return to
 
@@ -196,6 +215,8 @@ class Snapshot:
     manifests: dict[int, Manifest]
     signed_manifests: dict[int, Signed]
     ledger: Ledger
+    expired_tips: tuple[int, ...] = ()
+    """In a base that is not committed yet: the branch tips that it drops."""
 
     @property
     def head(self) -> Manifest | None:
@@ -205,9 +226,36 @@ class Snapshot:
     def released(self) -> Manifest | None:
         return self.manifests.get(self.state.release.released)
 
+    @property
+    def ledger_ref(self) -> BlobRef | None:
+        return self.state.ledger or (self.head.ledger if self.head else None)
+
     def replace_state(self, state: CoreState) -> "Snapshot":
         """Return a base whose successor also commits the changes in `state`."""
         return dataclasses.replace(self, state=state)
+
+    def add_manifests(self, signed_manifests: Iterable[Signed]) -> "Snapshot":
+        """Return a base that also lists these verified manifests."""
+        new = [(msgspec.msgpack.decode(signed.body, type=Manifest), signed) for signed in signed_manifests]
+        manifests = {manifest.number: manifest for manifest, _ in new} | self.manifests
+        signed = {manifest.number: signed for manifest, signed in new} | self.signed_manifests
+        return dataclasses.replace(
+            self, manifests=dict(sorted(manifests.items())), signed_manifests=dict(sorted(signed.items()))
+        )
+
+    def retain_branch(self, number: int, settings: ReleaseSettings) -> "Snapshot":
+        """Return a base whose branch tips contain the deltas of generation `number`. The oldest tip may expire."""
+        tips, start = (
+            add_branch_tip(self.state.release.branch_tips, number, self.manifests),
+            -1 - settings.retained_branches,
+        )
+        state = replace(self.state, release=replace(self.state.release, branch_tips=tips[start:]))
+        return dataclasses.replace(self, state=state, expired_tips=self.expired_tips + tips[:start])
+
+    def list_used_generations(self) -> list[int]:
+        """Return the generations without which the core cannot continue."""
+        release = self.state.release
+        return sorted({release.head, *release.list_required_generations(), *self.find_lineage_heads().values()} - {0})
 
     def find_lineage_heads(self) -> dict[int, int]:
         """Return the head of each lineage that has retained weights. A state of version 1 names none."""

@@ -88,8 +88,13 @@ class DeltaAdmission:
         """By tower ID."""
         self._calling_tower_ids: set[str] = set()
         replica.list_upload_bases = lambda: [upload.header.base_generation for upload in self._uploads.values()]
+        view.stored.list_pending_lineages = self._list_pending_lineages
         router.add_handler(LIST_INCARNATIONS, self._list_incarnations)
         router.add_handler(UPLOAD_DELTA, self._handle_chunk)
+
+    def _list_pending_lineages(self) -> set[int] | None:
+        lineages = {*self._store.lineages.values(), *(upload.lineage for upload in self._uploads.values())}
+        return lineages if self._replica.loaded.is_set() else None
 
     async def _list_incarnations(self, peer: Peer, request: Empty) -> IncarnationList:
         check_hub_member(self._context, peer)
@@ -183,6 +188,8 @@ class DeltaAdmission:
             raise RetryLaterError(f"the hub already stores {unfolded_count} unfolded deltas of {header.id.tower_id}")
         manifest = self._view.get_manifest(header.base_generation)
         assert manifest, "find_refusal_reason admitted a delta without its base manifest"
+        if manifest.lineage not in self._view.stored.get_lineages().values():
+            raise RetryLaterError(f"{self._context.node_id} stores no generation of lineage {manifest.lineage} yet")
         upload = self._start_upload(header, manifest.lineage)
         self._context.log.emit_event(
             "delta_admitted", delta_id=str(header.id), base_generation=header.base_generation, head_generation=head

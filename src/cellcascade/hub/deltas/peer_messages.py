@@ -31,8 +31,8 @@ class ReplicaState(msgspec.Struct, frozen=True, kw_only=True):
     votable_ids: list[DeltaId] | None
     """None once the machine has recovered. Until then, its votes and refusals count only for these deltas."""
     head_generation: int
-    stored_generation: int
-    """See `GenerationView.get_stored_generation`."""
+    stored_generations: dict[int, int]
+    """See `StoredGenerations.get_lineages`."""
     max_horizon: int
     """The machine will take no payload with an older base generation from a tower."""
     verdicts: VerdictTable
@@ -44,7 +44,7 @@ class CopyRequest(msgspec.Struct, frozen=True):
     offset: Annotated[int, msgspec.Meta(ge=0, lt=1 << 48)]
 
 
-READ_STATE = Method("delta.read_state.v2", StateRequest, ReplicaState, (Role.HUB,))
+READ_STATE = Method("delta.read_state.v3", StateRequest, ReplicaState, (Role.HUB,))
 READ_COPY = Method("delta.read_copy.v1", CopyRequest, BlobChunk, (Role.HUB,), Priority.SYNC)
-REPLICATE_DELTA = Method("delta.replicate.v2", StateRequest, ReplicaState, (Role.HUB,))
+REPLICATE_DELTA = Method("delta.replicate.v3", StateRequest, ReplicaState, (Role.HUB,))
 """The peer reads the deltas' state and payloads from the caller, then responds with its own state."""

@@ -86,6 +86,8 @@ class DeltaReplica:
             tasks.create_task(self._reads.run())
             tasks.create_task(self._replications.run())
             await self._repeat_until_success(self._recover_state)
+            while not self._view.stored.has_copied_peers():
+                await asyncio.sleep(self._context.fleet.deltas.repair_interval_s / 4)
             self._context.log.emit_event("recovery_finished", component="deltas")
 
     def get_peers(self) -> dict[str, PeerStatus]:
@@ -95,10 +97,11 @@ class DeltaReplica:
             self._peers = {peer_id: self._peers.get(peer_id) or PeerStatus() for peer_id in peer_ids}
         return self._peers
 
-    def get_replicated_generation(self) -> int:
-        """Return the newest generation that two machines could return to a core that has lost its disks, or 0."""
-        numbers = [peer.state.stored_generation for peer in self.get_peers().values() if peer.state and peer.is_live]
-        return sorted([0, self._view.get_stored_generation(), *numbers])[-2]
+    def are_generations_replicated(self, numbers: list[int]) -> bool:
+        """Return whether two machines store all of `numbers`."""
+        states = [peer.state for peer in self.get_peers().values() if peer.state and peer.is_live]
+        stored = [self._view.stored.get_lineages(), *(state.stored_generations for state in states)]
+        return sum(lineages.keys() >= set(numbers) for lineages in stored) >= 2
 
     async def list_incarnations(self) -> Incarnations:
         """Return the incarnations of this machine and of its live peers."""
@@ -124,7 +127,12 @@ class DeltaReplica:
             return VerdictEntry(DeltaState.FOLDED)
         states = await self._replications.submit_item({delta_id: ()})
         verdict = self._store.verdicts.get_entry(delta_id)
-        if len(self.list_holders(delta_id, states)) < 2 or not await self._store.flush_verdicts():
+        holder_ids = list(self.list_holders(delta_id, states))
+        if verdict.state is DeltaState.ACCEPTED:  # A copy counts only beside weights into which it can be folded.
+            stored = {peer_id: state.stored_generations for peer_id, state in states.items()}
+            stored[self._context.node_id] = self._view.stored.get_lineages()
+            holder_ids = [key for key in holder_ids if self._store.lineages.get(delta_id) in stored[key].values()]
+        if len(holder_ids) < 2 or not await self._store.flush_verdicts():
             raise RetryLaterError(f"no verdict on {delta_id} is durable on two machines yet")
         return verdict
 
@@ -345,7 +353,7 @@ class DeltaReplica:
             is_durable=is_durable,
             votable_ids=votable_ids,
             head_generation=self._view.get_head(),
-            stored_generation=self._view.get_stored_generation(),
+            stored_generations=self._view.stored.get_lineages(),
             max_horizon=max_horizon,
             verdicts=verdicts,
             copies=copies,

@@ -4,7 +4,9 @@ import asyncio
 import contextlib
 import weakref
 
-from cellcascade.delta.records import DeltaId, parse_delta_id
+import msgspec
+
+from cellcascade.delta.records import Delta, DeltaId, parse_delta_id
 from cellcascade.errors import InputError
 from cellcascade.hub.deltas.coalescer import Coalescer
 from cellcascade.hub.deltas.screening import TowerScreening
@@ -27,6 +29,8 @@ class DeltaStore:
         self.copies: dict[DeltaId, BlobRef] = {}
         """The durable copies, least recently verified first."""
         self.copies_revision = 0
+        self.lineages: dict[DeltaId, int] = {}
+        """The lineage of each delta that this process has stored and not yet deleted."""
         self.screening = TowerScreening(context.conditions)
         self._context = context
         self._file = WatermarkedFile(context.disk, context.watermark, VERDICTS_NAME, VerdictTable, context.random)
@@ -83,7 +87,7 @@ class DeltaStore:
         """Store `data`, which the caller has verified against `payload`."""
         async with self._copy_locks.setdefault(delta_id, asyncio.Lock()):
             await asyncio.to_thread(self._context.disk.write_file, f"{COPY_DIRECTORY}/{delta_id}", data)
-            self._add_copy(delta_id, payload)
+            self._add_copy(delta_id, payload, data)
         self.screening.screen_delta(data)  # So that it also sees the deltas that a peer admitted.
 
     async def read_copy(self, delta_id: DeltaId) -> bytes | None:
@@ -116,7 +120,7 @@ class DeltaStore:
             if data is not None:
                 # The earlier process may have been killed between its rename and the directory's fsync.
                 await asyncio.to_thread(self._context.disk.sync_file, f"{COPY_DIRECTORY}/{delta_id}")
-                self._add_copy(delta_id, payload)
+                self._add_copy(delta_id, payload, data)
 
     async def delete_files(self, include_orphans: bool = False) -> None:
         """Delete the files of refused, folded and expired deltas.
@@ -135,10 +139,12 @@ class DeltaStore:
                 )
                 if is_obsolete or (include_orphans and delta_id not in self.copies):
                     self.copies.pop(delta_id, None)
+                    self.lineages.pop(delta_id, None)
                     await asyncio.to_thread(self._context.disk.delete_file, f"{COPY_DIRECTORY}/{name}")
 
-    def _add_copy(self, delta_id: DeltaId, payload: BlobRef) -> None:
+    def _add_copy(self, delta_id: DeltaId, payload: BlobRef, data: bytes) -> None:
         self.copies[delta_id] = payload
+        self.lineages[delta_id] = msgspec.msgpack.decode(data, type=Delta).content.lineage
         self.copies_revision += 1
         self._context.log.emit_event("delta_stored", delta_id=str(delta_id), sha256=payload.sha256)
 

@@ -9,16 +9,17 @@ from collections import deque
 
 import msgspec
 
-from cellcascade.delta.id_set import DeltaIdSet
 from cellcascade.delta.merge import BatchBuilder
 from cellcascade.delta.messages import (
     MAX_BATCH_DELTA_COUNT,
     MAX_OFFER_COUNT,
     OFFER_BATCH,
-    REPORT_FOLDED,
+    REPORT_INVENTORY,
     SUBMIT_BATCH,
     BatchHeader,
     BatchOffer,
+    Inventory,
+    InventoryStatus,
     Overlap,
 )
 from cellcascade.delta.records import Delta, DeltaId, Refusal
@@ -55,16 +56,14 @@ class DeltaSubmitter:
         self._store = store
         self._replica = replica
         self._unqueued_since_s: dict[DeltaId, float] = {}
-        """For each accepted delta that the core does not have: when this machine first saw that."""
+        """For each accepted delta that the core lacks and can take: when this machine first saw that."""
         self._offered_ids: set[DeltaId] = set()
         """The deltas for which the core's last answer still counts."""
-        self._answer_source = ("", 0, 0)
+        self._answer_source = ("", 0, False)
         self._answers_expire_s = 0.0
-        self._arrival_heads: dict[DeltaId, int] = {}
-        """For each unfolded delta, a lower bound of this machine's head when it arrived."""
-        self._previous_head = 0
-        self._folded_report: tuple[str, int] = ("", 1)
-        """The site and the `min_generation` for which this process has reported all folded IDs."""
+        self._inventory = Inventory(0)
+        self._status = InventoryStatus()
+        """The core's response to `_inventory`."""
 
     async def run(self) -> None:
         await self._replica.loaded.wait()
@@ -72,7 +71,6 @@ class DeltaSubmitter:
         while True:
             fleet, start_s = self._context.fleet, loop.time()
             await asyncio.sleep(max(fleet.deltas.offer_interval_s, fleet.release.generation_period_s / 100))
-            self._update_drained_generation()
             for site_id, transport in self._list_routes():
                 self._transport = transport
                 try:
@@ -96,26 +94,19 @@ class DeltaSubmitter:
             routes.append((site_id, RelayTransport(self._direct_transport, relay_id)))
         return routes
 
-    async def _exchange_horizon(self, site_id: str) -> None:
-        """Merge the hub's horizon with the core's. A core that has lost state first gets the folded IDs."""
-        verdicts, head = self._store.verdicts, self._view.get_head()
-        status = await self._transport.call_method(site_id, REPORT_FOLDED, DeltaIdSet(horizon=verdicts.folded.horizon))
+    async def _report_inventory(self, site_id: str, is_due: bool) -> None:
+        """Offer the stored generations until the core knows them, and merge the hub's horizon with the core's."""
+        verdicts, stored, head = self._store.verdicts, self._view.stored, self._view.get_head()
+        inventory = Inventory(verdicts.folded.horizon, stored.list_offers(), sorted({*self._store.lineages.values()}))
+        if not (is_due or self._status.blocked_lineages or inventory != self._inventory):
+            return
+        status = await self._transport.call_method(site_id, REPORT_INVENTORY, inventory)
+        self._inventory, self._status = inventory, status
+        stored.handle_known_generations(status.known, status.required)
         verdicts.raise_horizon(status.horizon)
         max_horizon = head - self._context.fleet.deltas.verdict_retention_generations
         if max_horizon >= status.min_generation:  # Skipped generation numbers do not count.
             self._replica.max_horizon = max_horizon
-        elif status.min_generation > 1 and self._folded_report != (site_id, status.min_generation):
-            items = list(verdicts.folded.ranges.items())
-            for start in range(0, len(items), MAX_OFFER_COUNT):
-                page = DeltaIdSet(dict(items[start : start + MAX_OFFER_COUNT]))
-                await self._transport.call_method(site_id, REPORT_FOLDED, page)
-            self._folded_report = site_id, status.min_generation
-
-    def _update_drained_generation(self) -> None:
-        """The core retains the weights of a replaced lineage until this gauge shows that none of its deltas remain."""
-        heads = {key: self._arrival_heads.get(key, self._previous_head) for key in self._store.verdicts.open_entries}
-        self._context.metrics["drained_generation"] = min(heads.values(), default=self._previous_head)
-        self._arrival_heads, self._previous_head = heads, self._view.get_head()
 
     def _postpone_takeover(self, failure_start_s: float) -> None:
         """Exclude a failed attempt from the takeover delay, or all three machines would submit after a core outage."""
@@ -131,10 +122,10 @@ class DeltaSubmitter:
         Most offers name only new deltas. Repeating every ID each time would saturate the core of a large fleet.
         """
         verdicts, now_s = self._store.verdicts, asyncio.get_running_loop().time()
-        source = (site_id, self._view.get_head(), self._replica.get_replicated_generation())
-        if source != self._answer_source or self._is_batch_due():
-            await self._exchange_horizon(site_id)
-        if source != self._answer_source or now_s >= self._answers_expire_s or self._is_batch_due():
+        head, is_due = self._view.get_head(), now_s >= self._answers_expire_s or self._is_batch_due()
+        await self._report_inventory(site_id, is_due or (site_id, head) != self._answer_source[:2])
+        source = (site_id, head, self._replica.are_generations_replicated(self._status.required))
+        if source != self._answer_source or is_due:
             self._offered_ids.clear()
             self._answer_source, self._answers_expire_s = source, now_s + self._get_batch_interval_s()
         accepted_ids = verdicts.list_accepted_ids()
@@ -145,12 +136,13 @@ class DeltaSubmitter:
             overlap = await self._transport.call_method(site_id, OFFER_BATCH, offer)
             known_ids.update(overlap.folded, overlap.queued)
             # A core that loses all its disks recovers only the generations that a hub stores.
-            if overlap.head_generation <= source[2]:
+            if self._replica.are_generations_replicated(overlap.required):
                 for delta_id in overlap.folded:
                     verdicts.mark_folded(delta_id)
             for _ in offer.refusals:
                 self.refusals.popleft()
         self._offered_ids = set(accepted_ids)
+        known_ids.update(key for key in accepted_ids if self._store.lineages.get(key) in self._status.blocked_lineages)
         self._unqueued_since_s = {
             key: self._unqueued_since_s.get(key, now_s) for key in accepted_ids if key not in known_ids
         }

@@ -13,6 +13,7 @@ from cellcascade.generation.model_store import has_model, list_model_blobs
 from cellcascade.generation.transfer import download_blob
 from cellcascade.generation.waiting import SYNC_ERRORS, CancelScope, consume_event
 from cellcascade.hub.generations.chunk_relay import ChunkRelay
+from cellcascade.hub.generations.retention import GenerationRetention
 from cellcascade.hub.generations.state import HubGenerationState
 from cellcascade.link.rpc import CallError
 from cellcascade.node.context import NodeContext
@@ -36,6 +37,7 @@ class GenerationInstaller:
         blobs: BlobStore,
         store: ManifestStore,
         state: HubGenerationState,
+        retention: GenerationRetention,
         set_generations: SetGenerations,
         on_change: Callable[[], None],
     ) -> None:
@@ -47,6 +49,7 @@ class GenerationInstaller:
         self._fetcher = ModelFetcher(context, blobs)
         self._store = store
         self._state = state
+        self._retention = retention
         self._set_generations = set_generations
         self._on_change = on_change
         self._failures = FailureLog(context.log, "generation_sync_failed")
@@ -93,10 +96,15 @@ class GenerationInstaller:
             try:
                 if self._has_lost_blobs():
                     await self._load_stored_generations()
-                await self._collect_garbage()
+                async with self._retention.collection_lock:
+                    await self._collect_garbage()
             except SYNC_ERRORS as error:
                 self._failures.record_failure(error)
             await self._install_missing_generations()
+            if not (self._release_changed.is_set() or self._has_lost_blobs()):
+                resident = self._state.select_resident_generations(settings.resident_generation_limit)
+                self._is_download_urgent = False
+                await self._download_scope.run_operation(self._retention.download_models(self._fetcher, resident))
             await consume_event(self._release_changed, settings.poll_interval_s)
 
     async def _load_stored_generations(self) -> None:
@@ -198,21 +206,23 @@ class GenerationInstaller:
             self._blobs.verify_blob(sha256)
 
     async def _collect_garbage(self) -> None:
-        """Keep the loaded models, the inputs of pending downloads, and the recent tower patches and specs."""
+        """Keep the loaded and retained models, the inputs of pending downloads, and recent tower patches and specs."""
         state, manifests = self._state, self._store.manifests
         settings = self._context.fleet.distribution
         numbers = {*state.loaded, *state.select_resident_generations(settings.resident_generation_limit)}
-        if state.release is None or self._last_collection == (state.release.head, numbers):
+        if state.release is None:
+            return
+        state.available &= numbers
+        numbers |= self._retention.list_retained()
+        if self._last_collection == (state.release.head, numbers):
             return
         self._last_collection = (state.release.head, numbers)
-        state.available &= numbers
         oldest = state.release.head - settings.retained_patch_count
         await self._store.prune_manifests(lambda number: number > oldest or number in numbers)
         history = [manifests[number] for number in sorted(manifests)]
         refs = [ref for entry in history for ref in (entry.tower.spec, entry.tower.patch) if ref]
-        recoverable = [entry for entry in history if entry.number in numbers or entry is history[-1]]
-        refs += [ref for entry in recoverable for ref in (entry.receipt, entry.ledger) if ref]
-        pending_numbers = numbers - (state.loaded & state.available)
+        refs += [ref for entry in history if entry.number in numbers for ref in (entry.receipt, entry.ledger) if ref]
+        pending_numbers = numbers - (state.loaded & state.available) - state.stored.keys()
 
         def delete_blobs() -> None:
             for models in ([entry.tower for entry in history], [entry.hub for entry in history]):

@@ -143,7 +143,8 @@ class ReleaseTracker:
 
     async def _read_site_release(self, site_id: str) -> None:
         poll_time, known_release = asyncio.get_running_loop().time(), self._state.release
-        poll = CorePoll(self._state.signed_release)
+        stored, newest = max(self._state.stored, default=0), max(self._store.manifests, default=0)
+        poll = CorePoll(self._state.signed_release, stored, newest, self._context.get_unix_time_s())
         timeout_s = 8 * self._context.fleet.distribution.poll_timeout_s
         response = await self._transport.call_method(site_id, POLL_CORE, poll, timeout_s)
         self._state.has_core_link = True

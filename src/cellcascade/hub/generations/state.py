@@ -25,6 +25,8 @@ class HubGenerationState:
         """The generations whose tower model is on this machine's disk."""
         self.loaded: set[int] = set()
         """The generations that this machine's workers serve."""
+        self.stored: dict[int, int] = {}
+        """The lineage of each generation whose manifest, models and ledger are on this machine's disk."""
         self.peers: dict[str, MachineStatus] = {}
         """The peers that responded to their last poll."""
         self._polled_peer_ids: set[str] = set()
@@ -77,6 +79,7 @@ class HubGenerationState:
             available=tuple(sorted(self.available)),
             loaded=tuple(sorted(self.loaded)),
             is_lagging=self.is_lagging,
+            stored=self.stored,
         )
 
     def expire_tower_polls(self, oldest_time: float) -> None:

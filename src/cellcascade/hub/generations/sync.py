@@ -1,7 +1,6 @@
 """Generation sync of one hub machine: follows the core, and serves towers and LAN peers."""
 
 import asyncio
-import contextlib
 
 from msgspec.structs import replace
 
@@ -11,11 +10,11 @@ from cellcascade.generation.manifest_store import ManifestStore
 from cellcascade.generation.messages import POLL_HUB, Activation, HubPoll, HubStatus
 from cellcascade.generation.model_store import load_spec
 from cellcascade.generation.transfer import add_blob_handler, add_manifest_handler, download_blob
-from cellcascade.generation.waiting import SYNC_ERRORS, consume_event
 from cellcascade.hub.generations.activation_register import ActivationRegister
 from cellcascade.hub.generations.chunk_relay import ChunkRelay
 from cellcascade.hub.generations.installer import GenerationInstaller, SetGenerations
 from cellcascade.hub.generations.release_tracker import ReleaseTracker
+from cellcascade.hub.generations.retention import GenerationRetention
 from cellcascade.hub.generations.state import HubGenerationState
 from cellcascade.hub.topology import check_hub_member
 from cellcascade.link.identity.keyring import Keyring
@@ -46,11 +45,11 @@ class HubGenerationSync:
         state = self._state = HubGenerationState(context.node_id, store)
         self._relay = ChunkRelay(context, transport, router, blobs, state)
         self._tracker = ReleaseTracker(context, transport, router, keyring, store, state, self._handle_release)
+        self.stored = GenerationRetention(context, transport, self._relay, blobs, store, state)
         self._installer = GenerationInstaller(
-            context, self._relay, blobs, store, state, set_generations, self._tracker.notify_peers
+            context, self._relay, blobs, store, state, self.stored, set_generations, self._handle_installation
         )
         self._register = ActivationRegister(context, transport, router)
-        self._release_changed = asyncio.Event()
         add_blob_handler(router, blobs)
         add_manifest_handler(router, store.signed_manifests.get)
         router.add_handler(POLL_HUB, self._handle_tower_poll)
@@ -61,7 +60,7 @@ class HubGenerationSync:
             tasks.create_task(self._tracker.run())
             tasks.create_task(self._register.run())
             tasks.create_task(self._installer.run())
-            tasks.create_task(self._fetch_head_blobs())
+            tasks.create_task(self.stored.run())
 
     def is_caught_up(self) -> bool:
         return self._state.is_caught_up()
@@ -74,12 +73,6 @@ class HubGenerationSync:
 
     def get_released(self) -> int:
         return self._state.release.released if self._state.release else 0
-
-    def get_stored_generation(self) -> int:
-        for number in sorted(self._state.loaded & self._state.available & self._store.manifests.keys(), reverse=True):
-            if (ledger := self._store.manifests[number].ledger) and not self._blobs.count_missing_bytes(ledger):
-                return number
-        return 0
 
     def get_core_contact_age_s(self) -> float:
         return asyncio.get_running_loop().time() - self._state.core_contact_time
@@ -124,13 +117,8 @@ class HubGenerationSync:
 
     def _handle_release(self) -> None:
         self._installer.handle_release()
-        self._release_changed.set()
+        self.stored.update_requested.set()
 
-    async def _fetch_head_blobs(self) -> None:
-        """Keep the head's tower spec, for delta admission, and its receipt and ledger, for the core's recovery."""
-        while True:
-            await consume_event(self._release_changed, 10 * self._context.fleet.distribution.poll_interval_s)
-            if head := self.get_manifest(self.get_head()):
-                for ref in filter(None, (head.tower.spec, head.receipt, head.ledger)):
-                    with contextlib.suppress(*SYNC_ERRORS):
-                        await download_blob(self._blobs, self._relay, ref)
+    def _handle_installation(self) -> None:
+        self._tracker.notify_peers()
+        self.stored.update_requested.set()

@@ -1,11 +1,11 @@
 """Reads the generations and raw deltas that the daemons copied into the audit archives."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 import msgspec
 
-from cellcascade.core.recovery.hub_recovery import MIN_SKIPPED_GENERATIONS
+from cellcascade.core.recovery.numbering import MIN_SKIPPED_GENERATIONS
 from cellcascade.delta.records import Delta, Receipt, ReceiptEntry
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest
@@ -25,7 +25,7 @@ class Archive:
         self._roots = {str(path.relative_to(root)): root for root in directories for path in root.glob("*/*")}
         self._verified: set[tuple[str, str]] = set()
         self.lost_numbers: set[int] = set()
-        """The generations that a recovered core did not continue from. Their deltas must be folded again."""
+        """The generations that a recovered core did not continue from. It may have got some of them back."""
         self.manifests = self._read_chain(violations)
         self.receipts: dict[int, Receipt] = {}
         for number, manifest in self.manifests.items():
@@ -53,8 +53,17 @@ class Archive:
         earlier = (item for item in reversed(self.manifests.values()) if item.number < manifest.number)
         return next((item for item in earlier if (item.lineage, item.tower.spec, item.hub.spec) == expected), None)
 
-    def list_folded(self, number: int) -> list[ReceiptEntry]:
-        return [] if number in self.lost_numbers else self.receipts[number].entries
+    def list_ancestors(self, numbers: Iterable[int]) -> set[int]:
+        """Return `numbers`, and the generations from whose weights theirs were computed."""
+        ancestors = set(numbers)
+        for number, manifest in reversed(self.manifests.items()):
+            if number in ancestors and (source := self.find_source(manifest)):
+                ancestors.add(source.number)
+        return ancestors
+
+    def has_recovery_between(self, first: int, last: int) -> bool:
+        """Return whether the core skipped numbers, which it does only after it has lost state."""
+        return sum(first <= number < last for number in self.manifests) < last - first
 
     def _read_file(self, name: str, sha256: str) -> memoryview:
         if name not in self._roots:

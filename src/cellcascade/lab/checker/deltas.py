@@ -2,6 +2,7 @@
 
 import math
 from collections import defaultdict
+from itertools import combinations, pairwise
 
 from cellcascade.delta.codec import parse_update
 from cellcascade.delta.fixed_point import compute_block_units
@@ -30,9 +31,9 @@ class DeltaChecker:
         self.acknowledgements = self._group_events("delta_acknowledged")
         self.refusals = self._group_events("delta_refused")
         self.folds: dict[str, list[tuple[int, str]]] = {}
-        """The generation and the hash of each receipt entry, by delta ID. A delta listed as lost is not folded."""
+        """The generation and the hash of each receipt entry, by delta ID."""
         for number in history.archive.manifests:
-            for entry in history.archive.list_folded(number):
+            for entry in history.archive.receipts[number].entries:
                 self.folds.setdefault(str(entry.id), []).append((number, entry.sha256))
 
     def check_durability(self) -> None:
@@ -53,12 +54,22 @@ class DeltaChecker:
                 self._add_violation("delta_durability", f"{delta_id} was acknowledged with copies on {[*machine_ids]}")
 
     def check_fold_counts(self) -> None:
+        """Follow each delta through the tree of weights, whose edges `recompute_generations` verifies."""
+        archive = self._history.archive
+        restorable = archive.list_ancestors(self._history.list_restorable_generations())
         for delta_id in sorted(self.acknowledgements.keys() | self.folds.keys()):
-            folds = self.folds.get(delta_id, [])
-            if len(folds) != 1:
-                self._add_violation("exactly_once", f"{delta_id} is in generations {[number for number, _ in folds]}")
-            elif any(event.sha256 != folds[0][1] for event in self.acknowledgements.get(delta_id, [])):
-                self._add_violation("exactly_once", f"{delta_id} was folded with other bytes than were acknowledged")
+            folds, events = self.folds.get(delta_id, []), self.acknowledgements.get(delta_id, [])
+            numbers, problem = [number for number, _ in folds], None
+            if events and restorable.isdisjoint(numbers):
+                problem = "no generation that can be restored contains it"
+            elif any(first in archive.list_ancestors([last]) for first, last in combinations(numbers, 2)):
+                problem = "the same weights contain it twice"
+            elif not all(archive.has_recovery_between(*pair) for pair in pairwise(numbers)):
+                problem = "the core lost no state between the folds"
+            elif any(event.sha256 != sha256 for event in events for _, sha256 in folds):
+                problem = "with other bytes than were acknowledged"
+            if problem:
+                self._add_violation("exactly_once", f"{delta_id} is in generations {numbers}: {problem}")
 
     def recompute_generations(self) -> int:
         """Rebuild each learned generation's patch from the towers' raw deltas; return how many match bit for bit."""

@@ -31,6 +31,7 @@ CHECKED_EVENTS = frozenset(
         "commit_started",
         "generation_committed",
         "generation_released",
+        "generation_adopted",
     }
 )
 

@@ -78,7 +78,7 @@ class GenerationChecker:
             GenerationRow(
                 number,
                 manifest.kind,
-                len(self._history.archive.list_folded(number)),
+                len(self._history.archive.receipts[number].entries),
                 self._release_times_s.get(number),
                 self._measure_rollout_s(number, tower_ids),
                 sum((number, tower_id) in pairs for tower_id in tower_ids) / len(tower_ids),

@@ -41,6 +41,11 @@ class History:
             for item in summary.observations
         }
 
+    def list_restorable_generations(self) -> set[int]:
+        """Return the generations that the core has not lost, or has got back."""
+        adopted = {event.generation for event in self.index.get_events("generation_adopted")}
+        return self.archive.manifests.keys() - (self.archive.lost_numbers - adopted)
+
     def is_confirmed_on_disk(self, event: Event, obsolete_s: float) -> bool:
         """Return whether the observer found the files that `event` reports.
 

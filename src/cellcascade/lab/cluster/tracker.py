@@ -90,6 +90,6 @@ class EventTracker:
             manifest = msgspec.msgpack.decode(decode_signed(path.read_bytes()).body, type=Manifest)
             receipt_path = self._archive_directory / "blobs" / manifest.receipt.sha256
             receipt = msgspec.msgpack.decode(receipt_path.read_bytes(), type=Receipt)
-            self.folded_ids.update(str(entry.id) for entry in receipt.entries + receipt.lost)
+            self.folded_ids.update(str(entry.id) for entry in receipt.entries)
             self.head_generation = max(self.head_generation, manifest.number)
             self._read_manifests.add(path)

@@ -4,15 +4,17 @@ import asyncio
 import contextlib
 import itertools
 import math
-from collections.abc import Callable, Coroutine, Iterable, Iterator
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterator
 from typing import Any
 
 from msgspec.structs import replace
 
+from cellcascade.admin.backup import restore_backup, write_backup
 from cellcascade.admin.core_client import CoreClient
 from cellcascade.config.fleet import Role
 from cellcascade.errors import InputError
 from cellcascade.generation.recovery_messages import EXCLUDE_HUBS, Exclusion
+from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.lab.simulation.loop import MEAN_THREAD_DELAY_S
 from cellcascade.lab.simulation.network import VirtualNetwork, VirtualNode
 from cellcascade.lab.simulation.plan import Plan
@@ -48,6 +50,7 @@ class FaultInjector:
         self._nodes = [node for node in network.nodes.values() if node.identity.role is not Role.OPERATOR]
         self._old_disks: dict[VirtualNode, list[dict[str, bytes]]] = {node: [{}] for node in self._nodes}
         self._damaged_nodes: set[VirtualNode] = set()
+        self._backups: list[VirtualDisk] = []
         self._triggers: dict[str, asyncio.Future[VirtualNode]] = {}
         persistent_share = self._random.choice((0, 0, 0.5, 1))
         for node in self._nodes:
@@ -72,6 +75,10 @@ class FaultInjector:
             self._degrade_network,
             self._rehome_tower,
             self._run_operator_command,
+            self._pause_releases,
+            self._back_up_core,
+            self._restore_backup,
+            self._step_clock,
         ]
         weights = [self._random.expovariate(1) ** 2 for _ in kinds]
         mean_interval_s = self._plan.period_s * self._random.choice((0.25, 0.5, 1))
@@ -186,6 +193,8 @@ class FaultInjector:
         advanced = [nodes[machine.id] for machine in hub.machines]
         with self._block_traffic(cores, [nodes[key] for key in fleet.machines_by_id if nodes[key] not in advanced]):
             await asyncio.sleep(self._plan.period_s * self._random.choice((0, 3)))
+            if self._random.random() < 0.3:
+                await self._back_up_core(node)
         with self._block_traffic(cores, advanced):
             with self._power_off(cores):
                 for core in cores:
@@ -193,8 +202,51 @@ class FaultInjector:
             await asyncio.sleep(self._plan.period_s * self._random.uniform(0, 2))
             if self._random.random() < 0.5:
                 with contextlib.suppress(CallError):
-                    await self._operator.call_leader(EXCLUDE_HUBS, Exclusion([hub.id]))
+                    exclusion = Exclusion([hub.id], nodes["operator"].get_unix_time_s())
+                    await self._operator.call_leader(EXCLUDE_HUBS, exclusion)
                 await asyncio.sleep(self._plan.period_s * self._random.uniform(0, 2))
+                if self._random.random() < 0.5:
+                    await self._restore_backup(node)
+
+    async def _back_up_core(self, node: VirtualNode) -> None:
+        with contextlib.suppress(CallError):
+            await write_backup(self._operator, disk := VirtualDisk())
+            self._backups.append(disk)
+
+    async def _restore_backup(self, node: VirtualNode) -> None:
+        """Restore one of the last backups, and perhaps release one of its generations."""
+        async with self._limit_command():
+            if self._backups:
+                numbers = await restore_backup(self._operator, self._random.choice(self._backups[-3:]))
+                if numbers and self._random.random() < 0.5:
+                    await self._operator.roll_back(self._random.choice(numbers))
+
+    async def _pause_releases(self, node: VirtualNode) -> None:
+        for is_paused in (True, False):
+            async with self._limit_command():
+                await self._operator.set_paused(is_paused)
+            await self._wait_random_duration()
+
+    async def _step_clock(self, node: VirtualNode) -> None:
+        """Set the wall clock of a node or of the core to 1970, to the start of the run, or minutes or years off."""
+        cores = [self._network.nodes[core_id] for core_id in self._network.fleet.cores_by_id]
+        nodes, elapsed_s = self._random.choice(([node], cores)), self._network.loop.time()
+        errors_s = (-node.get_unix_time_s(), -elapsed_s, *(self._random.uniform(-1, 1) * max_s for max_s in (100, 1e8)))
+        error_s = self._random.choice(errors_s)
+        for other in nodes:
+            other.clock_error_s = error_s
+        try:
+            await asyncio.sleep(self._plan.period_s * self._random.uniform(0, 8))
+        finally:
+            for other in nodes:
+                other.clock_error_s = 0.0
+
+    @contextlib.asynccontextmanager
+    async def _limit_command(self) -> AsyncIterator[None]:
+        """The operator interrupts a command after two periods, and ignores its errors."""
+        with contextlib.suppress(CallError, InputError, TimeoutError):
+            async with asyncio.timeout(2 * self._plan.period_s):
+                yield
 
     async def _pause_process(self, node: VirtualNode) -> None:
         (process := node.process).pause()
@@ -295,7 +347,7 @@ class FaultInjector:
                 reader.context.fleet = network.fleet
 
     async def _run_operator_command(self, node: VirtualNode) -> None:
-        with contextlib.suppress(CallError, InputError):
+        async with self._limit_command():
             if self._random.random() < 0.7:
                 await self._operator.roll_back()
             else:

@@ -12,13 +12,13 @@ from cellcascade.core.store.replica import decode_manifest_list
 from cellcascade.core.store.state import CoreState
 from cellcascade.delta.records import Receipt
 from cellcascade.generation.manifest import Manifest
-from cellcascade.generation.signing import compute_manifest_hash
 from cellcascade.lab.checker.archive import Archive
 from cellcascade.lab.checker.events import CHECKED_EVENTS, Event, EventIndex
 from cellcascade.lab.checker.history import History
 from cellcascade.lab.checker.violations import Violations
 from cellcascade.lab.report.fields import FaultRow
 from cellcascade.lab.simulation.network import VirtualNode
+from cellcascade.model.format.tensors import decode_spec
 from cellcascade.storage.blob_ref import compute_blob_ref
 from cellcascade.storage.watermarked_file import Freshness
 
@@ -27,50 +27,56 @@ class SimulatedArchive(Archive):
     """Copies each generation from the leader's disk before its commit, so that no disk fault can hide it."""
 
     def __init__(self, nodes: Mapping[str, VirtualNode]) -> None:
-        self.manifests, self.receipts, self.lost_numbers = {}, {}, set()
+        self.manifests, self.receipts = {}, {}
         self._nodes = nodes
-        self.release = CoreState().release
+        self.state = CoreState()
         self._blobs: dict[str, bytes] = {}
-        self.proposals: dict[str, Manifest] = {}
-        """By hash, oldest first."""
+        self._proposals: dict[tuple[int, str], Manifest] = {}
+        """By number and content hash."""
+        self._committed: dict[int, Manifest] = {}
 
     def copy_blobs(self, node: VirtualNode) -> None:
         for name, data in node.disk.files.items():
             if name not in self._blobs and name == f"blobs/{compute_blob_ref(data).sha256}":
                 self._blobs[name] = data
-                with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError, IndexError):
-                    signed = decode_manifest_list(data)[-1]
-                    self.proposals[compute_manifest_hash(signed)] = msgspec.msgpack.decode(signed.body, type=Manifest)
+                with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError, ValueError):
+                    *earlier, proposal = _decode_manifests(data)
+                    self._proposals[proposal.number, proposal.content_hash] = proposal
+                    self._committed |= {manifest.number: manifest for manifest in earlier}
+
+    def read_state(self, fleet: Fleet) -> CoreState | None:
+        """Return the core's newest state, or None while it has no current one."""
+        records = [CheckpointFile(self._nodes[core_id].context).checkpoint.state for core_id in fleet.cores_by_id]
+        records = [record for record in records if record.freshness is Freshness.CURRENT]
+        if 2 * len(records) < len(fleet.cores) or len({record.epoch for record in records}) > 1:
+            return None
+        return msgspec.msgpack.decode(max(records).value, type=CoreState)
 
     def read_chain(self, fleet: Fleet, served_hashes: Mapping[int, str]) -> int | None:
-        """Follow the chain from the core's head, and return that head; None while the core has no current state."""
-        record = max(CheckpointFile(self._nodes[core_id].context).checkpoint.state for core_id in fleet.cores_by_id)
-        if record.freshness is not Freshness.CURRENT:
+        """Update the committed generations, and return the core's head; None while the core has no current state."""
+        if (state := self.read_state(fleet)) is None:
             return None
-        state, chain = msgspec.msgpack.decode(record.value, type=CoreState), {}
-        signed = decode_manifest_list(bytes(self.read_blob(state.manifests))) if state.manifests else []
-        manifest_hash = compute_manifest_hash(signed[-1]) if signed else None
-        while manifest_hash:
-            manifest = self.proposals[manifest_hash]
-            chain[manifest.number], manifest_hash = manifest, manifest.parent_hash
-        parent_hashes = {item.parent_hash for item in self.proposals.values()}
-        committed = {
-            item.number: item
-            for key, item in self.proposals.items()
-            if key in parent_hashes or served_hashes.get(item.number) == item.content_hash
-        }
-        self.manifests = dict(sorted((committed | chain).items()))
-        self.lost_numbers = self.manifests.keys() - chain.keys()
+        if state.manifests:
+            for core_id in fleet.cores_by_id:
+                self.copy_blobs(self._nodes[core_id])
+            data = self._blobs.get(f"blobs/{state.manifests.sha256}")
+            self._committed |= {manifest.number: manifest for manifest in _decode_manifests(data)} if data else {}
+        served = {key[0]: self._proposals[key] for key in served_hashes.items()}
+        self.manifests = dict(sorted((served | self._committed).items()))
         self.receipts = {
             number: msgspec.msgpack.decode(self.read_blob(manifest.receipt), type=Receipt)
             for number, manifest in self.manifests.items()
         }
-        self.release = state.release
+        self.state = state
         return state.release.head
 
     def _read_file(self, name: str, sha256: str) -> memoryview:
         sources = (self._blobs, *(node.archive.files for node in self._nodes.values()))
         return memoryview(next(files[name] for files in sources if name in files))
+
+
+def _decode_manifests(data: bytes) -> list[Manifest]:
+    return [msgspec.msgpack.decode(signed.body, type=Manifest) for signed in decode_manifest_list(data)]
 
 
 class SimulatedHistory(History):
@@ -80,9 +86,13 @@ class SimulatedHistory(History):
         self.fleet, self.violations, self.archive = fleet, Violations(), SimulatedArchive(nodes)
         self.events: list[Event] = []
         self._nodes = nodes
+        self.expired: set[int] = set()
+        """The generations that the core dropped while it kept `release.retained_branches` other unserved ones."""
         self._unsynced_indices: set[int] = set()
 
     def record_event(self, fields: dict[str, Any], time_s: float) -> None:
+        if fields["event"] == "branch_expired" and len(fields["kept"]) > self.fleet.release.retained_branches:
+            self.expired.add(fields["generation"])
         if fields["event"] not in CHECKED_EVENTS:
             return
         line = msgspec.json.encode(fields | {"monotonic_ns": len(self.events), "time_s": time_s})
@@ -100,6 +110,20 @@ class SimulatedHistory(History):
         permanent_fault = FaultRow("partition", list(self._nodes), 0, self.events[-1].time_s, "")
         events = (event for event in self.events if event.event != "generation_committed")
         self.index = EventIndex(events, [permanent_fault])
+
+    def list_restorable_generations(self) -> set[int]:
+        """Return the retained generations whose models and ledger are intact on the core's disks."""
+        archive, disks = self.archive, [self._nodes[core_id].disk for core_id in self.fleet.cores_by_id]
+
+        def is_complete(manifest: Manifest) -> bool:
+            specs = [manifest.tower.spec, manifest.hub.spec]
+            refs = [ref for spec in specs for ref in decode_spec(archive.read_blob(spec)).list_blobs()]
+            return all(
+                ref and any(disk.files.get(f"blobs/{ref.sha256}") == archive.read_blob(ref).obj for disk in disks)
+                for ref in (manifest.ledger, *specs, *refs)
+            )
+
+        return {number for number in archive.state.retained if is_complete(archive.manifests[number])} | self.expired
 
     def is_confirmed_on_disk(self, event: Event, obsolete_s: float) -> bool:
         return event.monotonic_ns not in self._unsynced_indices

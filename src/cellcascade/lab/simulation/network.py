@@ -8,6 +8,7 @@ from random import Random
 from typing import Any
 
 from cellcascade.config.fleet import Fleet, Role
+from cellcascade.core.store.checkpoint import EPOCH_ORIGIN_UNIX_S
 from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.lab.simulation.loop import VirtualLoop, is_caller_alive
 from cellcascade.link.rpc import CallError, Peer, Priority, Router, Transport, UnreachableError
@@ -64,6 +65,7 @@ class VirtualNode(Transport):
         self.watermark = VirtualDisk()
         self.has_persistent_watermark = False
         self.archive = VirtualDisk()
+        self.clock_error_s = 0.0
         self._run_daemon = run_daemon
         self._start_process()
 
@@ -71,6 +73,9 @@ class VirtualNode(Transport):
         """Replace the process, which need not be alive, with a new one."""
         self.process.kill()
         self._start_process()
+
+    def get_unix_time_s(self) -> float:
+        return EPOCH_ORIGIN_UNIX_S + self.network.loop.time() + self.clock_error_s
 
     def power_off(self) -> None:
         """Like `lose_power`, but a watermark on tmpfs is lost too."""
@@ -119,6 +124,7 @@ class VirtualNode(Transport):
         log, random = EventLog(node_id, self._emit_event), Random(loop.random.getrandbits(64))
         self.context = NodeContext(node_id, self.network.fleet, self.disk, log, random, self.archive)
         self.context.watermark, self.context.has_persistent_watermark = self.watermark, self.has_persistent_watermark
+        self.context.get_unix_time_s = self.get_unix_time_s
         self.router = Router()
         self.process = loop.create_process()
         self.process.spawn_task(self._run_daemon(self))

@@ -65,7 +65,7 @@ class Simulation:
             "generations": len(checker.archive.manifests),
             "deltas_acknowledged": len(checker.acknowledged_ids),
             "deltas_folded": len(checker.folded_ids),
-            "deltas_lost": len(checker.list_excused_ids()),
+            "deltas_expired": checker.count_expired_deltas(),
             "core_recoveries": self._recovery_count,
             "deltas_refused": len(checker.refused_ids),
             "decisions": sum(len(records) for *_, records in checker.decisions),
@@ -104,6 +104,7 @@ class Simulation:
                     await asyncio.sleep(self._plan.poll_interval_s)
         if self._checker.read_head() == 0:  # The core lost its disks, and every hub with a generation was excluded.
             await first_operator.publish_models(create_model_pair(hidden_width=24))
+        await first_operator.set_paused(False)
         remaining_s = self._plan.fault_duration_s + CONVERGENCE_LIMIT_S - self._loop.time()
         if await self._wait_until_empty(self._list_outdated_nodes, remaining_s):
             self._convergence_s = self._loop.time() - self._plan.fault_duration_s
@@ -125,7 +126,7 @@ class Simulation:
         """With `allows_trial`, a tower outside the head's trial serves the released generation instead of the head."""
         if not (head := self._checker.read_head()):
             return ["the core has no current generation"]
-        fleet, served, release = self._plan.fleet, self._checker.served_generations, self._checker.archive.release
+        fleet, served, release = self._plan.fleet, self._checker.served_generations, self._checker.archive.state.release
         expected = dict.fromkeys((*fleet.machines_by_id, *fleet.towers_by_id), head)
         if allows_trial and release.canary:
             expected |= {tower_id: release.get_target(tower_id) for tower_id in fleet.towers_by_id}
@@ -137,8 +138,8 @@ class Simulation:
 
     def _list_unfinished_work(self) -> list[str]:
         problems = self._list_outdated_nodes(allows_trial=False)
-        unfolded_ids = self._checker.acknowledged_ids - self._checker.folded_ids - self._checker.list_excused_ids()
-        problems += [f"{delta_id} is in no archived receipt" for delta_id in sorted(unfolded_ids)[:1]]
+        unfolded_ids = self._checker.acknowledged_ids - self._checker.folded_ids
+        problems += [f"{delta_id} is in no generation that can be restored" for delta_id in sorted(unfolded_ids)[:1]]
         return problems + [
             f"{node_id} still stores {directory}/{name}"
             for node_id, node in self._network.nodes.items()

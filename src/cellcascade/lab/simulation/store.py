@@ -6,7 +6,7 @@ from collections.abc import AsyncIterator, Callable
 from contextvars import Context
 from dataclasses import dataclass, field
 
-from cellcascade.core.store.checkpoint import EPOCH_ORIGIN_UNIX_S, CheckpointFile
+from cellcascade.core.store.checkpoint import CheckpointFile
 from cellcascade.core.store.etcd.membership import Bootstrap
 from cellcascade.core.store.etcd.supervisor import EtcdSupervisor
 from cellcascade.core.store.interface import Key, Record, Store, StoreUnavailableError
@@ -106,11 +106,7 @@ class VirtualMember:
 
 def start_virtual_store(node: VirtualNode, clusters: Clusters) -> Store:
     """Return the store of a core node, and run its supervisor in the node's process."""
-    file, loop = CheckpointFile(node.context), node.network.loop
-
-    def get_unix_time_s() -> float:
-        return EPOCH_ORIGIN_UNIX_S + loop.time()
-
+    file, get_unix_time_s = CheckpointFile(node.context), node.get_unix_time_s
     if len(node.context.fleet.cores) == 1:
         return LocalStore(file, get_unix_time_s())
     supervisor = EtcdSupervisor(node.context, node, node.router, VirtualMember(node, clusters), file, get_unix_time_s)

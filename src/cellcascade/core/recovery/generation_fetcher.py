@@ -1,0 +1,128 @@
+"""Finds and downloads manifests and generations that the core has lost."""
+
+import asyncio
+from collections.abc import Collection, Iterable
+
+from cellcascade.core.recovery.hub_reports import list_majority_hubs
+from cellcascade.core.recovery.hub_source import HubSource
+from cellcascade.core.store.replica import Replica
+from cellcascade.core.store.replicated_blobs import Proposal, list_audit_blobs, list_essential_blobs, list_peer_ids
+from cellcascade.generation.manifest import Manifest, Signed
+from cellcascade.generation.messages import READ_BLOB, READ_MANIFESTS, BlobRequest, ManifestRequest
+from cellcascade.generation.signing import verify_record
+from cellcascade.generation.transfer import download_blob
+from cellcascade.generation.upload import compute_disk_timeout_s
+from cellcascade.link.identity.keyring import Keyring
+from cellcascade.link.rpc import CallError, RetryLaterError, Transport
+from cellcascade.node.context import NodeContext
+from cellcascade.storage.blob_ref import BlobRef
+
+_PIN_ID = "hub-recovery"
+
+
+class GenerationFetcher:
+    """One attempt. Methods raise CallError or OSError; the next attempt resumes the downloads."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        transport: Transport,
+        replica: Replica,
+        keyring: Keyring,
+        machine_ids: Collection[str],
+        excluded_hub_ids: Collection[str],
+    ) -> None:
+        self._context = context
+        self._transport = transport
+        self._blobs = replica.blobs
+        self._keyring = keyring
+        self._machine_ids = machine_ids
+        self._excluded_ids = excluded_hub_ids
+        self._pinned_refs: set[BlobRef] = set()
+        self._fetched_refs: set[BlobRef] = set()
+        self._failed_ids: set[str] = set()
+        self._holder_ids: list[str] = []
+        """Some holders of the last blob, which probably hold the next one too."""
+
+    async def fetch_manifests(self, machine_ids: Iterable[str], number: int, count: int) -> list[Signed]:
+        """Return up to `count` manifests around generation `number`. Ask until a machine holds that one."""
+        manifests: dict[int, Signed] = {}
+        request, failed_ids = ManifestRequest(max(1, number - count // 2), count), set()
+        for machine_id in machine_ids:
+            try:
+                response = await self._transport.call_method(machine_id, READ_MANIFESTS, request)
+            except CallError:
+                failed_ids.add(machine_id)
+                continue
+            manifests |= {verify_record(item, Manifest, self._keyring).number: item for item in response.manifests}
+            if number in manifests:
+                break
+        else:
+            self._check_majorities(set(self._machine_ids) - failed_ids)
+        return list(manifests.values())
+
+    async def fetch_generation(self, manifest: Manifest, needs_ledger: bool = True) -> bool:
+        """Make the generation complete in the core, and return whether that is possible.
+
+        Without `needs_ledger`, only an exact ledger is required.
+        """
+        if not await self._fetch_blobs([manifest.hub.spec, manifest.tower.spec, *[manifest.ledger] * needs_ledger]):
+            return False
+        if not await self._fetch_blobs(await asyncio.to_thread(list_essential_blobs, self._blobs.local, manifest)):
+            return False
+        for ref in list_audit_blobs(manifest) if needs_ledger else ():  # The core may not have archived them.
+            await self._fetch_blobs([ref])
+        return True
+
+    async def replicate_blobs(self, base_version: int) -> None:
+        """Copy the fetched blobs to a second node, for the commit that replaces `base_version`."""
+        await self._blobs.replicate_proposal(Proposal(base_version, frozenset(self._fetched_refs)))
+
+    def unpin_blobs(self) -> None:
+        self._blobs.unpin_import(_PIN_ID)
+
+    async def _fetch_blobs(self, optional_refs: Iterable[BlobRef | None]) -> bool:
+        """Download the blobs from the other core nodes, or else from the hubs. Return False if none holds one."""
+        blobs, refs = self._blobs, [ref for ref in optional_refs if ref]
+        self._pinned_refs.update(refs)
+        await blobs.pin_import(_PIN_ID, self._pinned_refs)
+        peer_ids = list_peer_ids(self._context)
+        missing = await blobs.list_missing(refs)
+        all_answers = await asyncio.gather(*(self._probe_nodes(peer_ids, ref) for ref in missing))
+        for ref, peer_answers in zip(missing, all_answers, strict=True):
+            if any(peer_answers.values()):
+                await blobs.fetch_blob(ref)
+                continue
+            if not any((answers := await self._probe_nodes(self._holder_ids[:3], ref)).values()):
+                answers = await self._probe_nodes(self._machine_ids, ref)
+            self._holder_ids = [machine_id for machine_id in answers if answers[machine_id]]
+            if not self._holder_ids:
+                if peer_ids and not peer_answers:
+                    raise RetryLaterError("no other core node answers")
+                self._check_majorities(answers)
+                return False
+            await download_blob(blobs.local, HubSource(self._context.fleet, self._transport, self._holder_ids), ref)
+        self._fetched_refs.update(refs)
+        return True
+
+    async def _probe_nodes(self, node_ids: Iterable[str], ref: BlobRef) -> dict[str, bool]:
+        """Return, for each node that answers, whether it holds `ref`. A node that fails once is not asked again."""
+        answers, request = {}, BlobRequest(ref.sha256, 0, 1)
+
+        async def probe_node(node_id: str) -> None:
+            try:
+                timeout_s = compute_disk_timeout_s(ref.size_bytes)
+                chunk = await self._transport.call_method(node_id, READ_BLOB, request, timeout_s)
+                answers[node_id] = chunk.data is not None
+            except CallError:
+                self._failed_ids.add(node_id)
+
+        await asyncio.gather(*(probe_node(node_id) for node_id in node_ids if node_id not in self._failed_ids))
+        return answers
+
+    def _check_majorities(self, answered_ids: Collection[str]) -> None:
+        """Something counts as lost only if most machines of every hub that is not excluded lack it."""
+        fleet = self._context.fleet
+        sufficient_ids = {*self._excluded_ids, *list_majority_hubs(fleet, answered_ids)}
+        if awaited_ids := [hub.id for hub in fleet.hubs if hub.id not in sufficient_ids]:
+            raise RetryLaterError(f"waiting for {', '.join(awaited_ids)} to answer")

@@ -1,0 +1,40 @@
+"""Chooses the next generation number after a loss of state (journal/core-loss.md). This module does no I/O."""
+
+from collections.abc import Collection
+from random import Random
+
+from msgspec.structs import replace
+
+from cellcascade.core.store.checkpoint import EPOCH_ORIGIN_UNIX_S, MAX_CLOCK_EPOCH
+from cellcascade.core.store.state import CoreState
+from cellcascade.delta.records import MAX_STALENESS
+from cellcascade.generation.manifest import Release
+from cellcascade.link.rpc import RetryLaterError
+
+MIN_SKIPPED_GENERATIONS = 1_000_000
+"""More than a fleet commits in 25 years at the default period."""
+RANDOM_SKIP_RANGE = 1 << 25
+"""Generation numbers have 32 bits, which leaves room for at least 90 random skips."""
+MAX_CLOCK_WAIT_S = 20
+MAX_RELEASES_PER_GENERATION = 1000
+
+
+def skip_issued_numbers(
+    state: CoreState, releases: Collection[Release], confirmed_time_s: float | None, random: Random
+) -> CoreState:
+    """Continue above `releases`, at a number that no lost commit has issued, even one that also skipped numbers.
+
+    A time on which two machines agree orders all skips. Without one, only a random skip can avoid an unknown one.
+    """
+    lowest = max([state.next_generation, *(release.head + 1 for release in releases)])
+    lowest += MAX_STALENESS  # A hub takes a smaller gap for missing manifests.
+    elapsed_s = int(confirmed_time_s or 0) - EPOCH_ORIGIN_UNIX_S
+    min_generation = MIN_SKIPPED_GENERATIONS + elapsed_s + 1
+    if not 0 <= elapsed_s < MAX_CLOCK_EPOCH or min_generation < lowest - MAX_CLOCK_WAIT_S:
+        min_generation = lowest + MIN_SKIPPED_GENERATIONS + random.randrange(RANDOM_SKIP_RANGE)
+    elif min_generation < lowest:
+        raise RetryLaterError(f"waiting {lowest - min_generation} s for the clock to pass the last skip of numbers")
+    sequence = max(
+        min_generation * MAX_RELEASES_PER_GENERATION, *(item.sequence for item in (state.release, *releases))
+    )
+    return replace(state, release=replace(state.release, sequence=sequence), min_generation=min_generation)

@@ -1,0 +1,21 @@
+"""Finds the generations that must be kept because no other one contains their deltas. This module does no I/O.
+
+Folds make a tree of tower models. It branches at each rollback and rejected round, and each import starts a new one.
+"""
+
+from collections.abc import Mapping, Sequence
+
+from cellcascade.core.store.ledger import EMPTY_LEDGER
+from cellcascade.generation.manifest import Manifest
+from cellcascade.generation.model_fetch import list_superseded_generations
+
+
+def add_branch_tip(tips: Sequence[int], number: int, manifests: Mapping[int, Manifest]) -> tuple[int, ...]:
+    """Return `tips`, changed so that the last one contains the deltas of generation `number`, if it has any."""
+    manifest, history = manifests[number], manifests.values()
+    if manifest.kind == "import" or manifest.ledger == EMPTY_LEDGER:
+        return tuple(tips)
+    descendants = (tip for tip in reversed(tips) if number in list_superseded_generations(manifests[tip], history))
+    newest = next(descendants, number)
+    replaced = {newest, *list_superseded_generations(manifests[newest], history)}
+    return (*(tip for tip in tips if tip not in replaced), newest)

@@ -1,0 +1,181 @@
+"""Keeps the complete generations with which a hub machine can replace what the core loses (docs/deltas.md)."""
+
+import asyncio
+import contextlib
+import math
+from collections.abc import Callable, Collection, Iterable
+
+from cellcascade.generation.chain import list_release_generations
+from cellcascade.generation.manifest import Manifest
+from cellcascade.generation.manifest_store import ManifestStore
+from cellcascade.generation.model_fetch import ModelFetcher, list_superseded_generations
+from cellcascade.generation.model_store import has_model
+from cellcascade.generation.transfer import download_blob
+from cellcascade.generation.waiting import SYNC_ERRORS, consume_event
+from cellcascade.hub.generations.chunk_relay import ChunkRelay
+from cellcascade.hub.generations.state import PEER_COUNT, HubGenerationState
+from cellcascade.link.rpc import CallError, Transport
+from cellcascade.node.context import NodeContext
+from cellcascade.node.log import FailureLog
+from cellcascade.storage.blob_store import BlobStore
+
+
+class GenerationRetention:
+    """Implements StoredGenerations, and writes `state.stored`.
+
+    A generation leaves `state.stored` only when the machine stores others that contain its deltas, or when the core
+    reports that it has expired. The newest generation of each lineage with pending deltas stays in any case.
+    """
+
+    def __init__(
+        self,
+        context: NodeContext,
+        transport: Transport,
+        relay: ChunkRelay,
+        blobs: BlobStore,
+        store: ManifestStore,
+        state: HubGenerationState,
+    ) -> None:
+        self.list_pending_lineages: Callable[[], set[int] | None] = set
+        self.collection_lock = asyncio.Lock()
+        """No generation is verified while garbage collection holds this."""
+        self.update_requested = asyncio.Event()
+        self._context = context
+        self._transport = transport
+        self._relay = relay
+        self._blobs = blobs
+        self._store = store
+        self._state = state
+        self._failures = FailureLog(context.log, "generation_retention_failed")
+        self._scanned_loss_count: int | None = None
+        self._superseded: set[int] = set()
+        """The generations whose deltas a stored one contains, according to the manifests."""
+        self._known: set[int] = set()
+        """The same according to the core, and the expired ones."""
+
+    async def run(self) -> None:
+        while True:
+            try:
+                await self._scan_disk()
+                for number in self._list_missing():
+                    with contextlib.suppress(CallError):  # The release tracker reports a core that does not answer.
+                        await self._complete_generation(number)
+            except SYNC_ERRORS as error:
+                self._failures.record_failure(error)
+            self._drop_redundant()
+            await consume_event(self.update_requested, self._context.fleet.distribution.poll_interval_s)
+
+    def get_lineages(self) -> dict[int, int]:
+        return self._state.stored if self._is_scanned() else {}
+
+    def list_offers(self) -> dict[int, int]:
+        redundant = self._list_redundant(self._state.stored)
+        return {number: lineage for number, lineage in self.get_lineages().items() if number not in redundant}
+
+    def handle_known_generations(self, known: Iterable[int], required: Collection[int]) -> None:
+        if self.get_lineages().keys() >= set(required):
+            self._known.update(known)
+        self._known.difference_update(required)
+
+    def has_copied_peers(self) -> bool:
+        has_statuses = self._is_scanned() and len(self._state.peers) == PEER_COUNT
+        return has_statuses and self._list_peer_generations().keys().isdisjoint(self._list_missing())
+
+    def list_retained(self) -> set[int]:
+        """Return the generations whose files garbage collection must keep."""
+        return {*self._state.stored, *self._list_missing()} if self._is_scanned() else set(self._store.manifests)
+
+    async def download_models(self, fetcher: ModelFetcher, resident: Collection[int]) -> None:
+        """Fetch the missing models that are not `resident`. The installer calls this, so no two downloads overlap."""
+        history = list(self._store.manifests.values())
+        for number in self._list_missing():
+            if number not in resident and (manifest := self._store.manifests.get(number)):
+                try:
+                    await fetcher.fetch_model(self._relay, manifest.tower.spec, [item.tower for item in history])
+                    await fetcher.fetch_model(self._relay, manifest.hub.spec, [item.hub for item in history])
+                    self._failures.record_success()
+                    self.update_requested.set()
+                except SYNC_ERRORS as error:
+                    self._failures.record_failure(error, generation=number)
+
+    def _is_scanned(self) -> bool:
+        return self._scanned_loss_count == self._blobs.lost_blob_count
+
+    def _list_peer_generations(self) -> dict[int, int]:
+        return {number: lineage for peer in self._state.peers.values() for number, lineage in peer.stored.items()}
+
+    def _list_release_generations(self) -> list[int]:
+        release = self._state.release
+        return list_release_generations(release) + release.list_required_generations() if release else []
+
+    def _list_redundant(self, lineages: dict[int, int]) -> set[int]:
+        """Return the generations in `lineages` that are needed neither for their deltas nor as the base of a fold."""
+        ranked = sorted(lineages, key=lambda number: (number in self._state.stored, number))
+        bases, pending = {lineages[number]: number for number in ranked}, self.list_pending_lineages()
+        needed = {number for lineage, number in bases.items() if pending is None or lineage in pending}
+        # An import adds no deltas, so it is offered only if the core may have lost it.
+        first, manifests = (
+            self._state.release.min_generation if self._state.release else math.inf,
+            self._store.manifests,
+        )
+        imports = {number for number in manifests if number >= first and manifests[number].kind == "import"}
+        imports.difference_update(self._list_release_generations())
+        return lineages.keys() & (self._superseded | self._known | imports) - needed
+
+    def _list_missing(self) -> list[int]:
+        """Return what is still to be stored of the release's generations, the peers', and the newest served one."""
+        state, copies = self._state, self._list_peer_generations()
+        served = [number for number in state.loaded if state.release and number <= state.release.released]
+        if manifest := self._store.manifests.get(max(served, default=0)):  # Releases may outpace the uplink.
+            copies[manifest.number] = manifest.lineage
+        numbers = [
+            *self._list_release_generations(),
+            *sorted(copies.keys() - self._list_redundant(copies | state.stored)),
+        ]
+        return [number for number in dict.fromkeys(numbers) if number not in state.stored]
+
+    async def _scan_disk(self) -> None:
+        if not self._is_scanned():
+            loss_count = self._blobs.lost_blob_count
+            self._set_stored(await self._select_complete(list(self._store.manifests)))
+            self._scanned_loss_count, self._known = loss_count, set()
+
+    async def _complete_generation(self, number: int) -> None:
+        holder_ids = [peer_id for peer_id, peer in self._state.peers.items() if number in peer.stored]
+        for source_id in (*holder_ids, *self._context.fleet.site_ids):
+            with contextlib.suppress(CallError):
+                await self._store.fetch_manifests(self._transport, source_id, [number])
+        if (manifest := self._store.manifests.get(number)) and manifest.ledger:
+            await download_blob(self._blobs, self._relay, manifest.ledger)
+            if complete := await self._select_complete([number]):
+                self._set_stored(self._state.stored | complete)
+            await download_blob(self._blobs, self._relay, manifest.receipt)
+
+    async def _select_complete(self, numbers: list[int]) -> dict[int, int]:
+        def is_complete(manifest: Manifest) -> bool:
+            has_ledger = manifest.ledger is not None and self._blobs.has_blob(manifest.ledger)
+            has_blobs = has_ledger and all(
+                has_model(self._blobs, model.spec) for model in (manifest.tower, manifest.hub)
+            )
+            return has_blobs and self._store.sync_manifest(manifest.number)
+
+        async with self.collection_lock:
+            manifests = list(filter(None, map(self._store.manifests.get, numbers)))
+            return await asyncio.to_thread(
+                lambda: {item.number: item.lineage for item in filter(is_complete, manifests)}
+            )
+
+    def _drop_redundant(self) -> None:
+        stored = self._state.stored
+        dropped = self._list_redundant(stored) - self._state.loaded - set(self._list_release_generations())
+        if dropped and self._is_scanned():
+            self._known &= {*stored, *self._list_peer_generations()}
+            self._set_stored({number: lineage for number, lineage in stored.items() if number not in dropped})
+
+    def _set_stored(self, lineages: dict[int, int]) -> None:
+        manifests = self._store.manifests
+        self._state.stored = lineages
+        self._superseded = {
+            older for number in lineages for older in list_superseded_generations(manifests[number], manifests.values())
+        }
+        self._context.metrics["stored_generations"] = len(lineages)

@@ -1,0 +1,236 @@
+"""Acknowledged deltas and confirmed commands outlast the core's disks. The assertions compare weights."""
+
+import asyncio
+
+import pytest
+
+from cellcascade.admin.backup import restore_backup, write_backup
+from cellcascade.core.folding import batch_intake
+from cellcascade.delta.patch import apply_patch
+from cellcascade.generation.recovery_messages import EXCLUDE_HUBS, Exclusion
+from cellcascade.lab.simulation.daemons import run_simulated_hub
+from cellcascade.lab.simulation.disk import VirtualDisk
+from cellcascade.model.format.rows import encode_rows
+from cellcascade.model.format.tensors import get_trainable_vector
+from tests.core.recovery.test_core_loss import (
+    OTHER_MACHINE_IDS,
+    copy_disks,
+    disconnect_machines,
+    restore_disks,
+    upload_delta,
+)
+from tests.core.support import CORE_IDS, MACHINE_IDS, build_delta, build_pair, build_rows, wait_until
+from tests.core.virtual_core import PERIOD_S, run_on_core
+
+TWO_HUBS = ("hub", "other")
+
+
+async def count_folds(core, delta, pair, generation=None):
+    """Return the multiple of the update of `delta` by which `generation` differs from the tower model of `pair`."""
+    base = get_trainable_vector(pair.tower)
+    update = get_trainable_vector(apply_patch(pair.tower, delta.content.update)) - base
+    change = get_trainable_vector((await core.client.fetch_models(generation)).tower) - base
+    return round(float(change @ update / (update @ update)), 1)
+
+
+async def find_generation(core, delta):
+    await wait_until(lambda: delta.id in core.get_snapshot().ledger, timeout_s=200)
+    report = await core.client.look_up_delta(delta.id)
+    assert report.state == "folded" and report.generation
+    return report.generation
+
+
+async def exclude_hub(core, hub_id):
+    await core.client.call_leader(EXCLUDE_HUBS, Exclusion([hub_id]))
+    await core.get_leader_id()
+
+
+async def get_condition(core, name):
+    await asyncio.sleep(5)
+    return core.nodes[await core.get_leader_id()].context.conditions.get(name)
+
+
+def has_deltas(core):
+    return any(core.nodes[machine_id].disk.list_files("deltas") for machine_id in MACHINE_IDS)
+
+
+@run_on_core(run_simulated_hub, hub_ids=TWO_HUBS)
+async def test_hub_returns_the_base_of_a_delta_that_it_held_across_40_generations(core):
+    await asyncio.sleep(5)
+    await core.client.set_paused(True)
+    await upload_delta(core, delta := build_delta(0))
+    disconnect_machines(core, MACHINE_IDS)
+    for index in range(40):
+        await core.client.publish_models(build_pair(1 + index % 7), True, True)
+    disconnect_machines(core, [])
+    for seed in range(1, 8):  # The hub unloads generation 1.
+        await core.client.publish_models(build_pair(seed), True, True)
+        await asyncio.sleep(5)
+    for _ in range(2):
+        restore_disks(core)
+        await core.get_leader_id()
+    await core.client.set_paused(False)
+
+    assert await count_folds(core, delta, build_pair(), await find_generation(core, delta)) == 1
+
+
+@pytest.mark.parametrize("lost_machine_ids", [(), MACHINE_IDS])
+@run_on_core(run_simulated_hub)
+async def test_withheld_generation_survives_the_core_and_each_hub_disk_in_turn(core, lost_machine_ids):
+    await asyncio.sleep(5)
+    await upload_delta(core, delta := build_delta(0))
+    await core.client.publish_models(build_pair(1), True, True)
+    await wait_until(lambda: not has_deltas(core))
+    disconnect_machines(core, MACHINE_IDS)
+    for node in map(core.nodes.get, lost_machine_ids):
+        node.power_off()
+        node.disk.restore_files({})
+        core.events.clear()
+        node.restart()
+        await wait_until(lambda: core.list_events("recovery_finished"))
+    restore_disks(core)
+    disconnect_machines(core, [])
+    await core.get_leader_id()
+
+    assert await find_generation(core, delta) == 3 and await count_folds(core, delta, build_pair(), 3) == 1
+
+
+@run_on_core(run_simulated_hub)
+async def test_backup_that_is_newer_than_the_core_brings_its_ledger(core):
+    await asyncio.sleep(5)
+    disks = copy_disks(core)
+    await upload_delta(core, delta := build_delta(0))
+    core.triggers["commit_started"] = lambda node: disconnect_machines(core, MACHINE_IDS)
+    await core.wait_for_head(2)
+    await write_backup(core.client, backup := VirtualDisk())
+    restore_disks(core, disks)
+    disconnect_machines(core, [])
+    await restore_backup(core.client, backup)
+    await wait_until(lambda: not has_deltas(core))
+
+    assert await count_folds(core, delta, build_pair()) == 1
+
+
+@run_on_core(run_simulated_hub, hub_ids=TWO_HUBS)
+async def test_returning_hub_adds_no_delta_to_the_restored_generation_that_contains_it(core):
+    await asyncio.sleep(5)
+    disconnect_machines(core, OTHER_MACHINE_IDS)
+    await core.client.publish_models(build_pair(1), True, True)
+    await asyncio.sleep(5)
+    await upload_delta(core, delta := build_delta(0, lineage=2))
+    core.triggers["commit_started"] = lambda node: disconnect_machines(core, MACHINE_IDS + OTHER_MACHINE_IDS)
+    await core.wait_for_head(3)
+    await write_backup(core.client, backup := VirtualDisk())
+    restore_disks(core)
+    disconnect_machines(core, MACHINE_IDS)
+    await exclude_hub(core, "hub")
+    await restore_backup(core.client, backup)
+    assert core.get_snapshot().state.get_verdict(3) == "replaced"
+    await core.client.roll_back(3)
+    disconnect_machines(core, [])
+    await wait_until(lambda: not has_deltas(core))
+
+    assert await count_folds(core, delta, build_pair(1)) == 1
+
+
+@pytest.mark.parametrize("boot_time_s", [0, 1_800_000_000])
+@run_on_core(run_simulated_hub, hub_ids=TWO_HUBS)
+async def test_clock_that_repeats_at_each_boot_issues_no_number_twice(core, boot_time_s):
+    await asyncio.sleep(5)
+    disks = copy_disks(core)
+    for seed, hub_id, machine_ids in ((1, "other", OTHER_MACHINE_IDS), (2, "hub", MACHINE_IDS)):
+        disconnect_machines(core, machine_ids)
+        for node in map(core.nodes.get, CORE_IDS):
+            node.clock_error_s += boot_time_s - node.get_unix_time_s()
+        restore_disks(core, disks)
+        await exclude_hub(core, hub_id)
+        await core.client.publish_models(build_pair(seed), True, True)
+        await asyncio.sleep(10)
+    disconnect_machines(core, [])
+    await asyncio.sleep(60)
+
+    loads = {(event["generation"], event["content_hash"]) for event in core.list_events("generation_loaded")}
+    assert len(dict(loads)) == len(loads) >= 5
+    released = (await core.get_release()).released
+    assert [core.nodes[key].context.metrics["generation"] for key in ("m0", "m3")] == [released, released]
+    assert (await core.client.fetch_models()).tower.spec == build_pair(2).tower.spec
+
+
+@pytest.mark.parametrize("is_hub_connected", [True, False])
+@run_on_core(run_simulated_hub)
+async def test_pin_and_validation_set_are_reported_as_lost_until_a_restore(core, is_hub_connected):
+    for seed in range(1, 8):
+        await core.client.publish_models(build_pair(seed), True, True)
+        await asyncio.sleep(3)
+    disconnect_machines(core, [] if is_hub_connected else MACHINE_IDS)
+    await core.client.set_validation_rows(encode_rows(build_rows(500, 0)))
+    await core.client.set_pinned(1, True)
+    expected = (await core.client.get_status()).validation_rows
+    await write_backup(core.client, backup := VirtualDisk())
+    restore_disks(core)
+    disconnect_machines(core, [])
+    await core.get_leader_id()
+    if is_hub_connected:
+        condition = await get_condition(core, "commands_lost")
+        assert "validation set" in condition and "pinned generations [1]" in condition
+
+    await restore_backup(core.client, backup)
+
+    status = await core.client.get_status()
+    assert (status.validation_rows, status.release.pinned) == (expected, (1,)) and core.read_blob(expected)
+    assert await get_condition(core, "commands_lost") is None
+
+
+@pytest.mark.parametrize("is_confirmed", [True, False])
+@run_on_core(run_simulated_hub)
+async def test_rolled_back_content_is_not_released_again(core, is_confirmed):
+    for seed in range(1, 8):
+        await core.client.publish_models(build_pair(seed), True, True)
+        await asyncio.sleep(3)
+    for machine_id in MACHINE_IDS:
+        core.nodes[machine_id].process.mean_thread_delay_s = 0.1
+    command = asyncio.create_task(core.client.roll_back(1))
+    await (command if is_confirmed else wait_until(lambda: core.list_events("head_learned")[-1]["generation"] == 9))
+    command.cancel()
+    restore_disks(core)
+    await core.get_leader_id()
+
+    if is_confirmed:
+        assert (await core.client.fetch_models()).tower.spec == build_pair().tower.spec
+    else:
+        assert "released models are lost" in await get_condition(core, "commands_lost")
+        await asyncio.sleep(60)
+        assert await core.get_release() is None
+        await core.client.roll_back(7)
+        assert (await core.client.fetch_models()).tower.spec == build_pair(6).tower.spec
+
+
+@run_on_core(run_simulated_hub, retained_generations=2, retained_branches=2)
+async def test_core_and_hubs_keep_only_the_configured_number_of_unserved_branches(core):
+    tips = []
+    for sequence in range(8):
+        lineage = await core.client.publish_models(build_pair(1 + sequence % 7), True, True)
+        await asyncio.sleep(5)
+        await upload_delta(core, delta := build_delta(sequence, lineage))
+        number = await find_generation(core, delta)
+        tips.append(core.get_snapshot().manifests[number].ledger.sha256)
+    await asyncio.sleep(2 * PERIOD_S)
+
+    for node_id in (*CORE_IDS, *MACHINE_IDS):
+        assert [f"blobs/{tip}" in core.nodes[node_id].disk.files for tip in tips] == [False] * 5 + [True] * 3
+
+
+@run_on_core(run_simulated_hub)
+async def test_hub_uploads_nothing_while_a_pause_keeps_the_round_full(core, monkeypatch):
+    monkeypatch.setattr(batch_intake, "MAX_ROUND_DELTA_COUNT", 1)
+    await asyncio.sleep(5)
+    await core.client.set_paused(True)
+    for sequence in range(3):
+        await upload_delta(core, build_delta(sequence))
+        await asyncio.sleep(3 * PERIOD_S)
+    errors = [event["error"] for event in core.list_events("batch_submission_failed")]
+    assert len(core.list_events("batch_submitted")) == 1 and not any("is full" in error for error in errors)
+
+    await core.client.set_paused(False)
+    await wait_until(lambda: not has_deltas(core))
+    assert core.list_folded_sequences() == [0, 1, 2] and len(core.list_events("batch_submitted")) == 2

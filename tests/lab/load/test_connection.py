@@ -9,6 +9,14 @@ from cellcascade.protocol.client import DecisionFlag, FrameKind, Source, encode_
 PROVISIONAL = Source.LOCAL_FALLBACK
 
 
+def take_decisions(client):
+    steps = client.take_decisions()
+    with pytest.raises(StopIteration) as end:
+        while True:
+            next(steps)
+    return end.value.value
+
+
 @pytest.mark.parametrize("takes_after_each_poll", [False, True])
 @pytest.mark.parametrize(
     ("sources_by_poll_ms", "expected"),
@@ -37,8 +45,8 @@ def test_label_and_time_follow_the_polls(monkeypatch, tmp_path, sources_by_poll_
                     record["source"], record["flags"] = source, DecisionFlag.PROVISIONAL * (source is PROVISIONAL)
                     tower.send(encode_frame(FrameKind.DECISIONS, 2, record.tobytes()))
                 poller.poll_connections()
-                batches += client.take_decisions() if takes_after_each_poll else []
+                batches += take_decisions(client) if takes_after_each_poll else []
     client.close()
-    batches += client.take_decisions()
+    batches += take_decisions(client)
     rows = [row for records, times_ns in batches for row in zip(records["source"], times_ns // 10**6, strict=True)]
     assert rows == expected

@@ -1,11 +1,12 @@
 """When requests arrive: skewed rates across towers, and bursty Poisson arrivals at each."""
 
+from collections.abc import Collection, Iterator
 from statistics import NormalDist
 
 import numpy as np
 from numpy.typing import NDArray
 
-from cellcascade.lab.scenario.file import LoadSettings
+from cellcascade.lab.scenario.file import GroupLoad, LoadSettings, Phase, Scenario
 
 BUSIEST_TOWER_SHARE = 0.05
 BURST_TIME_SHARE = 0.1
@@ -42,3 +43,25 @@ def draw_arrivals(
     counts = random.poisson(rates * (interval_ns / 1e9 / settings.rows_per_request))
     offsets = np.repeat(np.arange(interval_count), counts) + random.random(counts.sum())
     return start_ns + np.asarray(np.sort(offsets) * interval_ns, np.int64)
+
+
+def draw_phase_arrivals(
+    random: np.random.Generator,
+    scenario: Scenario,
+    group_names: Collection[str],
+    decisions_per_s: float,
+    start_ns: int,
+    end_ns: int,
+) -> Iterator[tuple[Phase, GroupLoad, NDArray[np.int64]]]:
+    """Yield one tower's load and send times in each phase of an interval. Times count from the start of the load."""
+    phase_end_ns = 0
+    for phase in scenario.phases:
+        first_ns = max(start_ns, phase_end_ns)
+        phase_end_ns += int(phase.duration_s * 1e9)
+        if first_ns < (last_ns := min(end_ns, phase_end_ns)):
+            load = next((load for name, load in phase.groups.items() if name in group_names), phase)
+            yield (
+                phase,
+                load,
+                draw_arrivals(random, scenario.load, decisions_per_s * load.rate_factor, first_ns, last_ns),
+            )

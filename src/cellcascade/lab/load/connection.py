@@ -2,12 +2,11 @@
 
 import bisect
 import contextlib
-import math
 import select
 import socket
 import time
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Generator
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,6 +17,7 @@ from cellcascade.protocol.labelling import FALLBACK_AGE_NS, MAX_LOCAL_AGE_NS, la
 
 RECEIVE_BYTES = 65_536
 MAX_UNSENT_BYTES = 16 << 20
+ITEMS_PER_STEP = 64
 MAX_POLL_TIMES = 1 << 17
 
 Times = NDArray[np.int64]
@@ -89,24 +89,29 @@ class Connection:
             self._unsent += frame[sent_bytes:]
             self._poller.epoll.modify(stream, select.EPOLLIN | select.EPOLLOUT)
 
-    def take_decisions(self) -> list[tuple[Records, Times]]:
-        """Return the labelled decision records since the last call, with the time at which each was returned."""
-        frames = defaultdict(list)
-        for decoder, data, received_ns in self._reads:
+    def take_decisions(self) -> Generator[None, None, list[tuple[Records, Times]]]:
+        """Return the labelled records since the last call, and when each was returned. Yield between short steps."""
+        reads, self._reads, end_ns = self._reads, [], time.monotonic_ns() + 1
+        frames, batches = defaultdict(list), {}
+        for index, (decoder, data, received_ns) in enumerate(reads):
+            if index % ITEMS_PER_STEP == 0:
+                yield
             for kind, width, payloads in decoder.decode_runs(data):
                 if kind == FrameKind.DECISIONS:
                     frames[width].append((b"".join(payloads), received_ns))
-        batches = {width: self._label_records(width, *_join_records(width, items)) for width, items in frames.items()}
+        for width, items in frames.items():
+            yield
+            batches[width] = yield from self._label_records(width, *join_records(width, items))
         for request_id in list(self._provisional_records):
-            self._return_due_fallback(request_id, math.inf)
+            self._return_due_fallback(request_id, end_ns)
+        yield
         for width, items in self._labelled.items():
-            records, times_ns = _join_records(width, items)
+            records, times_ns = join_records(width, items)
             if width in batches:
                 records = np.frombuffer(batches[width][0].tobytes() + records.tobytes(), records.dtype)
                 times_ns = np.concatenate([batches[width][1], times_ns])
             order = np.lexsort([records["request_id"], times_ns])
             batches[width] = records.take(order), times_ns[order]
-        self._reads.clear()
         self._labelled.clear()
         return list(batches.values())
 
@@ -135,15 +140,22 @@ class Connection:
             if not self._unsent:
                 self._poller.epoll.modify(self._socket, select.EPOLLIN)
 
-    def _label_records(self, width: int, records: Records, received_ns: Times) -> tuple[Records, Times]:
+    def _label_records(
+        self, width: int, records: Records, received_ns: Times
+    ) -> Generator[None, None, tuple[Records, Times]]:
         """Return the timely local answers, which need no work for each row, and add the others to `_labelled`."""
         issued_ns = self._get_issued_ns(records)
         is_final = (records["source"] == Source.LOCAL.value) & (received_ns - issued_ns <= MAX_LOCAL_AGE_NS)
         indices = np.flatnonzero(~is_final)
-        rows = split_records(width, records.take(indices).tobytes())
-        for (request_id, is_provisional, record), start_ns, end_ns in zip(
-            rows, issued_ns[indices].tolist(), received_ns[indices].tolist(), strict=True
-        ):
+        for start in range(0, len(indices), ITEMS_PER_STEP):
+            yield
+            part = indices[start : start + ITEMS_PER_STEP]
+            self._label_rows(width, records.take(part).tobytes(), issued_ns[part].tolist(), received_ns[part].tolist())
+        return records.compress(is_final), received_ns[is_final]
+
+    def _label_rows(self, width: int, payload: bytes, issued_ns: list[int], received_ns: list[int]) -> None:
+        rows = zip(split_records(width, payload), issued_ns, received_ns, strict=True)
+        for (request_id, is_provisional, record), start_ns, end_ns in rows:
             if is_provisional:
                 self._provisional_records[request_id] = width, record, max(end_ns, start_ns + FALLBACK_AGE_NS)
                 continue
@@ -154,7 +166,6 @@ class Connection:
             else:
                 _, provisional_record, _ = self._provisional_records.pop(request_id, (0, None, 0))
                 self._labelled[width].append((label_record(record, provisional_record, end_ns - start_ns), end_ns))
-        return records.compress(is_final), received_ns[is_final]
 
     def _return_due_fallback(self, request_id: int, before_ns: float) -> None:
         width, record, due_ns = self._provisional_records[request_id]
@@ -173,7 +184,7 @@ class Connection:
         return stream
 
 
-def _join_records(width: int, frames: list[tuple[bytes, int]]) -> tuple[Records, Times]:
+def join_records(width: int, frames: list[tuple[bytes, int]]) -> tuple[Records, Times]:
     """Return the records of `frames`, which are payloads with their times, and the time of each record."""
     payloads, times_ns = zip(*frames, strict=True)
     dtype = get_decision_dtype(width)

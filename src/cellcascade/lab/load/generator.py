@@ -42,10 +42,10 @@ def run_load(spec: ShardSpec) -> None:
             return
         start_ns = int(line)
         end_ns = start_ns + int(plan.scenario.duration_s * 1e9) + DRAIN_NS
-        schedules = [send(start_ns) for tower in towers for send in (tower.send_requests, tower.send_outcomes)]
+        schedules = [schedule for tower in towers for schedule in tower.list_schedules(start_ns)]
         _run_schedules([*schedules, _report_progress(progress, start_ns, end_ns)], poller)
         for tower in towers:
-            tower.record_decisions()
+            list(tower.record_slices())
     progress.is_finished = True
     write_message(progress)
 

@@ -9,6 +9,9 @@ from typing import Annotated
 
 import typer
 
+from cellcascade.cli.options import JsonOption, print_result
+from cellcascade.cli.tables import format_fields, format_share, format_table
+
 DEMO_SCENARIO = Path(__file__).parents[1] / "lab" / "demo.toml"
 DEMO_FULL_SIZE_CORES = 8
 SMALL_DEMO_OVERRIDES = [
@@ -50,13 +53,50 @@ def run_lab(
     check_history(output_directory)
 
 
+@lab_app.command("virtual")
+def run_virtual_lab(
+    scenario_path: ScenarioArgument,
+    seed: SeedOption = None,
+    overrides: OverridesOption = None,
+    interval_s: Annotated[
+        int | None,
+        typer.Option("--interval", min=1, help="Seconds per row, instead of one row for each phase and fault."),
+    ] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Run a scenario's escalations in virtual time. Exits with 1 on a wrong answer or a missed target."""
+    from cellcascade.lab.report.intervals import describe_interval
+    from cellcascade.lab.scenario.file import load_scenario
+    from cellcascade.lab.virtual.run import run_virtual
+
+    report = run_virtual(load_scenario(scenario_path, _list_overrides(overrides, seed)), interval_s)
+    summary = {
+        "On-time escalations": format_share(report.on_time_escalation_share, 4),
+        "Per hub CPU-second": f"{report.escalations_per_hub_cpu_second or 0:,.0f}",
+        "Hub cores": ", ".join(f"{node_id} {cores:.2f}" for node_id, cores in report.hub_cpu_cores.items()),
+        "Tower cores": f"{report.tower_cpu_cores:.2f}",
+        "Link budget use": f"{report.max_link_budget_ratio:.1%} in the fullest 10 s window",
+        "Sync traffic": f"{report.synced_mb_per_tower:.2f} MB per tower",
+        "Rows": f"{report.wrong_answer_count:,} with a wrong answer, {report.unanswered_count:,} without one",
+    }
+    table = format_table(list(map(describe_interval, report.intervals)))
+    print_result(as_json, report, "\n".join([table, "", format_fields(summary), *map(str, report.expectations)]))
+    if not report.has_passed:
+        raise typer.Exit(1)
+
+
 @lab_app.command("check")
 def check_history(directory: Annotated[Path, typer.Argument(help="Output directory of a run.")]) -> None:
     """Check a run again, and write its reports. Exits with 1 on a violation or a missed target."""
     from cellcascade.lab.checker.run import check_run
+    from cellcascade.lab.report.intervals import describe_interval, describe_steal_classes
     from cellcascade.lab.report.text import print_report
 
     report = check_run(directory)
+    if report.intervals[0].on_time_count < report.low_confidence_count:
+        typer.echo(format_table(list(map(describe_interval, report.intervals))) + "\n")
+    if len(report.hosts) > 1:
+        typer.echo(format_table(describe_steal_classes(report.hosts)) + "\n")
     print_report(report)
     typer.echo(f"report: {directory / 'report.html'}")
     if not report.has_passed:

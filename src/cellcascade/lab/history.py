@@ -58,6 +58,9 @@ class RunInfo(msgspec.Struct, kw_only=True):
     """The 30-minute limit, scaled down with the scenario's periods."""
     client_timeout_s: float = 3.0
     drift_times_s: list[float] = []
+    overrides: tuple[str, ...] = ()
+    groups: dict[str, list[str]] = {}
+    interval_edges_s: list[int] = []
 
 
 class HostInfo(msgspec.Struct, kw_only=True):

@@ -1,6 +1,5 @@
 from contextlib import ExitStack, closing
 from itertools import count, pairwise
-from random import Random
 
 import msgspec
 import numpy as np
@@ -27,7 +26,7 @@ def create_table(create_scenario, tmp_path, meters):
     def create(*overrides):
         scenario = create_scenario(*overrides)
         meter = meters.enter_context(closing(TrafficMeter(tmp_path, next(shard_indices))))
-        return LinkTable(build_topology(scenario, [], 16).fleet, scenario.network, {}, meter, Random(1), access_state)
+        return LinkTable(build_topology(scenario, [], 16).fleet, scenario.network, {}, meter, 1, access_state)
 
     return create
 
@@ -110,3 +109,15 @@ def test_fade_sets_the_rate_and_the_queue(create_table, create_scenario):
     table.set_impairments([msgspec.json.decode(msgspec.json.encode(impairment), type=Impairment)])
     arrivals = [table.get_channel("tower-0-0", "hub-0-a").send_packet(0.0, 1000) for _ in range(3)]
     assert arrivals == [(0.01,), (0.02,), ()]
+
+
+def test_policer_drops_the_excess_without_delay(create_table):
+    channel = create_table("network.tower.policer_mbps=0.5").get_channel("tower-0-0", "hub-0-a")
+    arrivals = {index / 250: channel.send_packet(index / 250, 1000) for index in range(2500)}
+    assert all(copies in ((), (time_s,)) for time_s, copies in arrivals.items())
+    assert sum(map(len, arrivals.values())) == pytest.approx(625, abs=5)
+
+
+def test_path_mtu_includes_the_tunnel_overhead(create_table):
+    table = create_table("network.tower.path_mtu_bytes=1400", "fleet.links.tunnel_overhead_bytes=60")
+    assert [len(table.get_channel("hub-0-a", "tower-0-0").send_packet(0, size)) for size in (1340, 1341)] == [1, 0]

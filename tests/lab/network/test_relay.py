@@ -27,7 +27,7 @@ pytestmark = pytest.mark.parametrize(
 
 
 @contextlib.asynccontextmanager
-async def open_link(prepare_shard, mode, socket_type, *overrides):
+async def open_link(prepare_shard, mode, socket_type, *overrides, port_offset=0):
     """Yield a tower's socket and a hub machine's bound socket, with the relay between them."""
     plan, spec = prepare_shard([TOWER_ID], f"network.mode={mode}", *overrides)
     async with asyncio.timeout(60), contextlib.AsyncExitStack() as stack:
@@ -40,8 +40,8 @@ async def open_link(prepare_shard, mode, socket_type, *overrides):
                 sockets.append(stack.enter_context(socket.socket(type=socket_type | socket.SOCK_NONBLOCK)))
         machine = plan.fleet.machines_by_id[MACHINE_ID]
         sockets[1].setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        sockets[1].bind((machine.host, machine.port))
-        address = plan.fleet.get_address(TOWER_ID, MACHINE_ID)
+        sockets[1].bind((machine.host, machine.port + port_offset))
+        address = plan.fleet.get_address(TOWER_ID, MACHINE_ID)[0], machine.port + port_offset
         yield SimpleNamespace(tower=sockets[0], hub=sockets[1], address=address, control=control)
         await relay.finish_output()
 
@@ -103,3 +103,15 @@ async def test_stream_survives_a_partition_and_is_counted_with_overhead(prepare_
     up_bytes, down_bytes = sum_link_bytes(tmp_path)
     assert 1_035_000 < up_bytes < 1_200_000
     assert 0 < down_bytes < 50_000
+
+
+@pytest.mark.parametrize(("port_offset", "round_trips_ms"), [(0, (200, 1e6)), (1, (1e6, 200))])
+async def test_calls_and_escalations_have_their_own_round_trips(prepare_shard, mode, port_offset, round_trips_ms):
+    override = "network.tower={{round_trip_ms={}, escalation_round_trip_ms={}}}".format(*round_trips_ms)
+    loop = asyncio.get_running_loop()
+    async with open_link(prepare_shard, mode, socket.SOCK_DGRAM, override, port_offset=port_offset) as link:
+        start_s = time.monotonic()
+        link.tower.sendto(b"request", link.address)
+        link.hub.sendto(*await loop.sock_recvfrom(link.hub, 2000))
+        await loop.sock_recv(link.tower, 2000)
+        assert time.monotonic() - start_s >= 0.2

@@ -53,6 +53,21 @@ def read_records(path: Path, dtype: np.dtype[np.void]) -> NDArray[np.void]:
     return np.fromfile(path, dtype) if path.exists() else np.empty(0, dtype)
 
 
+def add_counts(total: Counts, counts: Counts) -> None:
+    for name, values in counts.items():
+        total[name] = values + total.get(name, 0)
+
+
+def count_by_second(seconds: NDArray[Any], bins: NDArray[Any], second_count: int, bin_count: int) -> NDArray[np.int64]:
+    """Return one histogram for each second, concatenated."""
+    return np.bincount(seconds * bin_count + bins, minlength=second_count * bin_count)
+
+
+def count_latencies(seconds: NDArray[Any], latencies_ms: NDArray[Any], second_count: int) -> NDArray[np.int64]:
+    bins = np.searchsorted(LATENCY_EDGES_MS[:-1], latencies_ms)
+    return count_by_second(seconds, bins, second_count, len(LATENCY_EDGES_MS))
+
+
 class TowerHistory:
     """The requests of one tower, each joined with its response. Memory follows one tower, not the fleet."""
 
@@ -145,15 +160,13 @@ class TowerHistory:
             "connected_on_time": self._is_on_time & is_connected,
         }
         counts = {name: np.bincount(seconds[mask], minlength=second_count) for name, mask in masks.items()}
-        reasons = self._responses["reason"][self._is_decided & (self._sources == Source.LOCAL_FALLBACK)]
-        counts["fallbacks"] = np.bincount(reasons, minlength=max(FallbackReason) + 1)
-        bin_count = len(LATENCY_EDGES_MS)
+        reasons = self._responses["reason"][masks["fallback"]] % len(FallbackReason)
+        counts["fallbacks"] = count_by_second(seconds[masks["fallback"]], reasons, second_count, len(FallbackReason))
         # A slow local answer is labelled as a fallback, so the source would leave the slowest rows out.
         selections = {"local_latency": ~self._is_low_confidence, "escalated_latency": self._sources == Source.ESCALATED}
         for name, is_selected in selections.items():
             mask = self._is_decided & ~self._is_stopped & is_selected
-            bins = seconds[mask] * bin_count + np.searchsorted(LATENCY_EDGES_MS[:-1], self._latency_ms[mask])
-            counts[name] = np.bincount(bins, minlength=second_count * bin_count)
+            counts[name] = count_latencies(seconds[mask], self._latency_ms[mask], second_count)
         return counts
 
     def list_generation_seconds(self) -> set[tuple[int, int]]:

@@ -61,7 +61,7 @@ def read_json_lines(path: Path, record_type: type[RecordT]) -> list[RecordT]:
     return msgspec.json.Decoder(record_type).decode_lines(path.read_bytes()) if path.exists() else []
 
 
-def read_events(host_directory: Path, start_ns: int) -> Iterator[Event]:
+def read_log_lines(host_directory: Path, event_names: Collection[str]) -> Iterator[bytes]:
     for path in sorted((host_directory / "logs").glob("*.jsonl")):
         with path.open("rb") as lines:
             for line in lines:
@@ -69,11 +69,16 @@ def read_events(host_directory: Path, start_ns: int) -> Iterator[Event]:
                     name = msgspec.json.decode(line, type=_EventName).event
                 except msgspec.DecodeError:
                     continue  # Standard error also carries tracebacks and library warnings.
-                if name in CHECKED_EVENTS:
-                    event = msgspec.json.decode(line, type=Event)
-                    event.time_s = (event.monotonic_ns - start_ns) / 1e9
-                    event.host_index = int(host_directory.name)
-                    yield event
+                if name in event_names:
+                    yield line
+
+
+def read_events(host_directory: Path, start_ns: int) -> Iterator[Event]:
+    for line in read_log_lines(host_directory, CHECKED_EVENTS):
+        event = msgspec.json.decode(line, type=Event)
+        event.time_s = (event.monotonic_ns - start_ns) / 1e9
+        event.host_index = int(host_directory.name)
+        yield event
 
 
 def read_faults(host_directory: Path, start_ns: int) -> list[FaultRow]:

@@ -3,9 +3,10 @@
 import math
 from collections.abc import Collection
 
-from cellcascade.lab.checker.figures import DecisionFigures
+from cellcascade.lab.checker.figures import DECISION_FIGURES
 from cellcascade.lab.checker.generations import GenerationChecker, find_longest_rollout_s
 from cellcascade.lab.checker.history import History
+from cellcascade.lab.checker.host_summary import merge_figures
 from cellcascade.lab.report.fields import ExpectationRow
 from cellcascade.lab.scenario.expectation import Figure, ResolvedExpectation
 
@@ -15,6 +16,11 @@ def check_expectations(
 ) -> list[ExpectationRow]:
     rows = []
     for item in history.expectations:
+        if item.expectation.figure in DECISION_FIGURES:
+            rows.append(
+                merge_figures(history.summaries, item.expectation.selection).check_expectation(item.expectation)
+            )
+            continue
         value = _compute_figures(history, generations, folded_ids, item)[item.expectation.figure]
         rows.append(ExpectationRow(str(item.expectation), value, item.expectation.is_met_by(value)))
     return rows
@@ -23,9 +29,8 @@ def check_expectations(
 def _compute_figures(
     history: History, generations: GenerationChecker, folded_ids: Collection[str], item: ResolvedExpectation
 ) -> dict[Figure, float | None]:
-    """Return every figure for the towers and the interval of `item`."""
+    """Return the figures on generations and deltas for the towers and the interval of `item`."""
     seconds = slice(item.expectation.start_s, item.expectation.end_s)
-    decisions = DecisionFigures(history.summaries, item.expectation.selection)
     rows = generations.list_generations(item.tower_ids)
     committed = [
         row
@@ -43,13 +48,6 @@ def _compute_figures(
         if (restored := history.archive.manifests[row.number].restores)
     )
     return {
-        "on_time_share": decisions.compute_share("on_time", "low_confidence", seconds),
-        "connected_on_time_share": decisions.compute_share("connected_on_time", "connected_low_confidence", seconds),
-        "low_confidence_share": decisions.compute_share("low_confidence", "decided", seconds),
-        "on_time_rows_per_s": decisions.compute_rate("on_time", seconds),
-        "accuracy": decisions.compute_share("correct", "decided", seconds),
-        "local_p999_ms": decisions.compute_p999_ms("local_latency", seconds),
-        "escalated_p999_ms": decisions.compute_p999_ms("escalated_latency", seconds),
         "release_count": sum(row.kind != "rollback" for row in released),
         "rollback_count": rollback_count,
         "rollout_seconds": find_longest_rollout_s(released, is_rollback=False),

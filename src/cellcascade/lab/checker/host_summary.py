@@ -9,9 +9,11 @@ import numpy as np
 import zstandard
 
 from cellcascade.config.fleet import Fleet, load_fleet
-from cellcascade.lab.checker.decisions import Counts, Sample, TowerHistory, read_records
+from cellcascade.lab.checker.accounts import count_accounts, read_accounts
+from cellcascade.lab.checker.decisions import Counts, Sample, TowerHistory, add_counts, read_records
 from cellcascade.lab.checker.events import Event, EventIndex, read_events, read_faults, read_json_lines
-from cellcascade.lab.checker.host_usage import measure_host_usage
+from cellcascade.lab.checker.figures import DecisionFigures
+from cellcascade.lab.checker.host_usage import count_steal_time, measure_host_usage
 from cellcascade.lab.checker.links import LinkChecker
 from cellcascade.lab.checker.observer import Observation
 from cellcascade.lab.checker.violations import Violations
@@ -19,7 +21,7 @@ from cellcascade.lab.history import TRAFFIC_DTYPE, HostInfo, RunInfo
 from cellcascade.lab.report.fields import FaultRow, HostRow, HostUsage, TowerRow
 from cellcascade.lab.scenario.expectation import ALL_TOWERS, EXPECTATIONS_NAME, ResolvedExpectation
 
-SUMMARY_NAME = "summary.v1.msgpack.zst"
+SUMMARY_NAME = "summary.v2.msgpack.zst"
 
 
 class HostSummary(msgspec.Struct):
@@ -29,9 +31,8 @@ class HostSummary(msgspec.Struct):
     observations: list[Observation]
     violations: Violations = msgspec.field(default_factory=Violations)
     towers: list[TowerRow] = []
-    counts: dict[str, list[int]] = {}
-    selection_counts: dict[str, dict[str, list[int]]] = {}
-    """The same for each part of the fleet that an expectation selects, by `Expectation.selection`."""
+    counts: dict[str, dict[str, bytes]] = {}
+    """Compressed Counts of all towers, of each group, and of each `Expectation.selection`."""
     generation_seconds: set[tuple[int, int]] = set()
     samples: list[Sample] = []
     max_send_lag_ms: float = 0.0
@@ -40,13 +41,24 @@ class HostSummary(msgspec.Struct):
     """TRAFFIC_DTYPE records, timed from the start of the load, of the links that other hosts may also use."""
     usage: HostUsage | None = None
 
+    def get_counts(self, selection: str) -> Counts:
+        items = self.counts.get(selection, {}).items()
+        return {name: np.frombuffer(zstandard.decompress(data), "<i8") for name, data in items}
+
     def build_row(self) -> HostRow:
-        low_confidence_count, on_time_count = (
-            sum(self.counts.get(name, [])) for name in ("connected_low_confidence", "connected_on_time")
-        )
-        return HostRow(
-            len(self.towers), low_confidence_count, on_time_count, self.violations.counts["deadline"], self.usage
-        )
+        row = HostRow(len(self.towers), 0, 0, self.violations.counts["deadline"], {}, self.usage)
+        if counts := self.get_counts(ALL_TOWERS):
+            figures = DecisionFigures(counts)
+            row.low_confidence_count = figures.get_total("connected_low_confidence")
+            row.on_time_count, row.miss_causes = figures.get_total("connected_on_time"), figures.count_miss_causes()
+        return row
+
+
+def merge_figures(summaries: list[HostSummary], selection: str = ALL_TOWERS) -> DecisionFigures:
+    total = Counts()
+    for summary in summaries:
+        add_counts(total, summary.get_counts(selection))
+    return DecisionFigures(total)
 
 
 def summarize_host(history_directory: Path, host_index: int) -> HostSummary:
@@ -87,7 +99,9 @@ def _add_decisions(
 ) -> None:
     index = EventIndex(summary.events, summary.faults)
     second_count = math.ceil(round((summary.host.load_end_ns - summary.host.start_ns) / 1e9, 3))
-    selections = {item.expectation.selection: item.tower_ids for item in expectations}
+    selections = {name: frozenset(tower_ids) for name, tower_ids in run.groups.items()}
+    selections |= {item.expectation.selection: item.tower_ids for item in expectations}
+    accounts, steal_counts = read_accounts(directory), count_steal_time(directory, second_count)
     totals: defaultdict[str, Counts] = defaultdict(dict)
     for path in sorted((directory / "requests").glob("*.bin")):
         tower = TowerHistory(directory, path.stem, summary.host, index)
@@ -100,11 +114,12 @@ def _add_decisions(
         summary.samples += tower.read_samples()
         summary.max_send_lag_ms = max(summary.max_send_lag_ms, tower.get_max_send_lag_ms())
         keys = {ALL_TOWERS, *(key for key, tower_ids in selections.items() if path.stem in tower_ids)}
-        for name, counts in tower.count_decisions(second_count).items():
-            for key in keys:
-                totals[key][name] = counts + totals[key].get(name, 0)
-    lists = {key: {name: counts.tolist() for name, counts in total.items()} for key, total in totals.items()}
-    summary.counts, summary.selection_counts = lists.pop(ALL_TOWERS, {}), lists
+        counts = tower.count_decisions(second_count)
+        counts |= count_accounts(accounts[path.stem], counts, summary.host.start_ns) | steal_counts
+        for key in keys:
+            add_counts(totals[key], counts)
+    for key, total in totals.items():
+        summary.counts[key] = {name: zstandard.compress(row.astype("<i8").tobytes()) for name, row in total.items()}
 
 
 def _add_traffic(summary: HostSummary, directory: Path, fleet: Fleet) -> None:

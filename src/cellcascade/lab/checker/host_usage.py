@@ -5,14 +5,27 @@ from pathlib import Path
 
 import numpy as np
 
+from cellcascade.lab.checker.decisions import Counts
 from cellcascade.lab.checker.events import read_json_lines
-from cellcascade.lab.cluster.steal_time import STEAL_TIME_NAME, StealSample
+from cellcascade.lab.cluster.steal_time import SAMPLE_INTERVAL_S, STEAL_TIME_NAME, StealSample
 from cellcascade.lab.history import HostInfo, ResourceSample
 from cellcascade.lab.report.fields import HostUsage
 
 MIN_STALL_MS = 20
 """One tick of steal time can be the sum of many short delays. Two in one sample are at least 10 ms in 250."""
 MAX_LISTED_STALLS = 50
+
+
+def count_steal_time(directory: Path, second_count: int) -> Counts:
+    """Return the sampled and the stolen microseconds of a mean CPU in each second."""
+    samples = read_json_lines(directory / STEAL_TIME_NAME, StealSample)
+    times_s = np.array([item.time_s for item in samples])
+    seconds = np.minimum(times_s - SAMPLE_INTERVAL_S / 2, second_count - 1).astype(np.int64)
+    weights = {
+        "sampled_us": 1e6 * np.diff(times_s, prepend=0),
+        "steal_us": 1e3 * np.array([item.mean_ms for item in samples]),
+    }
+    return {name: np.bincount(seconds, values, second_count).astype(np.int64) for name, values in weights.items()}
 
 
 def measure_host_usage(directory: Path, host: HostInfo) -> HostUsage | None:

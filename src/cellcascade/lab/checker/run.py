@@ -8,15 +8,17 @@ import numpy as np
 from cellcascade.lab.checker.deltas import DeltaChecker
 from cellcascade.lab.checker.events import DISCONNECTING_FAULTS
 from cellcascade.lab.checker.expectations import check_expectations
-from cellcascade.lab.checker.figures import DecisionFigures, compute_ratio
+from cellcascade.lab.checker.figures import compute_ratio
 from cellcascade.lab.checker.generations import GenerationChecker, find_longest_rollout_s
 from cellcascade.lab.checker.history import History
+from cellcascade.lab.checker.host_summary import merge_figures
 from cellcascade.lab.checker.links import LinkChecker
 from cellcascade.lab.checker.outputs import compute_log_loss, compute_quality, recompute_decisions
 from cellcascade.lab.history import TRAFFIC_DTYPE
 from cellcascade.lab.report.fields import Report
 from cellcascade.lab.report.html_page import render_report
 from cellcascade.lab.report.text import format_summary
+from cellcascade.lab.scenario.expectation import ALL_TOWERS
 
 
 def check_run(output_directory: Path) -> Report:
@@ -39,7 +41,10 @@ def build_report(history: History) -> Report:
     scores = recompute_decisions(history)
     link_ratios = _check_shared_links(history)
 
-    figures = DecisionFigures(history.summaries)
+    group_names = [ALL_TOWERS, *(name for name, tower_ids in history.run.groups.items() if tower_ids)]
+    groups = {name: merge_figures(history.summaries, name) for name in group_names}
+    figures, edges_s = groups[ALL_TOWERS], history.run.interval_edges_s
+    generation_seconds = [item for summary in history.summaries for item in summary.generation_seconds]
     hosts = [summary.host for summary in history.summaries]
     towers = [tower for summary in history.summaries for tower in summary.towers]
     unaffected = [tower for tower in towers if not history.index.get_faults(tower.tower_id, DISCONNECTING_FAULTS)]
@@ -51,6 +56,7 @@ def build_report(history: History) -> Report:
     return Report(
         scenario_name=history.run.scenario_name,
         seed=history.run.seed,
+        overrides=history.run.overrides,
         violations=history.violations.counts,
         violation_examples=history.violations.examples,
         expectations=check_expectations(history, generations, deltas.folds),
@@ -100,7 +106,8 @@ def build_report(history: History) -> Report:
         faults=history.index.faults,
         towers=towers,
         hosts=[summary.build_row() for summary in history.summaries],
-        timeline=figures.build_timeline(link_ratios),
+        intervals=[row for name, group in groups.items() for row in group.list_intervals(name, edges_s)],
+        timeline=figures.build_timeline(link_ratios, generation_seconds, groups),
     )
 
 

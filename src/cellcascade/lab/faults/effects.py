@@ -20,7 +20,7 @@ from cellcascade.lab.cluster.resources import list_process_groups
 from cellcascade.lab.faults import specs
 from cellcascade.lab.faults.clock import build_clock_environment, set_clock_offset
 from cellcascade.lab.faults.disk import copy_directory, corrupt_files
-from cellcascade.lab.network.links import Impairment
+from cellcascade.lab.network.links import create_impairment
 from cellcascade.protocol.client import FrameKind, build_requests, encode_frame
 
 DUTY_CYCLE_PERIOD_S = 0.1
@@ -57,8 +57,7 @@ class FaultEffects:
         details = []
         match fault:
             case specs.Partition() | specs.Degrade():
-                changes = fault.link if isinstance(fault, specs.Degrade) else None
-                impairment = Impairment(frozenset(fault.targets), frozenset(fault.peers), fault.direction, changes)
+                impairment = create_impairment(fault)
                 await self._host.network.add_impairment(impairment)
                 await sleep_until(end_s)
                 await self._host.network.remove_impairment(impairment)
@@ -76,9 +75,8 @@ class FaultEffects:
                     daemon.start_process()
                 await self._wait_for_towers(daemons)
             case specs.Pause():
-                _send_signals(daemons, signal.SIGSTOP)
-                await sleep_until(end_s)
-                _send_signals(daemons, signal.SIGCONT)
+                seed = self._host.plan.scenario.seed
+                await asyncio.gather(*(_pause_daemon(daemon, fault, seed, end_s) for daemon in daemons))
             case specs.Throttle():
                 await asyncio.gather(*(_throttle_daemon(daemon, fault.cores, end_s) for daemon in daemons))
             case specs.FillDisk():
@@ -147,6 +145,15 @@ def _limit_file_size(daemons: list[Daemon], limit_bytes: int) -> None:
         for pid in daemon.meter.select_pids(groups):
             with contextlib.suppress(ProcessLookupError):
                 resource.prlimit(pid, resource.RLIMIT_FSIZE, (limit_bytes, hard_limit))
+
+
+async def _pause_daemon(daemon: Daemon, fault: specs.Pause, seed: int, end_s: float) -> None:
+    start_s = time.monotonic()
+    for delay_s, duration_s in fault.list_stalls(f"{seed}:{daemon.plan.name}", end_s - start_s):
+        await sleep_until(start_s + delay_s)
+        daemon.send_signal(signal.SIGSTOP)
+        await sleep_until(start_s + delay_s + duration_s)
+        daemon.send_signal(signal.SIGCONT)
 
 
 async def _throttle_daemon(daemon: Daemon, cores: float, end_s: float) -> None:

@@ -1,5 +1,7 @@
 """The [[faults]], [random_faults] and [[actions]] tables of a scenario."""
 
+import math
+from random import Random
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -48,6 +50,19 @@ class Reboot(Fault, frozen=True, kw_only=True, tag="reboot"):
 
 class Pause(Fault, frozen=True, kw_only=True, tag="pause"):
     """Stop the process with SIGSTOP."""
+
+    stall_ms: Positive | None = None
+    period_s: Positive = 10.0
+    """With `stall_ms`, each process stops only for that long, once in each `period_s` and at a random time."""
+
+    def list_stalls(self, seed: str, duration_s: float) -> list[tuple[float, float]]:
+        """Return the delay from the start of the fault, and the duration, of each stop."""
+        if self.stall_ms is None:
+            return [(0, duration_s)]
+        random, stall_s = Random(f"{seed}:{self.at_s}"), min(self.stall_ms / 1000, self.period_s)
+        indices = range(math.ceil(duration_s / self.period_s))
+        delays_s = [index * self.period_s + random.uniform(0, self.period_s - stall_s) for index in indices]
+        return [(delay_s, stall_s) for delay_s in delays_s if delay_s + stall_s <= duration_s]
 
 
 class Throttle(Fault, frozen=True, kw_only=True, tag="throttle"):

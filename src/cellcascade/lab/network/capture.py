@@ -15,7 +15,7 @@ MAX_PACKET_BYTES = 65_535
 
 _TUNSETIFF = 0x400454CA
 _TUN_FLAGS = 0x0001 | 0x0100 | 0x1000  # IFF_TUN, IFF_MULTI_QUEUE, IFF_NO_PI
-_IPV4_ADDRESSES = struct.Struct("12x4s4s")
+_IPV4_FLOW = struct.Struct("!12x4s4sHH")
 
 
 class PacketCapture:
@@ -35,7 +35,8 @@ class PacketCapture:
 
     def _forward_packet(self) -> None:
         packet = os.read(self._descriptor, MAX_PACKET_BYTES)
-        sender_id, receiver_id = map(self._node_ids.get, _IPV4_ADDRESSES.unpack_from(packet))
-        if sender_id and receiver_id:
-            for arrival_s in self._table.get_channel(sender_id, receiver_id).send_packet(time.monotonic(), len(packet)):
+        source, destination, *ports = _IPV4_FLOW.unpack_from(packet.ljust(_IPV4_FLOW.size))
+        if (sender_id := self._node_ids.get(source)) and (receiver_id := self._node_ids.get(destination)):
+            channel = self._table.get_channel(sender_id, receiver_id)
+            for arrival_s in channel.send_packet(time.monotonic(), len(packet), ports[channel.route.is_upward]):
                 self._wheel.schedule_send(arrival_s, os.write, self._descriptor, packet)

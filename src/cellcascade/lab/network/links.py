@@ -5,12 +5,12 @@ import struct
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from random import Random
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 import msgspec
 
 from cellcascade.config.fleet import Fleet, Role
-from cellcascade.lab.network.traffic import TrafficMeter
+from cellcascade.lab.faults.specs import Degrade, NetworkFault
 from cellcascade.lab.scenario.file import LinkConditions, NetworkSettings, override_section
 
 REORDERING_DELAY_S = 0.010
@@ -20,6 +20,12 @@ TCP_RETRANSMISSION_TIMEOUT_S = 0.2
 FAST_RETRANSMIT_SEGMENTS = 4
 
 _TREE_DEPTHS: dict[Role | None, int] = {Role.CORE: 0, Role.HUB: 1, Role.TOWER: 2}
+
+
+class Meter(Protocol):
+    def create_counter(self, link_names: tuple[str, ...], is_upward: bool) -> int: ...
+
+    def add_bytes(self, counter: int, time_s: float, size_bytes: int) -> None: ...
 
 
 class Impairment(msgspec.Struct, frozen=True):
@@ -39,6 +45,11 @@ class Impairment(msgspec.Struct, frozen=True):
 
     def _separates_nodes(self, target_id: str, peer_id: str) -> bool:
         return target_id in self.targets and (peer_id in self.peers if self.peers else peer_id not in self.targets)
+
+
+def create_impairment(fault: NetworkFault) -> Impairment:
+    changes = fault.link if isinstance(fault, Degrade) else None
+    return Impairment(frozenset(fault.targets), frozenset(fault.peers), fault.direction, changes)
 
 
 class Route(NamedTuple):
@@ -117,7 +128,8 @@ class LossBursts:
 
     def draw_loss(self, time_s: float, conditions: LinkConditions) -> bool:
         """Return whether the packet that is transmitted at `time_s` is lost."""
-        loss = conditions.loss
+        if not (loss := conditions.loss):
+            return False
         if correlation_time_s := conditions.loss_burst_ms / 1000 * (1 - loss):
             loss += (self._is_lossy - loss) * math.exp(-abs(time_s - self._time_s) / correlation_time_s)
         self._time_s, self._is_lossy = time_s, self._random.random() < loss
@@ -137,9 +149,13 @@ class Channel:
         self._table = table
         self._counter = table.meter.create_counter(budgeted_links, route.is_upward)
         self._queue, self._access_queue = table.get_queues(route)
-        self._bursts = table.bursts[route.link_name, route.is_upward]
+        self._random = Random(f"{table.seed}:{route.sender_id}:{route.receiver_id}")
+        direction = route.link_name, route.is_upward
+        self._bursts = table.bursts.setdefault(direction, LossBursts(Random(f"{table.seed}:{direction}")))
+        self._policer = table.policers[direction]
         self._overhead_bytes = 0 if route.link_class == "lan" else table.fleet.links.tunnel_overhead_bytes
-        self._last_arrival_s = 0.0
+        self._last_arrivals_s = [0.0, 0.0]
+        """On the main path, and on that of `escalation_round_trip_ms`."""
 
     def count_packets(self, now_s: float, size_bytes: int, packet_count: int = 1) -> int:
         """Count packets of `size_bytes` in total, and return their wire bytes."""
@@ -147,16 +163,20 @@ class Channel:
         self._table.meter.add_bytes(self._counter, now_s, wire_bytes)
         return wire_bytes
 
-    def send_packet(self, now_s: float, size_bytes: int) -> tuple[float, ...]:
+    def send_packet(self, now_s: float, size_bytes: int, hub_port: int = 0) -> tuple[float, ...]:
         """Count the packet, and return the arrival time of each copy: none if it is lost, two if it is duplicated."""
         wire_bytes = self.count_packets(now_s, size_bytes)
-        conditions, draw_uniform = self.conditions, self._table.random.random
-        if conditions is None:
+        conditions, draw_uniform = self.conditions, self._random.random
+        if conditions is None or wire_bytes > (conditions.path_mtu_bytes or wire_bytes):
             return ()
+        if policer_mbps := conditions.policer_mbps:
+            capacity_bytes = conditions.policer_burst_bytes - wire_bytes
+            if self._policer.enqueue_bytes(now_s, wire_bytes, policer_mbps, capacity_bytes) is None:
+                return ()
         sent_s = self._transmit_bytes(now_s, wire_bytes, conditions, is_droppable=True)
         if sent_s is None or self._bursts.draw_loss(sent_s, conditions):
             return ()
-        arrival_s = self._compute_arrival(sent_s, conditions)
+        arrival_s = self._compute_arrival(sent_s, conditions, hub_port)
         if conditions.reordering and draw_uniform() < conditions.reordering:
             arrival_s += REORDERING_DELAY_S
         if conditions.duplication and draw_uniform() < conditions.duplication:
@@ -171,7 +191,7 @@ class Channel:
         conditions = self.conditions or LinkConditions()
         segment_bytes = self._table.fleet.links.mtu_bytes - self._overhead_bytes - TCP_HEADER_BYTES
         segment_count = max(1, -(-payload_bytes // segment_bytes))
-        lost_count = int(segment_count * conditions.loss + self._table.random.random())
+        lost_count = int(segment_count * conditions.loss + self._random.random())
         sent_count = segment_count + lost_count
         size_bytes = payload_bytes * sent_count // segment_count + sent_count * TCP_HEADER_BYTES
         wire_bytes = self.count_packets(now_s, size_bytes, sent_count)
@@ -197,10 +217,13 @@ class Channel:
                 now_s = sent_s
         return now_s
 
-    def _compute_arrival(self, sent_s: float, conditions: LinkConditions) -> float:
-        delay_ms = conditions.round_trip_ms / 2 + conditions.jitter_ms * self._table.random.random()
-        self._last_arrival_s = max(self._last_arrival_s, sent_s + delay_ms / 1000)
-        return self._last_arrival_s
+    def _compute_arrival(self, sent_s: float, conditions: LinkConditions, hub_port: int = 0) -> float:
+        path_index, round_trip_ms = 0, conditions.round_trip_ms
+        if conditions.escalation_round_trip_ms is not None and hub_port in self._table.worker_ports:
+            path_index, round_trip_ms = 1, conditions.escalation_round_trip_ms
+        delay_ms = round_trip_ms / 2 + conditions.jitter_ms * self._random.random()
+        self._last_arrivals_s[path_index] = max(self._last_arrivals_s[path_index], sent_s + delay_ms / 1000)
+        return self._last_arrivals_s[path_index]
 
 
 class LinkTable:
@@ -211,18 +234,20 @@ class LinkTable:
         fleet: Fleet,
         settings: NetworkSettings,
         tower_links: Mapping[str, LinkConditions],
-        meter: TrafficMeter,
-        random: Random,
+        meter: Meter,
+        seed: int,
         access_state: memoryview,
     ) -> None:
         """`access_state` is `get_access_state_bytes(fleet)` of memory that all relays of the host share."""
         self.fleet = fleet
         self.settings = settings
         self.tower_links = tower_links
-        self.bursts: defaultdict[tuple[str, bool], LossBursts] = defaultdict(lambda: LossBursts(random))
+        self.policers: defaultdict[tuple[str, bool], TransmitQueue] = defaultdict(TransmitQueue)
+        self.bursts: dict[tuple[str, bool], LossBursts] = {}
         """By link name and direction, so that a burst affects a tower's traffic with all machines of its hub."""
         self.meter = meter
-        self.random = random
+        self.seed = seed
+        self.worker_ports = {port for machine in fleet.machines_by_id.values() for port in machine.udp_ports[1:]}
         self.impairments: Sequence[Impairment] = ()
         self._access_state = access_state
         self._channels: dict[tuple[str, str], Channel] = {}

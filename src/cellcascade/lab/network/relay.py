@@ -5,7 +5,6 @@ import mmap
 import sys
 from contextlib import AsyncExitStack, closing
 from pathlib import Path
-from random import Random
 
 import msgspec
 import uvloop
@@ -28,8 +27,7 @@ async def run_relay(spec: ShardSpec) -> None:
         access_state = memoryview(mmap.mmap(file.fileno(), 0))
     async with asyncio.TaskGroup() as tasks, AsyncExitStack() as stack:
         meter = stack.enter_context(closing(TrafficMeter(Path(spec.host_history_directory) / "links", spec.index)))
-        random = Random(f"{plan.scenario.seed}:{spec.node_ids[0]}")
-        table = LinkTable(plan.fleet, plan.scenario.network, plan.tower_links, meter, random, access_state)
+        table = LinkTable(plan.fleet, plan.scenario.network, plan.tower_links, meter, plan.scenario.seed, access_state)
         wheel = TimerWheel()
         if plan.scenario.network.mode == "kernel":
             stack.enter_context(closing(PacketCapture(plan.addresses, table, wheel)))

@@ -55,7 +55,7 @@ class UdpRelay:
         data, tower_address, sent_s = received
         outward = self._mappings.pop(tower_address, None) or self._create_mapping(tower_address)
         self._mappings[tower_address] = outward
-        for arrival_s in endpoint.upward.send_packet(sent_s, len(data) + UDP_HEADER_BYTES):
+        for arrival_s in endpoint.upward.send_packet(sent_s, len(data) + UDP_HEADER_BYTES, endpoint.address[1]):
             self._wheel.schedule_send(arrival_s, outward.sendto, data, endpoint.address)
 
     def _forward_downward(self, outward: socket.socket, tower_address: Address) -> None:
@@ -63,7 +63,7 @@ class UdpRelay:
             return
         data, hub_address, sent_s = received
         if endpoint := self._endpoints.get(hub_address):
-            for arrival_s in endpoint.downward.send_packet(sent_s, len(data) + UDP_HEADER_BYTES):
+            for arrival_s in endpoint.downward.send_packet(sent_s, len(data) + UDP_HEADER_BYTES, endpoint.address[1]):
                 self._wheel.schedule_send(arrival_s, endpoint.listener.sendto, data, tower_address)
 
     def _create_mapping(self, tower_address: Address) -> socket.socket:

@@ -4,6 +4,8 @@ from typing import Literal
 
 import msgspec
 
+from cellcascade.telemetry.escalations import StageTime
+
 
 class LogLoss(msgspec.Struct):
     tower_only: float | None
@@ -56,6 +58,10 @@ class ExpectationRow(msgspec.Struct):
     value: float | None
     is_met: bool
 
+    def __str__(self) -> str:
+        value = "n/a" if self.value is None else f"{self.value:.6g}"
+        return f"{'met' if self.is_met else 'MISSED'}: {self.description}; got {value}"
+
 
 class FaultRow(msgspec.Struct):
     kind: str
@@ -89,7 +95,26 @@ class HostRow(msgspec.Struct):
     low_confidence_count: int
     on_time_count: int
     deadline_violation_count: int
+    miss_causes: dict[str, int]
     usage: HostUsage | None
+
+
+class IntervalRow(msgspec.Struct, kw_only=True):
+    """The escalations of one group of towers from `start_s` until `end_s`."""
+
+    group: str
+    start_s: int
+    end_s: int
+    low_confidence_count: int
+    on_time_count: int
+    on_time_share: float | None
+    escalated_p999_ms: float | None
+    steal_share: float | None
+    """Of the towers' hosts."""
+    fallback_counts: dict[str, int]
+    miss_causes: dict[str, int]
+    stage_times: dict[str, StageTime]
+    """The last two come from the towers' own accounts. The rest is measured at the clients."""
 
 
 class Timeline(msgspec.Struct):
@@ -105,6 +130,10 @@ class Timeline(msgspec.Struct):
     escalated_p999_ms: list[float | None]
     min_generation: list[int | None]
     max_generation: list[int | None]
+    on_time_share: dict[str, list[float | None]]
+    """By tower group."""
+    miss_causes: dict[str, list[int]]
+    steal_share: list[float | None]
     link_budget_ratio: dict[str, list[float]]
     """Link class to the highest use of any of its links' budgets in a 10 s window that ends in that second."""
 
@@ -113,6 +142,7 @@ class Report(msgspec.Struct, kw_only=True):
     format_version: Literal[1] = 1
     scenario_name: str
     seed: int
+    overrides: tuple[str, ...]
     violations: dict[str, int]
     violation_examples: dict[str, list[str]]
     expectations: list[ExpectationRow] = []
@@ -170,6 +200,7 @@ class Report(msgspec.Struct, kw_only=True):
     faults: list[FaultRow]
     towers: list[TowerRow]
     hosts: list[HostRow]
+    intervals: list[IntervalRow]
     timeline: Timeline
 
     @property
@@ -178,4 +209,12 @@ class Report(msgspec.Struct, kw_only=True):
 
     @property
     def has_passed(self) -> bool:
-        return not self.violation_count and not self.errors and all(row.is_met for row in self.expectations)
+        return not self.list_failures()
+
+    def list_failures(self) -> list[str]:
+        violations = [
+            "; ".join([f"{count:,} violations of {promise}", *self.violation_examples.get(promise, [])[:1]])
+            for promise, count in self.violations.items()
+            if count
+        ]
+        return [*self.errors, *violations, *(str(row) for row in self.expectations if not row.is_met)]

@@ -6,7 +6,9 @@ from html import escape
 import msgspec
 
 from cellcascade.lab.report.fields import FaultRow, Report, TowerRow
+from cellcascade.lab.report.intervals import describe_interval, describe_steal_classes, format_counts
 from cellcascade.lab.report.svg_chart import Series, render_chart, render_fault_chart
+from cellcascade.telemetry.escalations import BUCKET_BOUNDS_MS
 
 LISTED_TOWER_COUNT = 10
 LISTED_ITEM_COUNT = 4
@@ -17,8 +19,9 @@ table { width: 100%; border-collapse: collapse; font-variant-numeric: tabular-nu
 th, td { padding: 3px 14px 3px 0; border-bottom: 1px solid #dce1e8; text-align: left; vertical-align: top; }
 td:last-child { min-width: 4em; overflow-wrap: break-word; }
 section { overflow-x: auto; }
+h1 { overflow-wrap: anywhere; }
 figure { margin: 0 0 14px; }
-figcaption span { margin-left: 10px; white-space: nowrap; }
+figcaption span { display: inline-block; margin-left: 10px; }
 figure > svg { width: calc(100% - 94px); margin-left: 74px; font-size: 12px; }
 svg { overflow: visible; }
 .passed { color: #1c7c70; }
@@ -32,10 +35,14 @@ def render_report(report: Report, summary: Mapping[str, str]) -> str:
     promises = [(name, count, report.violation_examples.get(name, [])) for name, count in report.violations.items()]
     worst_towers = sorted(report.towers, key=_compute_on_time_share)[:LISTED_TOWER_COUNT]
     sections = {
+        "Why it failed": _render_table((), [(failure,) for failure in report.list_failures()]),
+        "Overrides": _render_table((), [(f"--set {override}",) for override in report.overrides]),
         "Summary": _render_table((), [("Run", f"seed {report.seed}, {report.link_mode} links"), *summary.items()]),
-        "Errors": _render_table((), [(error,) for error in report.errors]),
         "Expectations": _render_records(report.expectations),
         "Timeline": "\n".join(_render_charts(report)),
+        "Escalations by tower group and time": _render_rows(list(map(describe_interval, report.intervals))),
+        "Escalations by steal time": _render_rows(describe_steal_classes(report.hosts)),
+        "Time of answered escalations, % of rows": _render_histograms(report),
         "Promises": _render_table(("promise", "violations", "examples"), promises),
         "Generations": _render_records(report.generations),
         "Faults and operator actions": _render_records(report.faults),
@@ -52,15 +59,16 @@ def render_report(report: Report, summary: Mapping[str, str]) -> str:
 
 def _render_charts(report: Report) -> list[str]:
     timeline = report.timeline
-    counts = zip(timeline.on_time_count, timeline.low_confidence_count, strict=True)
-    on_time_percent = _convert_to_percent([on_time / total if total else None for on_time, total in counts])
+    on_time_percent = {name: _convert_to_percent(shares) for name, shares in timeline.on_time_share.items()}
     budget_percent = {name: _convert_to_percent(ratios) for name, ratios in timeline.link_budget_ratio.items()}
     latencies_ms = {"local": timeline.local_p999_ms, "escalated": timeline.escalated_p999_ms}
     misses = {"fallbacks": timeline.fallback_count, "unanswered": timeline.unavailable_count}
     decisions = {"all": timeline.decision_count, "low confidence": timeline.low_confidence_count}
     charts: list[tuple[str, Mapping[str, Series], Mapping[float, str]]] = [
-        ("On-time escalations, %", {"all towers": on_time_percent}, {99.0: "", 100: ""}),
+        ("On-time escalations, %", on_time_percent, {99.0: "", 100: ""}),
         ("Misses per second", misses, {0: ""}),
+        ("Missed escalations per second, by the towers' causes", timeline.miss_causes, {0: ""}),
+        ("Steal time, %", {"the towers' hosts": _convert_to_percent(timeline.steal_share)}, {0: "", 1.0: ""}),
         ("Latency p99.9, ms", latencies_ms, {0: "", 20: "local deadline", 60: "escalated deadline"}),
         ("Budget use of the fullest link over 10 s, %", budget_percent, {0: "", 100: "budget"}),
         ("Generation in use", {"newest": timeline.max_generation, "oldest": timeline.min_generation}, {}),
@@ -69,14 +77,33 @@ def _render_charts(report: Report) -> list[str]:
     ]
     faults = report.faults + [FaultRow("drift", [], item.time_s, item.time_s, "") for item in report.drift_recovery]
     events = [fault for fault in faults if fault.kind in ("drift", "publish", "rollback")]
-    figures = [render_chart(title, series, limits, events) for title, series, limits in charts]
+    figures = [render_chart(title, series, limits, events) for title, series, limits in charts if series]
     if faults:
         figures.insert(1, render_fault_chart("Faults and events", faults, len(timeline.decision_count)))
     return figures
 
 
+def _render_histograms(report: Report) -> str:
+    rows = [
+        (row.group, stage, *(round(100 * count / sum(time.row_counts), 2) for count in time.row_counts))
+        for row in report.intervals
+        if row.end_s - row.start_s == len(report.timeline.decision_count)
+        for stage, time in row.stage_times.items()
+    ]
+    return _render_table(["towers", "stage", *(f"≤{bound:g} ms" for bound in BUCKET_BOUNDS_MS[:-1]), "more"], rows)
+
+
 def _render_hosts(report: Report) -> str:
-    columns = ("host", "towers", "on time, %", "deadline violations", "peak CPU, %", "steal time, %", "stalls")
+    columns = (
+        "host",
+        "towers",
+        "on time, %",
+        "deadline violations",
+        "peak CPU, %",
+        "steal time, %",
+        "miss causes",
+        "stalls",
+    )
     rows = [
         (
             index,
@@ -85,6 +112,7 @@ def _render_hosts(report: Report) -> str:
             host.deadline_violation_count,
             round(100 * usage.peak_busy_share),
             100 * usage.steal_share,
+            format_counts(host.miss_causes),
             [f"{stall_ms:g} ms at {time_s:.1f} s" for time_s, stall_ms in usage.stalls],
         )
         for index, host in enumerate(report.hosts)
@@ -104,6 +132,10 @@ def _compute_on_time_share(tower: TowerRow) -> float:
 def _render_records(records: Sequence[msgspec.Struct]) -> str:
     columns = [name.replace("_", " ") for name in records[0].__struct_fields__] if records else []
     return _render_table(columns, [msgspec.structs.astuple(record) for record in records])
+
+
+def _render_rows(rows: Sequence[Mapping[str, object]]) -> str:
+    return _render_table(list(rows[0]) if rows else [], [row.values() for row in rows])
 
 
 def _render_table(columns: Sequence[str], rows: Sequence[Iterable[object]]) -> str:

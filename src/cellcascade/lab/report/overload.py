@@ -10,6 +10,7 @@ from cellcascade.errors import InputError
 from cellcascade.lab.checker.decisions import TowerHistory
 from cellcascade.lab.checker.history import History
 from cellcascade.lab.history import MODEL_TIMINGS_NAME, ModelTiming
+from cellcascade.lab.scenario.expectation import ALL_TOWERS
 from cellcascade.lab.scenario.plan import load_plan
 
 BINS_PER_S = 10
@@ -101,7 +102,7 @@ def find_recovery_seconds(demand: NDArray[np.int64], on_time: NDArray[np.int64],
 def _count_escalations(history: History, host_directory: Path) -> NDArray[np.int64]:
     """Return the low-confidence and the on-time row counts, each by tower and time bin."""
     (summary,) = history.summaries
-    second_count = len(summary.counts["decided"])
+    second_count = len(summary.get_counts(ALL_TOWERS)["decided"])
     counts = [
         [
             np.histogram(times_s, second_count * BINS_PER_S, (0, second_count))[0]

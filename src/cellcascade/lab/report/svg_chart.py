@@ -13,7 +13,7 @@ TIME_AXIS_HEIGHT = 24
 LANE_HEIGHT = 18
 CHARACTER_PERCENT = 2.4
 """The width of a character in a plot on a page of 400 px."""
-SERIES_COLOURS = ("#3273dc", "#c96a00", "#1c7c70", "#7b55e0")
+SERIES_COLOURS = ("#3273dc", "#c96a00", "#1c7c70", "#7b55e0", "#d63a3a", "#6b7a00", "#c2379b", "#6b4a2f", "#555f6b")
 FAULT_COLOUR = "#d63a3a"
 EVENT_COLOUR = "#7b55e0"
 

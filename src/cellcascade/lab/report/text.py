@@ -1,13 +1,14 @@
 """The terminal summary of a report."""
 
 from cellcascade.lab.report.fields import Report
+from cellcascade.lab.report.intervals import format_counts
 
 
 def print_report(report: Report) -> None:
     for label, text in format_summary(report).items():
         print(f"{label:<22}{text}")
     for row in report.expectations:
-        print(f"  {'met' if row.is_met else 'MISSED'}: {row.description}; got {_format_figure(row.value, '.6g')}")
+        print(f"  {row}")
     for kind, messages in (report.violation_examples | {"error": report.errors}).items():
         for message in messages[:4]:
             print(f"  {kind}: {message}")
@@ -15,7 +16,6 @@ def print_report(report: Report) -> None:
 
 def format_summary(report: Report) -> dict[str, str]:
     """Return the main figures as text, by label."""
-    fallbacks = ", ".join(f"{reason} {count:,}" for reason, count in report.fallback_counts.items() if count)
     lines = {
         "Cluster": f"{report.tower_count:,} towers, {report.process_count:,} processes, "
         f"ready in {report.ready_seconds:.1f} s, {len(report.faults)} faults and actions",
@@ -27,7 +27,8 @@ def format_summary(report: Report) -> dict[str, str]:
         f"(connected towers {_format_figure(report.connected_on_time_escalation_share, '.3%')}, "
         f"worst second {_format_figure(report.worst_second_on_time_escalation_share, '.2%')}), "
         f"{_format_figure(report.escalations_per_hub_cpu_second, ',.0f')} per hub CPU-second",
-        "Fallbacks": fallbacks or "none",
+        "Fallbacks": format_counts(report.fallback_counts) or "none",
+        "Miss causes": format_counts(report.intervals[0].miss_causes) or "none reported",
         "Latency p99.9": f"local {_format_figure(report.local_p999_ms, '.1f', ' ms')}, "
         f"escalated {_format_figure(report.escalated_p999_ms, '.1f', ' ms')} "
         f"(worst send lag {report.max_send_lag_ms:.1f} ms)",

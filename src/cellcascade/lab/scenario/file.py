@@ -1,7 +1,9 @@
 """The scenario file: the fleet, network, load and faults of a lab run."""
 
+import math
 import tomllib
 from collections.abc import Callable, Mapping, Sequence
+from itertools import accumulate
 from pathlib import Path
 from typing import Annotated, Any, Literal
 
@@ -10,9 +12,11 @@ import msgspec
 from cellcascade.config.section import Count, NonNegative, Positive, Section, SectionT, Share
 from cellcascade.errors import InputError
 from cellcascade.lab.faults.specs import AnyFault, Degrade, Publish, RandomFaults, Rollback
+from cellcascade.lab.scenario.costs import CostSettings
 from cellcascade.lab.scenario.expectation import Expectation
 
 MAX_EXTENDS_DEPTH = 8
+MAX_REPORTED_INTERVALS = 12
 
 
 class TopologySettings(Section, frozen=True):
@@ -154,6 +158,13 @@ class LinkConditions(Section, frozen=True):
     """Above 0, the link drops every packet for the share `loss` of the time, in bursts of this mean length."""
     duplication: Share = 0.0
     reordering: Share = 0.0
+    policer_mbps: Positive | None = None
+    policer_burst_bytes: Count = 4000
+    """A token bucket before the queue drops the packets that exceed it, and delays none."""
+    escalation_round_trip_ms: NonNegative | None = None
+    """Replaces `round_trip_ms` for the flows to the workers' ports, as on equal-cost paths of unequal length."""
+    path_mtu_bytes: Count | None = None
+    """A larger packet, tunnel overhead included, is dropped without an ICMP message."""
 
 
 class AccessConditions(Section, frozen=True):
@@ -200,6 +211,9 @@ class Scenario(Section, frozen=True, kw_only=True):
     random_faults: RandomFaults = RandomFaults()
     actions: tuple[Publish | Rollback, ...] = ()
     expectations: tuple[Expectation, ...] = ()
+    costs: CostSettings = CostSettings()
+    overrides: tuple[str, ...] = ()
+    """The overrides that `load_scenario` applied, for the report."""
 
     def __post_init__(self) -> None:
         for table, entries in (("faults", self.faults), ("actions", self.actions)):
@@ -222,6 +236,16 @@ class Scenario(Section, frozen=True, kw_only=True):
     def duration_s(self) -> float:
         return sum(phase.duration_s for phase in self.phases)
 
+    def list_interval_edges_s(self) -> list[int]:
+        """Return the seconds at which a phase, fault or action starts or ends. If those are many, divide evenly."""
+        end_s = math.ceil(self.duration_s)
+        times_s = [0, *accumulate(phase.duration_s for phase in self.phases), *(item.at_s for item in self.actions)]
+        times_s += [time_s for fault in self.faults for time_s in (int(fault.at_s), fault.at_s + fault.duration_s)]
+        edges_s = sorted({min(math.ceil(time_s), end_s) for time_s in times_s})
+        if len(edges_s) > MAX_REPORTED_INTERVALS or self.random_faults.count:
+            return [*range(0, end_s, math.ceil(end_s / MAX_REPORTED_INTERVALS)), end_s]
+        return edges_s
+
 
 def override_section(section: SectionT, values: Mapping[str, object]) -> SectionT:
     """Return a validated copy of `section` with `values` replaced."""
@@ -237,7 +261,7 @@ def load_scenario(path: Path, overrides: Sequence[str] = ()) -> Scenario:
     for override in overrides:
         _apply_override(document, override)
     try:
-        return msgspec.convert(document, Scenario)
+        return msgspec.convert(document | {"overrides": overrides}, Scenario)
     except msgspec.ValidationError as error:
         raise InputError(f"{path}: {error}") from error
 

@@ -4,7 +4,6 @@ import shutil
 from collections.abc import Sequence
 from itertools import accumulate, pairwise
 from pathlib import Path
-from random import Random
 
 import msgspec
 
@@ -16,7 +15,8 @@ from cellcascade.lab.faults.specs import Publish
 from cellcascade.lab.history import RunInfo
 from cellcascade.lab.load.row_pool import create_workload
 from cellcascade.lab.scenario.expectation import EXPECTATIONS_NAME, ResolvedExpectation
-from cellcascade.lab.scenario.file import LinkConditions, Scenario, override_section
+from cellcascade.lab.scenario.file import Scenario, override_section
+from cellcascade.lab.scenario.groups import draw_groups, draw_tower_links
 from cellcascade.lab.scenario.plan import OPERATOR_ID, Plan, select_nodes
 from cellcascade.lab.scenario.topology import build_topology
 from cellcascade.lab.workload.models import train_pair
@@ -49,7 +49,7 @@ def prepare_run(
     if hosts and scenario.network.mode == "kernel":
         raise InputError('network.mode = "kernel" runs on one machine only')
     fleet, processes, addresses = build_topology(scenario, hosts, address_block)
-    groups = _draw_groups(scenario, list(fleet.towers_by_id))
+    groups = draw_groups(scenario, list(fleet.towers_by_id))
     faults = resolve_faults(scenario, fleet, groups, len(hosts) or 1)
     expectations = [
         ResolvedExpectation(item, frozenset(select_nodes(item.towers, list(fleet.towers_by_id), groups)))
@@ -67,7 +67,7 @@ def prepare_run(
         processes=processes,
         addresses=addresses,
         groups=groups,
-        tower_links=_draw_tower_links(scenario, groups),
+        tower_links=draw_tower_links(scenario, groups),
         faults=faults,
         first_pair=train_pair(plan_directory, scenario.model, workload, scenario.seed),
         published_pairs={
@@ -80,36 +80,13 @@ def prepare_run(
     authority.issue_fleet_credentials(fleet, plan_directory / "credentials")
     authority.issue_credentials(plan_directory / "credentials" / OPERATOR_ID, OPERATOR_ID, Role.OPERATOR)
     (plan_directory / "fleet.toml").write_bytes(msgspec.toml.encode(fleet))
-    (plan_directory / "run.json").write_bytes(msgspec.json.encode(_describe_run(scenario)))
+    (plan_directory / "run.json").write_bytes(msgspec.json.encode(_describe_run(scenario, groups)))
     (plan_directory / EXPECTATIONS_NAME).write_bytes(msgspec.json.Encoder().encode_lines(expectations))
     (plan_directory / "plan.json").write_bytes(msgspec.json.encode(plan))
     return plan
 
 
-def _draw_groups(scenario: Scenario, tower_ids: list[str]) -> dict[str, list[str]]:
-    groups: dict[str, list[str]] = {}
-    for name, settings in scenario.groups.items():
-        excluded = set(select_nodes(settings.exclude, tower_ids, groups))
-        matches = [tower for tower in select_nodes(settings.towers, tower_ids, groups) if tower not in excluded]
-        count = settings.count if settings.share is None else max(1, round(settings.share * len(tower_ids)))
-        if count and count > len(matches):
-            raise InputError(f"groups.{name} needs {count} towers, but only {len(matches)} towers match")
-        groups[name] = Random(f"{scenario.seed}:{name}").sample(matches, count) if count else matches
-    return groups
-
-
-def _draw_tower_links(scenario: Scenario, groups: dict[str, list[str]]) -> dict[str, LinkConditions]:
-    """Apply each group's `link` to its towers. Where groups overlap, the keys of the later one apply."""
-    links: dict[str, LinkConditions] = {}
-    for name, settings in scenario.groups.items():
-        random = Random(f"{scenario.seed}:{name}:link")
-        for tower_id in groups[name] if settings.link else ():
-            base = links.get(tower_id, scenario.network.tower)
-            links[tower_id] = override_section(base, settings.resolve_link(random.uniform))
-    return links
-
-
-def _describe_run(scenario: Scenario) -> RunInfo:
+def _describe_run(scenario: Scenario, groups: dict[str, list[str]]) -> RunInfo:
     end_times_s = accumulate(phase.duration_s for phase in scenario.phases)
     transitions = zip(end_times_s, pairwise(scenario.phases), strict=False)
     return RunInfo(
@@ -117,5 +94,8 @@ def _describe_run(scenario: Scenario) -> RunInfo:
         seed=scenario.seed,
         convergence_limit_s=scenario.convergence_limit_s,
         client_timeout_s=scenario.load.client_timeout_s,
+        overrides=scenario.overrides,
+        groups=groups,
+        interval_edges_s=scenario.list_interval_edges_s(),
         drift_times_s=[time_s for time_s, (before, after) in transitions if before.drift != after.drift],
     )

@@ -13,7 +13,7 @@ from cellcascade.model.onnx.session import OnnxSession
 from cellcascade.model.serving.runtime import compute_all_logits
 from cellcascade.model.spec import Floats, Model
 
-_LAYER_COUNT = 30
+LAYER_COUNT = 30
 _GELU_OPSET_VERSION = 20
 _MAX_FITTED_ROWS = 4096
 _MAX_FITTING_PRODUCTS = 3e11
@@ -47,12 +47,12 @@ def create_dense_model(teacher: Model, width: int, features: Floats, seed: int) 
         return graph
 
     values = add_linear("input", FEATURES_NAME, draw_weight(spec.feature_count))
-    for name in (f"block{index}" for index in range(_LAYER_COUNT)):
+    for name in (f"block{index}" for index in range(LAYER_COUNT)):
         product = add_linear(name, add_normalization(name, values), draw_weight(width))
         values = builder.add_node("Add", values, builder.add_node("Gelu", product))
     values = add_normalization("output", values)
 
-    row_count = min(_MAX_FITTED_ROWS, int(_MAX_FITTING_PRODUCTS / (_LAYER_COUNT * width**2)))
+    row_count = min(_MAX_FITTED_ROWS, int(_MAX_FITTING_PRODUCTS / (LAYER_COUNT * width**2)))
     rows = features[:row_count, : spec.feature_count]
     body = OnnxSession(build_graph(width), builder.tensors, len(os.sched_getaffinity(0)))
     hidden = body.compute_outputs({FEATURES_NAME: rows})[0].astype(np.float64)

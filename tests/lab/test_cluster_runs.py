@@ -6,7 +6,6 @@ import shutil
 import signal
 import subprocess
 import sys
-import time
 from collections import Counter
 from pathlib import Path
 
@@ -123,11 +122,17 @@ def test_daemon_that_exits_by_itself_fails_the_run(running_lab, tmp_path):
 
 
 def test_two_agents_produce_one_checked_run(scenario_path, tmp_path):
-    path = write_scenario(scenario_path, "phases = [{ duration_s = 5 }]\nconvergence_limit_s = 12")
+    settings = """
+    phases = [{ duration_s = 5 }]
+    convergence_limit_s = 12
+    monitoring_interval_s = 3
+    faults = [{ kind = "partition", targets = ["leader"], at_s = 1, duration_s = 1 }]
+    """
+    path = write_scenario(scenario_path, settings)
     with reserve_address_block() as block:
         hosts = f"127.{block}.0.1,127.{block}.0.2"
         subprocess.run([*LAB_COMMAND, "prepare", path, "--hosts", hosts, "--output", tmp_path], check=True)
-        command = [*LAB_COMMAND, "agent", tmp_path, "--start-at", str(time.time() + 25), "--host-index"]
+        command = [*LAB_COMMAND, "agent", tmp_path, "--host-index"]
         agents = [
             subprocess.Popen([*command, index, "--data", tmp_path / f"work{index}", "--output", tmp_path / index])
             for index in "01"
@@ -139,4 +144,12 @@ def test_two_agents_produce_one_checked_run(scenario_path, tmp_path):
     report = json.loads((tmp_path / "merged/report.json").read_text())
     assert_only_deadline_violations(report)
     assert (report["tower_count"], report["process_count"]) == (3, 7)
+    assert [fault["node_ids"] for fault in report["faults"]] == [["core-a"]]
+    assert {row["kind"] for row in report["monitoring"] if row["max_s"]} == {
+        "status",
+        "dashboard",
+        "core metrics",
+        "hub metrics",
+    }
+    assert all(host["network_round_trip_ms"] for host in report["hosts"])
     assert report["deltas_folded"] >= report["deltas_acknowledged"] > 0

@@ -132,7 +132,7 @@ def prepare_hosts(
         plan = prepare_run(scenario, output_directory, hosts.replace(",", " ").split(), address_block, traces_directory)
     typer.echo(
         f"Copy {output_directory} to each machine and run, with INDEX from 0 to {plan.host_count - 1}:\n"
-        f"  cellcascade lab agent {output_directory} --host-index INDEX --start-at TIME --data DIR --output RESULT\n"
+        f"  cellcascade lab agent {output_directory} --host-index INDEX --data DIR --output RESULT\n"
         "Then copy the contents of every RESULT into one directory, and run `cellcascade lab check` on it."
     )
 
@@ -141,7 +141,6 @@ def prepare_hosts(
 def run_host(
     prepared_directory: Annotated[Path, typer.Argument(metavar="DIRECTORY", help="Output of `lab prepare`.")],
     host_index: Annotated[int, typer.Option(help="Index of this machine in --hosts.")],
-    start_at: Annotated[float, typer.Option(help="Unix time at which the load starts on every machine.")],
     work_directory: Annotated[Path, typer.Option("--data", help="Directory for the nodes' disks and the raw history.")],
     output_directory: OutputOption,
     traces_directory: TracesOption = None,
@@ -150,7 +149,7 @@ def run_host(
     from cellcascade.lab.runner import run_agent
 
     with _report_run_error():
-        run_agent(prepared_directory, host_index, start_at, work_directory, output_directory, traces_directory)
+        run_agent(prepared_directory, host_index, work_directory, output_directory, traces_directory)
 
 
 def run_demo(output_directory: OutputOption = Path("demo-output")) -> None:

@@ -11,6 +11,7 @@
         faults.jsonl               FaultRecord
         resources.jsonl            ResourceSample
         model_timings.jsonl        ModelTiming, before and after the load, if the scenario sets `model.hub_timing_s`
+        status.json                the outputs of `status --json`, if the scenario sets `monitoring_interval_s`
         observations.jsonl         files that the observer found on the nodes' disks
         archive/                   the audit archive that the host's daemons share
 
@@ -63,6 +64,13 @@ class RunInfo(msgspec.Struct, kw_only=True):
     interval_edges_s: list[int] = []
 
 
+class PollRecord(msgspec.Struct, array_like=True):
+    kind: str
+    time_s: float
+    duration_s: float | None
+    """None if the poll failed."""
+
+
 class HostInfo(msgspec.Struct, kw_only=True):
     start_ns: int
     """The start of the load, which is the same instant on every host."""
@@ -77,6 +85,9 @@ class HostInfo(msgspec.Struct, kw_only=True):
     cpu_quotas: str
     """`cgroup v1`, `cgroup v2`, or `not applied: <reason>`."""
     link_mode: str
+    network_round_trip_ms: tuple[float, float] | None = None
+    """The median and the 99th percentile of the probes to other hosts."""
+    polls: list[PollRecord] = []
     errors: list[str] = []
     """What invalidates the run: a daemon that exited by itself, a failed action, a fault that never started."""
 

@@ -15,6 +15,7 @@ from cellcascade.lab.checker.host_summary import SUMMARY_NAME, summarize_host
 from cellcascade.lab.cluster.agent import Agent
 from cellcascade.lab.cluster.cleanup import Cleanup
 from cellcascade.lab.cluster.host import open_host
+from cellcascade.lab.cluster.peers import Peers
 from cellcascade.lab.scenario.expectation import EXPECTATIONS_NAME
 from cellcascade.lab.scenario.file import Scenario
 from cellcascade.lab.scenario.plan import HostPaths, Plan, load_plan
@@ -29,13 +30,12 @@ def run_scenario(
     """Run all of `scenario` on this machine, and write `output_directory`/history."""
     with reserve_address_block() as address_block:
         plan = prepare_run(scenario, output_directory, [], address_block, traces_directory)
-        _run_host(plan, output_directory / "plan", output_directory, 0, None, traces_directory, keep_data)
+        _run_host(plan, output_directory / "plan", output_directory, 0, traces_directory, keep_data)
 
 
 def run_agent(
     prepared_directory: Path,
     host_index: int,
-    start_unix_s: float,
     work_directory: Path,
     output_directory: Path,
     traces_directory: Path | None,
@@ -49,7 +49,7 @@ def run_agent(
         raise InputError("the prepared directory, --data and --output must be three different directories")
     clear_output(work_directory)
     clear_output(output_directory)
-    _run_host(plan, plan_directory, work_directory, host_index, start_unix_s, traces_directory, keep_data=False)
+    _run_host(plan, plan_directory, work_directory, host_index, traces_directory, keep_data=False)
     summarize_host(work_directory / "history", host_index)
     _copy_run_description(plan_directory, output_directory / "history")
     source, target = (path / "history" / "hosts" / str(host_index) for path in (work_directory, output_directory))
@@ -63,7 +63,6 @@ def _run_host(
     plan_directory: Path,
     directory: Path,
     host_index: int,
-    start_unix_s: float | None,
     traces_directory: Path | None,
     keep_data: bool,
 ) -> None:
@@ -82,19 +81,20 @@ def _run_host(
         if plan.scenario.preseed_blobs:
             preseed_blobs(plan, paths)
         try:
-            asyncio.run(_run_stages(plan, paths, cleanup, start_unix_s))
+            asyncio.run(_run_stages(plan, paths, cleanup))
         except asyncio.CancelledError:
             raise KeyboardInterrupt from None
         except ExceptionGroup as group:
             raise get_first_error(group) from None
 
 
-async def _run_stages(plan: Plan, paths: HostPaths, cleanup: Cleanup, start_unix_s: float | None) -> None:
+async def _run_stages(plan: Plan, paths: HostPaths, cleanup: Cleanup) -> None:
     task = asyncio.current_task()
     assert task is not None
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
-    async with open_host(plan, paths, cleanup) as host:
-        info = await Agent(host).run_stages(start_unix_s)
+    peers = Peers(plan, paths.host_index)
+    async with peers.connect(), open_host(plan, paths, cleanup, peers) as host:
+        info = await Agent(host).run_stages()
     (paths.host_history / "host.json").write_bytes(msgspec.json.encode(info))
 
 

@@ -121,3 +121,10 @@ def test_policer_drops_the_excess_without_delay(create_table):
 def test_path_mtu_includes_the_tunnel_overhead(create_table):
     table = create_table("network.tower.path_mtu_bytes=1400", "fleet.links.tunnel_overhead_bytes=60")
     assert [len(table.get_channel("hub-0-a", "tower-0-0").send_packet(0, size)) for size in (1340, 1341)] == [1, 0]
+
+
+def test_real_round_trip_to_another_host_is_subtracted(create_table):
+    table = create_table("network.tower.round_trip_ms=6")
+    table.network_round_trips_ms = {"hub-0-a": 2, "hub-0-b": 9}
+    arrivals = [table.get_channel(f"hub-0-{letter}", "tower-0-0").send_packet(0, 100) for letter in "abc"]
+    assert arrivals == [(0.002,), (0,), (0.003,)]

@@ -102,7 +102,7 @@ def test_random_faults_follow_the_seed_and_cover_each_kind_on_each_role(create_s
 
 
 def test_fault_that_needs_the_logs_of_another_host_is_rejected(create_scenario):
-    scenario = create_scenario('faults=[{kind="partition", targets=["leader"]}]')
+    scenario = create_scenario('faults=[{kind="partition", targets=["leader"], on_event="commit_started"}]')
     with pytest.raises(InputError, match="several hosts"):
         resolve_faults(scenario, build_topology(scenario, ["a", "b"], 16).fleet, {}, 2)
 

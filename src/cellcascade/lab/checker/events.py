@@ -21,6 +21,7 @@ DELAYING_FAULTS = DISCONNECTING_FAULTS | {"fill_disk"}
 CHECKED_EVENTS = frozenset(
     {
         "node_started",
+        "leadership_acquired",
         "delta_acknowledged",
         "delta_refused",
         "delta_stored",

@@ -46,7 +46,9 @@ class HostSummary(msgspec.Struct):
         return {name: np.frombuffer(zstandard.decompress(data), "<i8") for name, data in items}
 
     def build_row(self) -> HostRow:
-        row = HostRow(len(self.towers), 0, 0, self.violations.counts["deadline"], {}, self.usage)
+        row = HostRow(
+            len(self.towers), 0, 0, self.violations.counts["deadline"], {}, self.usage, self.host.network_round_trip_ms
+        )
         if counts := self.get_counts(ALL_TOWERS):
             figures = DecisionFigures(counts)
             row.low_confidence_count = figures.get_total("connected_low_confidence")

@@ -14,8 +14,8 @@ from cellcascade.lab.checker.history import History
 from cellcascade.lab.checker.host_summary import merge_figures
 from cellcascade.lab.checker.links import LinkChecker
 from cellcascade.lab.checker.outputs import compute_log_loss, compute_quality, recompute_decisions
-from cellcascade.lab.history import TRAFFIC_DTYPE
-from cellcascade.lab.report.fields import Report
+from cellcascade.lab.history import TRAFFIC_DTYPE, PollRecord
+from cellcascade.lab.report.fields import MonitoringRow, Report
 from cellcascade.lab.report.html_page import render_report
 from cellcascade.lab.report.text import format_summary
 from cellcascade.lab.scenario.expectation import ALL_TOWERS
@@ -107,8 +107,20 @@ def build_report(history: History) -> Report:
         towers=towers,
         hosts=[summary.build_row() for summary in history.summaries],
         intervals=[row for name, group in groups.items() for row in group.list_intervals(name, edges_s)],
+        monitoring=_summarize_polls([poll for host in hosts for poll in host.polls]),
+        leaders=[(event.time_s, event.node) for event in history.index.get_events("leadership_acquired")],
         timeline=figures.build_timeline(link_ratios, generation_seconds, groups),
     )
+
+
+def _summarize_polls(polls: list[PollRecord]) -> list[MonitoringRow]:
+    rows = []
+    for kind in sorted({poll.kind for poll in polls}):
+        durations_s = [poll.duration_s for poll in polls if poll.kind == kind and poll.duration_s]
+        failure_times_s = sorted(round(poll.time_s) for poll in polls if poll.kind == kind and not poll.duration_s)
+        median_s, max_s = np.percentile(durations_s, [50, 100]).tolist() if durations_s else (None, None)
+        rows.append(MonitoringRow(kind, len(durations_s) + len(failure_times_s), median_s, max_s, failure_times_s))
+    return rows
 
 
 def _check_shared_links(history: History) -> dict[str, list[float]]:

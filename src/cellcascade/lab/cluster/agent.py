@@ -7,10 +7,12 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
+import numpy as np
 
 from cellcascade.config.fleet import Role
 from cellcascade.lab.cluster.errors import RunError
 from cellcascade.lab.cluster.host import Host
+from cellcascade.lab.cluster.monitoring import monitor_nodes
 from cellcascade.lab.cluster.placement import set_idle_priority
 from cellcascade.lab.cluster.progress import ProgressDisplay
 from cellcascade.lab.cluster.resources import ResourceMeter, sample_resources, sum_cpu_seconds
@@ -19,12 +21,14 @@ from cellcascade.lab.cluster.steal_time import record_steal_time
 from cellcascade.lab.faults.actions import perform_actions, publish_first_generation
 from cellcascade.lab.faults.effects import sleep_until
 from cellcascade.lab.faults.injector import FaultInjector
-from cellcascade.lab.history import HostInfo
+from cellcascade.lab.history import HostInfo, PollRecord
 from cellcascade.lab.load.recorder import LoadProgress
 from cellcascade.lab.workload.model_timing import record_concurrent_timings, record_model_timing
 
 POLL_INTERVAL_S = 0.1
 LOAD_START_DELAY_S = 0.5
+ANNOUNCEMENT_DELAY_S = 3.0
+"""The time for the news that the last host is ready to reach the others."""
 RESOURCE_SAMPLE_INTERVAL_S = 2.0
 MAX_SAMPLED_NODES_PER_S = 100
 RESTART_INTERVAL_S = 1.0
@@ -39,24 +43,25 @@ class Agent:
         self._display = ProgressDisplay(host, self._injector.active_faults)
         self._is_ready = False
 
-    async def run_stages(self, start_unix_s: float | None) -> HostInfo:
-        """Run the scenario. The load starts at `start_unix_s`, or as soon as this host is ready."""
+    async def run_stages(self) -> HostInfo:
+        """Run the scenario. The load starts as soon as every host is ready."""
         async with asyncio.TaskGroup() as tasks:
             coroutines = self._restart_crashed_daemons(), self._sample_resources(), self._display.run()
             background_tasks = [tasks.create_task(coroutine) for coroutine in coroutines]
             ready_seconds = await self._start_cluster()
             await asyncio.to_thread(record_model_timing, self._host)
             background_tasks.append(tasks.create_task(record_concurrent_timings(self._host)))
-            delay_s = LOAD_START_DELAY_S if start_unix_s is None else start_unix_s - time.time()
-            if delay_s < LOAD_START_DELAY_S:
-                raise RunError(f"the host took {ready_seconds:.0f} s to start, which is too late for --start-at")
+            ready_unix_s = await self._host.peers.wait_for_all("ready")
+            delay_s = ANNOUNCEMENT_DELAY_S if self._host.plan.host_count > 1 else LOAD_START_DELAY_S
+            delay_s -= time.time() - ready_unix_s
             start_ns = time.monotonic_ns() + int(delay_s * 1e9)
             load_end_ns = start_ns + int(self._scenario.duration_s * 1e9)
-            hub_cpu_seconds, tower_cpu_seconds = await self._apply_load(start_ns)
+            hub_cpu_seconds, tower_cpu_seconds, polls = await self._apply_load(start_ns)
             end_ns = await self._wait_until_settled(load_end_ns / 1e9)
             await asyncio.to_thread(record_model_timing, self._host)
             for task in background_tasks:
                 task.cancel()
+        samples_ms = self._host.network_round_trips_ms
         return HostInfo(
             start_ns=start_ns,
             load_end_ns=load_end_ns,
@@ -67,6 +72,8 @@ class Agent:
             tower_cpu_seconds=tower_cpu_seconds,
             cpu_quotas=self._host.cpu_quotas,
             link_mode=self._scenario.network.mode,
+            network_round_trip_ms=tuple(np.percentile(samples_ms, [50, 99]).tolist()) if samples_ms else None,
+            polls=polls,
             errors=list(dict.fromkeys(self._host.errors)),
         )
 
@@ -93,8 +100,8 @@ class Agent:
             await shard.receive_line()
         return ready_seconds
 
-    async def _apply_load(self, start_ns: int) -> tuple[float, float]:
-        """Run the load, faults and actions. Return the CPU seconds of the hubs and of the towers during the load."""
+    async def _apply_load(self, start_ns: int) -> tuple[float, float, list[PollRecord]]:
+        """Run the load, faults and actions. Return the CPU seconds of the hubs and of the towers, and the polls."""
         start_s = start_ns / 1e9
         self._display.set_stage("load", start_s, self._scenario.duration_s)
         async with asyncio.TaskGroup() as tasks:
@@ -106,7 +113,11 @@ class Agent:
             tasks.create_task(record_steal_time(directory, cpus, start_s, self._scenario.duration_s))
             if self._is_operator:
                 tasks.create_task(perform_actions(self._host, start_s))
-            return await asyncio.gather(self._measure_cpu(Role.HUB, start_s), self._measure_cpu(Role.TOWER, start_s))
+            return await asyncio.gather(
+                self._measure_cpu(Role.HUB, start_s),
+                self._measure_cpu(Role.TOWER, start_s),
+                monitor_nodes(self._host, start_s),
+            )
 
     async def _read_load_progress(self, shard: Shard) -> None:
         progress = LoadProgress()

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import resource
+import statistics
 import time
 from collections.abc import AsyncIterator, Sequence
 from contextlib import AsyncExitStack, asynccontextmanager, closing
@@ -15,6 +16,7 @@ from cellcascade.lab.checker.observer import Observer
 from cellcascade.lab.cluster.cleanup import Cleanup
 from cellcascade.lab.cluster.daemon import Daemon, HostServices, stop_daemons
 from cellcascade.lab.cluster.idle_polling import poll_idle_cpus
+from cellcascade.lab.cluster.peers import Peers
 from cellcascade.lab.cluster.placement import assign_reserved_cpus, restrict_affinity, sort_cpus
 from cellcascade.lab.cluster.quotas import Cgroup, create_run_cgroup
 from cellcascade.lab.cluster.shard import Shard, ShardSpec, start_shard
@@ -35,6 +37,8 @@ HUB_WEIGHT = 2
 @dataclass(frozen=True)
 class Host(HostServices):
     plan: Plan
+    peers: Peers
+    network_round_trips_ms: list[float]
     cpus: set[int]
     relays: list[Shard]
     load_shards: list[Shard]
@@ -50,7 +54,7 @@ class Host(HostServices):
 
 
 @asynccontextmanager
-async def open_host(plan: Plan, paths: HostPaths, cleanup: Cleanup) -> AsyncIterator[Host]:
+async def open_host(plan: Plan, paths: HostPaths, cleanup: Cleanup, peers: Peers) -> AsyncIterator[Host]:
     """Yield the host with its links up. The caller starts the daemons."""
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
@@ -59,10 +63,12 @@ async def open_host(plan: Plan, paths: HostPaths, cleanup: Cleanup) -> AsyncIter
         (paths.host_history / name).mkdir(parents=True)
     tower_ids, machine_ids = (plan.list_nodes(paths.host_index, role) for role in (Role.TOWER, Role.HUB))
     tracker = EventTracker(tower_ids, machine_ids, paths.host_history / "archive")
+    round_trips_ms = await peers.measure_round_trips()
+    medians_ms = {node_id: statistics.median(samples) for node_id, samples in round_trips_ms.items()}
 
     async with AsyncExitStack() as stack:
         cpus = os.sched_getaffinity(0)
-        if plan.scenario.quotas.poll_idle_cpus and (tower_ids or machine_ids):
+        if plan.scenario.quotas.poll_idle_cpus and plan.host_count == 1:
             stack.enter_context(poll_idle_cpus(cpus, cleanup))
         reserved_cpus = assign_reserved_cpus(plan, paths.host_index, sort_cpus(cpus))
         stack.enter_context(restrict_affinity(cpus.difference(*reserved_cpus.values())))
@@ -72,11 +78,16 @@ async def open_host(plan: Plan, paths: HostPaths, cleanup: Cleanup) -> AsyncIter
         def handle_event(event: LogEvent) -> None:
             observer.handle_event(event)
             tracker.handle_event(event)
+            if event["event"] == "leadership_acquired":
+                peers.announce_leader(event["node"])
 
         async def start_shards(kind: str, module: str, node_groups: list[list[str]]) -> list[Shard]:
             directories = str(paths.plan), str(paths.host_history), str(paths.sockets)
             traces = str(paths.traces) if paths.traces else None
-            specs = [ShardSpec(index, node_ids, *directories, traces) for index, node_ids in enumerate(node_groups)]
+            specs = [
+                ShardSpec(index, node_ids, *directories, traces, medians_ms)
+                for index, node_ids in enumerate(node_groups)
+            ]
             return [await stack.enter_async_context(start_shard(kind, module, spec)) for spec in specs]
 
         kernel = stack.enter_context(create_kernel_network(plan)) if plan.scenario.network.mode == "kernel" else None
@@ -103,6 +114,8 @@ async def open_host(plan: Plan, paths: HostPaths, cleanup: Cleanup) -> AsyncIter
             reserved_cpus=reserved_cpus,
             errors=[],
             plan=plan,
+            peers=peers,
+            network_round_trips_ms=[value for samples in round_trips_ms.values() for value in samples],
             cpus=cpus,
             relays=relays,
             load_shards=load_shards,

@@ -24,6 +24,7 @@ class ShardSpec(msgspec.Struct, frozen=True):
     host_history_directory: str
     socket_directory: str
     traces_directory: str | None
+    network_round_trips_ms: dict[str, float] = {}
 
 
 class Shard:

@@ -19,7 +19,6 @@ class EventTracker:
     def __init__(self, tower_ids: Collection[str], machine_ids: Collection[str], archive_directory: Path) -> None:
         self.tower_generations = dict.fromkeys(tower_ids, 0)
         self.head_generation = 0
-        self.leader_id: str | None = None
         self.recovering_ids: set[str] = set()
         """The hub machines and cores that have not logged `recovery_finished` since they lost their disks."""
         self.acknowledged_ids: set[str] = set()
@@ -40,8 +39,6 @@ class EventTracker:
                 self._machine_generations[node_id] = max(self._machine_generations[node_id], event["generation"])
             case "generation_committed" | "head_learned":
                 self.head_generation = max(self.head_generation, event["generation"])
-            case "leadership_acquired":
-                self.leader_id = node_id
             case "recovery_finished":
                 self.recovering_ids.discard(node_id)
             case "delta_sealed":

@@ -24,7 +24,7 @@ from cellcascade.lab.network.links import create_impairment
 from cellcascade.protocol.client import FrameKind, build_requests, encode_frame
 
 DUTY_CYCLE_PERIOD_S = 0.1
-PROBE_INTERVAL_S = 0.02
+PROBE_INTERVAL_S = 0.05
 RESTART_TIMEOUT_S = 10.0
 MAX_LISTED_FILES = 3
 
@@ -117,15 +117,15 @@ class FaultEffects:
         tower_ids = [
             node_id for daemon in daemons if daemon.plan.role is Role.TOWER for node_id in daemon.plan.node_ids
         ]
-        deadline_s = time.monotonic() + RESTART_TIMEOUT_S
-        for tower_id in tower_ids:
-            try:
-                async with asyncio.timeout_at(deadline_s):
-                    while not await _probe_tower(self._host.paths.sockets / f"{tower_id}.sock"):
-                        await asyncio.sleep(PROBE_INTERVAL_S)
-            except TimeoutError:
-                self._host.errors.append(f"{tower_id} did not respond within {RESTART_TIMEOUT_S:g} s of its restart")
-                return
+        await asyncio.gather(*map(self._wait_for_tower, tower_ids))
+
+    async def _wait_for_tower(self, tower_id: str) -> None:
+        try:
+            async with asyncio.timeout(RESTART_TIMEOUT_S):
+                while not await _probe_tower(self._host.paths.sockets / f"{tower_id}.sock"):
+                    await asyncio.sleep(PROBE_INTERVAL_S)
+        except TimeoutError:
+            self._host.errors.append(f"{tower_id} did not respond within {RESTART_TIMEOUT_S:g} s of its restart")
 
 
 async def sleep_until(monotonic_s: float) -> None:

@@ -121,7 +121,7 @@ class FaultInjector:
         return msgspec.structs.replace(fault, targets=self._select_local(targets))
 
     def _resolve_leader(self, node_ids: Sequence[str]) -> tuple[str, ...]:
-        leader_id = self._host.tracker.leader_id or LEADER
+        leader_id = self._host.peers.get_leader_id() or LEADER
         return tuple(leader_id if node_id == LEADER else node_id for node_id in node_ids)
 
     def _select_local(self, node_ids: Iterable[str]) -> tuple[str, ...]:

@@ -9,7 +9,7 @@ import msgspec
 
 from cellcascade.config.fleet import Fleet
 from cellcascade.errors import InputError
-from cellcascade.lab.faults.specs import LEADER, AnyFault, NetworkFault
+from cellcascade.lab.faults.specs import AnyFault, NetworkFault
 from cellcascade.lab.scenario.file import Scenario
 from cellcascade.lab.scenario.plan import select_nodes
 
@@ -32,11 +32,10 @@ def resolve_faults(
     for fault in (*scenario.faults, *_draw_faults(scenario, fleet)):
         fields = [name for name in ("targets", "event_sources", "peers") if hasattr(fault, name)]
         selections = {name: select_nodes(getattr(fault, name), node_ids, groups) for name in fields}
-        needs_logs = fault.on_event or any(LEADER in selection for selection in selections.values())
-        if host_count > 1 and (fault.event_sources or (needs_logs and isinstance(fault, NetworkFault))):
+        if host_count > 1 and (fault.event_sources or (fault.on_event and isinstance(fault, NetworkFault))):
             raise InputError(
                 f"the {fault.kind} fault at {fault.at_s} s depends on logs that only one of the hosts sees; on several "
-                "hosts, no fault may use event_sources, and no network fault may use on_event or `leader`"
+                "hosts, no fault may use event_sources, and no network fault may use on_event"
             )
         faults.append(msgspec.structs.replace(fault, **selections))
     return faults

@@ -154,6 +154,7 @@ class Channel:
         self._bursts = table.bursts.setdefault(direction, LossBursts(Random(f"{table.seed}:{direction}")))
         self._policer = table.policers[direction]
         self._overhead_bytes = 0 if route.link_class == "lan" else table.fleet.links.tunnel_overhead_bytes
+        self._network_ms = max(table.network_round_trips_ms.get(node_id, 0) for node_id in route[:2])
         self._last_arrivals_s = [0.0, 0.0]
         """On the main path, and on that of `escalation_round_trip_ms`."""
 
@@ -221,7 +222,7 @@ class Channel:
         path_index, round_trip_ms = 0, conditions.round_trip_ms
         if conditions.escalation_round_trip_ms is not None and hub_port in self._table.worker_ports:
             path_index, round_trip_ms = 1, conditions.escalation_round_trip_ms
-        delay_ms = round_trip_ms / 2 + conditions.jitter_ms * self._random.random()
+        delay_ms = max(0, round_trip_ms - self._network_ms) / 2 + conditions.jitter_ms * self._random.random()
         self._last_arrivals_s[path_index] = max(self._last_arrivals_s[path_index], sent_s + delay_ms / 1000)
         return self._last_arrivals_s[path_index]
 
@@ -247,6 +248,8 @@ class LinkTable:
         """By link name and direction, so that a burst affects a tower's traffic with all machines of its hub."""
         self.meter = meter
         self.seed = seed
+        self.network_round_trips_ms: Mapping[str, float] = {}
+        """The real network's round trip to nodes on other hosts, which their channels subtract from the delay."""
         self.worker_ports = {port for machine in fleet.machines_by_id.values() for port in machine.udp_ports[1:]}
         self.impairments: Sequence[Impairment] = ()
         self._access_state = access_state

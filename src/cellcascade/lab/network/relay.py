@@ -28,6 +28,7 @@ async def run_relay(spec: ShardSpec) -> None:
     async with asyncio.TaskGroup() as tasks, AsyncExitStack() as stack:
         meter = stack.enter_context(closing(TrafficMeter(Path(spec.host_history_directory) / "links", spec.index)))
         table = LinkTable(plan.fleet, plan.scenario.network, plan.tower_links, meter, plan.scenario.seed, access_state)
+        table.network_round_trips_ms = spec.network_round_trips_ms
         wheel = TimerWheel()
         if plan.scenario.network.mode == "kernel":
             stack.enter_context(closing(PacketCapture(plan.addresses, table, wheel)))

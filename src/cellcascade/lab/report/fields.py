@@ -97,6 +97,16 @@ class HostRow(msgspec.Struct):
     deadline_violation_count: int
     miss_causes: dict[str, int]
     usage: HostUsage | None
+    network_round_trip_ms: tuple[float, float] | None
+    """The median and the 99th percentile to other hosts, before the load."""
+
+
+class MonitoringRow(msgspec.Struct):
+    kind: str
+    poll_count: int
+    median_s: float | None
+    max_s: float | None
+    failure_times_s: list[int]
 
 
 class IntervalRow(msgspec.Struct, kw_only=True):
@@ -201,6 +211,9 @@ class Report(msgspec.Struct, kw_only=True):
     towers: list[TowerRow]
     hosts: list[HostRow]
     intervals: list[IntervalRow]
+    monitoring: list[MonitoringRow]
+    leaders: list[tuple[float, str]]
+    """Each time at which a core site acquired the leadership."""
     timeline: Timeline
 
     @property

@@ -102,6 +102,7 @@ def _render_hosts(report: Report) -> str:
         "peak CPU, %",
         "steal time, %",
         "miss causes",
+        "network p50/p99, ms",
         "stalls",
     )
     rows = [
@@ -113,6 +114,7 @@ def _render_hosts(report: Report) -> str:
             round(100 * usage.peak_busy_share),
             100 * usage.steal_share,
             format_counts(host.miss_causes),
+            "/".join(f"{value:.1f}" for value in host.network_round_trip_ms or ()),
             [f"{stall_ms:g} ms at {time_s:.1f} s" for time_s, stall_ms in usage.stalls],
         )
         for index, host in enumerate(report.hosts)

@@ -46,6 +46,13 @@ def format_summary(report: Report) -> dict[str, str]:
             f"steal time up to {max(usage.steal_share for usage in usages):.2%}, "
             f"longest stall {max((stall_ms for usage in usages for _, stall_ms in usage.stalls), default=0):g} ms"
         )
+    for row in report.monitoring:
+        lines[f"Polls, {row.kind}"] = (
+            f"median {_format_figure(row.median_s, '.2f', ' s')}, longest {_format_figure(row.max_s, '.2f', ' s')}, "
+            f"{len(row.failure_times_s)} of {row.poll_count} failed"
+        )
+    if len(report.leaders) > 1:
+        lines["Leaders"] = ", ".join(f"{node_id} from {time_s:.0f} s" for time_s, node_id in report.leaders)
     for name, quality in report.quality.items():
         lines[f"PR-AUC, {name}"] = _format_pair(quality.tower_only_pr_auc, quality.cascade_pr_auc)
     for drift in report.drift_recovery:

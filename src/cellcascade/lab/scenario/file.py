@@ -52,7 +52,8 @@ class QuotaSettings(Section, frozen=True):
     """CPUs that each hub machine has to itself, if the host has enough. Relays then cannot preempt its workers."""
     poll_idle_cpus: bool = False
     """Keep the CPUs from halting. Turn it on to measure latency on a virtual machine, where it removes wake-up delays
-    of 5 to 20 ms (journal/tracing-stalls.md). It is off because it runs every CPU at full load."""
+    of 5 to 20 ms (journal/tracing-stalls.md). It is off because it runs every CPU at full load. A run on several
+    machines ignores it, because there it tripled the network's 99th percentile (journal/fleet-scale.md)."""
 
 
 class ModelSettings(Section, frozen=True):
@@ -196,6 +197,8 @@ class Scenario(Section, frozen=True, kw_only=True):
     """Time allowed after the load for the last deltas to be folded. The default is `convergence_limit_s`."""
     convergence_limit_s: Positive = 60.0
     """The 30-minute limit, scaled down with the periods."""
+    monitoring_interval_s: Positive | None = None
+    """Poll `status`, the dashboard and the metrics of cores and hubs at this interval during the load."""
     preseed_blobs: bool = False
     """Put the first generation's blobs on the nodes' disks before they start."""
     topology: TopologySettings = TopologySettings()

@@ -37,10 +37,11 @@ class StoredPair(msgspec.Struct, frozen=True):
 
 
 class Plan(msgspec.Struct, frozen=True, kw_only=True):
-    format_version: Literal[1] = 1
+    format_version: Literal[2] = 2
     scenario: Scenario
     fleet: Fleet
-    host_count: int
+    hosts: list[str]
+    """Empty for a run on this machine."""
     processes: list[ProcessPlan]
     addresses: dict[str, str]
     """The IP address of each node: that of its relay, or of its network namespace."""
@@ -52,6 +53,10 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     first_pair: StoredPair
     published_pairs: dict[int, StoredPair]
     """By index in the scenario's actions."""
+
+    @property
+    def host_count(self) -> int:
+        return len(self.hosts) or 1
 
     def list_processes(self, host_index: int) -> list[ProcessPlan]:
         return [process for process in self.processes if process.host_index == host_index]

@@ -48,6 +48,8 @@ def prepare_run(
     """Write `directory`/plan, which holds everything that the hosts need."""
     if hosts and scenario.network.mode == "kernel":
         raise InputError('network.mode = "kernel" runs on one machine only')
+    if len(set(hosts)) < len(hosts):
+        raise InputError("--hosts names a machine twice")
     fleet, processes, addresses = build_topology(scenario, hosts, address_block)
     groups = draw_groups(scenario, list(fleet.towers_by_id))
     faults = resolve_faults(scenario, fleet, groups, len(hosts) or 1)
@@ -63,7 +65,7 @@ def prepare_run(
     plan = Plan(
         scenario=scenario,
         fleet=fleet,
-        host_count=len(hosts) or 1,
+        hosts=list(hosts),
         processes=processes,
         addresses=addresses,
         groups=groups,

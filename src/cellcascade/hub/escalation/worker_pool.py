@@ -19,6 +19,7 @@ from cellcascade.hub.escalation.worker_process import HEARTBEAT_INTERVAL_S, Work
 from cellcascade.link.datagram.envelope import IP_UDP_HEADER_BYTES, SessionUpdate
 from cellcascade.link.sockets import bind_socket
 from cellcascade.node.context import NodeContext
+from cellcascade.node.listen_host import select_listen_host
 from cellcascade.storage.blob_store import BlobStore
 
 _RESTART_DELAY_S = 0.2
@@ -65,7 +66,7 @@ class WorkerPool:
         with contextlib.ExitStack() as stack:
             stack.callback(self._replace_generations, [])
             sockets = [
-                stack.enter_context(bind_socket(socket.SOCK_DGRAM, self._machine.host, port))
+                stack.enter_context(bind_socket(socket.SOCK_DGRAM, select_listen_host(self._context), port))
                 for port in self._machine.udp_ports[1:]
             ]
             async with asyncio.TaskGroup() as tasks:

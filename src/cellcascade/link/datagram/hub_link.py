@@ -41,6 +41,7 @@ from cellcascade.link.sockets import (
     wait_until_readable,
 )
 from cellcascade.node.context import NodeContext
+from cellcascade.node.listen_host import select_listen_host
 
 SESSIONS_PER_TOWER = 2
 """A tower's previous session stays valid, so that requests in flight survive a key renewal."""
@@ -82,8 +83,8 @@ class HubLink:
     async def run(self) -> None:
         machine = self._context.fleet.machines_by_id[self._context.node_id]
         with (
-            bind_socket(socket.SOCK_DGRAM, machine.host, machine.port) as self._socket,
-            bind_socket(socket.SOCK_STREAM, machine.host, machine.port + 1) as listener,
+            bind_socket(socket.SOCK_DGRAM, select_listen_host(self._context), machine.port) as self._socket,
+            bind_socket(socket.SOCK_STREAM, select_listen_host(self._context), machine.port + 1) as listener,
         ):
             async with self._tasks:
                 self._tasks.create_task(self._key_server.run(listener))

@@ -19,6 +19,7 @@ from cellcascade.link.identity.credentials import Credentials, PeerCertificate
 from cellcascade.link.rpc import CallError, Peer, RejectedError, RetryLaterError, Router
 from cellcascade.link.sockets import LISTEN_BACKLOG, bind_socket
 from cellcascade.node.context import NodeContext
+from cellcascade.node.listen_host import select_listen_host
 
 IDLE_CONNECTION_TIMEOUT_S = 120.0
 SHUTDOWN_TIMEOUT_S = 0.1
@@ -41,7 +42,8 @@ class HttpServer:
             keepalive_timeout=IDLE_CONNECTION_TIMEOUT_S,
             shutdown_timeout=SHUTDOWN_TIMEOUT_S,
         )
-        listener = bind_socket(socket.SOCK_STREAM, *self._context.fleet.get_address(None, self._context.node_id))
+        _, port = self._context.fleet.get_address(None, self._context.node_id)
+        listener = bind_socket(socket.SOCK_STREAM, select_listen_host(self._context), port)
         with listener:
             await runner.setup()
             try:

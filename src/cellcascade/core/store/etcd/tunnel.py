@@ -21,6 +21,7 @@ from cellcascade.link.identity.credentials import Credentials, PeerCertificate, 
 from cellcascade.link.rpc import RejectedError
 from cellcascade.link.sockets import bind_socket
 from cellcascade.node.context import NodeContext
+from cellcascade.node.listen_host import select_listen_host
 
 BUDGET_SHARE = 0.7 * (0.5 - CORE_CALLER_SHARE)
 """Each end's etcd payload, as a share of a core-to-core budget: what calls leave, less headers and retransmissions."""
@@ -49,7 +50,7 @@ class PeerTunnel:
                 servers.append(await asyncio.start_unix_server(accept, self._get_socket_path(peer_id)))
             listener = await asyncio.start_server(
                 functools.partial(self._accept_stream, self._forward_inbound),
-                sock=bind_socket(socket.SOCK_STREAM, node.host, node.port + 1),
+                sock=bind_socket(socket.SOCK_STREAM, select_listen_host(self._context), node.port + 1),
                 ssl=self._credentials.get_server_context(),
                 ssl_handshake_timeout=CONNECT_TIMEOUT_S,
             )

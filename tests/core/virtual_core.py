@@ -1,6 +1,7 @@
 """Production core nodes in virtual time, with scripted hub machines."""
 
 import asyncio
+import copy
 import functools
 import inspect
 
@@ -27,7 +28,7 @@ async def run_idle_node(node):
 
 class VirtualCore:
     def __init__(self, loop, fleet, run_hub):
-        self.events, self.clusters, self.services, self.triggers = [], {}, {}, {}
+        self.events, self.clusters, self.services, self.triggers, self.keyrings = [], {}, {}, {}, {}
         self.network = VirtualNetwork(loop, fleet, self._record_event)
         self.nodes = self.network.nodes
         for core in fleet.cores:
@@ -94,7 +95,8 @@ class VirtualCore:
             trigger(self.nodes[event["node"]])
 
     async def _run_core(self, node):
-        service = CoreService(node.context, node, node.router, start_virtual_store(node, self.clusters), KEYRING)
+        keyring = self.keyrings.setdefault(node.context.node_id, copy.copy(KEYRING))
+        service = CoreService(node.context, node, node.router, start_virtual_store(node, self.clusters), keyring)
         self.services[node.context.node_id] = service
         await service.run()
 

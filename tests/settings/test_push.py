@@ -53,7 +53,10 @@ async def test_settings_that_cut_a_tower_off_revert_everywhere_but_a_revocation_
         contexts = [context for context in fleet.contexts.values() if context.node_id != "fixed"]
         await wait_until(lambda: all(context.settings_version == 2 for context in contexts))
         for context in contexts:
-            assert (context.fleet.links.tower_budget_mbps, len(context.fleet.revoked_certificates)) == (2, 1)
+            assert context.fleet.links.tower_budget_mbps == 2
+            assert len(context.fleet.revoked_certificates) == (
+                context.node_id != "mobile"
+            )  # It has no tower as a peer.
             assert "settings_reverted" not in context.conditions
         await fleet.wait_for_reports(missing_ids={"fixed"})
 
@@ -64,6 +67,26 @@ async def test_a_tower_that_fails_during_a_revocation_is_only_listed(tmp_path):
         result = await fleet.push(lambda deployment: deployment.revoke_credentials("west-a"))
         assert result.version == 1 and "mobile" in result.disconnected_ids
         await fleet.wait_for_reports(missing_ids={"west-a"})
+
+
+async def test_a_machine_is_replaced_while_the_core_still_counts_it_as_connected(tmp_path):
+    async with run_fleet(tmp_path) as fleet:
+        await fleet.stop_node("east-a")
+        result = await fleet.push(lambda deployment: deployment.replace_machine("east-a", UNUSED_HOST))
+        assert (result.version, result.disconnected_ids) == (1, ["east-a"])
+        tower_fleet = fleet.contexts["mobile"].fleet
+        assert (tower_fleet.get_node("east-a").host, len(tower_fleet.revoked_certificates)) == (UNUSED_HOST, 1)
+
+
+async def test_long_intervals_can_be_corrected(tmp_path):
+    async with run_fleet(tmp_path) as fleet:
+        for version, interval_s in ((1, 1000), (2, 0.2)):
+            with fleet.edit_fleet_file() as document:
+                document["distribution"]["poll_interval_s"] = interval_s
+            result = await fleet.push()
+            assert (result.version, result.confirmed_count) == (version, 11)
+            for tower_id in ("mobile", "fixed"):
+                fleet.contexts[tower_id].offered_settings_version = version  # The next generation poll is in 1000 s.
 
 
 async def test_a_hub_that_loses_the_core_reverts_without_the_operator(tmp_path):

@@ -1,4 +1,7 @@
+import asyncio
 import shutil
+from random import Random
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -7,11 +10,16 @@ from cellcascade.admin.deployment import create_deployment, open_deployment
 from cellcascade.admin.packages import build_packages
 from cellcascade.config.links import LinkSettings
 from cellcascade.errors import InputError
+from cellcascade.lab.simulation.loop import VirtualLoop
 from cellcascade.link.identity.credentials import load_credentials
+from cellcascade.link.rpc import Router, UnreachableError
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import EventLog
+from cellcascade.settings.revert import revert_fleet
 from cellcascade.settings.store import SettingsStore
+from cellcascade.settings.sync import SettingsSync
 from tests.settings.settings_fleet import build_fleet
+from tests.telemetry.support import run_components
 
 FLEET = build_fleet(trial_s=30)
 PUSHED = replace(FLEET, links=LinkSettings(tower_budget_mbps=3), revoked_certificates=frozenset("a"))
@@ -22,7 +30,7 @@ def build_package(directory, change=lambda deployment: None):
     shutil.copytree(directory / "credentials" / "fixed", directory / "node")
     with open_deployment(directory / "fleet.toml") as deployment:
         change(deployment)
-        return build_packages(deployment, PUSHED, 2, {})[0]
+        return build_packages(deployment, PUSHED, 2, {})[0].forwarded[0]
 
 
 def create_store(directory):
@@ -66,3 +74,57 @@ async def test_a_certificate_for_a_new_key_is_reported_and_not_installed(tmp_pat
     await store.install_package(package, store.verify_package(package))
     assert store.credentials.read_certificate() == certificate
     assert "copy credentials/fixed" in context.conditions["certificate_not_installed"]
+
+
+def test_revoked_towers_do_not_enlarge_the_settings_of_towers(tmp_path, monkeypatch):
+    random = Random(0)
+    fleet = replace(FLEET, revoked_certificates=frozenset(f"{random.getrandbits(159):x}" for _ in range(20_000)))
+    create_deployment(tmp_path, FLEET)
+    with open_deployment(tmp_path / "fleet.toml") as deployment:
+        with pytest.raises(InputError, match="20,000 serial numbers that this deployment directory has not issued"):
+            build_packages(deployment, fleet, 1, {})
+        monkeypatch.setattr(deployment, "get_holder_ids", lambda: dict.fromkeys(fleet.revoked_certificates, "removed"))
+        assert len(build_packages(deployment, fleet, 1, {})[0].forwarded[0].body) < 2000
+
+
+def test_a_revert_keeps_the_address_of_a_replaced_machine_and_a_changed_address_is_reported(tmp_path):
+    create_deployment(tmp_path, FLEET)
+    context = NodeContext("east-a", FLEET, None, EventLog("east-a", lambda _: None))
+    store = SettingsStore(context, load_credentials(tmp_path / "credentials" / "east-a"), lambda fleet: None)
+    with open_deployment(tmp_path / "fleet.toml") as deployment:
+        deployment.replace_machine("east-a", "127.0.0.99")
+    store.handle_fleet_file(revert_fleet(FLEET, deployment.fleet, ()))
+    assert not context.conditions
+    store.handle_fleet_file(revert_fleet(FLEET, deployment.fleet, ["east-a"]))
+    assert "now have host 127.0.0.99" in context.conditions["restart_required"]
+
+
+@pytest.mark.parametrize("has_valid_settings", [True, False])
+def test_a_trial_is_repeated_after_each_outage_and_rarely_for_settings_that_cut_the_node_off(
+    tmp_path, has_valid_settings
+):
+    create_deployment(tmp_path, FLEET)
+    with open_deployment(tmp_path / "fleet.toml") as deployment:
+        package, loop, events = build_packages(deployment, PUSHED, 2, {})[0], VirtualLoop(0), []
+    context = NodeContext("east-a", FLEET, None, EventLog("east-a", events.append), Random(0))
+    store = SettingsStore(context, load_credentials(tmp_path / "credentials" / "east-a"), lambda fleet: None)
+
+    async def call_method(peer_id, method, request, timeout_s=0):
+        """The LAN peers always answer. The core has two outages."""
+        is_cut_off = context.fleet.links == PUSHED.links and not has_valid_settings
+        if peer_id in FLEET.site_ids and (is_cut_off or 20 < loop.time() < 55 or 75 < loop.time() < 400):
+            raise UnreachableError(peer_id)
+        return {}
+
+    async def run_machine():
+        sync = SettingsSync(context, SimpleNamespace(call_method=call_method), Router(), store)
+        async with run_components(sync):
+            await asyncio.sleep(20)
+            await sync._accept_package(package)
+            await asyncio.sleep(450)
+            assert context.settings_version == 2 * has_valid_settings
+            events.clear()
+            await asyncio.sleep(4000)
+
+    loop.run_coroutine(run_machine())
+    assert context.settings_version == 2 * has_valid_settings and len(events) <= 7

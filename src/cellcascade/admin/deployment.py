@@ -193,6 +193,10 @@ class Deployment:
             node_id for node_id in self.fleet.node_ids if serials.get(node_id) not in self.fleet.revoked_certificates
         }
 
+    def get_holder_ids(self) -> dict[str, str]:
+        """Return the holder of each certificate that was ever issued, by serial number."""
+        return {certificate.serial: certificate.id for certificate in self._issued}
+
     def read_certificates(self, holder_ids: Iterable[str]) -> dict[str, x509.Certificate]:
         """Return the unrevoked certificates in the credential directories of `holder_ids`."""
         certificates = {}

@@ -1,57 +1,78 @@
-"""Builds the signed settings of the core and of each hub."""
+"""Builds the signed settings of the core, of each hub's machines and of each hub's towers."""
 
 from collections import defaultdict
+from collections.abc import Iterable, Set
 
 from cryptography.hazmat.primitives.serialization import Encoding
 from msgspec.structs import replace
 
 from cellcascade.admin.deployment import Deployment, extract_hub_part
-from cellcascade.config.fleet import Fleet, Tower
+from cellcascade.config.fleet import Fleet, Hub, Tower
+from cellcascade.errors import InputError
+from cellcascade.link.datagram.frames import MAX_MESSAGE_BYTES
 from cellcascade.settings.encoding import encode_fleet, sign_settings
 from cellcascade.settings.messages import Package, Settings
 
+_MAX_TOWER_BODY_BYTES = MAX_MESSAGE_BYTES - 4096
+"""The message also has the signatures and the tower's certificate."""
+
 
 def build_packages(
-    deployment: Deployment, fleet: Fleet, version: int, former_hubs: dict[str, set[str]]
+    deployment: Deployment,
+    fleet: Fleet,
+    version: int,
+    former_hubs: dict[str, set[str]],
+    replaced_ids: Set[str] = frozenset(),
 ) -> list[Package]:
     """Return one package for each hub, and then the core's. A tower's `former_hubs` forward its new hub's package."""
-    authority, fleet = deployment.authority, replace(fleet, settings_version=version)
-    unrevoked_ids = deployment.list_unrevoked_node_ids()
+    authority, revoked = deployment.authority, fleet.revoked_certificates
+    fleet = replace(fleet, settings_version=version, revoked_certificates=frozenset())
+    unrevoked_ids, holder_ids = deployment.list_unrevoked_node_ids(), deployment.get_holder_ids()
     certificates = deployment.read_certificates(unrevoked_ids)
     moving_towers: defaultdict[str, list[Tower]] = defaultdict(list)
     for tower in fleet.towers:
         for hub_id in former_hubs.get(tower.id, set()) - {tower.hub}:
             moving_towers[hub_id].append(tower)
 
-    def build_package(hub_id: str | None, part: Fleet, holder_ids: list[str]) -> Package:
-        held = {node_id: certificates[node_id] for node_id in holder_ids if node_id in certificates}
-        moving_ids = {tower.id for tower in moving_towers[hub_id or ""]}
+    def build_package(hub: Hub | None, reader_ids: Iterable[str], revoked_serials: frozenset[str]) -> Package:
+        part, moving = fleet, []
+        if hub:
+            part, moving = extract_hub_part(fleet, hub), [replace(tower, hub=hub.id) for tower in moving_towers[hub.id]]
+            part = replace(part, towers=(*part.towers, *moving))
+        held = {node_id: certificates[node_id] for node_id in reader_ids if node_id in certificates}
+        departing_ids = {key for key in part.node_ids if key not in unrevoked_ids or key in replaced_ids}
         settings = Settings(
             version=version,
-            hub_id=hub_id,
+            hub_id=hub.id if hub else None,
             fleet=encode_fleet(part),
-            revoked_certificates=fleet.revoked_certificates,
+            revoked_certificates=revoked_serials,
             retired_authorities=fleet.retired_authorities,
             authority_certificates=authority.encode_certificates(),
             verify_keys=authority.list_verify_keys(),
             serials={node_id: f"{certificate.serial_number:x}" for node_id, certificate in held.items()},
-            departing_ids=frozenset(part.node_ids) - unrevoked_ids | moving_ids,
+            departing_ids=frozenset(departing_ids.union(tower.id for tower in moving)),
         )
         encoded = {node_id: certificate.public_bytes(Encoding.DER) for node_id, certificate in held.items()}
         return replace(sign_settings(settings, authority.list_private_keys()), certificates=encoded)
 
-    packages = {}
-    for hub in fleet.hubs:
-        part = extract_hub_part(fleet, hub)
-        holder_ids = [*part.machines_by_id, *part.towers_by_id]
-        part = replace(part, towers=(*part.towers, *(replace(tower, hub=hub.id) for tower in moving_towers[hub.id])))
-        packages[hub.id] = build_package(hub.id, part, holder_ids)
+    def build_tower_package(hub: Hub, tower_ids: list[str]) -> Package:
+        """A tower authenticates only its hub's machines. A serial number of an unknown holder may be theirs."""
+        peer_ids = {None, *(machine.id for machine in hub.machines)}
+        serials = frozenset(serial for serial in revoked if holder_ids.get(serial) in peer_ids)
+        package = build_package(hub, tower_ids, serials)
+        if len(package.body) > _MAX_TOWER_BODY_BYTES:
+            raise InputError(
+                f"the settings of the towers of {hub.id} have {len(package.body):,} bytes; the limit is "
+                f"{_MAX_TOWER_BODY_BYTES:,}. revoked_certificates lists {len(revoked - holder_ids.keys()):,} serial "
+                "numbers that this deployment directory has not issued"
+            )
+        return package
 
-    def list_forwarded(hub_id: str) -> list[Package]:
-        moved: defaultdict[str, dict[str, bytes]] = defaultdict(dict)
-        for tower in moving_towers[hub_id]:
-            moved[tower.hub][tower.id] = packages[tower.hub].certificates.get(tower.id, b"")
-        return [replace(packages[new_hub_id], certificates=encoded) for new_hub_id, encoded in moved.items()]
+    def build_hub_package(hub: Hub) -> Package:
+        tower_ids: defaultdict[str, list[str]] = defaultdict(list)
+        for tower in (*moving_towers[hub.id], *fleet.towers_by_hub_id[hub.id]):
+            tower_ids[tower.hub].append(tower.id)
+        forwarded = [build_tower_package(fleet.hubs_by_id[hub_id], ids) for hub_id, ids in tower_ids.items()]
+        return replace(build_package(hub, (machine.id for machine in hub.machines), revoked), forwarded=forwarded)
 
-    hub_packages = [replace(package, forwarded=list_forwarded(hub_id)) for hub_id, package in packages.items()]
-    return [*hub_packages, build_package(None, fleet, list(fleet.cores_by_id))]
+    return [*map(build_hub_package, fleet.hubs), build_package(None, fleet.cores_by_id, revoked)]

@@ -57,6 +57,8 @@ class Push:
         self._progress: dict[str, messages.NodeProgress] = {}
         self._version = deployment.fleet.settings_version
         self._member_ids: set[str] = set()
+        self._replaced_ids: set[str] = set()
+        """The holders of the certificates that this push revokes. Whatever reports under such an ID cannot confirm."""
 
     async def push_settings(self, force: bool = False) -> PushResult:
         """Send the fleet file, then each further step of a move or a key rotation that all nodes are ready for."""
@@ -64,11 +66,13 @@ class Push:
         previous = await self._read_running_fleet()
         deployment.adopt_revocations(previous)
         self._member_ids = deployment.list_unrevoked_node_ids()
+        serials = deployment.fleet.revoked_certificates - previous.revoked_certificates
+        self._replaced_ids = {key for serial, key in deployment.get_holder_ids().items() if serial in serials}
         for tower in deployment.fleet.towers:
             if (old := previous.towers_by_id.get(tower.id)) and old.hub != tower.hub:
                 state.former_hubs.setdefault(tower.id, set()).update((old.hub, tower.hub))
         lost_ids = await self._distribute_fleet(deployment.fleet, previous)
-        reverted = revert_fleet(previous, deployment.fleet)
+        reverted = revert_fleet(previous, deployment.fleet, self._replaced_ids)
         if lost_ids and reverted != deployment.fleet:
             causes = self._describe_nodes(lost_ids)
             await self._send_fleet(reverted)
@@ -111,7 +115,7 @@ class Push:
     async def _distribute_fleet(self, fleet: Fleet, previous: Fleet) -> set[str]:
         """Return the nodes that were connected before, and have not confirmed the new version."""
         loop, state = asyncio.get_running_loop(), self._state
-        remaining_ids = awaited_ids = self._progress.keys() & self._member_ids
+        remaining_ids = awaited_ids = self._progress.keys() & (self._member_ids - self._replaced_ids)
         awaited_counts = Counter(map(fleet.get_role, awaited_ids))
         await self._send_fleet(fleet)
         report_interval_s = max(previous.telemetry.report_interval_s, fleet.telemetry.report_interval_s)
@@ -137,12 +141,12 @@ class Push:
     async def _send_fleet(self, fleet: Fleet) -> None:
         deployment, state = self._deployment, self._state
         self._version += 1
+        packages = build_packages(deployment, fleet, self._version, state.former_hubs, self._replaced_ids)
         deployment.set_settings_version(self._version)
         if state.key_step != deployment.authority.step_count:
             state.key_step, state.key_step_version = deployment.authority.step_count, self._version
             state.key_step_pending_ids = set(self._member_ids)
         deployment.write_state(STATE_FILE, state)
-        packages = build_packages(deployment, fleet, self._version, state.former_hubs)
 
         async def write_packages(core_id: str) -> None:
             for package in packages:

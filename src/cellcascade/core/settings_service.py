@@ -75,6 +75,7 @@ class CoreSettingsService(SettingsSync):
         if node_id not in self._context.fleet.site_ids or derive_verify_key(key) not in credentials.keyring.verify_keys:
             raise RejectedError(f"{node_id} is not a site whose settings list this signing key")
         await asyncio.to_thread(credentials.install_signing_key, key)
+        self._store.update_conditions()
         return Empty()
 
     async def _get_core_settings(self, peer: Peer, request: Empty) -> messages.CoreSettings:

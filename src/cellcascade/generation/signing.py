@@ -34,8 +34,20 @@ def verify_record(signed: Signed, record_type: type[RecordT], keyring: Keyring) 
     else:
         number, limit = record.sequence, key.last_sequence
     if limit is not None and number > limit:
-        raise InputError(f"{name} {number} is signed with a key that was retired after {limit}")
+        raise InputError(
+            f"{name} {number} is signed with a key that was retired after {limit}; run `cellcascade fleet push`"
+        )
     return record
+
+
+def renew_signature(signed: Signed, keyring: Keyring) -> Signed:
+    """Sign a manifest of the core's own state again if a site signed it before it learned that its key was retired."""
+    if len(keyring.verify_keys) > 1 and keyring.signing_key and keyring.can_sign():
+        try:
+            verify_record(signed, Manifest, keyring)
+        except InputError:
+            return Signed(signed.body, keyring.signing_key.sign(_get_domain_prefix(Manifest) + signed.body))
+    return signed
 
 
 def decode_signed(data: bytes) -> Signed:

@@ -1,5 +1,6 @@
 """What every component of a node receives from its process."""
 
+import asyncio
 import time
 from collections import defaultdict
 from collections.abc import Callable
@@ -39,6 +40,18 @@ class NodeContext:
 
     The component that sets an entry removes it when the problem ends.
     """
+
+    _fleet_events: list[asyncio.Event] = field(default_factory=list)
+
+    def create_fleet_event(self) -> asyncio.Event:
+        """Return an event that `set_fleet` also sets, so that no wait outlasts the settings that gave its timeout."""
+        self._fleet_events.append(asyncio.Event())
+        return self._fleet_events[-1]
+
+    def set_fleet(self, fleet: Fleet) -> None:
+        self.fleet = fleet
+        for event in self._fleet_events:
+            event.set()
 
     def set_condition(self, name: str, explanation: str | None) -> None:
         """Set the condition `name`, or remove it if `explanation` is None."""

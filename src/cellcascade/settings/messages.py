@@ -17,7 +17,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     version: int
     hub_id: NodeId | None
     fleet: bytes
-    """The scope's fleet file as JSON. A node that cannot decode it still applies the other fields."""
+    """The scope's fleet file as JSON, less its revocations. A node that cannot decode it applies the other fields."""
     revoked_certificates: frozenset[str]
     retired_authorities: frozenset[str]
     authority_certificates: bytes
@@ -26,7 +26,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     serials: dict[str, str]
     """The serial number of the current certificate of each of the scope's nodes."""
     departing_ids: frozenset[str]
-    """The nodes in `fleet` that are revoked, or are moving to another hub."""
+    """The nodes in `fleet` that are revoked or replaced, or are moving to another hub."""
 
     @property
     def scope(self) -> str:
@@ -41,7 +41,7 @@ class Package(msgspec.Struct, frozen=True):
     certificates: dict[str, bytes] = {}
     """DER certificates by node ID. A tower receives only its own."""
     forwarded: list["Package"] = []
-    """The packages of other hubs, for the towers that are moving to them."""
+    """The packages for towers: those of other hubs, for the towers that are moving to them, and the hub's own."""
 
 
 class CoreSettings(msgspec.Struct, frozen=True):

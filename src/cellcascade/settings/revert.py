@@ -1,15 +1,21 @@
 """What a revert of the settings restores, and what it keeps."""
 
+from collections.abc import Collection
+
 from msgspec.structs import replace
 
 from cellcascade.config.fleet import Fleet, Hub, Tower
 
 
-def revert_fleet(previous: Fleet, current: Fleet) -> Fleet:
-    """Return the members and revocations of `current`, with the settings, addresses and homes of `previous`."""
+def revert_fleet(previous: Fleet, current: Fleet, replaced_ids: Collection[str]) -> Fleet:
+    """Return the members and revocations of `current`, with the settings, addresses and homes of `previous`.
+
+    The hub machines in `replaced_ids` keep their new addresses, because the revocation of the old ones is final.
+    """
+    old_machines = {key: machine for key, machine in previous.machines_by_id.items() if key not in replaced_ids}
 
     def revert_hub(hub: Hub) -> Hub:
-        machines = tuple(previous.machines_by_id.get(machine.id, machine) for machine in hub.machines)
+        machines = tuple(old_machines.get(machine.id, machine) for machine in hub.machines)
         return replace(previous.hubs_by_id.get(hub.id, hub), machines=machines)
 
     def revert_tower(tower: Tower) -> Tower:

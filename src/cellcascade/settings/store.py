@@ -42,6 +42,7 @@ class SettingsStore:
         self._context = context
         self._check_fleet = check_fleet
         self._file_fleet = context.fleet
+        self._listener = _describe_listener(context)
         self._is_reverted = False
         state = None
         if (credentials.directory / STATE_FILE).exists():
@@ -50,6 +51,8 @@ class SettingsStore:
         self._newest = decode_settings(state.newest) if state else None
         self._confirmed = state.confirmed if state else None
         self._update_context()
+        self._listener = _describe_listener(context)  # The daemon binds its sockets with the stored settings.
+        self.update_conditions()
 
     def get_version(self) -> int:
         return self._newest.version if self._newest else 0
@@ -99,10 +102,12 @@ class SettingsStore:
         self._context.set_condition("settings_reverted", f"settings version {self.get_version()}: {reason}")
         self._context.log.emit_event("settings_reverted", "error", version=self.get_version(), reason=reason)
 
-    def repeat_trial(self) -> None:
-        if self._is_reverted:
+    def repeat_trial(self) -> bool:
+        """Apply reverted settings again. Return whether there were any."""
+        if was_reverted := self._is_reverted:
             self._is_reverted = False
             self._update_context()
+        return was_reverted
 
     async def _save_state(self) -> None:
         problem = None
@@ -144,8 +149,17 @@ class SettingsStore:
             retired_authorities=fleet.retired_authorities.union(*(item.retired_authorities for item in sources)),
         )
         if merged != context.fleet:  # Components recompute their plans for each new object.
-            context.fleet = merged
+            context.set_fleet(merged)
         context.settings_version = self._confirmed.version if self._confirmed else 0
+        self.update_conditions()
+
+    def update_conditions(self) -> None:
+        context, listener = self._context, _describe_listener(self._context)
+        explanation = f"the daemon started with {self._listener}, but its settings now have {listener}"
+        context.set_condition("restart_required", explanation if listener != self._listener else None)
+        lacks_key = context.node_id in context.fleet.site_ids and not self.credentials.keyring.can_sign()
+        explanation = "this site cannot lead until `cellcascade fleet push` gives it the current signing key"
+        context.set_condition("signing_key_retired", explanation if lacks_key else None)
         has_surplus_key = self._is_witness() and self.credentials.keyring.signing_key is not None
         explanation = f"a witness needs no {SIGNING_KEY_FILE}; `cellcascade fleet push` deletes it"
         context.set_condition("witness_holds_signing_key", explanation if has_surplus_key else None)
@@ -159,7 +173,7 @@ class SettingsStore:
             fleet = self._load_fleet(self._confirmed)
             newest = self._load_fleet(self._newest)
             if self.role is not Role.TOWER:  # The newest settings of a moved tower do not list its previous hub.
-                fleet = revert_fleet(fleet, newest)
+                fleet = revert_fleet(fleet, newest, self.get_departing_ids())
         return fleet
 
     def _load_fleet(self, settings: Settings | None) -> Fleet:
@@ -171,3 +185,10 @@ class SettingsStore:
             raise InputError("the settings do not list this node")
         self._check_fleet(fleet)
         return fleet
+
+
+def _describe_listener(context: NodeContext) -> str:
+    node = context.fleet.get_node(context.node_id)
+    return ", ".join(
+        f"{name} {getattr(node, name)}" for name in ("host", "port", "worker_count") if hasattr(node, name)
+    )

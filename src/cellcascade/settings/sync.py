@@ -30,7 +30,8 @@ class SettingsSync:
         self._store = store
         self._contact_times = router.call_times
         """When each node last called this one, or answered it."""
-        self._trial_end_time = 0.0
+        self._missing_roles: dict[int, set[Role]] = {}
+        """The version whose trial failed last, and the roles that were not in contact during it."""
         self._install_lock = asyncio.Lock()
         self._installed = asyncio.Event()
         router.add_handler(LIST_SETTINGS, self._list_versions)
@@ -72,13 +73,16 @@ class SettingsSync:
         return [*itertools.chain(*zip(itertools.cycle(fleet.site_ids), machine_ids))]
 
     async def _poll_sources(self) -> None:
-        """A tower learns the version from its generation polls, so an idle tower sends nothing here."""
+        """A tower learns the version from its generation polls, so it sends nothing here if those are frequent."""
         context, store = self._context, self._store
         failures = FailureLog(context.log, "settings_sync_failed")
         for poll_index in itertools.count(context.random.randrange(12)):
             await asyncio.sleep(self._get_interval_s() * context.random.uniform(0.9, 1.1))
-            is_idle_tower = store.role is Role.TOWER and context.settings_version >= max(
-                store.get_version(), context.offered_settings_version
+            distribution = context.fleet.distribution
+            is_idle_tower = (
+                store.role is Role.TOWER
+                and context.settings_version >= max(store.get_version(), context.offered_settings_version)
+                and TOWER_SILENCE_POLL_COUNT * distribution.poll_interval_s <= distribution.settings_trial_s
             )
             if not is_idle_tower and (source_ids := self._list_source_ids()):
                 try:
@@ -111,19 +115,22 @@ class SettingsSync:
         self._installed.set()
 
     async def _run_trials(self) -> None:
+        """Repeat a failed trial, because an outage may have failed it. Back off while the old settings work."""
         loop, context, store = asyncio.get_running_loop(), self._context, self._store
+        backoff_factor = 1
         while True:
             trial_s = context.fleet.distribution.settings_trial_s  # Settings on trial cannot extend their own trial.
             if not store.needs_trial():
+                version, start_time = store.get_version(), loop.time()
                 if store.role is Role.HUB:
-                    context.offered_settings_version = store.get_version()
-                await consume_event(self._installed, trial_s)
+                    context.offered_settings_version = version
+                self._installed.clear()
+                await consume_event(self._installed, backoff_factor * trial_s)
+                missing = self._missing_roles.get(version, set()) - {Role.TOWER}
+                is_suspect = version == store.get_version() and missing <= self._list_contact_roles(start_time)
+                backoff_factor = 2 * backoff_factor if store.repeat_trial() and is_suspect else 1
             while store.needs_trial():
                 await self._run_trial(trial_s)
-                self._trial_end_time = loop.time()
-            # If the previous settings do not work either, an outage may have failed the trial.
-            if max(self._trial_end_time, *self._contact_times.values(), 0.0) < loop.time() - 2 * trial_s:
-                store.repeat_trial()
 
     async def _run_trial(self, trial_s: float) -> None:
         """Confirm the settings once a node of each role that this node was in contact with is in contact again."""
@@ -133,6 +140,7 @@ class SettingsSync:
         missing = {Role.HUB} if store.role is Role.TOWER else self._list_contact_roles(start_time - trial_s / 2)
         tower_window_s = TOWER_SILENCE_POLL_COUNT * self._context.fleet.distribution.poll_interval_s
         missing -= {Role.TOWER} - self._list_contact_roles(start_time - tower_window_s)
+        missing |= self._missing_roles.get(version, set()) - {Role.TOWER}  # An outage must not pass a second trial.
         while missing and loop.time() < start_time + trial_s and store.get_version() == version:
             await asyncio.sleep(SETTLING_S / 4)
             missing -= self._list_contact_roles(start_time + SETTLING_S)
@@ -140,6 +148,7 @@ class SettingsSync:
             if store.get_version() != version or not store.needs_trial():
                 return
             if missing:
+                self._missing_roles = {version: missing}
                 store.revert_settings(f"no contact with a {' or '.join(sorted(missing))} node within {trial_s:g} s")
             else:
                 await store.confirm_settings()

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from cellcascade import __version__
 from cellcascade.generation.load_report import LoadReport
+from cellcascade.generation.waiting import consume_event
 from cellcascade.link.rpc import CallError, Empty, Peer, RejectedError, RetryLaterError, Router, Transport
 from cellcascade.model.training.scores import Scores, summarize_scores
 from cellcascade.node.context import NodeContext
@@ -184,11 +185,12 @@ async def _send_reports(
     """Call `send_report` periodically. A random phase spreads the reports of nodes that start together."""
     loop = asyncio.get_running_loop()
     boot_id, start_s = context.random.getrandbits(32), loop.time()
-    await asyncio.sleep(context.random.random() * context.fleet.telemetry.report_interval_s)
+    fleet_changed = context.create_fleet_event()
+    await consume_event(fleet_changed, context.random.random() * context.fleet.telemetry.report_interval_s)
     while True:
         update_context()
         await send_report(_build_report(context, boot_id, int((loop.time() - start_s) * 1000)))
-        await asyncio.sleep(context.fleet.telemetry.report_interval_s)
+        await consume_event(fleet_changed, context.fleet.telemetry.report_interval_s)
 
 
 def _build_report(context: NodeContext, boot_id: int, uptime_ms: int) -> NodeReport:

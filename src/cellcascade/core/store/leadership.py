@@ -24,12 +24,15 @@ class Heartbeat(msgspec.Struct, frozen=True):
 
 
 class Leadership:
-    def __init__(self, context: NodeContext, store: Store, count_towers: Callable[[], int]) -> None:
+    def __init__(
+        self, context: NodeContext, store: Store, count_towers: Callable[[], int], can_sign: Callable[[], bool]
+    ) -> None:
         self.suspension: str | None = None
         """If set, the reason why this site must not commit."""
         self._context = context
         self._store = store
         self._count_towers = count_towers
+        self._can_sign = can_sign
         self._record = Record()
         self._heartbeat: Heartbeat | None = None
         self._leader_connected_s = asyncio.get_running_loop().time()
@@ -80,7 +83,8 @@ class Leadership:
         if self._heartbeat is None or own.tower_count <= 2 * self._heartbeat.tower_count:
             self._leader_connected_s = now_s
         is_leader_isolated = now_s - self._leader_connected_s > 2 * self._context.fleet.release.leader_timeout_s
-        if now_s < self._resigned_until_s or not (leader_id in (None, own.node_id) or is_leader_isolated):
+        is_eligible = now_s >= self._resigned_until_s and self._can_sign()
+        if not is_eligible or not (leader_id in (None, own.node_id) or is_leader_isolated):
             return
         if record := await self._store.swap_record("leader", self._record, msgspec.msgpack.encode(own)):
             self._observe_record(record)

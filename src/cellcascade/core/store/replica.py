@@ -1,6 +1,7 @@
 """One core node's view of the committed state, and the only path that changes that state."""
 
 import asyncio
+import copy
 import dataclasses
 import time
 from collections.abc import Callable, Sequence
@@ -19,7 +20,7 @@ from cellcascade.errors import InputError
 from cellcascade.generation.history import ReleaseRecord
 from cellcascade.generation.manifest import GenerationKind, Manifest, ModelRef, Release, Signed
 from cellcascade.generation.model_store import save_model
-from cellcascade.generation.signing import compute_manifest_hash, sign_record
+from cellcascade.generation.signing import compute_manifest_hash, renew_signature, sign_record
 from cellcascade.generation.transfer import BlobUnavailableError
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import CallError, Peer, RetryLaterError, Router, Transport
@@ -98,7 +99,7 @@ class Replica:
         self.blobs = ReplicatedBlobs(context, transport, router)
         self._context = context
         self._store = store
-        self._keyring = keyring
+        self._keyring, self._followed_keyring = keyring, copy.copy(keyring)
         self._read_lock = asyncio.Lock()
         self._started_read_count = 0
         self._next_read_s = 0.0
@@ -261,6 +262,7 @@ class Replica:
 
     async def _load_record(self, record: Record) -> None:
         if not self._is_newer(record):
+            await self._follow_keyring()
             return
         state = msgspec.msgpack.decode(record.value, type=CoreState) if record.value else CoreState()
         try:
@@ -278,10 +280,19 @@ class Replica:
             self.snapshot = snapshot
             self.snapshot_changed.notify_waiters()
 
+    async def _follow_keyring(self) -> None:
+        """Renew the signatures of the snapshot after a change of the keys."""
+        if self._keyring != self._followed_keyring:
+            base, keyring = self.snapshot, copy.copy(self._keyring)
+            snapshot = await self.build_snapshot(base.record, base.state)
+            if self.snapshot is base:
+                self.snapshot, self._followed_keyring = snapshot, keyring
+
     async def build_snapshot(self, record: Record, state: CoreState) -> Snapshot:
         snapshot = Snapshot(record, state, None, {}, {}, Ledger())
         if state.manifests is not None:
-            snapshot = snapshot.add_manifests(decode_manifest_list(await self.blobs.read_blob(state.manifests)))
+            stored = decode_manifest_list(await self.blobs.read_blob(state.manifests))
+            snapshot = snapshot.add_manifests(renew_signature(signed, self._keyring) for signed in stored)
         if ledger_ref := snapshot.ledger_ref:
             snapshot = dataclasses.replace(snapshot, ledger=await self.load_ledger(ledger_ref, state.release.head))
         if snapshot.head and self._keyring.signing_key:

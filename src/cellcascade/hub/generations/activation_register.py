@@ -10,7 +10,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from cellcascade.generation.messages import FORWARD_ACTIVATIONS, RECORD_ACTIVATION, Activation, ActivationRecord
-from cellcascade.generation.waiting import cancel_tasks
+from cellcascade.generation.waiting import cancel_tasks, consume_event
 from cellcascade.hub.deltas.coalescer import Coalescer
 from cellcascade.hub.generations.state import PEER_COUNT
 from cellcascade.hub.topology import check_hub_member, list_peer_ids
@@ -41,12 +41,13 @@ class ActivationRegister:
             tasks.create_task(self._writer.run())
             for forwarder in self._forwarders:
                 tasks.create_task(forwarder.run())
+            fleet_changed = self._context.create_fleet_event()
             while True:
                 fleet = self._context.fleet
                 towers = fleet.towers_by_hub_id[fleet.get_hub(self._context.node_id).id]
                 self._records = {tower.id: self._records[tower.id] for tower in towers if tower.id in self._records}
                 await self._writer.submit_item(None)
-                await asyncio.sleep(fleet.distribution.poll_interval_s)
+                await consume_event(fleet_changed, fleet.distribution.poll_interval_s)
 
     def get_record(self, tower_id: str, rehome_count: int) -> ActivationRecord | None:
         record = self._records.get(tower_id)

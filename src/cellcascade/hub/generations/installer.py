@@ -53,7 +53,7 @@ class GenerationInstaller:
         self._set_generations = set_generations
         self._on_change = on_change
         self._failures = FailureLog(context.log, "generation_sync_failed")
-        self._release_changed = asyncio.Event()
+        self._release_changed = context.create_fleet_event()
         self._download_scope = CancelScope()
         self._download_number = 0
         self._is_download_urgent = False

@@ -8,6 +8,7 @@ from collections.abc import Callable
 import msgspec
 
 from cellcascade.delta.records import MAX_STALENESS
+from cellcascade.errors import InputError
 from cellcascade.generation.chain import list_release_generations
 from cellcascade.generation.manifest import Release, Signed
 from cellcascade.generation.manifest_store import ManifestStore
@@ -55,9 +56,9 @@ class ReleaseTracker:
         self._state = state
         self._on_release = on_release
         self.state_changed = Notifier()
-        self._site_has_news = asyncio.Event()
+        self._site_has_news = context.create_fleet_event()
         self._change_count = 0
-        self._poll_requests = [asyncio.Event() for _ in range(PEER_COUNT)]
+        self._poll_requests = [context.create_fleet_event() for _ in range(PEER_COUNT)]
         self._file_lock = asyncio.Lock()
         self._preferred_site_id = context.random.choice(context.fleet.site_ids)
         self._pending_poll_counts: Counter[str] = Counter()
@@ -132,12 +133,15 @@ class ReleaseTracker:
             await self._read_site_release(site_id)
         except SYNC_ERRORS as error:
             self._core_failures.record_failure(error, site=site_id)
+            if isinstance(error, InputError):
+                self._context.set_condition("release_refused", f"{site_id}: {error}")
             if isinstance(error, RetryLaterError):  # It answers, so it will be the first to recover.
                 self._preferred_site_id = site_id
             return False
         finally:
             self._pending_poll_counts[site_id] -= 1
         self._core_failures.record_success()
+        self._context.set_condition("release_refused", None)
         self._preferred_site_id = site_id
         return True
 

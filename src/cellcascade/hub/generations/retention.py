@@ -39,7 +39,7 @@ class GenerationRetention:
         self.list_pending_lineages: Callable[[], set[int] | None] = set
         self.collection_lock = asyncio.Lock()
         """No generation is verified while garbage collection holds this."""
-        self.update_requested = asyncio.Event()
+        self.update_requested = context.create_fleet_event()
         self._context = context
         self._transport = transport
         self._relay = relay

@@ -30,6 +30,10 @@ class Keyring:
     signing_key: Ed25519PrivateKey | None = None
     """Only core sites hold it."""
 
+    def can_sign(self) -> bool:
+        """Return whether there is a signing key, and it is not retired."""
+        return self.signing_key is not None and derive_verify_key(self.signing_key) in self.verify_keys
+
     @classmethod
     def from_signing_key(cls, signing_key: Ed25519PrivateKey) -> Self:
         return cls([derive_verify_key(signing_key)], signing_key)

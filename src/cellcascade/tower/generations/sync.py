@@ -58,7 +58,7 @@ class TowerGenerationSync:
         self._poll_failures = FailureLog(context.log, "hub_poll_failed")
         self._start_time = 0.0
         self._watermark_number = 0
-        self._machine_responded = asyncio.Event()
+        self._machine_responded = context.create_fleet_event()
         self._status_received = asyncio.Event()
         self._download_scope = CancelScope()
         self._download_number = 0
@@ -102,6 +102,7 @@ class TowerGenerationSync:
         The one long poll goes only to machines that answered their last poll. The others are probed in the background.
         """
         loop, random = asyncio.get_running_loop(), self._context.random
+        fleet_changed = self._context.create_fleet_event()
         probes: dict[str, asyncio.Task[bool]] = {}
         for poll_index in itertools.count(random.randrange(1 << 16)):
             machine_ids = self._list_machine_ids()
@@ -110,7 +111,7 @@ class TowerGenerationSync:
             if machine_id in self._responsive_ids:
                 start_time, hold_s = loop.time(), min(interval_s, MAX_HOLD_S) * random.uniform(0.9, 1.0)
                 if await self._poll_machine(machine_id, hold_s) and loop.time() >= start_time + hold_s:
-                    await asyncio.sleep(interval_s - MAX_HOLD_S)
+                    await consume_event(fleet_changed, interval_s - MAX_HOLD_S)
             elif machine_id not in probes or probes[machine_id].done():
                 probes[machine_id] = tasks.create_task(self._poll_machine(machine_id, hold_s=0))
             if self._responsive_ids.isdisjoint(machine_ids) and probes.keys() >= set(machine_ids):

@@ -63,7 +63,7 @@ def test_status_and_delta_show_describe_the_fleet(fleet):
     status = fleet.run_command("status")
     assert status["core"]["release"]["head"] >= report["generation"] > 1
     assert [hub["id"] for hub in status["fleet"]["hubs"]] == ["east", "west"]
-    block_until(lambda: fleet.run_command("status", "fixed")["towers"][0]["traffic"]["decisions_per_s"] > 0)
+    block_until(lambda: fleet.run_command("status", "fixed")["towers"][0]["traffic"]["decisions_per_s"])
 
 
 def test_rollback_reaches_the_towers_while_releases_are_paused(fleet):

@@ -5,7 +5,8 @@ import pytest
 
 from cellcascade.cli import status
 from cellcascade.link.rpc import UnreachableError
-from cellcascade.telemetry.summary import GET_FLEET_SUMMARY, FleetSummarizer, NodeState
+from cellcascade.telemetry.summarizer import FleetSummarizer, NodeState
+from cellcascade.telemetry.summary import GET_FLEET_SUMMARY
 from tests.telemetry.support import build_fleet, build_report
 
 

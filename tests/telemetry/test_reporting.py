@@ -56,7 +56,7 @@ async def test_reports_reach_both_sites_despite_a_dead_and_a_partitioned_machine
             await wait_until(
                 lambda: all(site.get_summary().towers.generation_counts == {4: 1, 5: 1} for site in sites.values())
             )
-        await wait_until(lambda: not sites["core-a"].status.get_tower_reports())
+        await wait_until(lambda: not sites["core-a"].status.count_connected_towers())
 
 
 @pytest.mark.parametrize(("budget_per_direction", "expected_ratio"), [(False, 0.75), (True, 0.5)])
@@ -121,7 +121,7 @@ async def test_report_of_another_release_contributes_the_shared_counters(counter
 async def test_nodes_cannot_report_for_another_hub():
     site = CoreSite(build_fleet())
     await site.send_report(build_report(1, {}), tower_id="tower-1-0")
-    assert not site.status.get_tower_reports()
+    assert not site.status.count_connected_towers()
     routers = {"hub-0-a": Router()}
     HubTelemetry(create_context(build_fleet(), "hub-0-a"), None, routers["hub-0-a"])
     transport = DirectTransport(Peer("tower-1-0", Role.TOWER), routers)

@@ -78,18 +78,24 @@ def show_status(
 
 def _format_status(core: CoreStatus | None, summary: FleetSummary) -> str:
     towers, traffic, nodes = summary.towers, summary.towers.traffic, summary.nodes
-    on_time = format_share(traffic.on_time_share, 2)
-    facts = {
-        "Towers": f"{towers.connected_count:,} of {towers.tower_count:,} connected"
-        + (f"; {_format_generations(towers)}" if towers.generation_counts else ""),
-        "Decisions": f"{traffic.decisions_per_s:,.0f}/s",
+    rates = {
+        "Decisions": f"{_format_rate(traffic.decisions_per_s)}/s",
         "Low confidence": format_share(traffic.low_confidence_share, 1),
-        "On time": f"unknown; {on_time} on the connected towers" if summary.has_outage else on_time,
+        "On time": format_share(traffic.on_time_share, 2),
         "Fallbacks": _format_rates(traffic.fallbacks_per_s),
         "Miss causes": _format_rates(traffic.misses_per_s),
         "Escalation time": _format_stage_times(traffic.stage_times),
         "Errors": _format_rates(traffic.errors_per_s),
         "Unsent deltas": f"{towers.outbox_deltas:,}",
+    }
+    if traffic.decisions_per_s is None:
+        rates = dict.fromkeys(rates, "unknown")
+    elif summary.has_outage:
+        rates = {name: f"unknown; on the connected towers: {text or 'none'}" for name, text in rates.items()}
+    facts = {
+        "Towers": f"{towers.connected_count:,} of {towers.tower_count:,} connected"
+        + (f"; {_format_generations(towers)}" if towers.generation_counts else ""),
+        **rates,
         "Software": _format_versions(nodes.software_versions),
         "Settings": _format_versions(nodes.settings_versions),
     }
@@ -129,7 +135,7 @@ def _describe_core(core: CoreStatus) -> dict[str, object]:
 def _describe_hub(hub: HubSummary) -> dict[str, object]:
     misses_per_s = hub.towers.traffic.misses_per_s
     measurements = {
-        "decisions/s": f"{hub.towers.traffic.decisions_per_s:,.0f}",
+        "decisions/s": _format_rate(hub.towers.traffic.decisions_per_s),
         "on time": format_share(hub.towers.traffic.on_time_share, 2),
         "main miss cause": max(misses_per_s, key=misses_per_s.__getitem__, default=None),
         "busiest worker": format_share(hub.max_worker_utilization),
@@ -184,7 +190,7 @@ def _describe_node(role: str, node: NodeSummary) -> dict[str, object]:
         )
     if role == "tower":
         fields |= {
-            "decisions/s": f"{node.traffic.decisions_per_s:,.0f}",
+            "decisions/s": _format_rate(node.traffic.decisions_per_s),
             "on time": format_share(node.traffic.on_time_share, 2),
             "round trip": node.round_trip_ms and f"{node.round_trip_ms} ms",
             "link loss": format_share(node.loss_ratio, 2),
@@ -223,6 +229,10 @@ def _format_generations(towers: TowerGroup) -> str:
 
 def _format_versions(counts: Mapping[str, int] | Mapping[int, int]) -> str:
     return ", ".join(f"{count:,} on version {version}" for version, count in counts.items())
+
+
+def _format_rate(rate: float | None) -> str:
+    return UNKNOWN if rate is None else f"{rate:,.0f}"
 
 
 def _format_rates(rates: Mapping[str, float]) -> str:

@@ -1,9 +1,12 @@
 """The reports that travel up the tree. Counters are cumulative, so a lost or repeated report changes no total."""
 
-from collections.abc import Iterable
+import itertools
+from collections.abc import Iterable, Sequence
 from typing import Annotated
 
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
 from cellcascade.config.fleet import Role
 from cellcascade.generation.load_report import LoadReport
@@ -27,6 +30,7 @@ COUNTER_NAMES = (
     *(f"fallbacks_total:{reason}" for reason in FALLBACK_REASONS),
     *ERROR_COUNTERS,
     *MISS_COUNTERS,
+    "model_failures_total",
 )
 """Keys of `NodeContext.metrics`, in wire order. A change other than an append needs new method versions."""
 _COUNTER_INDICES = {name: index for index, name in enumerate(COUNTER_NAMES)}
@@ -82,11 +86,13 @@ class NodeReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def sum_counters(self, names: Iterable[str]) -> int:
         return sum(self.counters[index] for name in names if (index := _COUNTER_INDICES[name]) < len(self.counters))
 
-    def compute_increments(self, earlier: "NodeReport") -> list[int]:
-        """Return the growth of each of COUNTER_NAMES since `earlier`, a report of the same boot."""
-        pairs = zip(self.counters[: len(COUNTER_NAMES)], earlier.counters, strict=False)
-        increments = [new - old if new > old else 0 for new, old in pairs]
-        return increments + [0] * (len(COUNTER_NAMES) - len(increments))
+
+def compute_increments(pairs: Sequence[tuple[NodeReport, NodeReport]]) -> NDArray[np.int64]:
+    """Return the growth of each of COUNTER_NAMES within each pair of an earlier and a later report of one boot."""
+    width = len(COUNTER_NAMES)
+    rows = [(report.counters + (0,) * (width - len(report.counters)))[:width] for pair in pairs for report in pair]
+    totals = np.fromiter(itertools.chain.from_iterable(rows), np.int64).reshape(-1, 2, width)
+    return np.diff(totals, axis=1)[:, 0].clip(0)
 
 
 GAUGE_NAMES = NodeReport.__struct_fields__[3 : NodeReport.__struct_fields__.index("software_version")]

@@ -55,10 +55,10 @@ def list_problems(core: CoreStatus | None, fleet: FleetSummary) -> list[Problem]
 
 
 def _list_core_problems(core: CoreStatus | None, fleet: FleetSummary) -> Iterator[Problem]:
-    if core and core.suspension:
-        yield Problem("critical", f"Commits are suspended: {core.suspension}")
-    elif not core or not core.leader_id:
+    if not core or not core.leader_id:
         yield Problem("critical", "This site knows no leader. Publishing waits for a quorum; decisions continue.")
+    elif core.suspension:
+        yield Problem("critical", f"Commits are suspended: {core.suspension}")
     elif not core.release:
         yield Problem("warning", "No generation exists yet. Run `cellcascade publish`.")
     if core and core.paused:

@@ -24,6 +24,7 @@ from cellcascade.generation.operator_messages import CoreStatus
 from cellcascade.link.rpc import Peer, Router
 from cellcascade.model.spec import DecisionType
 from cellcascade.model.training.scores import HeadScore
+from cellcascade.telemetry.escalations import EscalationAccount
 from cellcascade.telemetry.messages import REPORT_HUB, HubReport
 from tests.telemetry.support import (
     DirectTransport,
@@ -39,6 +40,7 @@ expect.set_options(timeout=30_000)
 requires_prometheus = pytest.mark.skipif(
     not (shutil.which("prometheus") and shutil.which("promtool")), reason="Prometheus is not installed"
 )
+requires_chromium = pytest.mark.skipif(not shutil.which("chromium"), reason="Chromium is not installed")
 SCORES = (HeadScore(DecisionType.HANDOFF, 25.0, (90, 10), (85, 5)),)
 HISTORY = [
     ReleaseRecord(generation=5, timestamp_seconds=3, kind="rollback", cause="automatic", restores=3),
@@ -72,12 +74,16 @@ async def site():
 
     async def send_reports(hub, uptime_s, generation):
         rates = {"decisions_total": 100, "escalated_total": 5, "fallbacks_total:timeout": 5 * (hub.id == "hub-7")}
+        rates["escalation_misses_total:link_loss"], account = rates["fallbacks_total:timeout"], EscalationAccount()
+        account.record_times(0.001, 0.002, 0.026, 0.004, 5000 * uptime_s)
         report = build_report(
             uptime_s,
             {name: rate * uptime_s for name, rate in rates.items()},
             generation=generation,
             scores=SCORES,
             software_version="1.0",
+            histograms=account.encode_histograms(),
+            worker_utilization_percents=(60, None),
         )
         towers = {tower.id: report for tower in fleet.towers_by_hub_id[hub.id]}
         if hub.id == "hub-7":
@@ -96,7 +102,7 @@ async def site():
         )
 
 
-@pytest.mark.skipif(not shutil.which("chromium"), reason="Chromium is not installed")
+@requires_chromium
 async def test_dashboard_shows_and_follows_the_fleet(site):
     async with (
         async_playwright() as playwright,
@@ -107,11 +113,13 @@ async def test_dashboard_shows_and_follows_the_fleet(site):
         page.on("pageerror", lambda error: errors.append(error))
         await page.goto(site.url)
         tiles, title = page.locator("#tiles strong"), page.locator("#detail-title")
-        await expect(tiles).to_have_text(["Unknown", "885,000", "8,850 / 9,000", "Generation 4 rejected"])
+        await expect(tiles).to_have_text(["Unknown", "Unknown", "8,850 / 9,000", "Generation 4 rejected"])
+        await expect(page.locator("#tiles")).to_contain_text("885,000 on connected towers")
         await expect(page.locator("#problems li").first).to_contain_text("Hub outage: hub-59")
         await expect(page.locator("#problems")).to_contain_text("disk_full on tower-7-3: <b>no space</b>")
         await expect(page.locator("#history tbody tr")).to_contain_text(["4 of 9 nodes passed", "rejected<i>", "0.250"])
-        await expect(page.locator("#fallbacks")).to_have_text("timeout750/s")
+        await expect(page.locator("#fallbacks")).to_have_text("timeout750/sUnknown for hubs in an outage")
+        await expect(page.locator("#errors")).to_have_text("Unknown")
         await expect(page.locator(".hub:visible")).to_have_count(60)
 
         await page.get_by_label("Unhealthy hubs only").check()
@@ -140,9 +148,42 @@ async def test_dashboard_shows_and_follows_the_fleet(site):
             await site.send_reports(site.fleet.hubs[-1], uptime_s, generation=6)
         await expect(page.locator("#generations")).to_have_text("generation 6150generation 58,850")
         await expect(tiles.first).to_have_text("98.36%")
+        await expect(page.locator("#misses")).to_have_text("link_loss750/s")
+        await expect(page.locator("#errors")).to_have_text("None")
+        await expect(page.locator("#stages")).to_contain_text("link26.0 ms (p99 ≤ 30)")
+        await expect(page.locator("#budgets")).to_contain_text("worker (hub-0)60%")
         await site.stop_listener()
         await expect(page.locator("dialog .stale-warning")).to_contain_text(re.compile(r"not respond.* \d+ s old"))
     assert not errors and all(url.startswith(site.url) for url in urls)
+
+
+@requires_chromium
+async def test_dashboard_shows_unknown_values_without_reports_and_without_a_quorum():
+    port, overviews = find_free_port(), [CoreStatus(None, None, False, 0, "the site has just started")]
+    context = create_context(build_fleet(http_port=port), "core-a")
+    async with (
+        run_listener(Dashboard(context, FleetStatus(context, Router()), lambda: overviews[-1]), port),
+        async_playwright() as playwright,
+        await playwright.chromium.launch(executable_path=shutil.which("chromium")) as browser,
+    ):
+        page = await browser.new_page()
+        await page.goto(f"http://127.0.0.1:{port}")
+        await expect(page.locator("#tiles strong")).to_have_text(["Unknown", "Unknown", "0 / 3", "Unknown"])
+        await expect(page.locator("#problems li").first).to_contain_text("quorum")
+        for name in ("fallbacks", "misses", "stages", "errors", "budgets", "links", "history-state"):
+            await expect(page.locator(f"#{name}")).to_contain_text("Unknown")
+        history = [msgspec.structs.replace(HISTORY[0], generation=number, verdict="healthy") for number in (8, 7)]
+        history.append(msgspec.structs.replace(HISTORY[1], generation=6, verdict="unhealthy"))
+        for number, expected_text in ((6, "Generation 6 unhealthy"), (8, "Unknown")):
+            release = Release(sequence=number, head=number, released=number)
+            overviews.append(CoreStatus("core-a", release, False, 0, None, history[8 - number :]))
+            await page.reload()
+            await expect(page.locator("#tiles strong").last).to_have_text(expected_text)
+
+
+def test_trend_omits_the_partial_sums_at_both_ends_of_an_outage():
+    points = [server.TrendPoint(0, None, count, count, None) for count in (9, 4, None, 2, 9)]
+    assert [point.decisions_per_s for point in server._widen_gaps(points)] == [9, None, None, None, 9]
 
 
 async def test_site_keeps_the_trend_without_a_viewer(monkeypatch):
@@ -152,7 +193,8 @@ async def test_site_keeps_the_trend_without_a_viewer(monkeypatch):
     async with run_listener(Dashboard(context, FleetStatus(context, Router()), lambda: calls.append(1)), port):
         await wait_until(lambda: len(calls) >= 3)
         async with aiohttp.request("GET", f"http://127.0.0.1:{port}/api/v1/status") as response:
-            assert len((await response.json())["trend"]) > 3
+            trend = (await response.json())["trend"]
+    assert len(trend) > 3 and {point["decisions_per_s"] for point in trend} == {None}
 
 
 @requires_prometheus

@@ -28,6 +28,8 @@ class Behavior:
     fallback: str = "timeout"
     fallback_share: float = 0.0
     log_loss: float = 0.3
+    miss_cause: str = "other"
+    has_valid_rows: bool = True
 
 
 class ScriptedFleet:
@@ -80,6 +82,8 @@ class ScriptedFleet:
                 | dict.fromkeys(("low_confidence_total", "generation_low_confidence"), low_count)
                 | {f"client_errors_total:{behavior.error}": error_count, "escalated_total": low_count - fallback_count}
                 | {f"fallbacks_total:{behavior.fallback}": fallback_count, "outcomes": request_count // 4}
+                | {f"escalation_misses_total:{behavior.miss_cause}": fallback_count}
+                | {"model_failures_total": error_count * (behavior.error == "non_finite" and behavior.has_valid_rows)}
                 | {"loss": self._random.gamma(request_count // 4 * behavior.log_loss)}
             )
         if (target := release.get_target(tower_id)) > metrics["generation"] and tower_id not in self.disconnected_ids:

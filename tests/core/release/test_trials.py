@@ -6,6 +6,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from cellcascade.core.release.releaser import TRIAL_FILE
 from cellcascade.core.release.selection import start_canary_stage
 from cellcascade.core.store.state import CoreState
 from cellcascade.generation.load_report import LoadReport
@@ -13,7 +14,7 @@ from cellcascade.generation.manifest import Release
 from cellcascade.model.format.tensors import build_model
 from cellcascade.model.spec import DecisionType
 from tests.core.release.scripted_fleet import FAST_LOAD, Behavior, ScriptedFleet
-from tests.core.support import build_batch, build_delta, build_fleet, build_pair, wait_until
+from tests.core.support import SITE_IDS, build_batch, build_delta, build_fleet, build_pair, wait_until
 from tests.core.virtual_core import PERIOD_S, run_on_core
 
 HEALTHY, WEAK, IDLE = Behavior(), Behavior(low_confidence_share=0.4), Behavior(requests_per_s=0)
@@ -64,6 +65,7 @@ async def test_import_passes_every_stage_and_a_learned_generation_skips_the_hub_
     await core.fold_deltas(build_delta(0, lineage=2))
 
     assert (await wait_for_verdict(core, 3)).verdict == "healthy"
+    await asyncio.sleep(1)  # Another core node may read a commit before the leader logs it.
     assert list_stages(core)[1:] == [(2, "hubs"), (2, "canary"), (2, "all"), (3, "canary"), (3, "all")]
     history = (await core.client.get_status()).history
     assert [record.cause for record in history[:2]] == ["1 deltas folded into generation 2", "publish by admin"]
@@ -86,6 +88,8 @@ async def test_import_passes_every_stage_and_a_learned_generation_skips_the_hub_
         ({}, Behavior(log_loss=1.5), FAST_LOAD, "log loss"),
         ({}, Behavior(fallback="hub_error", fallback_share=1), FAST_LOAD, "missed escalations"),
         ({}, Behavior(fallback="hub_overloaded", fallback_share=0.4), SLOWER_LOAD, "missed escalations"),
+        ({}, Behavior(fallback_share=1), FAST_LOAD, "unanswered escalations"),
+        ({}, Behavior(fallback_share=0.4, miss_cause="hub_queue"), FAST_LOAD, "hub_queue"),
     ],
 )
 def test_generation_that_fails_on_towers_is_rolled_back(tower_count, pair_options, behavior, load, expected):
@@ -144,6 +148,7 @@ async def test_one_lost_or_failing_hub_machine_rejects_nothing(core, is_lost):
         pytest.param(Behavior(fallback="hub_overloaded", fallback_share=0.4), SLOWER_LOAD, ("m1",), id="lost machine"),
         pytest.param(Behavior(fallback_share=0.7), FAST_LOAD, (), id="all links fade"),
         pytest.param(Behavior(error="wrong_feature_count", error_share=0.5), FAST_LOAD, (), id="faulty clients"),
+        pytest.param(Behavior(error_share=0.5, has_valid_rows=False), FAST_LOAD, (), id="clients send NaN"),
     ],
 )
 def test_event_during_the_trial_does_not_reject_a_healthy_generation(tower_count, delay_s, behavior, load, lost_ids):
@@ -220,6 +225,64 @@ async def test_lost_canary_tower_is_replaced(core):
     assert (await wait_for_verdict(core)).verdict == "healthy"
 
 
+@pytest.mark.parametrize("fault", ["disconnected", "idle"])
+@run_on_core(tower_count=100)
+async def test_canaries_that_cannot_vote_are_replaced_long_before_the_timeout(core, fault):
+    fleet, loop = await start_fleet(core), asyncio.get_running_loop()
+    await core.client.publish_models(build_pair(1))
+    faulty_ids, start_s = set((await wait_for_canaries(core))[:3]), loop.time()
+    if fault == "disconnected":
+        fleet.disconnected_ids = faulty_ids
+    else:
+        fleet.get_behavior = lambda key, _: Behavior(4 * (loop.time() < start_s + 2)) if key in faulty_ids else HEALTHY
+
+    await wait_until(lambda: core.get_snapshot().released.number > 1)
+
+    assert core.get_snapshot().released.number == 2 and loop.time() - start_s < 60
+
+
+@pytest.mark.parametrize(
+    ("behavior", "is_history_lost", "expected"),
+    [
+        (WEAK, False, "rejected"),
+        (WEAK, True, "rejected"),
+        (Behavior(log_loss=1.5), False, "rejected"),
+        (HEALTHY, True, "healthy"),
+    ],
+)
+@run_on_core()
+async def test_restart_of_both_sites_does_not_change_a_verdict(core, behavior, is_history_lost, expected):
+    await start_fleet(core, behavior)
+    publication = asyncio.create_task(core.client.publish_models(build_pair(1)))
+    await wait_until(lambda: core.get_snapshot().released.number == 2)
+    await asyncio.sleep(0.2)
+    for site_id in SITE_IDS:
+        core.nodes[site_id].process.kill()
+        if is_history_lost:
+            core.nodes[site_id].disk.delete_file(TRIAL_FILE)
+    assert core.get_snapshot().state.get_verdict(2) == "in_trial"
+    await asyncio.sleep(5)
+    for site_id in SITE_IDS:
+        core.nodes[site_id].restart()
+    await asyncio.sleep(0.1)
+
+    assert (await wait_for_verdict(core, await publication)).verdict == expected
+
+
+@run_on_core()
+async def test_rollback_without_connected_towers_keeps_the_scores_and_names_the_origin_of_its_verdict(core):
+    fleet = await start_fleet(core)
+    await wait_for_verdict(core, 1)
+    await wait_for_verdict(core, await core.client.publish_models(build_pair(1)))
+    fleet.disconnected_ids = set(core.network.fleet.towers_by_id)
+    await asyncio.sleep(20)
+
+    await core.client.roll_back()
+
+    rollback, discarded, _ = (await core.client.get_status()).history
+    assert discarded.tower_scores and rollback.reason == "it restores generation 1, which was healthy"
+
+
 @pytest.mark.parametrize("tower_count", [3, 200])
 def test_generation_that_crashes_most_of_its_towers_is_rejected(tower_count):
     @run_on_core(tower_count=tower_count, canary_timeout_s=30)
@@ -234,6 +297,7 @@ def test_generation_that_crashes_most_of_its_towers_is_rejected(tower_count):
         await core.client.publish_models(build_pair(1))
 
         assert "timeout" in (await wait_for_verdict(core)).reason
+        assert len(fleet.disconnected_ids) <= 10
 
     run_trial()
 

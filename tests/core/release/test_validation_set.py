@@ -52,6 +52,7 @@ async def test_rounds_with_swapped_labels_are_committed_but_not_released_and_lea
     assert [record.verdict for record in history if record.kind == "learned"] == ["rejected"] * 10
 
     await core.fold_deltas(build_delta(10))
+    await asyncio.sleep(1)  # Another core node may read a commit before the leader logs it.
 
     assert [event["generation"] for event in core.list_events("generation_released")] == [*range(1, 22, 2), 22]
     assert all(build_delta(sequence).id in core.get_snapshot().ledger for sequence in range(11))

@@ -1,13 +1,15 @@
 """A core site's in-memory record of the newest report of every node."""
 
 import asyncio
-from collections import OrderedDict, defaultdict
-from collections.abc import Sequence
+import itertools
+import math
+from collections import ChainMap, OrderedDict, defaultdict
+from collections.abc import Mapping, Sequence
 
 import msgspec
 
 from cellcascade.link.rpc import Empty, Peer, Router
-from cellcascade.model.training.scores import Scores
+from cellcascade.model.training.scores import Scores, merge_scores
 from cellcascade.node.context import NodeContext
 from cellcascade.telemetry.escalations import Histograms, sum_histogram_increments
 from cellcascade.telemetry.messages import (
@@ -17,19 +19,23 @@ from cellcascade.telemetry.messages import (
     REQUEST_COUNTERS,
     HubReport,
     NodeReport,
+    compute_increments,
 )
+from cellcascade.telemetry.summarizer import FleetSummarizer, NodeState
 from cellcascade.telemetry.summary import (
     GET_FLEET_SUMMARY,
     LIST_TOWERS,
-    FleetSummarizer,
     FleetSummary,
-    NodeState,
     TowerList,
     TowerQuery,
 )
 
 DISCONNECT_INTERVAL_COUNT = 5
 """A node is disconnected after this many report intervals without a report."""
+SUMMARY_CACHE_S = 1.0
+"""A summary visits every tower, so `status`, the metrics and the dashboard share one."""
+SCORE_CACHE_S_PER_TOWER = 0.001
+"""Limits the summing of scores for display to about 1% of the event loop's time."""
 
 
 class NodeReports(msgspec.Struct, frozen=True, gc=False):
@@ -81,9 +87,8 @@ class HubTotals:
 
     def add_increments(self, pairs: Sequence[tuple[NodeReport, NodeReport]]) -> None:
         """Add the growth within each pair of an earlier and a later report of one boot."""
-        increments = [later.compute_increments(earlier) for earlier, later in pairs]
-        for name, *column in zip(COUNTER_NAMES, *increments, strict=True):
-            self.counters[name] += sum(column)
+        for name, increment in zip(COUNTER_NAMES, compute_increments(pairs).sum(axis=0).tolist(), strict=True):
+            self.counters[name] += increment
         self.histograms += sum_histogram_increments((earlier.histograms, later.histograms) for earlier, later in pairs)
 
 
@@ -102,6 +107,11 @@ class FleetStatus:
         """Each tower's newest report that its hub's totals include. The first report of a boot adds nothing."""
         self._fleet = context.fleet
         self._totals_by_hub_id: defaultdict[str, HubTotals] = defaultdict(HubTotals)
+        self._summary: FleetSummary | None = None
+        self._summary_expiry_s = -math.inf
+        self._scores: dict[int, tuple[float, Scores]] = {}
+        """By generation, the expiry time and the result of `sum_tower_scores`."""
+        self._summary_lock = asyncio.Lock()
         router.add_handler(REPORT_HUB, self._handle_report)
         router.add_handler(REPORT_CORE, self._handle_core_report)
         router.add_handler(GET_FLEET_SUMMARY, self._handle_summary_request)
@@ -111,23 +121,45 @@ class FleetStatus:
         self._expire_nodes()
         return len(self._connected_towers)
 
-    def get_tower_reports(self) -> dict[str, NodeReport]:
-        """Return the newest report of each connected tower."""
-        self._expire_nodes()
-        return {tower_id: reports.newest for tower_id, reports in self._connected_towers.items()}
+    def sum_tower_scores(self, generation: int, allow_cached: bool) -> Scores:
+        """Include the towers that have since disconnected, or have moved on to their next generation."""
+        now_s = asyncio.get_running_loop().time()
+        self._scores = {key: entry for key, entry in self._scores.items() if allow_cached and entry[0] > now_s}
+        if generation not in self._scores:
+            scores = merge_scores(
+                part.newest.scores
+                for reports in self._reports.values()
+                for part in (reports, reports.previous_generation)
+                if part and part.newest.generation == generation
+            )
+            self._scores[generation] = now_s + SCORE_CACHE_S_PER_TOWER * len(self._reports), scores
+        return self._scores[generation][1]
 
-    def get_connected_nodes(self) -> dict[str, NodeReports]:
+    def get_connected_nodes(self) -> Mapping[str, NodeReports]:
+        """Return a view that changes with the next report."""
         self._expire_nodes()
-        return {**self._connected_towers, **self._connected_machines}
+        return ChainMap(self._connected_towers, self._connected_machines)
 
     def compute_hub_totals(self, hub_id: str) -> HubTotals:
         towers = self._context.fleet.towers_by_hub_id.get(hub_id, ())
         self._update_totals(hub_id, [tower.id for tower in towers if tower.id in self._reports])
         return self._totals_by_hub_id[hub_id]
 
+    async def get_summary(self) -> FleetSummary:
+        """Compute it in short steps on the event loop. A thread would delay each system call of the loop instead."""
+        loop = asyncio.get_running_loop()
+        async with self._summary_lock:
+            if self._summary is None or loop.time() >= self._summary_expiry_s:
+                summarizer = self.create_summarizer()
+                while summarizer.summarize_next_hub():
+                    await asyncio.sleep(0)
+                self._summary, self._summary_expiry_s = summarizer.summarize_fleet(), loop.time() + SUMMARY_CACHE_S
+            return self._summary
+
     def create_summarizer(self) -> FleetSummarizer:
-        """The result holds an immutable snapshot, so another thread may use it."""
-        connected = self.get_connected_nodes().items()
+        """The result holds a snapshot of the reports."""
+        self._expire_nodes()
+        connected = itertools.chain(self._connected_towers.items(), self._connected_machines.items())
         states = {node_id: NodeState(reports.newest, reports.get_preceding_report()) for node_id, reports in connected}
         return FleetSummarizer(self._context.fleet, states, self.hub_scores)
 
@@ -153,7 +185,7 @@ class FleetStatus:
         return Empty()
 
     async def _handle_summary_request(self, peer: Peer, request: Empty) -> FleetSummary:
-        return await asyncio.to_thread(self.create_summarizer().summarize_fleet)
+        return await self.get_summary()
 
     async def _handle_tower_query(self, peer: Peer, query: TowerQuery) -> TowerList:
         return self.create_summarizer().list_towers(query.id)

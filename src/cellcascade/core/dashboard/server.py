@@ -1,7 +1,6 @@
 """A core site's read-only HTTP endpoints: the dashboard page, its JSON API and the fleet's metrics."""
 
 import asyncio
-import math
 import time
 from collections import deque
 from collections.abc import Callable
@@ -22,8 +21,6 @@ from cellcascade.telemetry.summary import FleetSummary
 ASSET_DIRECTORY = files(__package__) / "assets"
 MEDIA_TYPES = {"html": "text/html", "css": "text/css", "js": "text/javascript"}
 ASSET_HEADERS = {"Content-Security-Policy": "default-src 'self'; img-src data:", "Cache-Control": "no-cache"}
-SUMMARY_CACHE_S = 1.0
-"""A summary visits every tower, so all viewers share one."""
 TREND_INTERVAL_S = 10.0
 TREND_POINT_COUNT = 360
 
@@ -33,8 +30,8 @@ class TrendPoint(msgspec.Struct):
 
     timestamp_seconds: float
     on_time_share: float | None
-    decisions_per_s: float
-    connected_count: int
+    decisions_per_s: float | None
+    connected_count: int | None
     rollout_share: float | None
 
 
@@ -45,9 +42,6 @@ class Dashboard:
         self._context = context
         self._fleet_status = fleet_status
         self._get_overview = get_overview
-        self._summary: FleetSummary | None = None
-        self._summary_expiry_s = -math.inf
-        self._summary_lock = asyncio.Lock()
         self._trend: deque[TrendPoint] = deque(maxlen=TREND_POINT_COUNT)
 
     async def run(self) -> None:
@@ -61,33 +55,27 @@ class Dashboard:
             tasks.create_task(HttpEndpoints(self._context, routes, self._list_samples).run())
             while self._context.fleet.get_node(self._context.node_id).http_port:
                 await asyncio.sleep(TREND_INTERVAL_S)
-                self._trend.append(_create_trend_point(await self._get_summary(), self._get_overview()))
+                self._trend.append(_create_trend_point(await self._fleet_status.get_summary(), self._get_overview()))
 
     async def _get_status(self, request: web.Request) -> web.Response:
-        summary, core = await self._get_summary(), self._get_overview()
-        site = {"site_id": self._context.node_id, "trend": [*self._trend, _create_trend_point(summary, core)]}
+        summary, core = await self._fleet_status.get_summary(), self._get_overview()
+        trend = _widen_gaps([*self._trend, _create_trend_point(summary, core)])
+        site = {"site_id": self._context.node_id, "trend": trend}
         return build_json_response(build_status_document(core, summary) | site)
 
     async def _list_towers(self, request: web.Request) -> web.Response:
         summarizer = self._fleet_status.create_summarizer()
-        return build_json_response(await asyncio.to_thread(summarizer.list_towers, request.match_info["query"]))
-
-    async def _get_summary(self) -> FleetSummary:
-        loop = asyncio.get_running_loop()
-        async with self._summary_lock:
-            if self._summary is None or loop.time() >= self._summary_expiry_s:
-                self._summary = await asyncio.to_thread(self._fleet_status.create_summarizer().summarize_fleet)
-                self._summary_expiry_s = loop.time() + SUMMARY_CACHE_S
-            return self._summary
+        return build_json_response(summarizer.list_towers(request.match_info["query"]))
 
     async def _list_samples(self) -> list[Sample]:
-        summary, core = await self._get_summary(), self._get_overview()
+        summary, core = await self._fleet_status.get_summary(), self._get_overview()
         samples = [Sample("is_leader", int(core is not None and core.leader_id == self._context.node_id))]
         if core:
             samples += list_core_samples(core)
         released = core.release.released if core and core.release else 0
         for hub in summary.hubs:
             samples += list_hub_samples(hub, self._fleet_status.compute_hub_totals(hub.id), released)
+            await asyncio.sleep(0)
         return samples
 
 
@@ -102,5 +90,18 @@ def _create_trend_point(summary: FleetSummary, core: CoreStatus | None) -> Trend
     if core and core.release and towers.connected_count:
         counts = (count for number, count in towers.generation_counts.items() if number >= core.release.released)
         rollout_share = sum(counts) / towers.connected_count
-    on_time_share = None if summary.has_outage else towers.traffic.on_time_share
-    return TrendPoint(time.time(), on_time_share, towers.traffic.decisions_per_s, towers.connected_count, rollout_share)
+    if summary.has_outage:
+        return TrendPoint(time.time(), None, None, None, rollout_share)
+    traffic = towers.traffic
+    return TrendPoint(
+        time.time(), traffic.on_time_share, traffic.decisions_per_s, towers.connected_count, rollout_share
+    )
+
+
+def _widen_gaps(points: list[TrendPoint]) -> list[TrendPoint]:
+    """A hub's towers disconnect before its last machine and return after its first, so these sums lack some."""
+    indices = {index + step for index, point in enumerate(points) if point.connected_count is None for step in (-1, 1)}
+    return [
+        msgspec.structs.replace(point, decisions_per_s=None, connected_count=None) if index in indices else point
+        for index, point in enumerate(points)
+    ]

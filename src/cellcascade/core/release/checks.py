@@ -26,6 +26,8 @@ HUB_SLACK_SHARE = 0.75
 """Of the time that the round trip leaves. Batching, transmission and jitter take the remainder."""
 MAX_LATE_TOWER_SHARE = 0.05
 ESCALATION_FALLBACKS = tuple(f"fallbacks_total:{reason}" for reason in FALLBACK_REASONS if reason != "local_deadline")
+HUB_FALLBACKS = tuple(name for name in ESCALATION_FALLBACKS if ":link_" not in name)
+"""Excludes the rows that the link could not carry."""
 
 
 class Sample(NamedTuple):
@@ -105,11 +107,19 @@ class DeadlineCheck(TowerCheck):
         return all(self.measure_interval(*pair).mean > expected + self.max_increase for pair in intervals)
 
 
+class SharedWorkerCheck(DeadlineCheck):
+    """A slow hub model also delays the towers that do not run it yet, so only a tower's own past is a baseline."""
+
+    def _predict_value(self, reports: NodeReports, control: ControlGroup | None) -> float | None:
+        return self.measure_generation(reports.previous_generation).mean if reports.previous_generation else 0.0
+
+
 @dataclass(frozen=True)
 class LowConfidenceCheck(TowerCheck):
     event_counters: Sequence[str] = ("low_confidence_total",)
     size_counters: Sequence[str] = ("decisions_total",)
     calibrated_share: float = 0.0
+    has_predecessor: bool = True
 
     def has_risen(self, reports: NodeReports) -> bool:
         """Return whether the tower escalates more than under its previous generation, for whatever cause."""
@@ -133,7 +143,7 @@ class LowConfidenceCheck(TowerCheck):
         return sample if sample.size >= MIN_SAMPLE_SIZE else at_activation.subtract(self._read_totals(before.previous))
 
     def _get_default_baseline(self) -> float | None:
-        return None
+        return self.calibrated_share if self.has_predecessor else None
 
     def _is_attributable(self, reports: NodeReports, control: ControlGroup | None, expected: float) -> bool:
         """The tower's replay decides. Without one, the rise must be a single step at the activation."""

@@ -1,32 +1,34 @@
 """Moves each generation through its trial: a few hub machines, the canary towers, then all towers."""
 
 import asyncio
+import copy
 import math
 import statistics
 import time
 
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from cellcascade.core.dashboard.fleet_status import FleetStatus
 from cellcascade.core.polling import repeat_step
 from cellcascade.core.release import selection
 from cellcascade.core.release.rollback import commit_rollback
-from cellcascade.core.release.trial import Evidence, TrialEvaluator
+from cellcascade.core.release.trial import Evidence, TrialEvaluator, TrialHistory
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica, Transition
 from cellcascade.core.store.state import CoreState, Snapshot
 from cellcascade.generation.history import TrialProgress, Verdict
-from cellcascade.model.training.scores import merge_scores
 from cellcascade.node.context import NodeContext
+from cellcascade.storage.record_file import read_record, write_record
 from cellcascade.telemetry.messages import REQUEST_COUNTERS
 
+TRIAL_FILE = "trial"
 REJECTION_CONDITION_S = 3600.0
 MIN_OBSERVED_INTERVAL_COUNT = 2
 """A site that has just started needs this many report intervals to learn which nodes are connected."""
 
 
 class Releaser:
-    """Both sites follow the trial, so that a failover loses no evidence. Only the leader acts on it."""
+    """Both sites follow the trial, and save it, so a failover or restart loses no evidence. Only the leader acts."""
 
     def __init__(self, context: NodeContext, replica: Replica, leadership: Leadership, status: FleetStatus) -> None:
         self._context = context
@@ -36,9 +38,26 @@ class Releaser:
         self._evaluator: TrialEvaluator | None = None
         self._evidence = Evidence("pending", "")
         self._passed_since_s = math.inf
+        self._saved_history = read_record(context.disk, TRIAL_FILE, TrialHistory)
 
     async def run(self) -> None:
-        await repeat_step(self._context, self._advance_trial, "trial_step_failed")
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(repeat_step(self._context, self._save_history, "trial_not_saved", self._wait_for_trial))
+            await repeat_step(self._context, self._advance_trial, "trial_step_failed")
+
+    async def _wait_for_trial(self, timeout_s: float) -> None:
+        """Return as soon as another trial starts, so that its baselines are saved before towers activate it."""
+        replica, trial = self._replica, self._replica.snapshot.state.get_trial()
+        await replica.snapshot_changed.wait_until(lambda: replica.snapshot.state.get_trial() != trial, timeout_s)
+
+    async def _save_history(self) -> None:
+        if self._evaluator is None or self._evaluator.trial != self._replica.snapshot.state.get_trial():
+            self._evaluate_trial(self._replica.snapshot)
+        saved, history = self._saved_history, self._evaluator and self._evaluator.history
+        if history and not (saved and (saved.trial, saved.count_entries()) == (history.trial, history.count_entries())):
+            history = TrialHistory(*map(copy.copy, astuple(history)))
+            await asyncio.to_thread(write_record, self._context.disk, TRIAL_FILE, history)
+            self._saved_history = history
 
     def get_progress(self) -> TrialProgress | None:
         state, evidence = self._replica.snapshot.state, self._evidence
@@ -71,11 +90,10 @@ class Releaser:
             state = self._record_verdict(state, evaluator)
         return base.replace_state(state)
 
-    def add_current_scores(self, state: CoreState) -> CoreState:
+    def add_current_scores(self, state: CoreState, allow_cached: bool = False) -> CoreState:
         """Return `state` with the towers' scores in the records of the generations that they serve."""
-        reports = self._status.get_tower_reports().values()
         for generation in filter(None, (state.release.released, state.release.canary)):
-            if scores := merge_scores(report.scores for report in reports if report.generation == generation):
+            if scores := self._status.sum_tower_scores(generation, allow_cached):
                 state = state.update_record(generation, tower_scores=scores)
         return state
 
@@ -122,7 +140,9 @@ class Releaser:
             trial,
             len(fleet.towers),
         ):
-            self._evaluator, self._passed_since_s = TrialEvaluator(trial, base, fleet, now_s), math.inf
+            saved = self._saved_history
+            history = copy.deepcopy(saved) if saved and saved.trial == trial else TrialHistory(trial)
+            self._evaluator, self._passed_since_s = TrialEvaluator(history, base, fleet, now_s), math.inf
         reports = self._status.get_connected_nodes()
         evidence = self._evidence = self._evaluator.evaluate_reports(fleet, base.state.release, reports, now_s)
         if evidence.result == "passed" and evidence.decision_count >= fleet.release.canary_min_decisions:
@@ -173,7 +193,7 @@ class Releaser:
             and self._get_age_s() >= self._get_duration_s()
         )
         lacks_towers = evidence.node_count < min(2, selection.count_canaries(fleet))
-        if evidence.result == "split" or is_stalled or lacks_decisions or lacks_towers:
+        if evidence.can_add_tower and (evidence.result == "split" or is_stalled or lacks_decisions or lacks_towers):
             rank_limit = selection.find_wider_rank_limit(release, fleet, self._list_busy_towers())
             return state.update_release(canary_rank_limit=rank_limit) if rank_limit else None
         return None
@@ -234,7 +254,7 @@ class Releaser:
         """Return the busier half of the towers with traffic. The others may take minutes to supply enough evidence."""
         nodes = self._status.get_connected_nodes()
         rates = {key: reports.compute_rate(REQUEST_COUNTERS) for key, reports in nodes.items() if reports.is_serving()}
-        median_rate = statistics.median_low(rates.values() or [0])
+        median_rate = statistics.median_low([rate for rate in rates.values() if rate] or [0])
         return {tower_id for tower_id, rate in rates.items() if rate >= median_rate}
 
     def _update_conditions(self, state: CoreState) -> None:

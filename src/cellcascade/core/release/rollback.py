@@ -63,7 +63,8 @@ async def commit_rollback(
         if lineage_head is not None and keeps_withheld_rounds:
             state = state.set_lineage_head(lineage, lineage_head)
         if record and record.verdict in ("healthy", "unhealthy"):
-            return state.update_record(state.release.head, verdict=record.verdict, reason=record.reason)
+            reason = f"it restores generation {restores}, which was {record.verdict}"
+            return state.update_record(state.release.head, verdict=record.verdict, reason=reason)
         if record and record.verdict == "in_trial":
             return state.update_record(restores, verdict="unverified", reason=f"see generation {state.release.head}")
         return state

@@ -9,7 +9,6 @@ from cellcascade.generation.manifest import Release, compute_canary_rank
 
 STAGED_MACHINE_COUNT = 3
 MAX_CANARY_SALT_COUNT = 32
-MAX_EXTRA_CANARY_COUNT = 2
 
 
 def select_staged_machines(fleet: Fleet, connected_ids: Collection[str]) -> tuple[str, ...]:
@@ -42,12 +41,9 @@ def start_canary_stage(state: CoreState, fleet: Fleet, serving_ids: Collection[s
 
 
 def find_wider_rank_limit(release: Release, fleet: Fleet, serving_ids: Collection[str]) -> int | None:
-    """Return the `canary_rank_limit` that adds one tower of `serving_ids`, or None if the set may not grow."""
+    """Return the `canary_rank_limit` that adds one tower of `serving_ids`, if any is left."""
     ranks = rank_towers(fleet, release.head + release.canary_salt)
-    others = [(rank, tower_id) for rank, tower_id in ranks if rank >= release.canary_rank_limit]
-    if len(ranks) - len(others) >= count_canaries(fleet) + MAX_EXTRA_CANARY_COUNT:
-        return None
-    return next((rank + 1 for rank, tower_id in others if tower_id in serving_ids), None)
+    return next((rank + 1 for rank, key in ranks if rank >= release.canary_rank_limit and key in serving_ids), None)
 
 
 def rank_towers(fleet: Fleet, seed: int) -> list[tuple[int, str]]:

@@ -5,14 +5,16 @@ Each node passes or fails by itself and has one vote, so a node with extreme cou
 
 import statistics
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Literal, NamedTuple
+
+import msgspec
 
 from cellcascade.config.fleet import Fleet
 from cellcascade.core.dashboard.fleet_status import NodeReports
 from cellcascade.core.release import checks
 from cellcascade.core.release.checks import MIN_SAMPLE_SIZE, ControlGroup, TowerCheck
-from cellcascade.core.release.selection import rank_towers
+from cellcascade.core.release.selection import count_canaries, rank_towers
 from cellcascade.core.store.state import Snapshot, Trial
 from cellcascade.generation.manifest import Release
 from cellcascade.telemetry.messages import ERROR_COUNTERS, REQUEST_COUNTERS
@@ -20,14 +22,20 @@ from cellcascade.telemetry.messages import ERROR_COUNTERS, REQUEST_COUNTERS
 MAX_GROUP_SIZE = 100
 """A larger group of trial or control towers is sampled, which bounds the time of one evaluation."""
 MIN_CONTROL_COUNT = 3
+MAX_EXTRA_CANARY_COUNT = 2
 MAX_ERROR_INCREASE = 0.01
 MAX_ERROR_TOWER_SHARE = 0.2
 """Below a majority, because only some towers may receive the requests that a generation cannot serve."""
 MAX_OUTAGE_INCREASE = 0.8
-"""Errors of any kind reject an import if nearly all requests start to fail with it."""
+"""Errors of any kind reject an import if nearly all requests, or all escalations, start to fail with it."""
 MAX_MISS_INCREASE = 0.05
 MAX_LATE_INCREASE = 0.2
 MAX_RELATIVE_LOSS_INCREASE = 0.2
+
+_HUB_ANSWERS = ("escalated_total", *checks.HUB_FALLBACKS)
+_UNANSWERED = checks.SharedWorkerCheck(
+    "share of unanswered escalations", MAX_OUTAGE_INCREASE, checks.HUB_FALLBACKS, _HUB_ANSWERS
+)
 
 Reports = Mapping[str, NodeReports]
 
@@ -46,22 +54,42 @@ class Evidence(NamedTuple):
     """Whether a node of the trial is still receiving the generation."""
     is_rollout_stuck: bool = False
     """Whether the trial has had towers, and none is connected and runs the generation."""
+    can_add_tower: bool = False
+
+
+class TrialHistory(msgspec.Struct):
+    """What a trial needs, and later reports do not contain. Entries are only added."""
+
+    trial: Trial
+    member_ids: set[str] = set()
+    """The towers that have taken part. One that disconnects may have crashed on the generation."""
+    baselines: dict[str, NodeReports] = {}
+    """The members' reports under their previous generation."""
+    avalanche_ids: set[str] = set()
+    """The members whose low-confidence share has risen, which explains missed escalations."""
+    degraded_hub_member_ids: set[str] = set()
+    """The members whose hub has lost a machine, which also explains some."""
+    format_version: Literal[1] = 1
+
+    def count_entries(self) -> int:
+        return sum(map(len, (self.member_ids, self.baselines, self.avalanche_ids, self.degraded_hub_member_ids)))
 
 
 class TrialEvaluator:
-    def __init__(self, trial: Trial, snapshot: Snapshot, fleet: Fleet, now_s: float) -> None:
-        self.trial = trial
+    def __init__(self, history: TrialHistory, snapshot: Snapshot, fleet: Fleet, now_s: float) -> None:
+        self.history = history
+        self.trial = trial = history.trial
         self.manifest = snapshot.manifests[trial.generation]
         self.started_s = now_s
         self.tower_count = len(fleet.towers)
         self.baseline = snapshot.manifests.get(trial.baseline or 0)
         self._ranks = rank_towers(fleet, trial.generation + snapshot.state.release.canary_salt)
-        self._member_ids: set[str] = set()
-        """The towers that have taken part. One that disconnects may have crashed on the generation."""
+        self._has_new_hub_model = self.manifest.kind != "learned" and not (
+            self.baseline and self.baseline.hub.spec == self.manifest.hub.spec
+        )
+        self._min_decision_count = min(MIN_SAMPLE_SIZE, fleet.release.canary_min_decisions)
         self._control_starts: dict[str, NodeReports] = {}
         """The control towers' reports from when most of the trial's towers activated the generation."""
-        self._excused_ids: set[str] = set()
-        """Towers whose missed escalations have another cause: an avalanche, or a lost machine at their hub."""
 
     def evaluate_reports(self, fleet: Fleet, release: Release, reports: Reports, now_s: float) -> Evidence:
         """`reports` are those of the connected nodes."""
@@ -71,40 +99,40 @@ class TrialEvaluator:
         if self.trial.stage == "hubs" or hub_evidence.result == "failed":
             return hub_evidence
         towers, controls = self._select_towers(release, reports)
-        self._member_ids.update(towers)
+        history = self.history
+        history.member_ids.update(towers)
+        towers = {key: self._restore_baseline(key, tower) for key, tower in towers.items()}
         low_confidence = checks.LowConfidenceCheck(
-            "low-confidence share", fleet.release.canary_max_increase, calibrated_share=fleet.learning.escalation_share
-        )
-        is_hub_slower = 2 * sum(self._is_slower(machine) is True for machine in machines.values()) > len(machines)
-        misses = checks.DeadlineCheck(
-            "share of missed escalations",
-            MAX_MISS_INCREASE,
-            checks.ESCALATION_FALLBACKS if is_hub_slower else ("fallbacks_total:hub_error",),
-            ("escalated_total", *checks.ESCALATION_FALLBACKS),
+            "low-confidence share",
+            fleet.release.canary_max_increase,
+            calibrated_share=fleet.learning.escalation_share,
+            has_predecessor=self.baseline is not None,
         )
         active = {key: tower for key, tower in towers.items() if tower.newest.generation == self.trial.generation}
         if 2 * len(active) <= len(towers) or not self._control_starts:
             self._control_starts = controls
-        if is_hub_slower:
+        if self._has_new_hub_model:
             oldest_s = now_s - 2 * fleet.telemetry.report_interval_s
             live_ids = {machine_id for machine_id, machine in machines.items() if machine.received_s > oldest_s}
-            self._excused_ids.update(
-                key
-                for key, tower in active.items()
-                if low_confidence.has_risen(tower)
-                or any(item.id not in live_ids for item in fleet.get_hub(key).machines)
+            history.avalanche_ids.update(key for key, tower in active.items() if low_confidence.has_risen(tower))
+            history.degraded_hub_member_ids.update(
+                key for key in active if any(item.id not in live_ids for item in fleet.get_hub(key).machines)
             )
         regressions: dict[TowerCheck, dict[str, tuple[float, float]]] = defaultdict(dict)
-        for check in (*self._list_request_checks(), low_confidence, misses):
+        exempt_ids = self._list_escalation_checks(machines)
+        for check in (*self._list_request_checks(), low_confidence, *exempt_ids):
             control = self._measure_controls(check, reports)
-            for key in active.keys() - (self._excused_ids if check is misses else set()):
+            for key in active.keys() - exempt_ids.get(check, ()):
                 if regression := check.find_regression(active[key], control):
                     regressions[check][key] = regression
-        evidence = self._count_votes(fleet, towers, active, regressions)
-        return evidence._replace(
+        failed_ids = {tower_id for by_tower in regressions.values() for tower_id in by_tower}
+        passed = {key: tower for key, tower in active.items() if key not in failed_ids and self._can_pass(tower)}
+        lost_count = self._count_lost_members(fleet, history.member_ids, reports)
+        return self._count_votes(len(towers), lost_count, passed, len(failed_ids), regressions)._replace(
             has_traffic=any(tower.compute_rate(REQUEST_COUNTERS) for tower in towers.values()),
             is_transferring=hub_evidence.is_transferring or any(map(_is_transferring, towers.values())),
-            is_rollout_stuck=bool(self._member_ids and machines) and not active,
+            is_rollout_stuck=bool(towers or lost_count) and not active,
+            can_add_tower=self._can_add_tower(fleet, towers, failed_ids | passed.keys(), reports),
         )
 
     def _evaluate_machines(self, fleet: Fleet, machines: Reports, reports: Reports) -> Evidence:
@@ -148,7 +176,7 @@ class TrialEvaluator:
 
     def _is_slower(self, machine: NodeReports) -> bool | None:
         """Return None if the machine has not measured both generations."""
-        if self.manifest.kind == "learned" or (self.baseline and self.baseline.hub.spec == self.manifest.hub.spec):
+        if not self._has_new_hub_model:
             return False
         load, baseline = (machine.newest.loads.get(key) for key in (self.trial.generation, self.trial.baseline or 0))
         return checks.is_slower(load, baseline) if load and baseline and not baseline.error else None
@@ -159,20 +187,73 @@ class TrialEvaluator:
         controls: dict[str, NodeReports] = {}
         for rank, tower_id in self._ranks:
             group = towers if release.canary is None or rank < release.canary_rank_limit else controls
-            if len(group) < MAX_GROUP_SIZE and (tower := reports.get(tower_id)) and tower.is_serving():
+            if len(group) < MAX_GROUP_SIZE and (tower := reports.get(tower_id)) and self._has_traffic(tower):
                 group[tower_id] = tower
         return towers, controls
+
+    def _has_traffic(self, tower: NodeReports) -> bool:
+        """A tower whose requests stop before it has enough of them to vote has none."""
+        if tower.newest.generation != self.trial.generation or tower.report_count < 3:
+            return tower.is_serving()
+        error_count = tower.newest.sum_counters(ERROR_COUNTERS) - tower.first.sum_counters(ERROR_COUNTERS)
+        return tower.newest.generation_decisions + error_count >= self._min_decision_count or (
+            tower.compute_rate(REQUEST_COUNTERS) > 0
+        )
+
+    def _restore_baseline(self, tower_id: str, tower: NodeReports) -> NodeReports:
+        """Record the baseline of `tower`, or add the recorded one if this site has restarted since."""
+        is_active = tower.newest.generation == self.trial.generation
+        if baseline := tower.previous_generation if is_active else tower:
+            self.history.baselines[tower_id] = msgspec.structs.replace(baseline, previous_generation=None)
+            return tower
+        return msgspec.structs.replace(tower, previous_generation=self.history.baselines.get(tower_id))
+
+    def _count_lost_members(self, fleet: Fleet, tower_ids: Iterable[str], reports: Reports) -> int:
+        """Count the members that may have crashed: they do not report, although their hub does."""
+        return sum(
+            any(machine.id in reports for machine in fleet.get_hub(tower_id).machines)
+            for tower_id in tower_ids
+            if tower_id not in reports and tower_id in fleet.towers_by_id
+        )
+
+    def _can_add_tower(self, fleet: Fleet, towers: Reports, voter_ids: set[str], reports: Reports) -> bool:
+        """Lost canaries are replaced only while the replacements vote, so that few towers can crash."""
+        added_ids = self.history.member_ids - {tower_id for _, tower_id in self._ranks[: count_canaries(fleet)]}
+        open_count = len(added_ids & towers.keys() - voter_ids) + self._count_lost_members(fleet, added_ids, reports)
+        max_count = min(count_canaries(fleet) + MAX_EXTRA_CANARY_COUNT, MAX_GROUP_SIZE)
+        return (
+            open_count < MAX_EXTRA_CANARY_COUNT
+            and len(voter_ids) + open_count < max_count
+            and len(towers) < MAX_GROUP_SIZE
+        )
+
+    def _list_escalation_checks(self, machines: Reports) -> dict[TowerCheck, set[str]]:
+        """Return each check, with the towers whose missed escalations have another explanation."""
+        name, totals = "share of missed escalations", ("escalated_total", *checks.ESCALATION_FALLBACKS)
+        result: dict[TowerCheck, set[str]] = {
+            checks.DeadlineCheck(name, MAX_MISS_INCREASE, ("fallbacks_total:hub_error",), totals): set()
+        }
+        exempt_ids = self.history.avalanche_ids | self.history.degraded_hub_member_ids
+        if 2 * sum(self._is_slower(machine) is True for machine in machines.values()) > len(machines):
+            result[checks.DeadlineCheck(name, MAX_MISS_INCREASE, checks.ESCALATION_FALLBACKS, totals)] = exempt_ids
+        if self._has_new_hub_model and self.baseline:  # Its cost may depend on the rows, which a load does not measure.
+            queue_misses = ("escalation_misses_total:hub_queue",)
+            result[checks.SharedWorkerCheck(f"{name} (hub_queue)", MAX_MISS_INCREASE, queue_misses, totals)] = (
+                exempt_ids
+            )
+            result[_UNANSWERED] = self.history.avalanche_ids
+        return result
 
     def _list_request_checks(self) -> list[TowerCheck]:
         """An error counts only if the generation can have caused it, so that a faulty client rejects nothing."""
         manifest, baseline = self.manifest, self.baseline or self.manifest
-        codes = ["non_finite"]
+        codes = []
         if manifest.feature_count != baseline.feature_count:
             codes.append("wrong_feature_count")
         if {gate.decision_type for gate in baseline.gates} - {gate.decision_type for gate in manifest.gates}:
             codes.append("unknown_decision_type")
-        errors = tuple(f"client_errors_total:{code}" for code in codes)
-        name = f"share of failed requests ({', '.join(reversed(codes))})"
+        errors = ("model_failures_total", *(f"client_errors_total:{code}" for code in codes))
+        name = f"share of failed requests ({', '.join([*codes, 'non_finite'])})"
         result = [TowerCheck(name, MAX_ERROR_INCREASE, errors, REQUEST_COUNTERS, MAX_ERROR_TOWER_SHARE)]
         if manifest.lineage != baseline.lineage:
             result.append(TowerCheck("share of failed requests", MAX_OUTAGE_INCREASE, ERROR_COUNTERS, REQUEST_COUNTERS))
@@ -196,35 +277,37 @@ class TrialEvaluator:
             return None
         return ControlGroup(statistics.median(values), max(statistics.median(rises), 0))
 
+    def _can_pass(self, tower: NodeReports) -> bool:
+        """A new hub model needs an answer as evidence, unless the tower has escalated nothing."""
+        return (
+            tower.report_count >= (2 if self.manifest.kind == "learned" else 3)  # A DeadlineCheck needs two intervals.
+            and tower.newest.generation_decisions >= self._min_decision_count
+            and not (self._has_new_hub_model and _UNANSWERED.measure_generation(tower).mean == 1)
+        )
+
     def _count_votes(
         self,
-        fleet: Fleet,
-        towers: Reports,
-        active: Reports,
+        tower_count: int,
+        lost_count: int,
+        passed: Reports,
+        failed_count: int,
         regressions: Mapping[TowerCheck, Mapping[str, tuple[float, float]]],
     ) -> Evidence:
-        failed_ids = {tower_id for by_tower in regressions.values() for tower_id in by_tower}
-        min_report_count = 2 if self.manifest.kind == "learned" else 3  # A DeadlineCheck needs two intervals.
-        decision_counts = [
-            tower.newest.generation_decisions
-            for tower_id, tower in active.items()
-            if tower_id not in failed_ids
-            and tower.report_count >= min_report_count
-            and tower.newest.generation_decisions >= min(MIN_SAMPLE_SIZE, fleet.release.canary_min_decisions)
-        ]
-        passed_count, decision_count = len(decision_counts), sum(decision_counts)
-        counts = len(towers), passed_count, len(failed_ids), decision_count
+        decision_count = sum(tower.newest.generation_decisions for tower in passed.values())
+        counts = tower_count, len(passed), failed_count, decision_count
         for check, by_tower in regressions.items():
-            if len(by_tower) > check.max_failed_share * len(towers) and len(by_tower) >= min(2, len(towers)):
+            if len(by_tower) > check.max_failed_share * tower_count and len(by_tower) >= min(2, tower_count):
                 actual, expected = map(statistics.median, zip(*by_tower.values(), strict=True))
                 description = f"the {check.name} is {actual:.3f}; expected about {expected:.3f}"
-                return Evidence("failed", f"on {len(by_tower)} of {len(towers)} towers, {description}", *counts)
-        description = (
-            f"{passed_count} of {len(towers)} towers with traffic have passed, with {decision_count} decisions"
-        )
-        if 2 * passed_count > len(self._member_ids if self.trial.stage == "canary" else towers):
+                return Evidence("failed", f"on {len(by_tower)} of {tower_count} towers, {description}", *counts)
+        description = f"{len(passed)} of {tower_count} towers with traffic have passed, with {decision_count} decisions"
+        voter_count = tower_count
+        if self.trial.stage == "canary":
+            voter_count = max(tower_count + lost_count, min(2, len(self.history.member_ids)))
+            description += f"; {lost_count} more have disconnected" if lost_count else ""
+        if 2 * len(passed) > voter_count:
             return Evidence("passed", description, *counts)
-        return Evidence("split" if passed_count + len(failed_ids) == len(towers) else "pending", description, *counts)
+        return Evidence("split" if len(passed) + failed_count == tower_count else "pending", description, *counts)
 
 
 def _is_transferring(node: NodeReports) -> bool:

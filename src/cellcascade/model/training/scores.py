@@ -57,8 +57,8 @@ def merge_scores(parts: Iterable[Scores]) -> Scores:
         HeadScore(
             decision_type,
             sum(score.loss_sum for score in group),
-            _add_counts(score.label_counts for score in group),
-            _add_counts(score.correct_counts for score in group),
+            _add_counts([score.label_counts for score in group]),
+            _add_counts([score.correct_counts for score in group]),
         )
         for decision_type, group in sorted(groups.items())
     )
@@ -82,5 +82,5 @@ def summarize_scores(scores: Scores) -> Quality | None:
     )
 
 
-def _add_counts(parts: Iterable[tuple[int, ...]]) -> tuple[int, ...]:
-    return tuple(map(sum, itertools.zip_longest(*parts, fillvalue=0)))
+def _add_counts(parts: list[tuple[int, ...]]) -> tuple[int, ...]:
+    return tuple(sum([part[index] for part in parts if index < len(part)]) for index in range(max(map(len, parts))))

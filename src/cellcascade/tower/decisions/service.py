@@ -257,6 +257,7 @@ class DecisionService:
     def _reject_failed_row(self, row: DecisionRow) -> None:
         self.reject_requests(row.sink, [row.request_id], ErrorCode.NON_FINITE)
         if row.model is self.active and np.abs(np.frombuffer(row.features, np.float32)).max() <= MAX_FEATURE_MAGNITUDE:
+            self._context.metrics["model_failures_total"] += 1
             self._health.record_failure(row.decision_type, self._get_time_ns())
 
     def _deliver_local_answers(

@@ -3,12 +3,13 @@
 import { createChart } from "./chart.js";
 import { renderDetail, renderDetailMessage } from "./detail.js";
 import { createElement, createLink, getElement, updateChildren } from "./dom.js";
-import { classifyNode, formatCount, formatShare, formatTime, sumValues } from "./format.js";
+import { classifyNode, formatCount, formatShare, formatStageTime, formatTime, hasRates, sumValues } from "./format.js";
 import { describeRollout, renderReleases } from "./releases.js";
 
 const POLL_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 5000;
 const MAX_GENERATION_ROWS = 4;
+const DEADLINE_MS = 60;
 const GRID_COLUMN_COUNT = 25;
 const GRID_CELL_PX = 12;
 
@@ -29,9 +30,12 @@ function renderTiles({ core, fleet: { towers, hubs, has_outage: hasOutage }, tre
   const machineText = `${machines.filter((machine) => machine.generation !== null).length} / ${machines.length} hub machines`;
   const towerText = `${formatCount(towers.connected_count)} / ${formatCount(towers.tower_count)}`;
   const scope = towers.connected_count < towers.tower_count ? " on connected towers" : "";
-  const onTimeText = formatShare(traffic.on_time_share, 2);
-  const onTime = hasOutage ? ["Unknown", onTimeText + scope, true] : [onTimeText, `${formatCount(sumValues(traffic.fallbacks_per_s))} fallbacks/s${scope}`];
-  const decisions = [formatCount(traffic.decisions_per_s), `${formatShare(traffic.low_confidence_share)} low confidence${scope}`];
+  const describeRate = (text, caption) => {
+    if (!hasRates(traffic)) return ["Unknown", "no tower reports a rate", true];
+    return hasOutage ? ["Unknown", text + scope, true] : [text, caption + scope];
+  };
+  const onTime = describeRate(formatShare(traffic.on_time_share, 2), `${formatCount(sumValues(traffic.fallbacks_per_s))} fallbacks/s`);
+  const decisions = describeRate(formatCount(traffic.decisions_per_s), `${formatShare(traffic.low_confidence_share)} low confidence`);
   const times = trend.map((point) => point.timestamp_seconds);
   const tiles = [
     ["On-time escalations", onTime, "on_time_share", [0.99, 1], formatShare],
@@ -45,14 +49,15 @@ function renderTiles({ core, fleet: { towers, hubs, has_outage: hasOutage }, tre
   updateChildren(getElement("tiles"), tiles);
 }
 
-// Each row is [label, share of the bar, colour class, value text].
-function renderBars(id, rows) {
+// Each row is [label, share of the bar, colour class, value text]. Unless `isKnown`, rows may be missing.
+function renderBars(id, rows, isKnown = true) {
   const cells = rows.flatMap(([label, share, className, text]) => {
     const bar = createElement("div", className);
     bar.style.width = `${Math.min(share, 1) * 100}%`;
     return [createElement("span", "", label), createElement("div", "track", bar), createElement("span", "", text)];
   });
-  getElement(id).replaceChildren(...(cells.length ? cells : [createElement("small", "", "None")]));
+  const caption = isKnown ? (cells.length ? "" : "None") : cells.length ? "Unknown for hubs in an outage" : "Unknown";
+  getElement(id).replaceChildren(...cells, ...(caption ? [createElement("small", "", caption)] : []));
 }
 
 function renderGenerations(towers) {
@@ -68,22 +73,35 @@ function renderGenerations(towers) {
   renderBars("generations", shownRows.map(([label, count, className]) => [label, count / towers.tower_count, className, formatCount(count)]));
 }
 
-function renderRates(id, ratesByName) {
+function renderRates(id, ratesByName, isKnown) {
   const rates = Object.entries(ratesByName).sort((first, second) => second[1] - first[1]);
-  renderBars(id, rates.map(([name, rate]) => [name, rate / rates[0][1], "accent", `${formatCount(rate)}/s`]));
+  renderBars(id, rates.map(([name, rate]) => [name, rate / rates[0][1], "accent", `${formatCount(rate)}/s`]), isKnown);
 }
 
-function renderBudgets(hubs) {
-  const links = [
-    ["tower link", (hub) => hub.towers.max_budget_ratio],
-    ["access link", (hub) => hub.access_budget_ratio],
-    ["hub to core", (hub) => hub.core_budget_ratio],
-  ];
-  const rows = links.flatMap(([name, getRatio]) => {
-    const busiest = hubs.toSorted((first, second) => getRatio(second) - getRatio(first)).slice(0, 1);
-    return busiest.map((hub) => [`${name} (${hub.id})`, getRatio(hub), "accent", formatShare(getRatio(hub), 0)]);
+// Each figure is [name, getValue(hub), formatValue, value of a full bar]. A value of null is unknown.
+function renderMaxima(id, figures) {
+  const rows = figures.flatMap(([name, getValue, formatValue = (ratio) => formatShare(ratio, 0), limit = 1]) => {
+    const hubs = status.fleet.hubs.filter((hub) => !hub.is_unreachable && getValue(hub) !== null);
+    const highest = hubs.sort((first, second) => getValue(second) - getValue(first)).slice(0, 1);
+    return highest.map((hub) => [`${name} (${hub.id})`, getValue(hub) / limit, "accent", formatValue(getValue(hub))]);
   });
-  renderBars("budgets", rows);
+  renderBars(id, rows, rows.length > 0 && !status.fleet.has_outage);
+}
+
+function renderTraffic({ towers: { traffic }, has_outage: hasOutage }) {
+  const isKnown = hasRates(traffic) && !hasOutage;
+  ["fallbacks", "misses", "errors"].forEach((id) => renderRates(id, traffic[`${id}_per_s`], isKnown));
+  renderBars("stages", Object.entries(traffic.stage_times).map(([stage, time]) => [stage, time.mean_ms / DEADLINE_MS, "accent", formatStageTime(time)]), isKnown);
+  renderMaxima("budgets", [
+    ["tower link", (hub) => (hasRates(hub.towers.traffic) ? hub.towers.max_budget_ratio : null)],
+    ["access link", (hub) => (hasRates(hub.towers.traffic) ? hub.access_budget_ratio : null)],
+    ["hub to core", (hub) => hub.core_budget_ratio],
+    ["worker", (hub) => hub.max_worker_utilization],
+  ]);
+  renderMaxima("links", [
+    ["round trip", (hub) => hub.towers.max_round_trip_ms, (value) => `${value} ms`, DEADLINE_MS],
+    ["loss", (hub) => hub.towers.max_loss_ratio, (ratio) => formatShare(ratio, 2)],
+  ]);
 }
 
 function renderVersions(nodes) {
@@ -91,7 +109,7 @@ function renderVersions(nodes) {
     const counts = nodes[`${kind}_versions`];
     return Object.entries(counts).map(([version, count]) => [`${kind} ${version}`, count / sumValues(counts), "accent", formatCount(count)]);
   });
-  renderBars("versions", rows);
+  renderBars("versions", rows, rows.length > 0);
 }
 
 // One canvas per hub instead of one element per tower keeps a fleet of thousands cheap to draw.
@@ -127,7 +145,7 @@ function renderHubs(hubs) {
     const caption = `${formatShare(hub.towers.traffic.on_time_share)} on time · link ${formatShare(hub.access_budget_ratio, 0)}`;
     card.replaceChildren(
       createElement("div", "", createElement("b", "", hub.id), ...machines),
-      createElement("small", "", hub.is_unreachable ? "outage · values unknown" : caption),
+      createElement("small", "", hub.is_unreachable ? "outage · values unknown" : hasRates(hub.towers.traffic) ? caption : "values unknown"),
       drawTowerGrid(hub, colours),
     );
   }
@@ -160,9 +178,7 @@ function renderStatus() {
   renderProblems(status.problems);
   renderTiles(status);
   renderGenerations(fleet.towers);
-  renderRates("fallbacks", fleet.towers.traffic.fallbacks_per_s);
-  renderRates("errors", fleet.towers.traffic.errors_per_s);
-  renderBudgets(fleet.hubs);
+  renderTraffic(fleet);
   renderVersions(fleet.nodes);
   renderReleases(core);
   renderHubs(fleet.hubs);

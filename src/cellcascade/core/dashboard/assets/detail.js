@@ -1,12 +1,16 @@
 // The dialog that shows a hub, one node or the result of a search.
 
 import { createElement, createLink, getElement, updateChildren } from "./dom.js";
-import { classifyNode, formatCount, formatLoss, formatQuality, formatRates, formatShare, sumValues } from "./format.js";
+import { classifyNode, formatCount, formatLoss, formatQuality, formatRates, formatShare, formatStageTimes, hasRates, sumValues } from "./format.js";
 import { SortableTable } from "./table.js";
 
 // The value of such a column is unknown for a node that does not report.
 function defineReportedColumn(title, getValue, formatValue = (share) => formatShare(share), className = "") {
   return [title, (node) => (node.generation === null ? null : getValue(node)), formatValue, className];
+}
+
+function defineRateColumn(title, name) {
+  return [title, ({ traffic }) => (hasRates(traffic) ? sumValues(traffic[name]) : null), (_, { traffic }) => formatRates(traffic[name])];
 }
 
 const NAME_COLUMNS = [
@@ -16,14 +20,23 @@ const NAME_COLUMNS = [
 const SYNC_COLUMNS = [
   defineReportedColumn("Generation", (node) => node.generation || null, String),
   defineReportedColumn("Download", (node) => node.transfer_share),
-  defineReportedColumn("Budget use", (node) => node.budget_ratio),
+  defineReportedColumn("Budget use", (node) => (hasRates(node.traffic) ? node.budget_ratio : null)),
 ];
+const WORKER_COLUMN = defineReportedColumn(
+  "Worker utilization",
+  (node) => (node.worker_utilizations.length ? Math.max(...node.worker_utilizations) : null),
+  (_, node) => node.worker_utilizations.map((ratio) => (ratio === null ? "unknown" : formatShare(ratio, 0))).join(", "),
+);
 const TOWER_COLUMNS = [
   defineReportedColumn("Decisions/s", (node) => node.traffic.decisions_per_s, formatCount),
   defineReportedColumn("Low confidence", (node) => node.traffic.low_confidence_share),
   defineReportedColumn("On time", (node) => node.traffic.on_time_share),
-  defineReportedColumn("Fallbacks", (node) => sumValues(node.traffic.fallbacks_per_s), (_, node) => formatRates(node.traffic.fallbacks_per_s)),
-  defineReportedColumn("Errors", (node) => sumValues(node.traffic.errors_per_s), (_, node) => formatRates(node.traffic.errors_per_s)),
+  defineRateColumn("Fallbacks", "fallbacks_per_s"),
+  defineRateColumn("Miss causes", "misses_per_s"),
+  defineRateColumn("Errors", "errors_per_s"),
+  defineReportedColumn("Round trip", (node) => node.round_trip_ms, (value) => `${value} ms`),
+  defineReportedColumn("Link loss", (node) => node.loss_ratio, (ratio) => formatShare(ratio, 2)),
+  defineReportedColumn("Path MTU", (node) => node.mtu_bytes, String),
   defineReportedColumn("Tower loss", (node) => node.quality?.log_loss, formatLoss),
   defineReportedColumn("Hub loss", (node) => node.hub_quality?.log_loss, formatLoss),
   defineReportedColumn("Unsent deltas", (node) => node.outbox_deltas, formatCount),
@@ -35,7 +48,7 @@ const VERSION_COLUMNS = [
 ];
 const COLUMNS_BY_GROUP = {
   cores: [...NAME_COLUMNS, ...VERSION_COLUMNS],
-  machines: [...NAME_COLUMNS, ...SYNC_COLUMNS, ...VERSION_COLUMNS],
+  machines: [...NAME_COLUMNS, WORKER_COLUMN, ...SYNC_COLUMNS, ...VERSION_COLUMNS],
   towers: [...NAME_COLUMNS, ...TOWER_COLUMNS, ...SYNC_COLUMNS, ...VERSION_COLUMNS],
 };
 const GROUPS = Object.keys(COLUMNS_BY_GROUP);
@@ -49,7 +62,7 @@ const conditionTable = new SortableTable(getElement("conditions"), [
 function addState(node, group, release) {
   // A core node serves no generation.
   const generation = group === "cores" && node.generation !== null ? (release?.released ?? 1) : node.generation;
-  return { ...node, group, state: classifyNode(generation, node.is_degraded, release), placeholder: generation === null ? "unknown" : "–" };
+  return { ...node, group, state: classifyNode(generation, node.is_degraded, release), placeholder: hasRates(node.traffic) ? "–" : "unknown" };
 }
 
 function listNodeFacts(node, hubId) {
@@ -58,13 +71,22 @@ function listNodeFacts(node, hubId) {
     return [title, value === null ? node.placeholder : formatValue(value, node)];
   });
   if (hubId) facts.unshift(["Hub", createLink(hubId)]);
+  if (node.group === "towers" && hasRates(node.traffic)) facts.push(["Escalation time", formatStageTimes(node.traffic.stage_times), "wide"]);
   return [...facts, ...listQualityFacts(node)];
 }
 
 function listHubFacts({ towers, is_unreachable: isUnreachable }) {
   if (isUnreachable) return [["State", "outage: no machine reports", "wide"]];
-  const { on_time_share: onTimeShare, fallbacks_per_s: fallbacks, errors_per_s: errors } = towers.traffic;
-  return [["On time", formatShare(onTimeShare, 2)], ["Fallbacks", formatRates(fallbacks)], ["Errors", formatRates(errors)], ...listQualityFacts(towers)];
+  const { traffic } = towers;
+  if (!hasRates(traffic)) return [["Traffic", "unknown: no tower reports a rate", "wide"]];
+  return [
+    ["On time", formatShare(traffic.on_time_share, 2)],
+    ["Fallbacks", formatRates(traffic.fallbacks_per_s)],
+    ["Miss causes", formatRates(traffic.misses_per_s)],
+    ["Errors", formatRates(traffic.errors_per_s)],
+    ["Escalation time", formatStageTimes(traffic.stage_times), "wide"],
+    ...listQualityFacts(towers),
+  ];
 }
 
 function listQualityFacts({ quality, hub_quality: hubQuality }) {

@@ -5,7 +5,7 @@ export function sumValues(values) {
 }
 
 export function formatCount(value) {
-  return value.toLocaleString("en-US", { maximumFractionDigits: value < 10 ? 1 : 0 });
+  return value === null ? "unknown" : value.toLocaleString("en-US", { maximumFractionDigits: value < 10 ? 1 : 0 });
 }
 
 // Rounds down, so that a share below 1 is never shown as 100%.
@@ -19,7 +19,19 @@ export function formatLoss(loss) {
 }
 
 export function formatRates(rates) {
-  return Object.entries(rates).map(([name, rate]) => `${name} ${formatCount(rate)}/s`).join(", ") || "none";
+  return Object.entries(rates).sort((first, second) => second[1] - first[1]).map(([name, rate]) => `${name} ${formatCount(rate)}/s`).join(", ") || "none";
+}
+
+export function formatStageTime({ mean_ms: meanMs, p99_ms: p99Ms }) {
+  return `${meanMs.toFixed(1)} ms (p99 ${p99Ms === null ? "> 50" : `≤ ${p99Ms}`})`;
+}
+
+export function formatStageTimes(times) {
+  return Object.entries(times).map(([stage, time]) => `${stage} ${formatStageTime(time)}`).join(", ") || "no answers";
+}
+
+export function hasRates(traffic) {
+  return traffic.decisions_per_s !== null;
 }
 
 export function formatQuality(quality) {

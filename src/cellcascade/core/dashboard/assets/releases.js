@@ -36,17 +36,29 @@ function describeTrial(trial) {
   return `stage ${trial.stage}: ${trial.passed_count} of ${trial.node_count} nodes passed, ${trial.failed_count} failed`;
 }
 
+// A site that has not read the committed state cannot tell whether a release exists.
+function describeMissingRelease(core) {
+  return core?.leader_id && !core.suspension ? ["None", "no generation is published"] : ["Unknown", "this site has not read the release state", true];
+}
+
 // Returns the text, the caption and the alarm state of the rollout tile. The rollout of a rollback is not a success.
 export function describeRollout(core, rolloutShare) {
-  const progress = core?.release ? `${formatShare(rolloutShare)} of connected towers on ${core.release.released}` : "no release";
-  const newest = core?.history.find((record) => record.kind !== "rollback" && record.verdict !== "withheld");
-  if (FAILED_VERDICTS.includes(newest?.verdict)) return [`Generation ${newest.generation} ${newest.verdict.replace("_", " ")}`, progress, true];
-  if (core?.trial && core.trial.stage !== "fleet") return [`Generation ${core.trial.generation} in trial`, describeTrial(core.trial), false];
-  return [formatShare(rolloutShare), core?.release ? `of connected towers on generation ${core.release.released}` : progress, false];
+  if (!core?.release) return describeMissingRelease(core);
+  const { released } = core.release;
+  const progress = rolloutShare === null ? ["Unknown", `share of towers on generation ${released}`] : [formatShare(rolloutShare), `of connected towers on generation ${released}`];
+  const [newest, previous] = core.history;
+  const failed = [newest, newest?.kind === "rollback" && previous].find((record) => FAILED_VERDICTS.includes(record?.verdict));
+  if (failed) {
+    const verdict = failed.verdict === "rejected" || failed.generation === released ? failed.verdict : "rolled back";
+    return [`Generation ${failed.generation} ${verdict}`, progress.join(" "), true];
+  }
+  if (core.trial && core.trial.stage !== "fleet") return [`Generation ${core.trial.generation} in trial`, describeTrial(core.trial), false];
+  return progress;
 }
 
 export function renderReleases(core) {
   const { history, trial } = core ?? { history: [] };
+  getElement("history-state").textContent = core?.release ? "" : describeMissingRelease(core).join(": ");
   const reason = trial && `${describeTrial(trial)}; awaiting ${trial.awaited}`;
   table.setRows(history.map((record) => (record.generation === trial?.generation ? { ...record, reason } : record)));
   const scored = history.filter((record) => record.tower_quality || record.hub_quality).reverse();

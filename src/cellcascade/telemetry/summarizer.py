@@ -1,0 +1,315 @@
+"""Computes the view of the fleet from the reports of the connected nodes. This module performs no I/O."""
+
+import itertools
+import math
+from collections import Counter
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field
+from functools import cache, reduce
+from operator import iadd
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from cellcascade.config.fleet import Fleet, Hub
+from cellcascade.errors import InputError
+from cellcascade.model.training.scores import Scores, merge_scores, summarize_scores
+from cellcascade.telemetry.escalations import (
+    Histograms,
+    sum_histogram_increments,
+    summarize_histograms,
+)
+from cellcascade.telemetry.messages import (
+    COUNTER_NAMES,
+    LINK_COUNTERS,
+    NodeReport,
+    compute_increments,
+)
+from cellcascade.telemetry.summary import (
+    MAX_MATCHED_TOWERS,
+    VOLATILE_WATERMARK_QUERY,
+    ConditionSummary,
+    FleetSummary,
+    HubSummary,
+    NodeCounts,
+    NodeSummary,
+    TowerGroup,
+    TowerList,
+    Traffic,
+)
+
+Rates = NDArray[np.float64]
+
+_MAX_DEGRADED_SHARE = 0.05
+"""Of a tower's escalations or requests. One interval has few escalations, so a single miss exceeds a hub's limit."""
+_EXAMPLE_NODE_COUNT = 3
+
+
+class NodeState(msgspec.Struct, frozen=True, gc=False):
+    report: NodeReport
+    previous_report: NodeReport
+    """Equal to `report` if that is the first of its boot."""
+
+
+class _Totals(NamedTuple):
+    """The figures of a group of nodes. Adding two groups field by field gives their union."""
+
+    node_count: int
+    measured_count: int
+    """The nodes that have reported twice, so that their rates are known."""
+    generation_counts: Counter[int]
+    rates: Rates
+    """The growth per second of each of COUNTER_NAMES."""
+    histograms: Histograms
+    transfer_received_bytes: int
+    transfer_size_bytes: int
+    outbox_deltas: int
+    scores: Scores
+    hub_scores: Scores
+    budget_ratios: list[float]
+    round_trips_ms: list[int]
+    losses_ppm: list[int]
+    degraded_ids: list[str]
+
+
+@dataclass(frozen=True)
+class FleetSummarizer:
+    fleet: Fleet
+    states: Mapping[str, NodeState]
+    """The connected nodes."""
+    hub_scores: Mapping[str, Scores]
+    """By tower ID. Empty on a site that has not folded a round."""
+
+    _hub_results: list[tuple[HubSummary, _Totals]] = field(default_factory=list)
+
+    def summarize_next_hub(self) -> bool:
+        """Do one step of `summarize_fleet` in advance. Return False if no hub is left."""
+        for hub in self.fleet.hubs[len(self._hub_results) :]:
+            self._hub_results.append(self._summarize_hub(hub))
+            return True
+        return False
+
+    def summarize_fleet(self) -> FleetSummary:
+        while self.summarize_next_hub():
+            pass
+        columns = zip(self._compute_totals([]), *(totals for _, totals in self._hub_results), strict=True)
+        towers = self._summarize_group(_Totals(*(reduce(iadd, column) for column in columns)))
+        hubs = [summary for summary, _ in self._hub_results]
+        cores = [self._summarize_node(core.id) for core in self.fleet.cores]
+        conditions = {
+            name: ConditionSummary(len(ids), ids[:_EXAMPLE_NODE_COUNT], self.states[ids[0]].report.conditions[name])
+            for name, ids in self._group_by_condition(self.states).items()
+        }
+        has_outage = any(hub.is_unreachable and hub.towers.tower_count for hub in hubs)
+        return FleetSummary(towers, hubs, cores, self._count_nodes(self.states), conditions, has_outage)
+
+    def list_towers(self, query: str) -> TowerList:
+        """Return a hub's nodes, one node, or else the nodes whose ID, host, condition or version contains `query`."""
+        fleet, node_ids = self.fleet, self._find_nodes(query.strip().lower())
+        if not node_ids:
+            raise InputError(f"no hub, node, host, condition or version matches {query!r}")
+        tower_ids = [node_id for node_id in node_ids if node_id in fleet.towers_by_id]
+        hub_ids = {None if node_id in fleet.cores_by_id else fleet.get_hub(node_id).id for node_id in node_ids}
+        hub_id = hub_ids.pop() if len(hub_ids) == 1 else None
+        listed_ids = tower_ids if hub_id else tower_ids[:MAX_MATCHED_TOWERS]
+        group = self._summarize_group(self._compute_totals(listed_ids))
+        return TowerList(
+            hub_id,
+            [self._summarize_node(node_id) for node_id in listed_ids],
+            [self._summarize_node(node_id) for node_id in node_ids if node_id in fleet.machines_by_id],
+            [self._summarize_node(node_id) for node_id in node_ids if node_id in fleet.cores_by_id],
+            omitted_count=len(tower_ids) - len(listed_ids),
+            quality=group.quality,
+            hub_quality=group.hub_quality,
+        )
+
+    def _find_nodes(self, query: str) -> list[str]:
+        fleet = self.fleet
+        if hub := fleet.hubs_by_id.get(query):
+            return [node.id for node in (*hub.machines, *fleet.towers_by_hub_id[query])]
+        hosts = {node.id: node.host for node in fleet.cores} | dict.fromkeys(fleet.towers_by_id, "")
+        hosts |= {node.id: node.host for node in fleet.machines_by_id.values()}
+        if query in hosts:
+            return [query]
+        return [
+            key
+            for key, host in hosts.items()
+            if query in key or query in host.lower() or self._matches_report(key, query)
+        ]
+
+    def _matches_report(self, node_id: str, query: str) -> bool:
+        if node_id not in self.states:
+            return False
+        report = self.states[node_id].report
+        if query == VOLATILE_WATERMARK_QUERY:
+            return not report.has_persistent_watermark
+        return query == report.software_version or any(query in name for name in report.conditions)
+
+    def _count_nodes(self, connected_ids: Iterable[str]) -> NodeCounts:
+        reports = [self.states[node_id].report for node_id in connected_ids]
+        return NodeCounts(
+            dict(sorted(Counter([report.software_version for report in reports]).items())),
+            dict(sorted(Counter([report.settings_version for report in reports]).items())),
+            sum([not report.has_persistent_watermark for report in reports]),
+        )
+
+    def _group_by_condition(self, connected_ids: Iterable[str]) -> dict[str, list[str]]:
+        groups: dict[str, list[str]] = {}
+        for name, node_id in sorted(
+            (name, key) for key in connected_ids for name in self.states[key].report.conditions
+        ):
+            groups.setdefault(name, []).append(node_id)
+        return groups
+
+    def _summarize_hub(self, hub: Hub) -> tuple[HubSummary, _Totals]:
+        tower_ids = [tower.id for tower in self.fleet.towers_by_hub_id[hub.id]]
+        totals = self._compute_totals(tower_ids)
+        towers, degraded_ids = self._summarize_group(totals), set(totals.degraded_ids)
+        machines = [self._summarize_node(machine.id) for machine in hub.machines]
+        node_ids = [key for key in (*tower_ids, *(machine.id for machine in hub.machines)) if key in self.states]
+        reports = (self.states[node_id].report for node_id in node_ids)
+        expiry_times = filter(None, (report.certificate_expiry_timestamp_seconds for report in reports))
+        summary = HubSummary(
+            id=hub.id,
+            machines=machines,
+            towers=towers,
+            tower_generations=[self._get_generation(tower_id) for tower_id in tower_ids],
+            access_budget_ratio=towers.traffic.link_mbps / self.fleet.get_access_budget_mbps(hub.id),
+            core_budget_ratio=sum(machine.budget_ratio for machine in machines),
+            certificate_expiry_timestamp_seconds=min(expiry_times, default=None),
+            degraded_tower_indices=[index for index, key in enumerate(tower_ids) if key in degraded_ids],
+            is_unreachable=all(machine.generation is None for machine in machines),
+            nodes=self._count_nodes(node_ids),
+            condition_counts={name: len(ids) for name, ids in self._group_by_condition(node_ids).items()},
+            max_worker_utilization=max(
+                (ratio for node in machines for ratio in node.worker_utilizations if ratio is not None), default=None
+            ),
+        )
+        return summary, totals
+
+    def _compute_totals(self, node_ids: list[str]) -> _Totals:
+        connected_ids = [node_id for node_id in node_ids if node_id in self.states]
+        reports = [self.states[node_id].report for node_id in connected_ids]
+        pairs = list(zip([self.states[key].previous_report for key in connected_ids], reports, strict=True))
+        intervals_ms = np.array([later.uptime_ms - earlier.uptime_ms for earlier, later in pairs])
+        rates = 1000 * compute_increments(pairs) / np.maximum(intervals_ms, 1)[:, None]
+        budgets_mbps = [self._get_budget_mbps(node_id) for node_id in connected_ids]
+        misses, errors = _compute_miss_rates(rates), _sum_counters(rates, "client_errors_total")
+        is_failing = misses > _MAX_DEGRADED_SHARE * (misses + _sum_counters(rates, "escalated_total"))
+        is_failing |= errors > _MAX_DEGRADED_SHARE * (errors + _sum_counters(rates, "decisions_total"))
+        is_degraded = is_failing | np.array([bool(report.conditions) for report in reports], bool)
+        return _Totals(
+            node_count=len(node_ids),
+            measured_count=int(np.count_nonzero(intervals_ms)),
+            generation_counts=Counter([report.generation for report in reports]),
+            rates=rates.sum(axis=0),
+            histograms=sum_histogram_increments((earlier.histograms, later.histograms) for earlier, later in pairs),
+            transfer_received_bytes=sum([report.transfer_received_bytes for report in reports]),
+            transfer_size_bytes=sum([report.transfer_size_bytes for report in reports]),
+            outbox_deltas=sum([report.outbox_deltas for report in reports]),
+            scores=merge_scores([report.scores for report in reports]),
+            hub_scores=merge_scores([self.hub_scores.get(node_id, ()) for node_id in connected_ids]),
+            budget_ratios=(self._compute_link_mbps(rates) / budgets_mbps).tolist(),
+            round_trips_ms=[report.round_trip_ms for report in reports if report.round_trip_ms],
+            losses_ppm=[report.loss_ppm for report in reports if report.loss_ppm is not None],
+            degraded_ids=list(itertools.compress(connected_ids, is_degraded.tolist())),
+        )
+
+    def _summarize_group(self, totals: _Totals) -> TowerGroup:
+        return TowerGroup(
+            tower_count=totals.node_count,
+            connected_count=totals.generation_counts.total(),
+            generation_counts=dict(sorted(totals.generation_counts.items())),
+            traffic=self._summarize_traffic(totals),
+            max_budget_ratio=max(totals.budget_ratios, default=0.0),
+            transfer_share=_compute_share(totals.transfer_received_bytes, totals.transfer_size_bytes),
+            outbox_deltas=totals.outbox_deltas,
+            quality=summarize_scores(merge_scores([totals.scores])),
+            hub_quality=summarize_scores(merge_scores([totals.hub_scores])),
+            max_round_trip_ms=max(totals.round_trips_ms, default=None),
+            max_loss_ratio=_compute_share(max(totals.losses_ppm, default=None), 1e6),
+        )
+
+    def _summarize_node(self, node_id: str) -> NodeSummary:
+        group = self._summarize_group(totals := self._compute_totals([node_id]))
+        if node_id not in self.states:
+            return NodeSummary(node_id, None, group.traffic, 0.0, None, 0)
+        report = self.states[node_id].report
+        return NodeSummary(
+            id=node_id,
+            generation=report.generation,
+            traffic=group.traffic,
+            budget_ratio=group.max_budget_ratio,
+            transfer_share=group.transfer_share,
+            outbox_deltas=group.outbox_deltas,
+            quality=group.quality,
+            hub_quality=group.hub_quality,
+            conditions=report.conditions,
+            is_degraded=bool(totals.degraded_ids),
+            software_version=report.software_version,
+            settings_version=report.settings_version,
+            has_persistent_watermark=report.has_persistent_watermark,
+            round_trip_ms=group.max_round_trip_ms,
+            loss_ratio=group.max_loss_ratio,
+            mtu_bytes=report.mtu_bytes or None,
+            worker_utilizations=[_compute_share(percent, 100) for percent in report.worker_utilization_percents],
+        )
+
+    def _get_budget_mbps(self, node_id: str) -> float:
+        if node_id in self.fleet.towers_by_id:
+            return self.fleet.get_tower_budget_mbps(node_id)
+        if node_id in self.fleet.machines_by_id:
+            return self.fleet.get_core_budget_mbps(self.fleet.get_hub(node_id).id)
+        return math.inf
+
+    def _get_generation(self, node_id: str) -> int | None:
+        return self.states[node_id].report.generation if node_id in self.states else None
+
+    def _summarize_traffic(self, totals: _Totals) -> Traffic:
+        rates: dict[str, float] = dict(zip(COUNTER_NAMES, totals.rates.tolist(), strict=True))
+
+        def select_rates(prefix: str) -> dict[str, float]:
+            return {name.removeprefix(prefix): rate for name, rate in rates.items() if rate and name.startswith(prefix)}
+
+        answers_per_s = rates["escalated_total"]
+        return Traffic(
+            decisions_per_s=rates["decisions_total"] if totals.measured_count or not totals.node_count else None,
+            low_confidence_share=_compute_share(rates["low_confidence_total"], rates["decisions_total"]),
+            on_time_share=_compute_share(answers_per_s, answers_per_s + float(_compute_miss_rates(totals.rates))),
+            fallbacks_per_s=select_rates("fallbacks_total:"),
+            link_mbps=float(self._compute_link_mbps(totals.rates)),
+            errors_per_s=select_rates("client_errors_total:"),
+            misses_per_s=select_rates("escalation_misses_total:"),
+            stage_times=summarize_histograms(totals.histograms),
+        )
+
+    def _compute_link_mbps(self, rates: Rates) -> Rates:
+        combine = np.maximum if self.fleet.links.budget_per_direction else np.add
+        bytes_per_s: Rates = combine(*(_sum_counters(rates, name) for name in LINK_COUNTERS))
+        return bytes_per_s * 8 / 1e6
+
+
+def _compute_miss_rates(rates: Rates) -> Rates:
+    """Rows in flight at a report skew `low_confidence_total` against `escalated_total`, so fallbacks bound the misses.
+
+    Every fallback is a miss, except that `local_deadline` also marks late answers to confident rows.
+    """
+    fallbacks = _sum_counters(rates, "fallbacks_total")
+    least_misses = fallbacks - _sum_counters(rates, "fallbacks_total:local_deadline")
+    unanswered = _sum_counters(rates, "low_confidence_total") - _sum_counters(rates, "escalated_total")
+    return np.minimum(np.maximum(unanswered, least_misses), fallbacks)
+
+
+def _sum_counters(rates: Rates, prefix: str) -> Rates:
+    return rates @ _build_counter_mask(prefix)
+
+
+@cache
+def _build_counter_mask(prefix: str) -> Rates:
+    return np.array([name.startswith(prefix) for name in COUNTER_NAMES], np.float64)
+
+
+def _compute_share(part: float | None, total: float) -> float | None:
+    return part / total if total and part is not None else None

@@ -82,6 +82,8 @@ class NodeReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The result of `EscalationAccount.encode_histograms`."""
     worker_utilization_percents: Annotated[tuple[Unsigned | None, ...], msgspec.Meta(max_length=256)] = ()
     """By worker index. None for a worker that does not respond."""
+    previous_scores: Annotated[Scores, msgspec.Meta(max_length=16)] = ()
+    """The last `scores` of the tower's previous generation, for a site that has restarted since."""
 
     def sum_counters(self, names: Iterable[str]) -> int:
         return sum(self.counters[index] for name in names if (index := _COUNTER_INDICES[name]) < len(self.counters))

@@ -51,6 +51,7 @@ class TowerTelemetry:
         self._get_scores = get_scores
         self._account = account or EscalationAccount()
         self._logged_totals = self._account.miss_counts.copy(), self._account.get_histograms()
+        self._last_report = NodeReport(0, 0, ())
         self._machine_index = context.random.getrandbits(16)
 
     async def run(self) -> None:
@@ -93,9 +94,11 @@ class TowerTelemetry:
         machines = self._context.fleet.get_hub(self._context.node_id).machines
         machine = machines[self._machine_index % len(machines)]
         round_trip_s, loss_ratio, mtu_bytes = map(self._context.metrics.get, _LINK_GAUGES)
-        report = replace(
+        last = self._last_report
+        report = self._last_report = replace(
             report,
             scores=self._get_scores(),
+            previous_scores=last.previous_scores if last.generation == report.generation else last.scores,
             round_trip_ms=max(round(1000 * round_trip_s), 1) if round_trip_s else 0,
             loss_ppm=None if loss_ratio is None else round(1e6 * loss_ratio),
             mtu_bytes=int(mtu_bytes or 0),

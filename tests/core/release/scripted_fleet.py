@@ -93,6 +93,7 @@ class ScriptedFleet:
             metrics["replayed"] = min(metrics["generation_decisions"], self.replayed_row_count)
             metrics["increase"] = self._random.binomial(metrics["replayed"], max(new_share - old_share, 0))
             metrics["generation"], metrics["content"] = target, contents[1]
+            metrics["previous_loss"], metrics["previous_outcomes"] = metrics["loss"], metrics["outcomes"]
             for name in ("generation_decisions", "generation_low_confidence", "outcomes", "loss"):
                 metrics[name] = 0
 
@@ -107,6 +108,9 @@ class ScriptedFleet:
             replayed_low_confidence_increase=metrics["increase"],
             round_trip_ms=self.round_trips_ms.get(tower_id, 10),
             scores=(HeadScore(DecisionType.HANDOFF, metrics["loss"], (metrics["outcomes"], 0), (0, 0)),),
+            previous_scores=(
+                HeadScore(DecisionType.HANDOFF, metrics["previous_loss"], (metrics["previous_outcomes"],), (0,)),
+            ),
         )
 
     def _build_machine_report(self, machine_id, release):

@@ -246,7 +246,7 @@ async def test_canaries_that_cannot_vote_are_replaced_long_before_the_timeout(co
     [
         (WEAK, False, "rejected"),
         (WEAK, True, "rejected"),
-        (Behavior(log_loss=1.5), False, "rejected"),
+        (Behavior(log_loss=1.5), True, "rejected"),
         (HEALTHY, True, "healthy"),
     ],
 )
@@ -267,6 +267,26 @@ async def test_restart_of_both_sites_does_not_change_a_verdict(core, behavior, i
     await asyncio.sleep(0.1)
 
     assert (await wait_for_verdict(core, await publication)).verdict == expected
+
+
+@run_on_core(tower_count=200, canary_timeout_s=30)
+async def test_restart_of_both_sites_does_not_forget_crashed_canaries(core):
+    fleet = await start_fleet(core)
+    await core.client.publish_models(build_pair(1))
+    healthy_ids = (await wait_for_canaries(core))[:3]
+
+    def crash_tower(tower_id, content):
+        if content == 2 and tower_id not in healthy_ids:
+            fleet.disconnected_ids.add(tower_id)
+        return HEALTHY
+
+    fleet.get_behavior = crash_tower
+    await asyncio.sleep(3)
+    for site_id in SITE_IDS:
+        core.nodes[site_id].restart()
+    await asyncio.sleep(5)
+
+    assert (await wait_for_verdict(core)).verdict == "rejected"
 
 
 @run_on_core()

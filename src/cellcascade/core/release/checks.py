@@ -12,6 +12,7 @@ from typing import NamedTuple
 from cellcascade.core.dashboard.fleet_status import NodeReports
 from cellcascade.generation.load_report import LoadReport
 from cellcascade.model.serving.cost import HUB_CALL_S
+from cellcascade.model.training.scores import Scores
 from cellcascade.protocol.client import DELIVERY_MARGIN_NS, ESCALATED_DEADLINE_NS
 from cellcascade.telemetry.messages import FALLBACK_REASONS, NodeReport
 
@@ -73,7 +74,7 @@ class TowerCheck:
         """Return the value that the previous generation would have now, or None without a baseline."""
         before = reports.previous_generation
         if before is None or (baseline := self.measure_generation(before)).size < MIN_SAMPLE_SIZE:
-            return control.value if control else self._get_default_baseline()
+            return control.value if control else self._get_default_baseline(reports)
         return max(baseline.mean + (control.rise if control else 0), self._measure_final_interval(before, reports).mean)
 
     def _read_totals(self, report: NodeReport) -> Sample:
@@ -85,7 +86,7 @@ class TowerCheck:
     def _compute_tolerance(self, sample: Sample, expected: float) -> float:
         return self.max_increase + _compute_margin(sample)
 
-    def _get_default_baseline(self) -> float | None:
+    def _get_default_baseline(self, reports: NodeReports) -> float | None:
         return 0.0
 
     def _is_attributable(self, reports: NodeReports, control: "ControlGroup | None", expected: float) -> bool:
@@ -142,7 +143,7 @@ class LowConfidenceCheck(TowerCheck):
         sample = at_activation.subtract(self._read_totals(before.newest))
         return sample if sample.size >= MIN_SAMPLE_SIZE else at_activation.subtract(self._read_totals(before.previous))
 
-    def _get_default_baseline(self) -> float | None:
+    def _get_default_baseline(self, reports: NodeReports) -> float | None:
         return self.calibrated_share if self.has_predecessor else None
 
     def _is_attributable(self, reports: NodeReports, control: ControlGroup | None, expected: float) -> bool:
@@ -167,16 +168,15 @@ class LossCheck(TowerCheck):
         return self._read_totals(reports.newest)
 
     def _read_totals(self, report: NodeReport) -> Sample:
-        return Sample(
-            sum(head.loss_sum for head in report.scores), sum(sum(head.label_counts) for head in report.scores)
-        )
+        return _sum_losses(report.scores)
 
     def _compute_tolerance(self, sample: Sample, expected: float) -> float:
         """The variance of a calibrated model's row losses is about their mean. That of a wrong one is larger."""
         return self.max_increase * expected + 3 * math.sqrt(max(sample.mean * (1 + sample.mean), 0.1) / sample.size)
 
-    def _get_default_baseline(self) -> float | None:
-        return None
+    def _get_default_baseline(self, reports: NodeReports) -> float | None:
+        baseline = _sum_losses(reports.newest.previous_scores)
+        return baseline.mean if baseline.size >= MIN_SAMPLE_SIZE else None
 
 
 def is_slower(load: LoadReport, baseline: LoadReport) -> bool:
@@ -228,6 +228,10 @@ def _predict_response_ms(load: LoadReport, escalations_per_s: float) -> float:
         return math.inf
     mean_call_ms = FIXED_COST_MARGIN * fixed_ms / (1 - utilization)
     return 2 * (mean_call_ms + row_ms + 2 * math.sqrt(max(utilization * mean_call_ms * row_ms, 0)))
+
+
+def _sum_losses(scores: Scores) -> Sample:
+    return Sample(sum(head.loss_sum for head in scores), sum(sum(head.label_counts) for head in scores))
 
 
 def _count_since_activation(report: NodeReport) -> Sample:

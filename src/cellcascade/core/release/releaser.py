@@ -6,7 +6,7 @@ import math
 import statistics
 import time
 
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
 from cellcascade.core.dashboard.fleet_status import FleetStatus
 from cellcascade.core.polling import repeat_step
@@ -42,20 +42,13 @@ class Releaser:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(repeat_step(self._context, self._save_history, "trial_not_saved", self._wait_for_trial))
+            tasks.create_task(repeat_step(self._context, self._save_history, "trial_not_saved"))
             await repeat_step(self._context, self._advance_trial, "trial_step_failed")
 
-    async def _wait_for_trial(self, timeout_s: float) -> None:
-        """Return as soon as another trial starts, so that its baselines are saved before towers activate it."""
-        replica, trial = self._replica, self._replica.snapshot.state.get_trial()
-        await replica.snapshot_changed.wait_until(lambda: replica.snapshot.state.get_trial() != trial, timeout_s)
-
     async def _save_history(self) -> None:
-        if self._evaluator is None or self._evaluator.trial != self._replica.snapshot.state.get_trial():
-            self._evaluate_trial(self._replica.snapshot)
         saved, history = self._saved_history, self._evaluator and self._evaluator.history
         if history and not (saved and (saved.trial, saved.count_entries()) == (history.trial, history.count_entries())):
-            history = TrialHistory(*map(copy.copy, astuple(history)))
+            history = copy.deepcopy(history)
             await asyncio.to_thread(write_record, self._context.disk, TRIAL_FILE, history)
             self._saved_history = history
 

@@ -63,8 +63,6 @@ class TrialHistory(msgspec.Struct):
     trial: Trial
     member_ids: set[str] = set()
     """The towers that have taken part. One that disconnects may have crashed on the generation."""
-    baselines: dict[str, NodeReports] = {}
-    """The members' reports under their previous generation."""
     avalanche_ids: set[str] = set()
     """The members whose low-confidence share has risen, which explains missed escalations."""
     degraded_hub_member_ids: set[str] = set()
@@ -72,7 +70,7 @@ class TrialHistory(msgspec.Struct):
     format_version: Literal[1] = 1
 
     def count_entries(self) -> int:
-        return sum(map(len, (self.member_ids, self.baselines, self.avalanche_ids, self.degraded_hub_member_ids)))
+        return sum(map(len, (self.member_ids, self.avalanche_ids, self.degraded_hub_member_ids)))
 
 
 class TrialEvaluator:
@@ -101,7 +99,6 @@ class TrialEvaluator:
         towers, controls = self._select_towers(release, reports)
         history = self.history
         history.member_ids.update(towers)
-        towers = {key: self._restore_baseline(key, tower) for key, tower in towers.items()}
         low_confidence = checks.LowConfidenceCheck(
             "low-confidence share",
             fleet.release.canary_max_increase,
@@ -199,14 +196,6 @@ class TrialEvaluator:
         return tower.newest.generation_decisions + error_count >= self._min_decision_count or (
             tower.compute_rate(REQUEST_COUNTERS) > 0
         )
-
-    def _restore_baseline(self, tower_id: str, tower: NodeReports) -> NodeReports:
-        """Record the baseline of `tower`, or add the recorded one if this site has restarted since."""
-        is_active = tower.newest.generation == self.trial.generation
-        if baseline := tower.previous_generation if is_active else tower:
-            self.history.baselines[tower_id] = msgspec.structs.replace(baseline, previous_generation=None)
-            return tower
-        return msgspec.structs.replace(tower, previous_generation=self.history.baselines.get(tower_id))
 
     def _count_lost_members(self, fleet: Fleet, tower_ids: Iterable[str], reports: Reports) -> int:
         """Count the members that may have crashed: they do not report, although their hub does."""

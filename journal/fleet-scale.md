@@ -68,3 +68,13 @@ The slowest rollout fell from 18.7 s to 14.3 s with fast links on five machines,
 A 40 s avalanche had 30 late decisions, all scheduled in its last 6 ms. Every tower's last slice ends at the same instant, and
 the generator recorded them all before it read the last responses. It now records that slice 120 ms later. The next run had
 none, and the on-time share went from 99.964% to 99.992%, on a host that was also quieter.
+
+## Agents had to talk to each other
+
+Agents started at a time given on the command line. A short delay lost the slow hosts, and a long one kept every machine
+waiting. No host knew which core site led, so a scenario could cut off the standby twice. The first agent now repeats three
+announcements to all: started, ready and leader. The barrier also lets each agent measure its round trips, whose median the
+relays subtract. Before, the real network's delay came on top of the scenario's.
+
+`poll_idle_cpus` tripled the 99th percentile of the round trip between virtual machines, so a run on several ignores it. The
+cause was not traced.

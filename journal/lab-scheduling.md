@@ -107,3 +107,20 @@ nothing about latency, and no whole scenario ran there.
 
 The lab could enable `cpu` at the root itself, or move a container's processes into a leaf. Both changes would outlive the run and
 affect other processes, so `docs/lab.md` gives the commands instead. Each was run in the same guest.
+
+## Ticks instead of wake-ups
+
+Relays and load processes have real-time priority and woke for every packet, so each wake-up preempted a tower. They now
+run on a 1 ms tick. A load process records only the bytes and the time of each read and poll, and labels the rows later in
+batches, with the client's own rule. One run each, of 30 towers of `mixed_backhaul` on 7 cores:
+
+| | Relay cores | Load cores | Tower process cores | On time | Steal time |
+| --- | --- | --- | --- | --- | --- |
+| Before | 0.36 | 0.53 | 0.30 to 0.48 | 97.2% | 2.6% |
+| Ticks, batched labels, towers spread by rate, separate poll phases | 0.23 | 0.22 | 0.26 to 0.34 | 99.90% | 0.04% |
+
+The steal time differs, so the on-time shares overstate the gain. On 32 cores, a prototype with only the ticks took the whole
+scenario from 98.1-98.7% to 99.5%. Rounding delays up and reading on a tick add about 2 ms to a measured escalation.
+
+The batches were a mistake at first. With 45% escalations, one tower's batch blocked the process for over 3 ms, and
+`hub_io_overload` had 15,060 late fallbacks in 30 s. Planning and recording now yield after every 64 rows: 218 in 15 s.

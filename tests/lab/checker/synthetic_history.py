@@ -96,7 +96,7 @@ class SyntheticHistory:
             self.probabilities[row] = self.local_probabilities[row]
             self.decisions["action"][row] = fields.get("action", self.probabilities[row].argmax())
 
-    def check(self, directory):
+    def check(self, directory, **run_fields):
         def encode_lines(records):
             return b"".join(msgspec.json.encode(record) + b"\n" for record in records)
 
@@ -138,7 +138,9 @@ class SyntheticHistory:
             **{f"hosts/0/{name}": data for name, data in host_files.items()},
             EXPECTATIONS_NAME: encode_lines(ResolvedExpectation(item, {"tower"}) for item in self.expectations),
             "fleet.toml": msgspec.toml.encode(self.fleet),
-            "run.json": msgspec.json.encode(RunInfo(scenario_name="synthetic", seed=0, convergence_limit_s=10)),
+            "run.json": msgspec.json.encode(
+                RunInfo(scenario_name="synthetic", seed=0, convergence_limit_s=10, **run_fields)
+            ),
         }
         for name, data in files.items():
             (directory / "history" / name).parent.mkdir(parents=True, exist_ok=True)

@@ -83,3 +83,25 @@ def test_observer_hashes_stored_deltas(tmp_path):
         observer.handle_event({**event, "delta_id": delta_id})
     observer.close()
     assert [item.state for item in read_json_lines(tmp_path / "observations.jsonl", Observation)] == expected
+
+
+def test_miss_cause_is_reported_in_the_interval_of_its_miss(tmp_path):
+    history = SyntheticHistory()
+    second = history.find_row(Source.ESCALATED) // 100
+    history.edit_row(Source.ESCALATED, source=Source.LOCAL_FALLBACK, reason=FallbackReason.TIMEOUT)
+    times = {"link": [0] * 7 + [50] + [0] * 4 + [900]}
+    history.add_event(13, "tower", "escalation_account", misses={"link_loss": 1}, times=times)
+    report = history.check(tmp_path, groups={"rural": ["tower"]}, interval_edges_s=[0, second, second + 1])
+    causes = {(row.start_s, row.end_s): row.miss_causes for row in report.intervals if row.group == "rural"}
+    assert causes == {(0, 12): {"link_loss": 1}, (0, second): {}, (second, second + 1): {"link_loss": 1}}
+    assert report.hosts[0].miss_causes == {"link_loss": 1}
+    link_time = report.intervals[0].stage_times["link"]
+    assert (link_time.mean_ms, link_time.p99_ms) == (18, 20)
+
+
+def test_failed_page_starts_with_the_failure_and_the_overrides(tmp_path):
+    history = SyntheticHistory()
+    history.edit_row(Source.ESCALATED, latency_ms=70)
+    history.check(tmp_path, overrides=("network.tower.loss=0.5",))
+    start = (tmp_path / "report.html").read_text().partition("<h2>Summary")[0]
+    assert start.index("violations of deadline") < start.index("--set network.tower.loss=0.5")

@@ -17,7 +17,8 @@ def test_chart_leaves_gaps_and_labels_limits_and_events():
     chart = ElementTree.fromstring(render_chart('"Title"', {"a<b": [0, 100, None, 50]}, {50: "deadline"}, [event]))
     points = read_points(chart)
     assert [(command, y) for command, _, y in points] == [("M", BOTTOM), ("L", TOP), ("M", (TOP + BOTTOM) / 2)]
-    assert float(chart.find(".//text[.='deadline']").get("y")) == points[2][2]
+    assert float(chart.find(".//line[@stroke-dasharray]").get("y1")) == points[2][2]
+    assert "deadline, 50" in "".join(chart.find("figcaption").itertext())
     assert chart.find(".//text[.='publish']").get("x") == f"{points[2][1]}%"
 
 

@@ -12,6 +12,7 @@ from cellcascade.telemetry.escalations import BUCKET_BOUNDS_MS
 
 LISTED_TOWER_COUNT = 10
 LISTED_ITEM_COUNT = 4
+MAX_WRAPPED_COLUMNS = 5
 
 STYLE = """
 body { max-width: 1000px; margin: 24px auto; padding: 0 16px; color: #18212e; font: 14px/1.4 system-ui, sans-serif; }
@@ -19,7 +20,8 @@ table { width: 100%; border-collapse: collapse; font-variant-numeric: tabular-nu
 th, td { padding: 3px 14px 3px 0; border-bottom: 1px solid #dce1e8; text-align: left; vertical-align: top; }
 td:last-child { min-width: 4em; overflow-wrap: break-word; }
 section { overflow-x: auto; }
-h1 { overflow-wrap: anywhere; }
+h1, td:only-child { overflow-wrap: anywhere; }
+.wide td { white-space: nowrap; }
 figure { margin: 0 0 14px; }
 figcaption span { display: inline-block; margin-left: 10px; }
 figure > svg { width: calc(100% - 94px); margin-left: 74px; font-size: 12px; }
@@ -143,7 +145,8 @@ def _render_rows(rows: Sequence[Mapping[str, object]]) -> str:
 def _render_table(columns: Sequence[str], rows: Sequence[Iterable[object]]) -> str:
     header = "".join(f"<th>{escape(column)}</th>" for column in columns)
     lines = ["".join(f"<td>{escape(_format_value(value))}</td>" for value in row) for row in rows]
-    return "<table>" + "".join(f"<tr>{line}</tr>\n" for line in (header, *lines) if line) + "</table>" if rows else ""
+    start = '<table class="wide">' if len(columns) > MAX_WRAPPED_COLUMNS else "<table>"
+    return start + "".join(f"<tr>{line}</tr>\n" for line in (header, *lines) if line) + "</table>" if rows else ""
 
 
 def _format_value(value: object) -> str:

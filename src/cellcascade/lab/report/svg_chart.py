@@ -8,7 +8,7 @@ from html import escape
 
 from cellcascade.lab.report.fields import FaultRow
 
-TOP, BOTTOM = 20, 160
+TOP, BOTTOM = 26, 166
 TIME_AXIS_HEIGHT = 24
 LANE_HEIGHT = 18
 CHARACTER_PERCENT = 2.4
@@ -47,9 +47,10 @@ def render_chart(
     for (name, points), colour in zip(series.items(), itertools.cycle(SERIES_COLOURS)):
         legend += f' <span style="color: {colour}">■ {escape(name)}</span>'
         elements.append(_render_series(axes, points, colour))
-    for y, label in ((axes.compute_y(limit), label) for limit, label in limits.items() if label):
+    for limit, label in (item for item in limits.items() if item[1]):
+        y = axes.compute_y(limit)
         elements.append(f'<line x2="100%" y1="{y}" y2="{y}" stroke="#666" stroke-dasharray="5 4"/>')
-        elements.append(f'<text x="100%" y="{y}" dy="-4" text-anchor="end" fill="#444">{escape(label)}</text>')
+        legend += f' <span style="color: #444">- - {escape(label)}, {limit:g}</span>'
     return _render_figure(title, legend, axes, BOTTOM, elements)
 
 
@@ -83,7 +84,7 @@ def _compute_ticks(minimum: float, maximum: float, tick_count: int) -> list[floa
 def _render_figure(title: str, legend: str, axes: Axes, bottom: int, elements: Iterable[str]) -> str:
     time_labels = (
         f'<text x="{axes.compute_x(time_s)}%" y="{bottom + 17}" text-anchor="middle">{time_s:g} s</text>'
-        for time_s in _compute_ticks(0, axes.duration_s, tick_count=6)
+        for time_s in _compute_ticks(0, axes.duration_s, tick_count=5)
         if time_s <= axes.duration_s
     )
     return (
@@ -107,7 +108,8 @@ def _render_events(axes: Axes, events: Sequence[FaultRow]) -> Iterator[str]:
         x, half_width = axes.compute_x(event.start_s), CHARACTER_PERCENT * len(event.kind) / 2
         yield f'<line x1="{x}%" x2="{x}%" y1="{TOP}" y2="{BOTTOM}" stroke="{EVENT_COLOUR}" opacity="0.5"/>'
         if x - half_width >= label_end_x:
-            yield f'<text x="{x}%" y="{TOP - 5}" text-anchor="middle" fill="{EVENT_COLOUR}">{escape(event.kind)}</text>'
+            y = TOP - 12  # Above the label of the highest tick.
+            yield f'<text x="{x}%" y="{y}" text-anchor="middle" fill="{EVENT_COLOUR}">{escape(event.kind)}</text>'
             label_end_x = x + half_width
 
 

@@ -1,4 +1,7 @@
-"""Estimates the cost and the size of a scenario's models without building them (journal/virtual-time.md)."""
+"""Estimates the cost and the size of a scenario's models without building them.
+
+The CPU costs are from `measure_cost` on a 2.8 GHz Xeon. That of float16 is computed for a GPU, and not measured.
+"""
 
 from itertools import pairwise
 
@@ -6,10 +9,10 @@ from cellcascade.lab.scenario.file import ModelSettings, Scenario
 from cellcascade.lab.workload.dense_model import LAYER_COUNT
 from cellcascade.model.serving.cost import ModelCost
 
-_RECURRENT_STEP_COST = ModelCost(6e-6, 1.5e-6)
+_RECURRENT_STEP_COST = ModelCost(2.6e-6, 0.8e-6)
 _DENSE_COSTS_PER_MB = {
-    "float32": ModelCost(60e-6, 6e-6),
-    "int8": ModelCost(13e-6, 1.3e-6),
+    "float32": ModelCost(93e-6, 3.5e-6),
+    "int8": ModelCost(26e-6, 2.1e-6),
     "float16": ModelCost(0.5e-6, 1e-9),
 }
 

@@ -38,6 +38,11 @@ class Tokens(nn.Module):
         return features.reshape(-1, 4, 8)
 
 
+class Flip(nn.Module):
+    def forward(self, values):
+        return values.flip(1, 2)
+
+
 def create_layers(architecture):
     return {
         "dense": [
@@ -53,6 +58,14 @@ def create_layers(architecture):
             nn.Linear(8, 128),
             nn.TransformerEncoderLayer(128, 4, 256, batch_first=True),
         ],
+        "same_padding": [
+            Tokens(),
+            nn.Conv1d(4, 8, 4, padding="same"),
+            Flip(),
+            nn.Conv1d(8, 16, 3, padding="same"),
+            nn.Flatten(),
+            nn.Linear(128, 512),
+        ],
         "convolution": [
             Tokens(),
             nn.Conv1d(4, 32, 3, stride=2, padding=1),
@@ -66,7 +79,7 @@ def create_layers(architecture):
 @pytest.mark.filterwarnings("ignore")
 @pytest.mark.parametrize(
     ("architecture", "dynamo"),
-    [("dense", False), ("convolution", False), ("transformer", False), ("transformer", True)],
+    [("dense", False), ("convolution", False), ("transformer", False), ("transformer", True), ("same_padding", False), ("same_padding", True)],
 )
 def test_exported_network_gives_the_logits_of_pytorch(tmp_path, device, architecture, dynamo):
     torch.manual_seed(0)
@@ -92,6 +105,22 @@ def test_float16_neither_overflows_nor_lets_one_row_affect_another(device):
     assert (np.abs(logits[:4] - expected).max(axis=1) <= 1e-3 * np.abs(expected).max(axis=1)).all()
 
 
+def test_unloading_runtimes_does_not_change_the_answers_of_the_others(device):
+    runtimes = []
+    for seed in range(40 if device == "cuda" else 4):  # More than PyTorch has streams.
+        builder, values = GraphBuilder(), FEATURES_NAME
+        for shape in [(32, 4096), (4096, 128), (128, 32)]:  # cuBLAS splits a long sum through its workspace.
+            values = builder.add_node("MatMul", values, np.random.default_rng(seed).standard_normal(shape, np.float32))
+        runtime = load_on_gpu(finish_model(builder), device, ("float32", "float16")[seed % 2])
+        runtimes.append((runtime, runtime.compute_logits(FEATURES[:16])))
+        del runtimes[1:-2]
+        torch.cuda.empty_cache()
+        sentinel = torch.ones(1 << 23, device=device)
+        for runtime, expected in runtimes:
+            np.testing.assert_array_equal(runtime.compute_logits(FEATURES[:16]), expected)
+        assert (sentinel == 1).all()
+
+
 def test_index_out_of_range_fails_only_its_row(device):
     builder = GraphBuilder()
     indices = builder.add_node("Cast", FEATURES_NAME, to=TensorProto.INT64)
@@ -110,6 +139,7 @@ def test_index_out_of_range_fails_only_its_row(device):
         ("Elu", [], {"alpha": 0.5}),
         ("Mod", [FEATURES[0]], {"fmod": 1}),
         ("Pow", [np.array([3])], {}),
+        ("Slice", list(np.array([[-1], [-33], [1], [-1]])), {}),
         ("Expand", [np.array([1, 1])], {}),
         ("Reshape", [np.array([0, -1])], {}),
         ("Einsum", [FEATURES[:32]], {"equation": "ij,kj->ik"}),
@@ -128,7 +158,7 @@ def test_operator_agrees_with_onnx_runtime(device, operator, inputs, attributes)
     ("operator", "inputs", "message"),
     [
         ("Hardmax", [], "do not support these operators: Hardmax"),
-        ("Slice", list(np.array([[-1], [-33], [1], [-1]])), "cannot compute the Slice node"),
+        ("Slice", [FEATURES_NAME, np.array([1])], "cannot compute the Slice node"),
     ],
 )
 def test_unsupported_operator_is_refused_by_name(operator, inputs, message):

@@ -54,10 +54,13 @@ def _gather_slices(data: Tensor, indices: Tensor, *, axis: int = 0) -> Tensor:
 
 
 def _slice_tensor(data: Tensor, starts: list[int], ends: list[int], axes: Axes = None, steps: Axes = None) -> Tensor:
-    slices = [slice(None)] * data.ndim
     for index, axis in enumerate(axes or range(len(starts))):
-        slices[axis] = slice(starts[index], ends[index], steps[index] if steps else 1)
-    return data[tuple(slices)]
+        start, end, step, size = starts[index], ends[index], steps[index] if steps else 1, data.shape[axis]
+        if step < 0:  # PyTorch has no negative steps. Unlike Python, ONNX clamps `start` to the first element.
+            start, end, _ = slice(max(start, -size), end, step).indices(size)
+            data, start, end, step = data.flip(axis), size - 1 - start, size - 1 - end, -step
+        data = data[(slice(None),) * (axis % data.ndim) + (slice(start, end, step),)]
+    return data
 
 
 def _unsqueeze_axes(data: Tensor, axes: list[int]) -> Tensor:
@@ -86,9 +89,12 @@ def _convolve_tensor(
     pads: Sequence[int] = (),
     strides: Axes = None,
 ) -> Tensor:
-    if auto_pad not in (b"NOTSET", b"VALID"):
-        raise ValueError(f"auto_pad is {auto_pad.decode()}")
     rank = x.ndim - 2
+    if auto_pad.startswith(b"SAME"):
+        axes = zip(x.shape[2:], weight.shape[2:], strides or [1] * rank, dilations or [1] * rank, strict=True)
+        totals = [max((width - 1) * dilation - (size - 1) % stride, 0) for size, width, stride, dilation in axes]
+        smaller, larger = [total // 2 for total in totals], [(total + 1) // 2 for total in totals]
+        pads = smaller + larger if auto_pad == b"SAME_UPPER" else larger + smaller
     if any(pads):
         x = functional.pad(x, [pad for axis in reversed(range(rank)) for pad in pads[axis::rank]])
     return getattr(functional, f"conv{rank}d")(x, weight, bias, strides or 1, 0, dilations or 1, group)

@@ -3,6 +3,7 @@
 import bisect
 import contextlib
 import functools
+import weakref
 from collections.abc import Callable, Mapping
 from typing import Any
 
@@ -16,6 +17,8 @@ from cellcascade.model.spec import Floats, ModelSpec
 
 _CUDA_BATCH_SIZES = (16, 64, 128, 192, 256, 384, 512, 640, 768, 1024, 1280, 1536, 2048)
 _CPU_BATCH_SIZES = (2, 16, 64)
+_STREAM_COUNT = 32
+"""PyTorch takes streams in rotation from a pool of this size for each priority."""
 
 
 def initialize_device(device: str) -> bool:
@@ -35,16 +38,14 @@ def _initialize_cublas(device: str) -> None:
 
 
 @functools.cache
-def _get_streams(device: str) -> tuple[Any, Any, Any]:
-    """Return the streams for loading, for capturing and, with a higher priority, for serving.
+def _get_streams(device: str) -> tuple[Any, list[Any], Any]:
+    """Return the loading stream, the unused capture streams and, with a higher priority, the serving stream.
 
-    A graph keeps using the cuBLAS workspace of the stream that captured it. No other work may therefore run on that
-    stream, and all graphs are replayed one after another on the serving stream.
+    A graph keeps using the cuBLAS workspace of the stream that captured it, and some PyTorch versions free that
+    workspace with any one such graph (pytorch/pytorch#193402). Each runtime therefore owns its capture stream.
     """
-    capture_stream = torch.cuda.Stream(device)
-    with torch.cuda.stream(capture_stream):
-        _initialize_cublas(device)
-    return torch.cuda.Stream(device), capture_stream, torch.cuda.Stream(device, priority=-1)
+    loading_stream, *capture_streams = {torch.cuda.Stream(device) for _ in range(_STREAM_COUNT)}
+    return loading_stream, capture_streams, torch.cuda.Stream(device, priority=-1)
 
 
 class GpuRuntime:
@@ -65,7 +66,7 @@ class GpuRuntime:
         with torch.cuda.stream(_get_streams(device)[0]) if is_cuda else contextlib.nullcontext():
             compiler = ProgramCompiler(graph, tensors, device, spec.precision == "float16")
             self._programs = [self._compile_size(compiler, size) for size in self._sizes]  # They own the weights.
-            self._calls = _capture_graphs(self._programs, device) if is_cuda else self._programs
+            self._calls = _capture_graphs(self, self._programs, device) if is_cuda else self._programs
 
     def compute_logits(self, rows: Floats) -> Floats:
         features, logits = self._features.numpy(), self._logits.numpy()
@@ -83,9 +84,12 @@ class GpuRuntime:
         return lambda: logits.copy_(run_program(features.to(device, non_blocking=True)), non_blocking=True)
 
 
-def _capture_graphs(programs: list[Callable[[], object]], device: str) -> list[Callable[[], object]]:
+def _capture_graphs(owner: GpuRuntime, programs: list[Callable[[], object]], device: str) -> list[Callable[[], object]]:
     """Return for each of `programs`, in order of size, a function that replays it and waits without the GIL."""
-    loading_stream, capture_stream, serving_stream = _get_streams(device)
+    loading_stream, unused_streams, serving_stream = _get_streams(device)
+    if not unused_streams:
+        raise MemoryError(f"each of the {_STREAM_COUNT - 1} capture streams belongs to a loaded model")
+    graphs, capture_stream = [torch.cuda.CUDAGraph() for _ in programs], unused_streams.pop()
     completion = torch.cuda.Event(blocking=True)  # The default event busy-waits.
 
     def replay_graph(graph: Any) -> None:
@@ -94,9 +98,17 @@ def _capture_graphs(programs: list[Callable[[], object]], device: str) -> list[C
             completion.record()
         completion.synchronize()
 
+    def release_graphs() -> None:
+        for graph in graphs:
+            graph.reset()
+        unused_streams.append(capture_stream)
+
+    weakref.finalize(owner, release_graphs).atexit = False
+    with torch.cuda.stream(capture_stream):
+        _initialize_cublas(device)
     loading_stream.synchronize()
     torch.cuda.empty_cache()  # Otherwise the memory of the graphs of unloaded generations is never reused.
-    graphs, memory_pool = [torch.cuda.CUDAGraph() for _ in programs], torch.cuda.graph_pool_handle()
+    memory_pool = torch.cuda.graph_pool_handle()
     for graph, program in zip(reversed(graphs), reversed(programs), strict=True):
         with torch.cuda.stream(capture_stream):
             graph.capture_begin(memory_pool, capture_error_mode="thread_local")  # Another thread is serving.

@@ -14,9 +14,10 @@ LAYERS = [
     {"generation"},
     {"delta"},
     {"model", "link"},
+    {"background"},
     {"node"},
     {"storage", "config", "protocol", "csv_table"},
-    {"errors", "pacing", "__init__", "__version__"},
+    {"errors", "__init__", "__version__"},
 ]
 DEPTHS = {package: depth for depth, packages in enumerate(LAYERS) for package in packages}
 

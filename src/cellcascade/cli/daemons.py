@@ -17,21 +17,22 @@ from typing import Any
 import uvloop
 
 from cellcascade.admin.validation import check_fleet
-from cellcascade.config.fleet import Fleet, Role
+from cellcascade.background.process import BackgroundProcess, current_process
+from cellcascade.config.fleet import Role
 from cellcascade.errors import InputError, get_first_error
 from cellcascade.link.identity.credentials import Credentials, load_credentials
 from cellcascade.link.sockets import is_closed_tls_error
 from cellcascade.node.context import NodeContext
+from cellcascade.node.limits import count_cores
 from cellcascade.node.log import EventLog
 from cellcascade.node.process import FleetFile, disable_huge_pages, limit_collection_pauses, open_data_directory
-from cellcascade.pacing import enable_pacing
 from cellcascade.settings.store import SettingsStore
 from cellcascade.storage.file_disk import FileDisk
 
 THREAD_SWITCH_INTERVAL_S = 0.0002
 """How long a background thread may keep the interpreter lock from the event loop. Python's default is 5 ms."""
 TOWER_THREAD_COUNT = 4
-"""Each runnable thread reduces the event loop's share of a CPU. A tower has at most three long operations at a time."""
+"""A tower's threads only read and write small files."""
 
 Node = tuple[NodeContext, Credentials, SettingsStore]
 NodeRunner = Callable[[NodeContext, Credentials, SettingsStore], Coroutine[None, None, None]]
@@ -45,12 +46,14 @@ def run_daemon(role_name: str, description: str, arguments: list[str]) -> None:
     descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     fleet_file = FleetFile(options.fleet, lambda fleet: check_fleet(fleet, options.id))
-    nodes = [_create_node(role, node_id, fleet_file, options) for node_id in options.id]
-    run_node = _import_runner(role, nodes[0][0].fleet, options)
-    # Once threads exist, each growth of the descriptor table blocks the process for an RCU grace period.
-    os.close(fcntl.fcntl(2, fcntl.F_DUPFD, min(descriptor_limit, 4096) - 1))
+    run_node = _import_runner(role, options)
     if role != Role.CORE:
         disable_huge_pages()
+    if role == Role.TOWER:  # The fork precedes all threads, keys and locks on data directories.
+        BackgroundProcess(min(count_cores(), len(options.id)), can_fork=True)
+    nodes = [_create_node(role, node_id, fleet_file, options) for node_id in options.id]
+    # Once threads exist, each growth of the descriptor table blocks the process for an RCU grace period.
+    os.close(fcntl.fcntl(2, fcntl.F_DUPFD, min(descriptor_limit, 4096) - 1))
     sys.setswitchinterval(THREAD_SWITCH_INTERVAL_S)
     try:
         uvloop.run(_run_nodes(role, nodes, run_node, fleet_file))
@@ -103,13 +106,11 @@ def _create_node(role: Role, node_id: str, fleet_file: FleetFile, options: argpa
     return context, credentials, SettingsStore(context, credentials, lambda fleet: check_fleet(fleet, [node_id]))
 
 
-def _import_runner(role: Role, fleet: Fleet, options: argparse.Namespace) -> NodeRunner:
+def _import_runner(role: Role, options: argparse.Namespace) -> NodeRunner:
     """Import only the code of `role`, which keeps a tower small and quick to start."""
     if role == Role.TOWER:
-        from cellcascade.tower.daemon import preload_modules, run_tower
+        from cellcascade.tower.daemon import run_tower
 
-        preload_modules(fleet.learning)
-        enable_pacing(len(options.id))
         return lambda context, credentials, settings: run_tower(context, credentials, settings, options.run_directory)
     if role == Role.HUB:
         from cellcascade.hub.daemon import run_hub
@@ -136,11 +137,15 @@ async def _run_nodes(role: Role, nodes: list[Node], run_node: NodeRunner, fleet_
         tasks = [group.create_task(run_node(*node)) for node in nodes]
         handlers = [settings.handle_fleet_file for _, _, settings in nodes]
         tasks.append(group.create_task(fleet_file.watch_changes(nodes[0][0].log, handlers)))
+        supervisor = group.create_task(process.run(nodes[0][0].log)) if (process := current_process.get()) else None
         await asyncio.sleep(0)  # The nodes create their components.
         limit_collection_pauses(len(nodes))
         await stop_requested.wait()
         for task in tasks:
             task.cancel()
+        if supervisor:  # A job that failed before its caller is cancelled would be logged as an error.
+            await asyncio.wait(tasks)
+            supervisor.cancel()
     for context, _, _ in nodes:
         context.log.emit_event("node_stopped")
 

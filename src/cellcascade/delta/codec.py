@@ -24,7 +24,6 @@ from numpy.typing import NDArray
 
 from cellcascade.errors import InputError
 from cellcascade.model.spec import Floats
-from cellcascade.pacing import iterate_paced
 
 BLOCK_SIZE = 128
 MAX_MAGNITUDE = 2.0**20
@@ -67,7 +66,7 @@ def compute_update_bytes(parameter_count: int) -> int:
 
 def iterate_chunks(block_count: int) -> Iterator[slice]:
     """Yield the block range of each chunk."""
-    for start in iterate_paced(range(0, block_count, _CHUNK_BLOCK_COUNT)):
+    for start in range(0, block_count, _CHUNK_BLOCK_COUNT):
         yield slice(start, min(start + _CHUNK_BLOCK_COUNT, block_count))
 
 

@@ -1,15 +1,16 @@
 """Obtains a model as a snapshot or as a patch chain, whichever needs fewer bytes."""
 
-import asyncio
 import contextlib
 import errno
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass
 
+from cellcascade.background.jobs import run_job
+from cellcascade.background.objects import BackgroundObject
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest, ModelRef
 from cellcascade.generation.messages import BlobRequest
-from cellcascade.generation.model_patch import ModelPatcher
+from cellcascade.generation.model_patch import ModelPatcher, add_patch_chunk, finish_patching
 from cellcascade.generation.model_store import list_model_blobs, load_spec
 from cellcascade.generation.transfer import BlobUnavailableError, ChunkSource, download_blob
 from cellcascade.model.spec import Model
@@ -76,14 +77,14 @@ class ModelFetcher:
         self._blobs = blobs
 
     async def fetch_model(self, source: ChunkSource, spec_ref: BlobRef, history: Iterable[ModelRef]) -> Model | None:
-        """Make the model `spec_ref` complete and durable, and return it if it was patched; raise CallError or OSError.
+        """Make the model `spec_ref` complete and durable, and return any patched tensors; raise CallError or OSError.
 
         Partial downloads count toward a plan, so an interrupted snapshot of an ancestor is finished and then patched.
         """
         plans = list_plans(spec_ref, history)
         await download_blob(self._blobs, source, spec_ref)
-        plan, missing_bytes = await asyncio.to_thread(_select_cheapest_plan, self._blobs, plans)
-        await asyncio.to_thread(_check_free_space, self._blobs, plan, spec_ref)
+        plan, missing_bytes = await run_job(_select_cheapest_plan, self._blobs, plans)
+        await run_job(_check_free_space, self._blobs, plan, spec_ref)
         if missing_bytes:
             self._context.log.emit_event("transfer_started", size_bytes=missing_bytes, patch_count=len(plan.patches))
         self._reset_progress(missing_bytes)
@@ -101,7 +102,7 @@ class ModelFetcher:
         self._context.metrics["transfer_received_bytes"] += size_bytes
 
 
-def list_download_inputs(blobs: BlobStore, spec_ref: BlobRef, history: Iterable[ModelRef]) -> list[BlobRef]:
+def list_download_inputs(blobs: BlobStore, spec_ref: BlobRef, history: Sequence[ModelRef]) -> list[BlobRef]:
     """Return the blobs that garbage collection must keep for the cheapest download of `spec_ref`. This blocks."""
     plan, _ = _select_cheapest_plan(blobs, list_plans(spec_ref, history))
     return [*list_model_blobs(blobs, plan.base), *plan.patches]
@@ -123,9 +124,9 @@ async def _download_patch_chain(
     await _download_snapshot(blobs, source, plan.base)
     for patch in plan.patches[:-1]:
         await download_blob(blobs, source, patch)
-    patcher = await asyncio.to_thread(ModelPatcher, blobs, plan.base, plan.patches, spec_ref)
-    await download_blob(blobs, source, plan.patches[-1], patcher.add_chunk)
-    return await asyncio.to_thread(patcher.finish_model)
+    patcher = BackgroundObject(ModelPatcher, blobs, plan.base, plan.patches, spec_ref)
+    await download_blob(blobs, source, plan.patches[-1], lambda *chunk: run_job(add_patch_chunk, patcher, *chunk))
+    return await run_job(finish_patching, patcher)
 
 
 def _select_cheapest_plan(blobs: BlobStore, plans: list[DownloadPlan]) -> tuple[DownloadPlan, int]:
@@ -146,9 +147,10 @@ def _check_free_space(blobs: BlobStore, plan: DownloadPlan, spec_ref: BlobRef) -
         raise OSError(errno.ENOSPC, f"the model needs {required_bytes:,} more bytes; the disk has {free_bytes:,} free")
 
 
-async def _download_snapshot(blobs: BlobStore, source: ChunkSource, spec_ref: BlobRef) -> None:
-    def list_missing_blobs() -> list[BlobRef]:
-        return [ref for ref in load_spec(blobs, spec_ref).list_blobs() if not blobs.has_blob(ref)]
+def _list_missing_blobs(blobs: BlobStore, spec_ref: BlobRef) -> list[BlobRef]:
+    return [ref for ref in load_spec(blobs, spec_ref).list_blobs() if not blobs.has_blob(ref)]
 
-    for ref in await asyncio.to_thread(list_missing_blobs):
+
+async def _download_snapshot(blobs: BlobStore, source: ChunkSource, spec_ref: BlobRef) -> None:
+    for ref in await run_job(_list_missing_blobs, blobs, spec_ref):
         await download_blob(blobs, source, ref)

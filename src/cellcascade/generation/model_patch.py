@@ -6,13 +6,13 @@ from collections.abc import Iterator, Sequence
 
 from msgspec.structs import replace
 
+from cellcascade.background.objects import BackgroundObject
+from cellcascade.background.shared_memory import allocate_buffers
 from cellcascade.delta.codec import BLOCK_SIZE, SignUpdate, count_blocks, iterate_chunks, parse_update
 from cellcascade.errors import InputError
 from cellcascade.generation.model_store import load_model, load_spec
-from cellcascade.model.format.allocation import allocate_bytes
 from cellcascade.model.format.tensors import pair_trainable_slices, split_trainable_vector
 from cellcascade.model.spec import Model, ModelSpec
-from cellcascade.pacing import iterate_paced
 from cellcascade.storage.blob_ref import BlobRef
 from cellcascade.storage.blob_store import BlobStore, BlobWriter
 
@@ -31,7 +31,7 @@ class ModelPatcher:
     def _start_over(self) -> None:
         self._last_patch = memoryview(bytearray(self._patches[-1].size_bytes))
         self._received_bytes = 0
-        self._vector = allocate_bytes(4 * self._spec.parameter_count).view("float32")
+        self._vector = allocate_buffers([4 * self._spec.parameter_count])[0].view("float32")
         self._steps = self._write_tensors()
 
     def add_chunk(self, offset: int, data: bytes) -> None:
@@ -43,7 +43,7 @@ class ModelPatcher:
                 self._start_over()
 
     def finish_model(self) -> Model:
-        """Return the stored model once the store holds all patches; raise InputError if its hashes are wrong."""
+        """Return the stored model without its frozen tensors. Raise InputError if its hashes are wrong."""
         patch = self._blobs.read_blob(self._patches[-1])
         if not patch.startswith(self._last_patch[: self._received_bytes]):
             self._start_over()
@@ -53,14 +53,13 @@ class ModelPatcher:
             for ref in self._base.spec.list_blobs():  # The base was probably damaged after its verification.
                 self._blobs.verify_blob(ref.sha256)
             raise
-        tensors = self._base.tensors | split_trainable_vector(self._spec, self._vector)
+        tensors = split_trainable_vector(self._spec, self._vector)
         return dataclasses.replace(self._base, spec=self._spec, tensors=tensors)
 
     def _advance(self, data: bytes) -> None:
         self._last_patch[self._received_bytes : self._received_bytes + len(data)] = data
         self._received_bytes += len(data)
-        # Pacing measures the time of one thread, so it begins anew in each call.
-        for _ in iterate_paced(itertools.takewhile(bool, self._steps)):
+        for _ in itertools.takewhile(bool, self._steps):
             pass
 
     def _write_tensors(self) -> Iterator[bool]:
@@ -103,6 +102,14 @@ class ModelPatcher:
                 part = SignUpdate(update.magnitudes[blocks], update.packed_signs[blocks])
                 part.add_to(self._vector[blocks.start * BLOCK_SIZE : end])
             yield end
+
+
+def add_patch_chunk(patcher: BackgroundObject[ModelPatcher], offset: int, data: bytes) -> None:
+    patcher.value.add_chunk(offset, data)
+
+
+def finish_patching(patcher: BackgroundObject[ModelPatcher]) -> Model:
+    return patcher.value.finish_model()
 
 
 def _describe_layout(spec: ModelSpec) -> ModelSpec:

@@ -1,11 +1,11 @@
 """Models in a blob store. These functions block."""
 
 import numpy as np
+from numpy.typing import NDArray
 
-from cellcascade.model.format.allocation import allocate_bytes
+from cellcascade.background.shared_memory import allocate_buffers
 from cellcascade.model.format.tensors import assemble_model, collect_blobs, compute_spec_ref, decode_spec
 from cellcascade.model.spec import Model, ModelSpec
-from cellcascade.pacing import iterate_paced
 from cellcascade.storage.blob_ref import BlobRef
 from cellcascade.storage.blob_store import BlobStore, MissingBlobError
 
@@ -31,13 +31,16 @@ def load_model(blobs: BlobStore, spec_ref: BlobRef) -> Model:
 
 
 def copy_model(blobs: BlobStore, spec_ref: BlobRef, patched_model: Model | None = None) -> Model:
-    """Like `load_model`, but into private memory, so that later damage to the files cannot change the model.
+    """Like `load_model`, but copied into memory, so that later damage to the files cannot change the model.
 
-    The trainable tensors of `patched_model` are already private, and are used wherever their hashes match.
+    The trainable tensors of `patched_model` are already in memory, and are used wherever their hashes match.
     """
     spec = load_spec(blobs, spec_ref)
     copies = _collect_trainable_blobs(patched_model) if patched_model else {}
-    return assemble_model(spec, {ref: copies.get(ref) or _copy_blob(blobs, ref) for ref in spec.list_blobs()})
+    missing_refs = [ref for ref in dict.fromkeys(spec.list_blobs()) if ref not in copies]
+    for ref, buffer in zip(missing_refs, allocate_buffers([ref.size_bytes for ref in missing_refs]), strict=True):
+        copies[ref] = _copy_blob(blobs, ref, buffer)
+    return assemble_model(spec, copies)
 
 
 def list_model_blobs(blobs: BlobStore, spec_ref: BlobRef) -> list[BlobRef]:
@@ -53,13 +56,12 @@ def has_model(blobs: BlobStore, spec_ref: BlobRef) -> bool:
 
 
 def _collect_trainable_blobs(model: Model) -> dict[BlobRef, memoryview]:
-    views = collect_blobs(model)
-    return {tensor.blob: views[tensor.blob].toreadonly() for tensor in model.spec.tensors if tensor.trainable}
+    tensors = (tensor for tensor in model.spec.tensors if tensor.trainable)
+    return {tensor.blob: model.tensors[tensor.name].data.cast("B").toreadonly() for tensor in tensors}
 
 
-def _copy_blob(blobs: BlobStore, ref: BlobRef) -> memoryview:
-    buffer = allocate_bytes(ref.size_bytes)
-    for offset in iterate_paced(range(0, ref.size_bytes, COPY_SLICE_BYTES)):
+def _copy_blob(blobs: BlobStore, ref: BlobRef, buffer: NDArray[np.uint8]) -> memoryview:
+    for offset in range(0, ref.size_bytes, COPY_SLICE_BYTES):
         data = blobs.read_range(ref.sha256, offset, COPY_SLICE_BYTES)
         if data is None:
             raise MissingBlobError(f"blob {ref.sha256} is missing or corrupt")

@@ -4,9 +4,10 @@ import asyncio
 import contextlib
 import math
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from typing import Protocol
 
+from cellcascade.background.jobs import run_job
 from cellcascade.generation.manifest import Signed
 from cellcascade.generation.messages import (
     READ_BLOB,
@@ -23,10 +24,10 @@ from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
 from cellcascade.storage.blob_store import CHECKSUM_BLOCK_BYTES, CHECKSUM_BYTES, BlobStore
 
 READ_AHEAD_FACTOR = 8
-"""Chunks wait in memory for a slow disk or a busy worker thread, so that the link does not idle."""
+"""Chunks wait in memory for a slow disk or a slow job, so that the link does not idle."""
 
-ChunkCallback = Callable[[int, bytes], None]
-"""Receives the offset and the unverified data of each chunk, in order and in a worker thread."""
+ChunkCallback = Callable[[int, bytes], Awaitable[None]]
+"""Receives the offset and the unverified data of each chunk, in order."""
 
 
 class BlobUnavailableError(CallError):
@@ -84,36 +85,31 @@ async def download_blob(
     blobs: BlobStore, source: ChunkSource, ref: BlobRef, on_chunk: ChunkCallback | None = None
 ) -> None:
     """Make `ref` durable in `blobs`, resuming an earlier attempt; raise CallError or OSError."""
-    if await asyncio.to_thread(blobs.has_blob, ref):
+    if await run_job(blobs.has_blob, ref):
         return
     if ref.size_bytes > source.chunk_bytes:
         await _download_chunks(blobs, source, ref, on_chunk)
-        if await asyncio.to_thread(blobs.commit_partial, ref.sha256, keep_damaged=True):
+        if await run_job(blobs.commit_partial, ref.sha256, keep_damaged=True):
             return
         with contextlib.suppress(BlobUnavailableError):
             await _repair_blocks(blobs, source, ref)
-        if await asyncio.to_thread(blobs.commit_partial, ref.sha256):
+        if await run_job(blobs.commit_partial, ref.sha256):
             return
     else:
         data = await source.read_chunk(BlobRequest(ref.sha256, 0, ref.size_bytes)) if ref.size_bytes else b""
         if compute_blob_ref(data) == ref:
-            await asyncio.to_thread(blobs.write_blob, data)
+            await run_job(blobs.write_blob, data)
             return
     raise HashMismatchError(f"the bytes downloaded for blob {ref.sha256} have a different hash")
 
 
 async def _download_chunks(blobs: BlobStore, source: ChunkSource, ref: BlobRef, on_chunk: ChunkCallback | None) -> None:
-    def store_chunk(offset: int, data: bytes) -> None:
-        blobs.append_partial(ref.sha256, offset, data)
-        if on_chunk:
-            on_chunk(offset, data)
-
     async def read_chunk(request: BlobRequest) -> bytes:
         async with request_slots:
             return await source.read_chunk(request)
 
     request_slots = asyncio.Semaphore(source.pipeline_depth)
-    offset = await asyncio.to_thread(blobs.get_partial_size, ref.sha256)
+    offset = await run_job(blobs.get_partial_size, ref.sha256)
     in_flight: deque[tuple[int, asyncio.Task[bytes]]] = deque()
     try:
         while in_flight or offset < ref.size_bytes:
@@ -124,7 +120,9 @@ async def _download_chunks(blobs: BlobStore, source: ChunkSource, ref: BlobRef, 
                 in_flight.append((offset, asyncio.create_task(read_chunk(request))))
                 offset += length
             chunk_offset, task = in_flight.popleft()
-            await asyncio.to_thread(store_chunk, chunk_offset, await task)
+            await run_job(blobs.append_partial, ref.sha256, chunk_offset, data := await task)
+            if on_chunk:
+                await on_chunk(chunk_offset, data)
     finally:
         await cancel_tasks([task for _, task in in_flight])
 
@@ -139,9 +137,9 @@ async def _repair_blocks(blobs: BlobStore, source: ChunkSource, ref: BlobRef) ->
 
     block_count = math.ceil(ref.size_bytes / CHECKSUM_BLOCK_BYTES)
     checksums = await read_range(BlobPart.CHECKSUMS, 0, block_count * CHECKSUM_BYTES)
-    for offset in await asyncio.to_thread(blobs.find_damaged_offsets, ref.sha256, checksums):
+    for offset in await run_job(blobs.find_damaged_offsets, ref.sha256, checksums):
         data = await read_range(BlobPart.VERIFIED_DATA, offset, min(offset + CHECKSUM_BLOCK_BYTES, ref.size_bytes))
-        await asyncio.to_thread(blobs.repair_partial, ref.sha256, offset, data)
+        await run_job(blobs.repair_partial, ref.sha256, offset, data)
 
 
 def add_blob_handler(router: Router, blobs: BlobStore) -> None:

@@ -5,8 +5,6 @@ from typing import Annotated
 
 import msgspec
 
-from cellcascade.pacing import iterate_paced_slices
-
 Sha256 = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}\Z")]
 
 
@@ -16,7 +14,4 @@ class BlobRef(msgspec.Struct, frozen=True, array_like=True):
 
 
 def compute_blob_ref(data: bytes | memoryview) -> BlobRef:
-    digest = hashlib.sha256()
-    for part in iterate_paced_slices(data):
-        digest.update(part)
-    return BlobRef(digest.hexdigest(), memoryview(data).nbytes)
+    return BlobRef(hashlib.sha256(data).hexdigest(), memoryview(data).nbytes)

@@ -8,7 +8,6 @@ import zlib
 from array import array
 from collections.abc import Iterable
 
-from cellcascade.pacing import iterate_paced, iterate_paced_slices
 from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
 from cellcascade.storage.disk import Disk
 
@@ -26,11 +25,11 @@ class BlobStore:
     """Complete blobs in `blobs/<sha256>`, and interrupted downloads in `partial/<sha256>`.
 
     There is no index: a file is hashed on its first use in each process, so pre-seeded files are adopted and
-    corrupt ones are deleted. Methods block and are thread-safe; coroutines call them through `asyncio.to_thread`.
+    corrupt ones are deleted. Methods block and are thread-safe; coroutines call them as jobs or in threads.
     """
 
     def __init__(self, disk: Disk) -> None:
-        self._disk = disk
+        self.disk = disk
         self._block_checksums: dict[str, array[int]] = {}
         """The CRC-32 of each block of each verified blob, so that a range can be checked without the whole file."""
         self._partial_lock = threading.Lock()
@@ -39,7 +38,7 @@ class BlobStore:
 
     def has_blob(self, ref: BlobRef) -> bool:
         """Return whether the store holds a verified copy of `ref`."""
-        if ref.sha256 in self._block_checksums and self._disk.get_size(f"blobs/{ref.sha256}") == ref.size_bytes:
+        if ref.sha256 in self._block_checksums and self.disk.get_size(f"blobs/{ref.sha256}") == ref.size_bytes:
             return True
         return self.verify_blob(ref.sha256)
 
@@ -48,7 +47,7 @@ class BlobStore:
         try:
             checksums = self._compute_block_checksums(f"blobs/{sha256}", sha256)
             if checksums is not None and sha256 not in self._block_checksums:
-                self._disk.sync_file(f"blobs/{sha256}")  # It may be pre-seeded, or its writer killed before an fsync.
+                self.disk.sync_file(f"blobs/{sha256}")  # It may be pre-seeded, or its writer killed before an fsync.
         except FileNotFoundError:
             if self._block_checksums.pop(sha256, None) is not None:
                 self.lost_blob_count += 1
@@ -63,14 +62,14 @@ class BlobStore:
         """Store `data` durably, unless the store already holds it."""
         ref = compute_blob_ref(data)
         if not self.has_blob(ref):
-            self._disk.write_file(f"blobs/{ref.sha256}", data)
+            self.disk.write_file(f"blobs/{ref.sha256}", data)
             self._block_checksums[ref.sha256] = _compute_checksums(data)
         return ref
 
     def read_blob(self, ref: BlobRef) -> bytes:
         """Return a verified copy of the blob, or raise MissingBlobError."""
-        if self._disk.get_size(f"blobs/{ref.sha256}") is not None:
-            data = self._disk.read_file(f"blobs/{ref.sha256}")
+        if self.disk.get_size(f"blobs/{ref.sha256}") is not None:
+            data = self.disk.read_file(f"blobs/{ref.sha256}")
             if compute_blob_ref(data).sha256 == ref.sha256:
                 return data
             self._discard_corrupt_blob(ref.sha256)
@@ -79,7 +78,7 @@ class BlobStore:
     def map_blob(self, ref: BlobRef) -> memoryview:
         """Return a read-only view, memory-mapped if the blob is large, or raise MissingBlobError."""
         if ref.size_bytes >= MIN_MAPPED_BYTES and self.has_blob(ref):
-            return self._disk.map_file(f"blobs/{ref.sha256}")
+            return self.disk.map_file(f"blobs/{ref.sha256}")
         return memoryview(self.read_blob(ref))
 
     def read_range(self, sha256: str, offset: int, length: int) -> bytes | None:
@@ -92,7 +91,7 @@ class BlobStore:
         if not expected:
             return None
         try:
-            data = self._disk.read_file(f"blobs/{sha256}", offset - skipped_bytes, len(expected) * CHECKSUM_BLOCK_BYTES)
+            data = self.disk.read_file(f"blobs/{sha256}", offset - skipped_bytes, len(expected) * CHECKSUM_BLOCK_BYTES)
         except FileNotFoundError:
             data = b""
         if _compute_checksums(data) != expected:
@@ -108,16 +107,16 @@ class BlobStore:
         return struct.pack(f"<{len(checksums)}I", *checksums)[offset : offset + length] or None
 
     def get_free_bytes(self) -> int:
-        return self._disk.get_free_bytes()
+        return self.disk.get_free_bytes()
 
     def count_missing_bytes(self, ref: BlobRef) -> int:
         """Estimate from file sizes, without hashing, how many bytes of `ref` remain to be downloaded."""
-        if self._disk.get_size(f"blobs/{ref.sha256}") == ref.size_bytes:
+        if self.disk.get_size(f"blobs/{ref.sha256}") == ref.size_bytes:
             return 0
         return max(0, ref.size_bytes - self.get_partial_size(ref.sha256))
 
     def get_partial_size(self, sha256: str) -> int:
-        return self._disk.get_size(f"partial/{sha256}") or 0
+        return self.disk.get_size(f"partial/{sha256}") or 0
 
     def append_partial(self, sha256: str, offset: int, data: bytes | memoryview) -> None:
         """Add the chunk at `offset` to a download. Bytes that another attempt has already appended are skipped."""
@@ -125,14 +124,14 @@ class BlobStore:
             size_bytes = self.get_partial_size(sha256)
             if size_bytes < offset:
                 raise MissingBlobError(f"partial blob {sha256} has {size_bytes} bytes; expected at least {offset}")
-            self._disk.append_file(f"partial/{sha256}", data[size_bytes - offset :])
+            self.disk.append_file(f"partial/{sha256}", data[size_bytes - offset :])
 
     def read_partial_range(self, sha256: str, offset: int, length: int) -> bytes | None:
         """Return a range of a download in progress, or None. Only the receiver's final hash check verifies it."""
         if self.get_partial_size(sha256) < offset + length:
             return None
         try:
-            data = self._disk.read_file(f"partial/{sha256}", offset, length)
+            data = self.disk.read_file(f"partial/{sha256}", offset, length)
         except FileNotFoundError:
             return None
         return data if len(data) == length else None
@@ -142,12 +141,12 @@ class BlobStore:
         blocks = zip(itertools.count(0, CHECKSUM_BLOCK_BYTES), struct.iter_unpack("<I", encoded_checksums))
         return [
             offset
-            for offset, (expected,) in iterate_paced(blocks)
-            if zlib.crc32(self._disk.read_file(f"partial/{sha256}", offset, CHECKSUM_BLOCK_BYTES)) != expected
+            for offset, (expected,) in blocks
+            if zlib.crc32(self.disk.read_file(f"partial/{sha256}", offset, CHECKSUM_BLOCK_BYTES)) != expected
         ]
 
     def repair_partial(self, sha256: str, offset: int, data: bytes) -> None:
-        self._disk.write_range(f"partial/{sha256}", offset, data)
+        self.disk.write_range(f"partial/{sha256}", offset, data)
 
     def commit_partial(self, sha256: str, keep_damaged: bool = False) -> bool:
         """Turn a finished download into a durable blob. If its hash differs, return False, and by default delete it."""
@@ -155,7 +154,7 @@ class BlobStore:
         checksums = self._compute_block_checksums(name, sha256)
         if checksums is None:
             if not keep_damaged:
-                self._disk.delete_file(name)
+                self.disk.delete_file(name)
             return False
         self._promote_partial(sha256, checksums)
         return True
@@ -163,27 +162,27 @@ class BlobStore:
     def _promote_partial(self, sha256: str, checksums: "array[int]") -> None:
         name = f"partial/{sha256}"
         try:
-            self._disk.sync_file(name)
+            self.disk.sync_file(name)
         except OSError:  # Linux reports a writeback error once, so a retry would succeed without writing the data.
-            self._disk.delete_file(name)
+            self.disk.delete_file(name)
             raise
-        self._disk.rename_file(name, f"blobs/{sha256}")
+        self.disk.rename_file(name, f"blobs/{sha256}")
         self._block_checksums[sha256] = checksums
 
     def collect_garbage(self, retained: Iterable[BlobRef]) -> None:
         """Delete every blob and partial download that `retained` does not list."""
         retained_hashes = {ref.sha256 for ref in retained}
         for directory in ("blobs", "partial"):
-            for name in self._disk.list_files(directory):
+            for name in self.disk.list_files(directory):
                 if name not in retained_hashes:
                     self._block_checksums.pop(name, None)
-                    self._disk.delete_file(f"{directory}/{name}")
+                    self.disk.delete_file(f"{directory}/{name}")
 
     def _compute_block_checksums(self, name: str, sha256: str) -> "array[int] | None":
         """Return the block checksums of file `name`, or None if its hash is not `sha256`."""
         digest, checksums, read_bytes = hashlib.sha256(), array("I"), 16 * CHECKSUM_BLOCK_BYTES
-        for offset in iterate_paced(itertools.count(0, read_bytes)):
-            if not (data := self._disk.read_file(name, offset, read_bytes)):
+        for offset in itertools.count(0, read_bytes):
+            if not (data := self.disk.read_file(name, offset, read_bytes)):
                 break
             digest.update(data)
             checksums += _compute_checksums(data)
@@ -191,7 +190,7 @@ class BlobStore:
 
     def _discard_corrupt_blob(self, sha256: str) -> None:
         self._block_checksums.pop(sha256, None)
-        self._disk.delete_file(f"blobs/{sha256}")
+        self.disk.delete_file(f"blobs/{sha256}")
         self.lost_blob_count += 1
 
 
@@ -204,12 +203,11 @@ class BlobWriter:
         self._is_stored = blobs.has_blob(ref)
         self._digest, self._checksums, self._size_bytes = hashlib.sha256(), array("I"), 0
         if not self._is_stored:
-            blobs._disk.delete_file(f"partial/{ref.sha256}")
+            blobs.disk.delete_file(f"partial/{ref.sha256}")
 
     def append_data(self, data: memoryview) -> None:
         assert self._size_bytes % CHECKSUM_BLOCK_BYTES == 0, "only the last piece may end inside a block"
-        for part in iterate_paced_slices(data):
-            self._digest.update(part)
+        self._digest.update(data)
         if not self._is_stored:
             self._checksums += _compute_checksums(data)
             self._blobs.append_partial(self._sha256, self._size_bytes, data)
@@ -219,7 +217,7 @@ class BlobWriter:
         """Make the blob durable, or return False if its hash differs."""
         is_correct = self._digest.hexdigest() == self._sha256
         if not is_correct:
-            self._blobs._disk.delete_file(f"partial/{self._sha256}")
+            self._blobs.disk.delete_file(f"partial/{self._sha256}")
         elif not self._is_stored:
             self._blobs._promote_partial(self._sha256, self._checksums)
         return is_correct
@@ -228,4 +226,4 @@ class BlobWriter:
 def _compute_checksums(data: bytes | memoryview) -> "array[int]":
     view = memoryview(data).cast("B")
     offsets = range(0, len(view), CHECKSUM_BLOCK_BYTES)
-    return array("I", [zlib.crc32(view[offset : offset + CHECKSUM_BLOCK_BYTES]) for offset in iterate_paced(offsets)])
+    return array("I", [zlib.crc32(view[offset : offset + CHECKSUM_BLOCK_BYTES]) for offset in offsets])

@@ -9,8 +9,6 @@ import sys
 import time
 from pathlib import Path
 
-from cellcascade.pacing import iterate_paced_slices
-
 TEMPORARY_DIRECTORY = ".tmp"
 ORPHAN_AGE_S = 600
 """A temporary file older than this was left by a crash. A newer one may belong to a process that shares the root."""
@@ -54,8 +52,7 @@ class FileDisk:
         self._create_directory(path.parent)
         try:
             with temporary_path.open("xb") as file:
-                for part in iterate_paced_slices(data):
-                    file.write(part)
+                file.write(data)
                 file.flush()
                 os.fsync(file.fileno())
             temporary_path.replace(path)

@@ -1,18 +1,14 @@
 """Connects the components of a tower."""
 
 import asyncio
-import contextlib
-import pkgutil
 from collections.abc import Callable
 from pathlib import Path
 
-from cellcascade.config.learning import LearningSettings
 from cellcascade.generation.manifest import Manifest
 from cellcascade.link.datagram.tower_link import TowerLink
 from cellcascade.link.identity.credentials import Credentials
 from cellcascade.link.rpc import Router
 from cellcascade.model.spec import Model
-from cellcascade.model.training.update import DEFAULT_ONNX_TRAINER
 from cellcascade.node.context import NodeContext
 from cellcascade.node.process import run_components
 from cellcascade.settings.store import SettingsStore
@@ -24,16 +20,9 @@ from cellcascade.telemetry.reporting import TowerTelemetry
 from cellcascade.tower.api.inference_api import InferenceApi
 from cellcascade.tower.decisions.service import DecisionService
 from cellcascade.tower.deltas.sender import DeltaSender
+from cellcascade.tower.deltas.tower_model import TowerModel
 from cellcascade.tower.deltas.training import TowerTrainer
 from cellcascade.tower.generations.sync import TowerGenerationSync
-
-
-def preload_modules(settings: LearningSettings) -> None:
-    """Import extension modules before the first decision, because their initialization holds the GIL."""
-    pkgutil.resolve_name(DEFAULT_ONNX_TRAINER)
-    if settings.tower_trainer:
-        with contextlib.suppress(Exception):  # Training reports the failure.
-            pkgutil.resolve_name(settings.tower_trainer)
 
 
 async def run_tower(
@@ -51,7 +40,7 @@ async def run_tower(
 
         def switch_generation() -> None:
             switch_decisions()
-            if service.active is not None:
+            if isinstance(service.active, TowerModel):
                 trainer.set_generation(manifest, model, service.active)
 
         return switch_generation

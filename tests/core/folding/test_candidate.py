@@ -2,6 +2,7 @@ import dataclasses
 
 import pytest
 
+from cellcascade.background.jobs import run_to_completion
 from cellcascade.config.learning import LearningSettings
 from cellcascade.core.folding.candidate import build_candidate
 from cellcascade.core.folding.recent_rows import decode_state
@@ -18,7 +19,6 @@ from cellcascade.model.format.tensors import get_trainable_vector
 from cellcascade.model.training.calibration import calibrate_gates
 from cellcascade.model.training.evaluation import evaluate_pair
 from cellcascade.model.training.pair import train_model_pair
-from cellcascade.model.training.update import run_to_completion
 from cellcascade.tower.deltas.training import train_delta
 from tests.model.synthetic import HEADS, draw_rows, encode_delta, get_trained_pair
 

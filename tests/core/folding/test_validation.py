@@ -3,6 +3,7 @@ import dataclasses
 import numpy as np
 import pytest
 
+from cellcascade.background.jobs import run_to_completion
 from cellcascade.core.folding.candidate import build_candidate
 from cellcascade.core.folding.recent_rows import WeightedRows, decode_state, roll_back_samples
 from cellcascade.core.folding.validation import validate_import, validate_learned_pair
@@ -15,7 +16,6 @@ from cellcascade.model.schema import InputSpec, Schema
 from cellcascade.model.training.evaluation import evaluate_pair
 from cellcascade.model.training.pair import train_model_pair
 from cellcascade.model.training.scores import summarize_scores
-from cellcascade.model.training.update import run_to_completion
 from cellcascade.tower.deltas.training import train_delta
 from tests.core.folding.test_candidate import SETTINGS, sum_contents
 from tests.model.onnx.test_training import create_model

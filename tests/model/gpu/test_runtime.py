@@ -79,7 +79,14 @@ def create_layers(architecture):
 @pytest.mark.filterwarnings("ignore")
 @pytest.mark.parametrize(
     ("architecture", "dynamo"),
-    [("dense", False), ("convolution", False), ("transformer", False), ("transformer", True), ("same_padding", False), ("same_padding", True)],
+    [
+        ("dense", False),
+        ("convolution", False),
+        ("transformer", False),
+        ("transformer", True),
+        ("same_padding", False),
+        ("same_padding", True),
+    ],
 )
 def test_exported_network_gives_the_logits_of_pytorch(tmp_path, device, architecture, dynamo):
     torch.manual_seed(0)

@@ -1,12 +1,9 @@
-import os
-
 import numpy as np
 import psutil
 import pytest
 from onnx import helper
 
 from cellcascade.model.format.tensors import TENSOR_DTYPES
-from cellcascade.model.onnx import session as onnx_session
 from cellcascade.model.onnx.session import OnnxRuntimeError, OnnxSession
 
 
@@ -45,16 +42,3 @@ def test_sessions_and_outputs_are_released():
             session.compute_outputs({"rows": constant})
         resident_bytes.append(psutil.Process().memory_info().rss)
     assert resident_bytes[-1] - resident_bytes[5] < 15 * constant.nbytes
-
-
-def test_tower_creates_a_session_at_a_lower_priority_than_its_caller(monkeypatch):
-    create_native_session, nice_values = onnx_session._create_session, [os.nice(0)]
-
-    def record_nice_value(*arguments):
-        nice_values.append(os.nice(0))
-        return create_native_session(*arguments)
-
-    monkeypatch.setattr(onnx_session, "_create_session", record_nice_value)
-    monkeypatch.setattr(onnx_session, "is_pacing_enabled", lambda: True)
-    create_session(np.ones((2, 2), np.float32))
-    assert nice_values == [os.nice(0), min(os.nice(0) + 10, 19)]

@@ -3,13 +3,14 @@ import dataclasses
 import numpy as np
 import pytest
 
+from cellcascade.background.jobs import run_to_completion
 from cellcascade.model.format.tensors import get_trainable_vector, replace_trainable_vector
 from cellcascade.model.serving.heads import HeadSoftmax, compute_row_losses
 from cellcascade.model.serving.mlp import create_mlp
 from cellcascade.model.serving.runtime import compute_all_logits
 from cellcascade.model.training.fitting import fit_mlp
 from cellcascade.model.training.mlp import train_mlp
-from cellcascade.model.training.update import compute_update, draw_batches, run_to_completion
+from cellcascade.model.training.update import compute_update, draw_batches
 from tests.model.synthetic import HEADS, draw_rows
 
 

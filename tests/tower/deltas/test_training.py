@@ -14,12 +14,12 @@ from cellcascade.delta.sample import decode_sample
 from cellcascade.errors import InputError
 from cellcascade.model.format.rows import allocate_rows, select_rows
 from cellcascade.model.format.tensors import get_trainable_vector, replace_trainable_vector
-from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import Gate
 from cellcascade.model.training.scores import summarize_scores
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import EventLog
 from cellcascade.tower.deltas.reservoir import OutcomeReservoir
+from cellcascade.tower.deltas.tower_model import TowerModel
 from cellcascade.tower.deltas.training import TowerTrainer
 from tests.model.synthetic import draw_rows, get_trained_pair
 from tests.model.training.test_training import compute_loss
@@ -28,7 +28,7 @@ from tests.model.training.test_training import compute_loss
 def activate_model(trainer, model, number, lineage):
     gates = [Gate(head.decision_type, 0.1, 1.0, 1.0) for head in model.spec.heads]
     with np.errstate(all="ignore"):
-        served_model = ServedModel(number, 8, gates, model, for_hub=False)
+        served_model = TowerModel(number, 8, gates, model)
     trainer.set_generation(SimpleNamespace(number=number, lineage=lineage), model, served_model)
 
 
@@ -133,6 +133,6 @@ def test_reservoir_is_a_bounded_uniform_sample():
     rows.features[:, 0] = np.arange(len(rows))
     for start in range(0, len(rows), 333):
         reservoir.add_rows(select_rows(rows, slice(start, start + 333)))
-    kept = reservoir.get_shuffled_rows().features[:, 0]
+    kept = reservoir.get_rows().features[:, 0]
     assert len(kept) == len(set(kept)) == 1000
     np.testing.assert_allclose(np.histogram(kept, bins=5)[0], 200, atol=40)

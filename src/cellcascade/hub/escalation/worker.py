@@ -17,7 +17,6 @@ import numpy as np
 
 from cellcascade.generation.load_report import LoadReport
 from cellcascade.generation.manifest import Manifest
-from cellcascade.hub.escalation.cores import count_cores
 from cellcascade.hub.escalation.endpoint import EscalationEndpoint
 from cellcascade.hub.escalation.model_loader import LoadedModel, ModelLoader
 from cellcascade.hub.escalation.serving_loop import ServingLoop
@@ -35,6 +34,7 @@ from cellcascade.hub.escalation.worker_messages import (
     encode_message,
 )
 from cellcascade.model.gpu.device import open_gpu_device
+from cellcascade.node.limits import count_cores
 
 _THREAD_SWITCH_INTERVAL_S = 0.0002
 _NICENESS_INCREMENT = -10

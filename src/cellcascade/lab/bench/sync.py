@@ -15,6 +15,7 @@ import numpy as np
 from cellcascade.admin.training_data.radio import RadioSimulator
 from cellcascade.admin.training_data.traces import TraceWorkload
 from cellcascade.admin.training_data.workload import Workload
+from cellcascade.background.jobs import run_to_completion
 from cellcascade.config.learning import LearningSettings
 from cellcascade.delta.content import build_delta_content
 from cellcascade.delta.fold import fold_sum
@@ -31,7 +32,7 @@ from cellcascade.model.spec import Floats, LabelledRows, Model
 from cellcascade.model.training.evaluation import mark_held_out_rows
 from cellcascade.model.training.fitting import fit_mlp
 from cellcascade.model.training.mlp import train_mlp
-from cellcascade.model.training.update import compute_update, draw_batches, run_to_completion
+from cellcascade.model.training.update import compute_update, draw_batches
 
 REPORTED_GENERATIONS = (1, 4, 12)
 

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from cellcascade.background.jobs import run_to_completion
 from cellcascade.core.service import CoreService
 from cellcascade.generation.load_report import LoadReport
 from cellcascade.generation.manifest import Manifest
@@ -24,7 +25,6 @@ from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import Peer
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import Model
-from cellcascade.model.training.update import run_to_completion
 from cellcascade.node.process import run_components
 from cellcascade.storage.blob_store import BlobStore
 from cellcascade.telemetry.reporting import HubTelemetry, TowerTelemetry

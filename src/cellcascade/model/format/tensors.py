@@ -11,10 +11,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cellcascade.errors import InputError
-from cellcascade.model.format.allocation import allocate_bytes
 from cellcascade.model.schema import Schema, decode_schema, encode_schema
 from cellcascade.model.spec import Floats, Head, Model, ModelSpec, TensorSpec
-from cellcascade.pacing import iterate_paced
 from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
 
 TENSOR_DTYPES = ("float16", "float32", "float64", "int8", "uint8", "int32", "int64")
@@ -103,8 +101,8 @@ def collect_blobs(model: Model) -> dict[BlobRef, memoryview]:
 
 def get_trainable_vector(model: Model) -> Floats:
     """Return a writable copy of the trainable tensors, concatenated."""
-    vector = allocate_bytes(4 * model.spec.parameter_count).view(np.float32)
-    for original, copy in iterate_paced(pair_trainable_slices(model, vector)):
+    vector = np.empty(model.spec.parameter_count, np.float32)
+    for original, copy in pair_trainable_slices(model, vector):
         copy[:] = original
     return vector
 

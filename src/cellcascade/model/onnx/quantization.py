@@ -17,7 +17,6 @@ from onnx import helper
 from cellcascade.model.onnx.graph import NodeList, get_attributes, get_opset_version, select_outputs
 from cellcascade.model.onnx.session import OnnxSession
 from cellcascade.model.spec import Floats
-from cellcascade.pacing import iterate_paced
 
 _MIN_WEIGHT_COUNT = 1 << 16
 _SLICE_WEIGHT_COUNT = 1 << 17
@@ -125,7 +124,7 @@ def _quantize_weight(weight: Floats, is_transposed: bool) -> tuple[NDArray[Any],
     columns = weight if is_transposed else weight.T
     codes, (scales, sums) = np.empty(columns.shape[::-1], np.int8), np.empty((2, len(columns)), np.float32)
     slice_size = max(1, _SLICE_WEIGHT_COUNT // len(codes))
-    for start in iterate_paced(range(0, len(columns), slice_size)):
+    for start in range(0, len(columns), slice_size):
         part = slice(start, start + slice_size)
         scales[part] = np.abs(columns[part]).max(axis=1, initial=float(_MIN_MAGNITUDE)) / 127
         rounded = np.rint(columns[part] / scales[part, np.newaxis])

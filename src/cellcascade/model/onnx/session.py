@@ -2,7 +2,6 @@
 
 import os
 from collections.abc import Mapping
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 os.environ.setdefault("ORT_DISABLE_TELEMETRY", "1")  # ONNX Runtime reads it at import.
@@ -15,12 +14,10 @@ from onnx import helper, numpy_helper
 
 from cellcascade.model.onnx.graph import FEATURES_NAME
 from cellcascade.model.spec import Floats, ModelSpec
-from cellcascade.pacing import is_pacing_enabled
 
 _MAX_INLINE_BYTES = 4096
 _MAX_CALL_ROWS = 240
 """The activations of more rows no longer fit the CPU cache. The matrix kernels take 12 rows at a time."""
-_LOADER_NICE_INCREMENT = 10
 _FATAL_LOG_SEVERITY = 4  # Errors are raised too, and stderr holds only JSON lines.
 
 
@@ -60,11 +57,7 @@ class OnnxSession:
         options.add_session_config_entry("session.force_spinning_stop", "1")  # Threads spin only during a call.
         options.add_external_initializers(list(constants), list(constants.values()))
         self._output_names = [output.name for output in graph.graph.output]
-        if is_pacing_enabled():  # Repacking the weights is one long call, so a tower makes it at a lower priority.
-            with ThreadPoolExecutor(1, initializer=os.nice, initargs=(_LOADER_NICE_INCREMENT,)) as executor:
-                self._session = executor.submit(_create_session, graph, options).result()
-        else:
-            self._session = _create_session(graph, options)
+        self._session = _create_session(graph, options)
 
     def compute_outputs(self, inputs: dict[str, NDArray[Any]]) -> list[NDArray[Any]]:
         try:

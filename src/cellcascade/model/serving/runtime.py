@@ -1,5 +1,6 @@
 """Selects the inference implementation for a model."""
 
+import dataclasses
 import importlib.util
 from typing import Any, NamedTuple, Protocol
 
@@ -7,7 +8,9 @@ import numpy as np
 import onnx
 from numpy.typing import NDArray
 
+from cellcascade.background.shared_memory import share_arrays
 from cellcascade.errors import InputError
+from cellcascade.model.format.tensors import replace_spec
 from cellcascade.model.onnx.graph import parse_graph
 from cellcascade.model.onnx.legacy_tables import find_legacy_tables
 from cellcascade.model.onnx.mlp_graph import build_mlp_graph
@@ -43,16 +46,26 @@ def load_runtime(model: Model, for_hub: bool = False, options: RuntimeOptions = 
     """Return the runtime with which a tower, or a hub if `for_hub` is set, serves `model`."""
     if model.spec.device == "gpu" and options.gpu_device:
         return _load_gpu_runtime(model, options.gpu_device)
-    layers = list_layers(model.tensors) if model.spec.kind == "mlp" else []
-    is_large_mlp = any(weight.size >= _MIN_QUANTIZED_WEIGHT_COUNT for weight, _ in layers[1:])
-    # Format version 1 has no precision, and its large built-in models were calibrated in int8.
-    is_quantized = model.spec.precision == "int8" or (is_large_mlp and model.spec.format_version == 1)
-    if layers and not (is_quantized or for_hub or find_legacy_tables(model)):
+    is_quantized = needs_quantization(model)
+    if model.spec.kind == "mlp" and not (is_quantized or for_hub or find_legacy_tables(model)):
         return MlpRuntime(model)
     graph, tensors = build_graph(model, for_large_batches=for_hub)
     if is_quantized:
         graph, tensors = quantize_graph(graph, tensors)
     return OnnxRuntime(model.spec, graph, tensors, options.thread_count)
+
+
+def needs_quantization(model: Model) -> bool:
+    if model.spec.format_version == 1 and model.spec.kind == "mlp":  # Large ones were calibrated in int8.
+        return any(weight.size >= _MIN_QUANTIZED_WEIGHT_COUNT for weight, _ in list_layers(model.tensors)[1:])
+    return model.spec.precision == "int8"
+
+
+def quantize_model(model: Model) -> Model:
+    """Do the quantization of `load_runtime` in advance, for a tower. The result is valid only for `load_runtime`."""
+    graph, tensors = quantize_graph(*build_graph(model))
+    model = replace_spec(model, kind="onnx", precision="float32", tensors=())
+    return dataclasses.replace(model, graph=graph.SerializeToString(), tensors=share_arrays(tensors))
 
 
 def build_graph(model: Model, for_large_batches: bool = False) -> tuple[onnx.ModelProto, dict[str, NDArray[Any]]]:

@@ -4,18 +4,14 @@ import math
 import pkgutil
 from collections.abc import Callable, Generator, Iterable, Iterator
 from random import Random
-from typing import TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
-from cellcascade.model.format.allocation import allocate_bytes
 from cellcascade.model.format.rows import select_rows
 from cellcascade.model.format.tensors import pair_trainable_slices, split_trainable_vector
 from cellcascade.model.spec import Floats, LabelledRows, Model
 from cellcascade.model.training.mlp import train_mlp
-
-ResultT = TypeVar("ResultT")
 
 Trainer = Callable[[Model, dict[str, Floats], Iterable[LabelledRows], float], Iterator[None]]
 """A generator function `train(model, parameters, batches, learning_rate)`.
@@ -60,7 +56,7 @@ def compute_update(
     model: Model, trainer: Trainer, batches: Iterable[LabelledRows], learning_rate: float
 ) -> Generator[None, None, Floats]:
     """Train a copy of `model` on `batches`, and return the change of its trainable vector."""
-    vector = allocate_bytes(4 * model.spec.parameter_count).view(np.float32)
+    vector = np.empty(model.spec.parameter_count, np.float32)
     parameters = split_trainable_vector(model.spec, vector)
     for original, copy in pair_trainable_slices(model, vector):
         np.multiply(original, 1 - _WEIGHT_DECAY, out=copy)
@@ -71,13 +67,3 @@ def compute_update(
         copy -= original
         yield
     return vector
-
-
-def run_to_completion(work: Generator[None, None, ResultT]) -> ResultT:
-    """Run `work` without pauses and return its result."""
-    while True:
-        try:
-            next(work)
-        except StopIteration as stop:
-            result: ResultT = stop.value
-            return result

@@ -7,11 +7,13 @@ from typing import NamedTuple
 
 import numpy as np
 
+from cellcascade.background.jobs import run_long_job
+from cellcascade.background.objects import BackgroundObject
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.node.context import NodeContext
 from cellcascade.tower.decisions.row import DecisionRow
-from cellcascade.tower.deltas.paced_work import run_paced_work
 from cellcascade.tower.deltas.scoring import evaluate_rows
+from cellcascade.tower.deltas.tower_model import TowerModel
 
 _MAX_ROWS = 256
 
@@ -29,10 +31,10 @@ class RequestReplay:
         self.recent_rows: deque[DecisionRow] = deque(maxlen=_MAX_ROWS)
         """The caller appends the rows that the active generation has answered."""
         self._context = context
-        self._pending: tuple[ServedModel, list[_Request]] | None = None
+        self._pending: tuple[TowerModel, list[_Request]] | None = None
         self._activated = asyncio.Event()
 
-    def start_replay(self, model: ServedModel) -> None:
+    def start_replay(self, model: TowerModel) -> None:
         """`model` has just been activated. It cannot replay the rows of a generation with other inputs."""
         self._context.metrics.update(replayed_rows=0, replayed_low_confidence_increase=0)
         rows, self._pending = self.recent_rows, None
@@ -52,14 +54,17 @@ class RequestReplay:
             self._activated.clear()
             if pending := self._pending:
                 cpu_share = self._context.fleet.learning.training_cpu_share
-                increase = await run_paced_work(_count_increase(*pending), cpu_share)
+                try:
+                    increase = await run_long_job(cpu_share, _count_increase, pending[0].background_copy, pending[1])
+                except OSError:  # The background process has failed.
+                    continue
                 if pending is self._pending:
                     metrics = self._context.metrics
                     metrics.update(replayed_rows=len(pending[1]), replayed_low_confidence_increase=increase)
 
 
-def _count_increase(model: ServedModel, requests: list[_Request]) -> Generator[None, None, int]:
+def _count_increase(model: BackgroundObject[ServedModel], requests: list[_Request]) -> Generator[None, None, int]:
     decision_types, rows, previous_flags = zip(*requests, strict=True)
     features = np.frombuffer(b"".join(rows), np.float32).reshape(len(rows), -1)
-    _, _, is_low = yield from evaluate_rows(model, np.array(decision_types, np.uint8), features)
+    _, _, is_low = yield from evaluate_rows(model.value, np.array(decision_types, np.uint8), features)
     return max(int(is_low.sum()) - previous_flags.count(True), 0)

@@ -33,7 +33,7 @@ from cellcascade.tower.decisions.model_health import ModelHealth
 from cellcascade.tower.decisions.poll_policy import PollPolicy
 from cellcascade.tower.decisions.replay import RequestReplay
 from cellcascade.tower.decisions.row import DecisionRow, DecisionSink, deliver_errors, deliver_local_answers
-from cellcascade.tower.decisions.thread_priority import WorkerThreadPriority
+from cellcascade.tower.deltas.tower_model import load_tower_model
 from cellcascade.tower.escalation.escalator import EscalationLink, Escalator
 
 MAX_QUEUED_ROWS = 8192
@@ -94,9 +94,7 @@ class DecisionService:
 
     async def prepare_generation(self, manifest: Manifest, model: Model) -> Callable[[], None]:
         """Load the tower model of `manifest`, and return the function that makes it the active generation."""
-        served_model = await asyncio.to_thread(
-            ServedModel, manifest.number, manifest.feature_count, manifest.gates, model, for_hub=False
-        )
+        served_model = await load_tower_model(manifest, model)
         health = await asyncio.to_thread(ModelHealth, served_model)
 
         def activate_generation() -> None:
@@ -185,9 +183,7 @@ class DecisionService:
         self._context.metrics[f"client_errors_total:{code.name.lower()}"] += count
 
     async def _monitor_model(self) -> None:
-        thread_priority = WorkerThreadPriority()
         while True:
-            thread_priority.update_policy(self._poll_policy.is_model_slow)
             if self.active and (failures := self._health.describe_failures(self._get_time_ns())):
                 self._context.conditions["model_failing"] = "; ".join(failures.values())
             else:

@@ -6,11 +6,13 @@ from typing import Literal
 
 import msgspec
 
+from cellcascade.background.jobs import run_job
 from cellcascade.delta.records import Delta, DeltaContent, DeltaId
 from cellcascade.delta.upload import DeltaHeader, Incarnations
 from cellcascade.errors import InputError
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.blob_ref import compute_blob_ref
+from cellcascade.storage.disk import Disk
 from cellcascade.storage.record_file import read_record, write_record
 
 OUTBOX_DIRECTORY = "outbox"
@@ -51,14 +53,14 @@ class Outbox:
         """Give `content` an ID and store it durably. Raise OSError if the disk is full."""
         delta_id = DeltaId(self._context.node_id, self._boot_id, self._next_sequence)
         self._next_sequence += 1
-        entry = await asyncio.to_thread(self._write_entry, Delta(delta_id, content))
+        context, hub_id = self._context, self._context.fleet.get_hub(self._context.node_id).id
+        entry = await run_job(_write_entry, context.disk, context.archive, hub_id, Delta(delta_id, content))
         self._emit_event("delta_sealed", entry, size_bytes=entry.header.payload.size_bytes)
         await self._add_entry(entry)
 
     async def read_payload(self, entry: OutboxEntry) -> bytes | None:
         """Return the encoded Delta, or None if its file is missing or corrupt."""
-        record = await asyncio.to_thread(read_record, self._context.disk, _get_name(entry.header), OutboxRecord)
-        return record.payload if record else None
+        return await run_job(_read_payload, self._context.disk, entry.header)
 
     async def remove_entry(self, entry: OutboxEntry, outcome: str, **fields: object) -> None:
         """Delete `entry` and log `delta_<outcome>`."""
@@ -85,15 +87,6 @@ class Outbox:
         while len(self.entries) > self._context.fleet.deltas.outbox_capacity:
             await self.remove_entry(self.entries[0], "discarded", reason="outbox_full")
 
-    def _write_entry(self, delta: Delta) -> OutboxEntry:
-        payload = msgspec.msgpack.encode(delta)
-        header = DeltaHeader(delta.id, delta.content.base_generation, compute_blob_ref(payload))
-        hub_id = self._context.fleet.get_hub(self._context.node_id).id
-        if self._context.archive:
-            self._context.archive.write_file(f"deltas/{delta.id}", payload)
-        write_record(self._context.disk, _get_name(header), OutboxRecord(header, hub_id, payload))
-        return OutboxEntry(header, hub_id, None)
-
     def _read_entries(self) -> list[OutboxEntry]:
         disk = self._context.disk
         entries = []
@@ -108,6 +101,20 @@ class Outbox:
             elif record.header.id.boot_id != self._boot_id:
                 entries.append(OutboxEntry(record.header, record.hub_id, ()))
         return entries
+
+
+def _write_entry(disk: Disk, archive: Disk | None, hub_id: str, delta: Delta) -> OutboxEntry:
+    payload = msgspec.msgpack.encode(delta)
+    header = DeltaHeader(delta.id, delta.content.base_generation, compute_blob_ref(payload))
+    if archive:
+        archive.write_file(f"deltas/{delta.id}", payload)
+    write_record(disk, _get_name(header), OutboxRecord(header, hub_id, payload))
+    return OutboxEntry(header, hub_id, None)
+
+
+def _read_payload(disk: Disk, header: DeltaHeader) -> bytes | None:
+    record = read_record(disk, _get_name(header), OutboxRecord)
+    return record.payload if record else None
 
 
 def _get_name(header: DeltaHeader) -> str:

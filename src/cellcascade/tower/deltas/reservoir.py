@@ -4,9 +4,10 @@ from random import Random
 
 import numpy as np
 
-from cellcascade.model.format.rows import allocate_rows, concatenate_rows, select_rows
+from cellcascade.background.shared_memory import allocate_buffers
+from cellcascade.model.format.rows import concatenate_rows, select_rows
 from cellcascade.model.spec import LabelledRows
-from cellcascade.model.training.update import draw_permutation, draw_random_integers
+from cellcascade.model.training.update import draw_random_integers
 
 _MAX_PENDING_ROWS = 512
 
@@ -17,7 +18,8 @@ class OutcomeReservoir:
     def __init__(self, capacity: int, feature_count: int, random: Random) -> None:
         self.feature_count = feature_count
         self.added_count = 0
-        self._rows = allocate_rows(capacity, feature_count)
+        decision_types, features, labels = allocate_buffers([capacity, 4 * capacity * feature_count, capacity])
+        self._rows = LabelledRows(decision_types, features.view(np.float32).reshape(capacity, -1), labels)
         self._random = random
         self._pending: list[LabelledRows] = []
         self._sampled_count = 0
@@ -30,11 +32,11 @@ class OutcomeReservoir:
         if self.added_count - self._sampled_count >= _MAX_PENDING_ROWS:
             self._sample_pending_rows()
 
-    def get_shuffled_rows(self) -> LabelledRows:
+    def get_rows(self) -> LabelledRows:
+        """Return a view of the sample, which is not in random order."""
         if self._pending:
             self._sample_pending_rows()
-        row_count = min(self.added_count, len(self._rows))
-        return select_rows(self._rows, draw_permutation(self._random, row_count))
+        return select_rows(self._rows, slice(self.added_count))
 
     def _sample_pending_rows(self) -> None:
         rows, capacity = concatenate_rows(self._pending), len(self._rows)

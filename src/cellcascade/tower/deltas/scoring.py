@@ -1,20 +1,23 @@
 """Scores reported outcomes with the generation that the tower serves."""
 
 import asyncio
+import contextlib
 import math
 from collections.abc import Generator
 
 import numpy as np
 from numpy.typing import NDArray
 
+from cellcascade.background.jobs import run_long_job
+from cellcascade.background.objects import BackgroundObject
 from cellcascade.model.format.rows import select_rows
 from cellcascade.model.serving.heads import compute_row_losses
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import Floats, LabelledRows
 from cellcascade.model.training.scores import Scores, merge_scores, score_answers
 from cellcascade.node.context import NodeContext
-from cellcascade.tower.deltas.paced_work import run_paced_work
 from cellcascade.tower.deltas.reservoir import OutcomeReservoir
+from cellcascade.tower.deltas.tower_model import TowerModel
 
 _INTERVAL_S = 1.0
 _MAX_ROWS = 256
@@ -28,10 +31,10 @@ class OutcomeScorer:
     def __init__(self, context: NodeContext) -> None:
         self.scores: Scores = ()
         self._context = context
-        self._model: ServedModel | None = None
+        self._model: TowerModel | None = None
         self._reservoir: OutcomeReservoir | None = None
 
-    def set_model(self, model: ServedModel) -> None:
+    def set_model(self, model: TowerModel) -> None:
         self._model, self._reservoir, self.scores = model, None, ()
 
     def add_outcomes(self, rows: LabelledRows) -> None:
@@ -42,16 +45,22 @@ class OutcomeScorer:
     async def run(self) -> None:
         while True:
             await asyncio.sleep(_INTERVAL_S)
-            await self._score_outcomes()
+            with contextlib.suppress(OSError):  # The background process has failed.
+                await self._score_outcomes()
 
     async def _score_outcomes(self) -> None:
         if self._model is None or self._reservoir is None:
             return
-        model, rows, self._reservoir = self._model, self._reservoir.get_shuffled_rows(), None
-        probabilities, _, _ = await run_paced_work(evaluate_rows(model, rows.decision_types, rows.features), _CPU_SHARE)
+        model, rows, self._reservoir = self._model, self._reservoir.get_rows(), None
+        scores = await run_long_job(_CPU_SHARE, _score_rows, model.background_copy, rows)
         if model is self._model:
-            actions = model.gate.choose_actions(probabilities, rows.decision_types)
-            self.scores = merge_scores([self.scores, score_answers(model.heads, rows, probabilities, actions)])
+            self.scores = merge_scores([self.scores, scores])
+
+
+def _score_rows(model: BackgroundObject[ServedModel], rows: LabelledRows) -> Generator[None, None, Scores]:
+    probabilities, _, _ = yield from evaluate_rows(model.value, rows.decision_types, rows.features)
+    actions = model.value.gate.choose_actions(probabilities, rows.decision_types)
+    return score_answers(model.value.heads, rows, probabilities, actions)
 
 
 def measure_excess_loss(model: ServedModel, rows: LabelledRows) -> Generator[None, None, float]:

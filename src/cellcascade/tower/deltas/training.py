@@ -3,7 +3,13 @@
 import asyncio
 import math
 from collections.abc import Awaitable, Callable, Generator
+from random import Random
 
+import msgspec
+import numpy as np
+
+from cellcascade.background.jobs import run_long_job
+from cellcascade.background.objects import BackgroundObject
 from cellcascade.config.learning import LearningSettings
 from cellcascade.delta.content import build_delta_content
 from cellcascade.delta.records import DeltaContent
@@ -17,12 +23,13 @@ from cellcascade.model.training.scores import Scores
 from cellcascade.model.training.update import (
     compute_update,
     draw_batches,
+    draw_permutation,
     select_trainer,
 )
 from cellcascade.node.context import NodeContext
-from cellcascade.tower.deltas.paced_work import run_paced_work
 from cellcascade.tower.deltas.reservoir import OutcomeReservoir
 from cellcascade.tower.deltas.scoring import OutcomeScorer, measure_excess_loss
+from cellcascade.tower.deltas.tower_model import TowerModel
 
 
 class TowerTrainer:
@@ -31,13 +38,13 @@ class TowerTrainer:
     def __init__(self, context: NodeContext, seal_delta: Callable[[DeltaContent], Awaitable[object]]) -> None:
         self._context = context
         self._seal_delta = seal_delta
-        self._active: tuple[Manifest, Model, ServedModel] | None = None
+        self._active: tuple[Manifest, Model, TowerModel] | None = None
         self._reservoir: OutcomeReservoir | None = None
         self._first_generation = 0
         """The generation that was active when the reservoir got its first row."""
         self._scorer = OutcomeScorer(context)
 
-    def set_generation(self, manifest: Manifest, model: Model, served_model: ServedModel) -> None:
+    def set_generation(self, manifest: Manifest, model: Model, served_model: TowerModel) -> None:
         if self._active is not None and self._active[0].lineage != manifest.lineage:
             self._reservoir = None  # An import may have another schema, and these outcomes may have caused a rollback.
         self._active = manifest, model, served_model
@@ -81,17 +88,13 @@ class TowerTrainer:
         if self._active is None or self._reservoir is None or self._reservoir.added_count < settings.min_outcome_rows:
             return
         manifest, model, served_model = self._active
-        rows, outcome_count, first_generation = (
-            self._reservoir.get_shuffled_rows(),
-            self._reservoir.added_count,
-            self._first_generation,
-        )
-        self._reservoir, seed = None, self._context.random.getrandbits(64)
+        origin = SampleOrigin(self._context.node_id, self._reservoir.added_count, self._first_generation, 0.0)
+        rows, self._reservoir, seed = self._reservoir.get_rows(), None, self._context.random.getrandbits(64)
+        arguments = model, manifest.number, manifest.lineage, rows, settings, seed, origin
         try:
-            excess_loss = await run_paced_work(measure_excess_loss(served_model, rows), settings.training_cpu_share)
-            origin = SampleOrigin(self._context.node_id, outcome_count, first_generation, excess_loss)
-            work = train_delta(model, manifest.number, manifest.lineage, rows, settings, seed, origin)
-            content = await run_paced_work(work, settings.training_cpu_share)
+            content = await run_long_job(
+                settings.training_cpu_share, _train_period, served_model.background_copy, *arguments
+            )
         except Exception as error:  # Divergence or a faulty trainer plug-in must not stop decisions.
             self._context.log.emit_event("training_failed", "error", generation=manifest.number, error=repr(error))
             self._context.metrics["training_failures_total"] += 1
@@ -101,6 +104,22 @@ class TowerTrainer:
             await self._seal_delta(content)
         except OSError as error:
             self._context.log.emit_event("delta_seal_failed", "warning", error=str(error))
+
+
+def _train_period(
+    served_model: BackgroundObject[ServedModel],
+    model: Model,
+    generation: int,
+    lineage: int,
+    rows: LabelledRows,
+    settings: LearningSettings,
+    seed: int,
+    origin: SampleOrigin,
+) -> Generator[None, None, DeltaContent]:
+    rows = select_rows(rows, draw_permutation(Random(seed + 1), len(rows)))
+    with np.errstate(over="raise", invalid="raise"):
+        origin = msgspec.structs.replace(origin, excess_loss=(yield from measure_excess_loss(served_model.value, rows)))
+        return (yield from train_delta(model, generation, lineage, rows, settings, seed, origin))
 
 
 def train_delta(

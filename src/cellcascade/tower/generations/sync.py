@@ -8,9 +8,10 @@ from collections.abc import Awaitable, Callable
 
 import msgspec
 
+from cellcascade.background.jobs import run_job
 from cellcascade.errors import InputError
 from cellcascade.generation.chain import list_release_generations
-from cellcascade.generation.manifest import Manifest, Release, Signed
+from cellcascade.generation.manifest import Manifest, ModelRef, Release, Signed
 from cellcascade.generation.manifest_store import ManifestStore
 from cellcascade.generation.messages import ACTIVATION_QUORUM, POLL_HUB, RECORD_ACTIVATION, WATCH_HUB, Activation
 from cellcascade.generation.model_fetch import ModelFetcher, list_download_inputs
@@ -213,9 +214,7 @@ class TowerGenerationSync:
         spec_ref = manifest.tower.spec
         patched_model, self._patched_model = self._patched_model, None
         try:
-            model = self._recent_models.get(spec_ref) or await asyncio.to_thread(
-                copy_model, self._blobs, spec_ref, patched_model
-            )
+            model = self._recent_models.get(spec_ref) or await run_job(copy_model, self._blobs, spec_ref, patched_model)
         except MissingBlobError:
             self._state.handle_model_loss(number)
             raise
@@ -272,11 +271,10 @@ class TowerGenerationSync:
         restorable_specs = {manifests[number].tower.spec for number in restorable}
         self._recent_models = {ref: model for ref, model in self._recent_models.items() if ref in restorable_specs}
         history = [manifest.tower for manifest in manifests.values()]
+        await run_job(_delete_blobs, self._blobs, specs, unfinished.tower.spec if unfinished else None, history)
 
-        def delete_blobs() -> None:
-            refs = [ref for spec in specs for ref in list_model_blobs(self._blobs, spec)]
-            if unfinished:
-                refs += list_download_inputs(self._blobs, unfinished.tower.spec, history)
-            self._blobs.collect_garbage(refs)
 
-        await asyncio.to_thread(delete_blobs)
+def _delete_blobs(blobs: BlobStore, specs: list[BlobRef], unfinished: BlobRef | None, history: list[ModelRef]) -> None:
+    """Keep the models `specs`, and what the download of `unfinished` needs."""
+    refs = [ref for spec in specs for ref in list_model_blobs(blobs, spec)]
+    blobs.collect_garbage(refs + (list_download_inputs(blobs, unfinished, history) if unfinished else []))

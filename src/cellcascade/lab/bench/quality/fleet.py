@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 import msgspec
 
+from cellcascade.background.jobs import run_to_completion
 from cellcascade.config.learning import LearningSettings
 from cellcascade.core.folding.candidate import build_candidate
 from cellcascade.core.folding.recent_rows import roll_back_samples
@@ -15,7 +16,6 @@ from cellcascade.model.format.rows import select_rows
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import LabelledRows, ModelPair
 from cellcascade.model.training.evaluation import evaluate_pair
-from cellcascade.model.training.update import run_to_completion
 from cellcascade.tower.deltas.scoring import measure_excess_loss
 from cellcascade.tower.deltas.training import train_delta
 

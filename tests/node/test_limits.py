@@ -1,6 +1,6 @@
 import os
 
-from cellcascade.hub.escalation.cores import count_cores
+from cellcascade.node.limits import count_cores
 
 
 def test_quota_of_an_ancestor_group_limits_the_core_count(tmp_path):

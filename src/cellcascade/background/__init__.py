@@ -1,0 +1,1 @@
+"""Runs a tower's long computations in a child process (journal/background-process.md)."""

@@ -6,6 +6,7 @@ from typer.testing import CliRunner
 from cellcascade.cli.app import create_app
 from cellcascade.model.format.files import write_model_pair
 from cellcascade.model.training.evaluation import evaluate_pair
+from tests.local_fleet import LocalFleet
 from tests.model.synthetic import draw_rows, get_trained_pair
 
 
@@ -21,3 +22,24 @@ def test_evaluate_scores_model_files_on_a_rows_file(tmp_path):
     assert result["cascade"]["log_loss"] == pytest.approx(evaluate_pair(pair, rows).cascade_log_loss, rel=1e-4)
     assert result["hub"]["accuracy"] > result["tower"]["accuracy"] > 0.7
     assert "recall of handoff 2" in CliRunner().invoke(create_app({}), arguments).stdout
+
+
+@pytest.mark.cluster
+def test_files_are_scored_with_the_names_and_costs_that_they_have_once_published(tmp_path):
+    rows, paths = draw_rows(500, seed=1), write_model_pair(get_trained_pair(), tmp_path, "onnx")
+    lines = ["decision_type,label,a,b,c,d,e,f,g,h"]
+    for label, features in zip(rows.labels, rows.features, strict=True):
+        lines.append(",".join(["handoff", ("stay", "move", "dual")[label], *map(str, features)]))
+    (tmp_path / "rows.csv").write_text("\n".join(lines))
+    (tmp_path / "schema.toml").write_text(
+        'outputs.handoff = {classes = ["stay", "move", "dual"], action_costs = [[0, 1, 1], [1e9, 0, 1e9], [1, 1, 0]]}'
+    )
+    evaluate, files = ("evaluate", "--rows=../rows.csv"), ("--tower", paths[0], "--hub", paths[1])
+    with LocalFleet(tmp_path / "fleet") as fleet:
+        fleet.directory.mkdir()
+        expected = fleet.run_command(*evaluate, *files, "--schema=../schema.toml")
+        assert expected["tower"]["recall"]["handoff"][1] > 0.9
+        fleet.initialize(["core"], {"h": ["t"]}, {})
+        fleet.start_nodes("core")
+        fleet.run_command("publish", *files, "--schema=../schema.toml")
+        assert fleet.run_command(*evaluate) == fleet.run_command(*evaluate, *files) == expected

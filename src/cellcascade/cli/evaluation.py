@@ -5,6 +5,8 @@ from typing import Annotated
 
 import typer
 
+from cellcascade.cli.models import CalibrationRowsOption, SchemaOption
+from cellcascade.link.rpc import CallError
 from cellcascade.cli.options import (
     DEFAULT_FLEET_PATH,
     CredentialsOption,
@@ -17,7 +19,7 @@ from cellcascade.cli.tables import format_share, format_table
 from cellcascade.errors import InputError
 
 _ModelOption = Annotated[
-    list[str] | None, typer.Option(metavar="FILE", help="Score these files, given as for `publish`, without a fleet.")
+    list[str] | None, typer.Option(metavar="FILE", help="Score these files, given as for `publish`.")
 ]
 
 
@@ -26,21 +28,34 @@ def evaluate_models(
     generation: Annotated[int | None, typer.Argument(min=1, show_default="the released generation")] = None,
     tower: _ModelOption = None,
     hub: _ModelOption = None,
+    schema: SchemaOption = None,
+    calibration_rows: CalibrationRowsOption = None,
     fleet: FleetOption = DEFAULT_FLEET_PATH,
     credentials: CredentialsOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Score a generation's tower model, hub model and cascade on labelled rows."""
+    from cellcascade.config.fleet import load_fleet
+    from cellcascade.model.format.schema_file import read_schema_file
     from cellcascade.config.learning import LearningSettings
     from cellcascade.model.format.files import read_model_pair
     from cellcascade.model.format.rows import check_rows
     from cellcascade.model.format.rows_csv import read_rows_csv
-    from cellcascade.model.publication import prepare_model_pair
+    from cellcascade.model.publication import calibrate_pair, inherit_schema, prepare_model_pair
     from cellcascade.model.training.evaluation import PairAnswers
     from cellcascade.model.training.scores import summarize_scores
 
     if tower and hub and generation is None:
-        pair = prepare_model_pair(*read_model_pair(tower, hub), LearningSettings())
+        settings = load_fleet(fleet).learning if fleet.exists() or fleet != DEFAULT_FLEET_PATH else LearningSettings()
+        schema_file = read_schema_file(schema)
+        pair = prepare_model_pair(*read_model_pair(tower, hub, schema_file=schema_file), settings)
+        try:
+            if fleet.exists() and (current := call_core(fleet, credentials, lambda client: client.fetch_schema())):
+                pair = inherit_schema(pair, current, schema_file)
+        except CallError as error:
+            typer.echo(f"warning: scoring without the fleet's class names and action costs: {error}", err=True)
+        if calibration_rows:
+            pair = calibrate_pair(pair, read_rows_csv(calibration_rows, pair.schema), settings)
     elif tower or hub:
         raise InputError("give either a generation, or both --tower and --hub")
     else:

@@ -36,6 +36,7 @@ class FileFormat(StrEnum):
 
 
 SchemaOption = Annotated[Path | None, typer.Option(help="A TOML file with names, defaults and action costs.")]
+CalibrationRowsOption = Annotated[Path | None, typer.Option(help=f"Rows that set the gates. {_ROWS_HELP}")]
 OutputOption = Annotated[Path, typer.Option("--output", help="Directory for the tower and hub model files.")]
 
 
@@ -101,7 +102,7 @@ def publish_models(
     hub_trainable: Annotated[
         list[str] | None, typer.Option(metavar="NAME", help=_TRAINABLE_HELP, show_default="a linear adapter")
     ] = None,
-    calibration_rows: Annotated[Path | None, typer.Option(help=f"Rows that set the gates. {_ROWS_HELP}")] = None,
+    calibration_rows: CalibrationRowsOption = None,
     schema: SchemaOption = None,
     allow_breaking_schema: Annotated[
         bool, typer.Option("--allow-breaking-schema", help="Publish even if current clients' requests would fail.")

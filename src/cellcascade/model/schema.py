@@ -72,9 +72,15 @@ class InputSpec(msgspec.Struct, frozen=True, omit_defaults=True):
         """Whether the two inputs differ at most in the length of their first axis."""
         return (self.dtype, self.shape[1:]) == (other.dtype, other.shape[1:])
 
+    def is_reshape_of(self, other: "InputSpec") -> bool:
+        """Whether one input is the other flattened, as tree models take it."""
+        is_flattened = self.is_float_vector != other.is_float_vector and self.dtype == other.dtype
+        return is_flattened and self.value_count == other.value_count > 1
+
     def is_prefix_of(self, other: "InputSpec") -> bool:
         has_same_names = all(left == right for left, right in zip(self.value_names, other.value_names, strict=False))
-        return self.has_element_type_of(other) and self.value_count <= other.value_count and has_same_names
+        fits = self.is_reshape_of(other) or (self.has_element_type_of(other) and self.value_count <= other.value_count)
+        return fits and has_same_names
 
     def pack_values(self, values: ArrayLike) -> NDArray[np.float32]:
         """Return the columns of `values`, whose first axis is the row. They may be the input's leading values only."""
@@ -167,7 +173,7 @@ def find_source_input(inputs: Sequence[InputSpec], item: InputSpec, model_input_
     """Return which of `inputs` feeds a model's input `item`. The name of a model's only input need not match."""
     matches = [other for other in inputs if other.name == item.name]
     if model_input_count == 1 and not any(map(item.has_element_type_of, matches)):
-        matches = [other for other in inputs if item.has_element_type_of(other)] or matches
+        matches = list(filter(item.is_reshape_of, inputs)) or list(filter(item.has_element_type_of, inputs)) or matches
     if len(matches) > 1:
         raise InputError(f"input {item.name!r} could be any of {[other.name for other in matches]}; rename it")
     return matches[0] if matches else None

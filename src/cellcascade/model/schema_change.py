@@ -46,7 +46,7 @@ def list_breaking_changes(schema: Schema, current: Schema) -> list[str]:
     for item in schema.inputs:
         other = inputs.get(item.name, item)
         missing_count = _count_required_values(schema, item.name) - _count_required_values(current, item.name)
-        if not (item.is_prefix_of(other) or other.is_prefix_of(item)):
+        if item.is_reshape_of(other) or not (item.is_prefix_of(other) or other.is_prefix_of(item)):
             changes.append(f"input {item.name!r} changes from {other} to {item}")
         elif missing_count > 0:
             changes.append(f"input {item.name!r} has {missing_count} new values without defaults")

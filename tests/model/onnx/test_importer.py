@@ -258,3 +258,39 @@ def test_missing_external_data_file_is_named(tmp_path):
     (tmp_path / "weights.data").unlink()
     with pytest.raises(InputError, match=r"weights\.data"):
         read_model([f"handoff={tmp_path}/m.onnx"])
+
+
+def build_history_model():
+    proto = onnx.parser.parse_model(
+        '<ir_version: 8, opset_import: ["": 17]> test (float[N, 16, 10] history) => (float[N, 2] handoff)'
+        "{row = Flatten(history) handoff = MatMul(row, weight)}"
+    )
+    weight = np.random.default_rng(0).standard_normal((160, 2), np.float32)
+    proto.graph.initializer.append(onnx.numpy_helper.from_array(weight, "weight"))
+    return proto, weight
+
+
+@pytest.mark.parametrize("input_name", ["input", "history"])
+def test_lightgbm_model_reads_the_flattened_input_of_the_other_model(tmp_path, input_name):
+    from lightgbm import LGBMClassifier
+    from onnxmltools import convert_lightgbm
+    from onnxmltools.convert.common.data_types import FloatTensorType
+
+    features, (proto, weight) = np.random.default_rng(1).standard_normal((200, 160), np.float32), build_history_model()
+    classifier = LGBMClassifier(n_estimators=3, n_jobs=1, verbose=-1).fit(features, (features[:, 37] > 0).astype(int))
+    trees = save_model(tmp_path, convert_lightgbm(classifier, initial_types=[(input_name, FloatTensorType([None, 160]))]))
+    onnx.save(proto, network := str(tmp_path / "network.onnx"))
+    for network_model, tree_model in (read_model_pair([network], trees), read_model_pair(trees, [network])[::-1]):
+        assert [(item.name, item.shape) for item in tree_model.model.schema.inputs] == [("history", (16, 10))]
+        probabilities = compute_probabilities(tree_model.model, features)
+        np.testing.assert_allclose(probabilities, classifier.predict_proba(features), atol=2e-5)
+        logits = load_runtime(network_model.model).compute_logits(features)
+        np.testing.assert_allclose(logits, features @ weight, atol=1e-4)
+
+
+def test_symbolic_link_to_external_data_is_named(tmp_path):
+    options = {"save_as_external_data": True, "location": "weights", "size_threshold": 0}
+    onnx.save(build_history_model()[0], path := str(tmp_path / "model.onnx"), **options)
+    (tmp_path / "weights").symlink_to((tmp_path / "weights").rename(tmp_path / "target"))
+    with pytest.raises(InputError, match=f"symbolic link {tmp_path}/weights.*copy of {tmp_path}/target"):
+        read_model([path])

@@ -63,7 +63,8 @@ class _ModelSource:
             self._metadata = _decode_metadata(properties, paths[None])
             if self._metadata.schema is not None:
                 self.schemas = dict.fromkeys(self.schemas, self._metadata.schema)
-        if len({str(file.inputs[0]) for file in self._files if len(file.inputs) == 1}) > 1:
+        inputs = [file.inputs[0] for file in self._files if len(file.inputs) == 1]
+        if any(str(item) != str(inputs[0]) and not item.is_reshape_of(inputs[0]) for item in inputs):
             shapes = (f"{file.describe_inputs()} is {file.inputs[0]}" for file in self._files)
             raise InputError(f"the files of one model must read the same features, but {' and '.join(shapes)}")
 

@@ -82,6 +82,8 @@ def _merge_inputs(schemas: Mapping[str, Schema]) -> tuple[InputSpec, ...]:
                 raise InputError(
                     f"{description} is {item}, which is not the start of {source}, {descriptions[source.name]}"
                 )
+            elif source.is_float_vector and item.is_reshape_of(source) and len(merged) == 1:
+                merged[0], descriptions[item.name] = item, description
     if len(merged) == 1 and merged[0].is_float_vector:
         return (msgspec.structs.replace(merged[0], name=IMPLICIT_INPUT_NAME),)  # Exporters choose arbitrary names.
     return tuple(merged)

@@ -91,6 +91,13 @@ def read_onnx_file(
 
 def _load_file(path: Path) -> tuple[onnx.ModelProto, dict[str, NDArray[Any]]]:
     proto = onnx.load(path, format="protobuf", load_external_data=False)
+    for entry in (entry for tensor in proto.graph.initializer for entry in tensor.external_data):
+        for name in (entry.value, *Path(entry.value).parents[:-1]) if entry.key == "location" else ():
+            if (link := path.parent / name).is_symlink():
+                raise InputError(
+                    f"its external data is behind the symbolic link {link}, which ONNX does not follow; "
+                    f"replace the link with a copy of {link.resolve()}"
+                )
     tensors = extract_tensors(proto.graph, path.parent)
     onnx.load_external_data_for_model(proto, str(path.parent))
     # Only a copy releases the memory of the extracted tensors.

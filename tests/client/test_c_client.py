@@ -23,7 +23,9 @@ SOURCE_PATH = Path(__file__).with_name("record_decisions.c")
 COMPILERS = {"blocking": ["cc", "-std=gnu11"], "polling": ["c++", "-std=c++11", "-xc++"]}
 OPTIONS = ["-O2", "-Wall", "-Wextra", "-Wconversion", "-pedantic", "-Werror", f"-I{SOURCE_PATH.parents[2]}/include"]
 CONNECTION_ERROR = 128
-FEATURES = np.float32([[(row + 1) * (index + 3) * (index + 7) % 67 - 33 for index in range(8)] for row in range(64)]) / 16
+FEATURES = (
+    np.float32([[(row + 1) * (index + 3) * (index + 7) % 67 - 33 for index in range(8)] for row in range(64)]) / 16
+)
 
 
 def test_labels_and_answers_are_true_through_pauses_and_a_restart(tmp_path):

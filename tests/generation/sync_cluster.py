@@ -146,6 +146,7 @@ class SyncCluster:
         self.core = ScriptedCore()
         self.downloaded_bytes = Counter()
         self.load_delays_s = Counter()
+        self.max_loaded_count = 100
         self.unloadable = set()
         """Pairs of a node ID and a generation that the node's model runtime rejects."""
         self.active = {}
@@ -214,6 +215,8 @@ class SyncCluster:
         async def set_generations(manifests):
             await asyncio.sleep(self.load_delays_s[node_id])
             reports = {manifest.number: load_generation(manifest) for manifest in manifests}
+            numbers = sorted(reports, key=self.loaded[node_id].__contains__, reverse=True)
+            reports |= dict.fromkeys(numbers[self.max_loaded_count :], LoadReport("std::bad_alloc"))
             self.loaded[node_id] = {number for number, report in reports.items() if not report.error}
             return reports
 

@@ -1,6 +1,6 @@
 import os
 
-from cellcascade.node.limits import count_cores
+from cellcascade.node.limits import count_cores, measure_available_bytes
 
 
 def test_quota_of_an_ancestor_group_limits_the_core_count(tmp_path):
@@ -19,3 +19,16 @@ def test_cgroup_v1_quota_limits_the_core_count(tmp_path):
         (directory / "cpu.cfs_quota_us").write_text(f"{quota_us}\n")
         (directory / "cpu.cfs_period_us").write_text("10000\n")
     assert count_cores(tmp_path / "cgroup", tmp_path) == 0.25
+
+
+def test_cached_files_count_as_available_below_a_memory_limit(tmp_path):
+    (tmp_path / "cgroup").write_text("0::/hub\n")
+    (tmp_path / "hub").mkdir()
+    for directory, limit in ((tmp_path, "1000\n"), (tmp_path / "hub", "max\n")):
+        for name, text in {
+            "max": limit,
+            "current": "900\n",
+            "stat": "file 70\ninactive_file 20\nactive_file 3",
+        }.items():
+            (directory / f"memory.{name}").write_text(text)
+    assert measure_available_bytes(tmp_path / "cgroup", tmp_path) == 123

@@ -6,7 +6,6 @@ from typing import Annotated
 import typer
 
 from cellcascade.cli.models import CalibrationRowsOption, SchemaOption
-from cellcascade.link.rpc import CallError
 from cellcascade.cli.options import (
     DEFAULT_FLEET_PATH,
     CredentialsOption,
@@ -17,6 +16,7 @@ from cellcascade.cli.options import (
 )
 from cellcascade.cli.tables import format_share, format_table
 from cellcascade.errors import InputError
+from cellcascade.link.rpc import CallError
 
 _ModelOption = Annotated[
     list[str] | None, typer.Option(metavar="FILE", help="Score these files, given as for `publish`.")
@@ -36,11 +36,11 @@ def evaluate_models(
 ) -> None:
     """Score a generation's tower model, hub model and cascade on labelled rows."""
     from cellcascade.config.fleet import load_fleet
-    from cellcascade.model.format.schema_file import read_schema_file
     from cellcascade.config.learning import LearningSettings
     from cellcascade.model.format.files import read_model_pair
     from cellcascade.model.format.rows import check_rows
     from cellcascade.model.format.rows_csv import read_rows_csv
+    from cellcascade.model.format.schema_file import read_schema_file
     from cellcascade.model.publication import calibrate_pair, inherit_schema, prepare_model_pair
     from cellcascade.model.training.evaluation import PairAnswers
     from cellcascade.model.training.scores import summarize_scores

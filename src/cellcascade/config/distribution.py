@@ -21,4 +21,4 @@ class DistributionSettings(Section, frozen=True):
     settings_trial_s: Annotated[float, msgspec.Meta(ge=3, le=3600)] = 30.0
     """A node reverts pushed settings if its parents, peers or towers are not in contact again within this time."""
     scrub_interval_s: Positive = 120.0
-    """How often a hub machine hashes its resident models again. It unloads and downloads again a damaged one."""
+    """How often a hub machine hashes the next 64 MiB of its resident models. It replaces a damaged one."""

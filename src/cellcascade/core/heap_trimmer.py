@@ -7,6 +7,8 @@ them. Resident memory would then rise for thousands of generations (journal/chao
 import asyncio
 import ctypes
 
+from cellcascade.node.process import trim_heap
+
 TRIM_INTERVAL_S = 10.0
 _M_ARENA_MAX = -8
 
@@ -15,11 +17,10 @@ class HeapTrimmer:
     def __init__(self) -> None:
         """Create this before the process starts threads: `malloc_trim` fully trims only the main arena."""
         libc = ctypes.CDLL(None)
-        self._trim_heap = getattr(libc, "malloc_trim", None)  # Only glibc has it.
-        if self._trim_heap is not None:
+        if hasattr(libc, "mallopt"):
             libc.mallopt(_M_ARENA_MAX, 1)
 
     async def run(self) -> None:
-        while self._trim_heap is not None:
+        while True:
             await asyncio.sleep(TRIM_INTERVAL_S)
-            await asyncio.to_thread(self._trim_heap, ctypes.c_size_t(0))
+            await asyncio.to_thread(trim_heap)

@@ -1,6 +1,10 @@
 """What a hub machine's workers found when they loaded a generation."""
 
+import re
+
 import msgspec
+
+_MEMORY_ERROR = re.compile("out of memory|MemoryError|bad_alloc|(Failed to|Unable to|Cannot) allocate")
 
 
 class LoadReport(msgspec.Struct, frozen=True, array_like=True):
@@ -12,3 +16,8 @@ class LoadReport(msgspec.Struct, frozen=True, array_like=True):
     """The measured rate of the model on all workers of the machine, in calls that meet the escalation deadline."""
     row_ms: float = 0.0
     """What each further row adds to a call."""
+
+    @property
+    def is_out_of_memory(self) -> bool:
+        """ONNX Runtime and PyTorch report this only in the text of their errors."""
+        return bool(_MEMORY_ERROR.search(self.error or ""))

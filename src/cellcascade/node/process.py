@@ -51,6 +51,12 @@ def disable_huge_pages() -> None:
     ctypes.CDLL(None).prctl(_PR_SET_THP_DISABLE, *map(ctypes.c_ulong, (1, 0, 0, 0)))
 
 
+def trim_heap() -> None:
+    """Return the free memory of malloc to the kernel, without the interpreter lock. Only glibc can."""
+    if trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
+        trim(ctypes.c_size_t(0))
+
+
 def limit_collection_pauses(node_count: int) -> None:
     """Exclude all present objects from garbage collection, which would otherwise outlast the local deadline.
 

@@ -157,6 +157,17 @@ async def test_load_that_never_ends_fails_after_its_timeout(hub, monkeypatch):
     assert await hub.is_serving(0, 1)
 
 
+async def test_generation_without_memory_is_loaded_after_an_eviction_or_if_its_weights_are_resident(hub, monkeypatch):
+    first, second, third = map(hub.save_generation, (1, 2, 3))
+    await hub.pool.set_generations([second, first])
+    with monkeypatch.context() as patch:
+        patch.setattr("cellcascade.hub.escalation.worker_pool.measure_available_bytes", lambda: 100)
+        reports = await hub.pool.set_generations([hub.save_generation(4, create_pair(1).hub), third, second, first])
+    assert reports[3].is_out_of_memory and reports[4].error is None
+    assert (await hub.pool.set_generations([third, second]))[3].error is None
+    assert len(hub.list_worker_pids()) == 2 and await hub.is_serving(0, 3)
+
+
 async def test_stopped_worker_is_reported_and_replaced(hub):
     await hub.pool.set_generations([hub.save_generation(1)])
     os.kill(hub.list_worker_pids()[0], signal.SIGSTOP)

@@ -7,7 +7,9 @@ import pytest
 from cellcascade.config.fleet import Role
 from cellcascade.generation.messages import POLL_MACHINE, MachinePoll
 from cellcascade.generation.model_store import list_model_blobs
+from cellcascade.hub.generations import installer
 from cellcascade.link.rpc import Peer, RejectedError
+from cellcascade.storage.blob_store import BlobStore
 from tests.generation.sync_cluster import MACHINE_IDS, MODEL_BYTES, TOWER_IDS, run_on_cluster, use_cluster
 
 
@@ -180,3 +182,27 @@ async def inject_random_faults(cluster):
 @pytest.mark.parametrize("seed", range(10))
 def test_sites_stay_monotonic_under_random_faults_and_converge_after_them(seed):
     run_on_cluster(inject_random_faults, seed)
+
+
+@use_cluster
+async def test_machines_without_memory_evict_their_least_urgent_generations(cluster):
+    cluster.max_loaded_count = 3
+    await cluster.advance_generations(5, ["tower-0", "tower-1"])
+    assert all(loaded == {4, 5, 6} for loaded in cluster.loaded.values()), cluster.loaded
+    await cluster.wait_for_towers(cluster.core.roll_back(5), 30)
+
+
+@use_cluster
+async def test_each_scrub_hashes_only_its_budget_and_all_blobs_get_their_turn(cluster):
+    hashes, verify_blob, manifest = [], BlobStore.verify_blob, cluster.core.chain.manifests[1]
+    refs = {ref for model in (manifest.tower, manifest.hub) for ref in list_model_blobs(cluster.core.blobs, model.spec)}
+
+    def record_hash(blobs, sha256):
+        hashes.extend([sha256] * (blobs.disk is cluster.nodes["hub-a"].context.disk))
+        return verify_blob(blobs, sha256)
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(installer, "SCRUB_BYTES_PER_INTERVAL", sum(ref.size_bytes for ref in refs) // 10)
+        patch.setattr(BlobStore, "verify_blob", record_hash)
+        await asyncio.sleep(12 * 120)
+    assert all(1 <= hashes.count(ref.sha256) <= 2 for ref in refs)

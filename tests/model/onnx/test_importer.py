@@ -278,7 +278,9 @@ def test_lightgbm_model_reads_the_flattened_input_of_the_other_model(tmp_path, i
 
     features, (proto, weight) = np.random.default_rng(1).standard_normal((200, 160), np.float32), build_history_model()
     classifier = LGBMClassifier(n_estimators=3, n_jobs=1, verbose=-1).fit(features, (features[:, 37] > 0).astype(int))
-    trees = save_model(tmp_path, convert_lightgbm(classifier, initial_types=[(input_name, FloatTensorType([None, 160]))]))
+    trees = save_model(
+        tmp_path, convert_lightgbm(classifier, initial_types=[(input_name, FloatTensorType([None, 160]))])
+    )
     onnx.save(proto, network := str(tmp_path / "network.onnx"))
     for network_model, tree_model in (read_model_pair([network], trees), read_model_pair(trees, [network])[::-1]):
         assert [(item.name, item.shape) for item in tree_model.model.schema.inputs] == [("history", (16, 10))]

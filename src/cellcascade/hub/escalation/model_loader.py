@@ -3,21 +3,24 @@
 import math
 import time
 from collections.abc import Hashable
+from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
 from weakref import WeakValueDictionary
 
 import numpy as np
+import onnx
 from numpy.typing import NDArray
 
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.model_store import load_spec
 from cellcascade.model.format.tensors import assemble_model
+from cellcascade.model.onnx.session import list_table_names
 from cellcascade.model.serving.cost import ModelCost, measure_cost
-from cellcascade.model.serving.runtime import RuntimeOptions
+from cellcascade.model.serving.runtime import Runtime, RuntimeOptions, load_runtime
 from cellcascade.model.serving.served_model import ServedModel
-from cellcascade.model.spec import Model, ModelSpec
+from cellcascade.model.spec import Floats, Model, ModelSpec
 from cellcascade.storage.blob_ref import BlobRef
 from cellcascade.storage.blob_store import BlobStore
 from cellcascade.storage.file_disk import FileDisk
@@ -40,6 +43,26 @@ def get_structure(spec: ModelSpec) -> Hashable:
     return spec.graph, spec.precision, spec.device, tuple((tensor.name, tensor.shape) for tensor in spec.tensors)
 
 
+def estimate_load_bytes(blobs: BlobStore, spec: ModelSpec) -> tuple[int, set[BlobRef]]:
+    """Return a worker's peak memory for loading all but the lookup tables, and those tables, which generations share."""
+    table_names = list_table_names(onnx.load_from_string(blobs.read_blob(spec.graph))) if spec.graph else set()
+    dense_bytes = sum(tensor.blob.size_bytes for tensor in spec.tensors if tensor.name not in table_names)
+    copy_count = 1 if spec.device == "gpu" else 1.75 if spec.precision == "int8" else 2.25
+    return int(copy_count * dense_bytes), {tensor.blob for tensor in spec.tensors if tensor.name in table_names}
+
+
+@dataclass
+class _MeasuredRuntime:
+    runtime: Runtime
+    description: Model
+    """The model without its tensors."""
+    cost: ModelCost
+    rows_per_s: float
+
+    def compute_logits(self, rows: Floats) -> Floats:
+        return self.runtime.compute_logits(rows)
+
+
 class ModelLoader:
     """Hashes each blob after copying it into private memory, so no damage to a file can change an answer."""
 
@@ -50,33 +73,42 @@ class ModelLoader:
         self._gpu_device = gpu_device
         self._copies: WeakValueDictionary[BlobRef, NDArray[np.uint8]] = WeakValueDictionary()
         """Generations share the tensors that their runtimes read in place."""
+        self._runtimes: WeakValueDictionary[BlobRef, _MeasuredRuntime] = WeakValueDictionary()
+        """By spec. A rollback to resident weights therefore needs neither time nor memory."""
         self._thread_counts: dict[Hashable, int] = {}
 
     def load_model(self, manifest: Manifest) -> LoadedModel:
-        spec = load_spec(self._blobs, manifest.hub.spec)
+        if (runtime := self._runtimes.get(spec_ref := manifest.hub.spec)) is None:
+            runtime = self._runtimes[spec_ref] = self._load_runtime(load_spec(self._blobs, spec_ref))
+        served = ServedModel(
+            manifest.number, manifest.feature_count, manifest.gates, runtime.description, True, runtime
+        )
+        return LoadedModel(served, runtime.cost, runtime.rows_per_s)
+
+    def _load_runtime(self, spec: ModelSpec) -> _MeasuredRuntime:
         if spec.device == "gpu" and self._gpu_device is None:
             raise InputError("the hub model needs a CUDA GPU and the `gpu` extra, and this machine lacks one of them")
         model = assemble_model(spec, {ref: self._copy_blob(ref) for ref in spec.list_blobs()})
         structure = get_structure(spec)
-        loaded = self._measure_model(manifest, model, self._thread_counts.get(structure, 1))
+        loaded = self._measure_model(model, self._thread_counts.get(structure, 1))
         if structure not in self._thread_counts and spec.device == "cpu":
             self._thread_counts[structure] = 1
             useful_count = math.ceil(loaded.cost.predict_duration_s(_TYPICAL_CALL_ROWS) / _CALL_S_PER_THREAD)
             thread_count = min(useful_count, int(self._core_count / self._worker_count))
             if thread_count > 1:
-                threaded = self._measure_model(manifest, model, thread_count)
+                threaded = self._measure_model(model, thread_count)
                 if threaded.rows_per_s > _MIN_THREAD_SPEEDUP * loaded.rows_per_s:
                     self._thread_counts[structure], loaded = thread_count, threaded
         return loaded
 
-    def _measure_model(self, manifest: Manifest, model: Model, thread_count: int) -> LoadedModel:
-        options = RuntimeOptions(thread_count, self._gpu_device)
-        served = ServedModel(manifest.number, manifest.feature_count, manifest.gates, model, True, options)
+    def _measure_model(self, model: Model, thread_count: int) -> _MeasuredRuntime:
+        runtime = load_runtime(model, True, RuntimeOptions(thread_count, self._gpu_device))
         is_on_gpu = model.spec.device == "gpu"
         get_time_s = time.perf_counter if is_on_gpu or thread_count > 1 else time.thread_time
-        cost = measure_cost(served.compute_logits, served.feature_count, get_time_s)
+        cost = measure_cost(runtime.compute_logits, model.spec.feature_count, get_time_s)
         concurrency = 1 if is_on_gpu else min(self._worker_count, self._core_count)
-        return LoadedModel(served, cost, concurrency * cost.compute_hub_rows_per_s())
+        description = Model(model.spec, {}, schema=model.schema)
+        return _MeasuredRuntime(runtime, description, cost, concurrency * cost.compute_hub_rows_per_s())
 
     def _copy_blob(self, ref: BlobRef) -> memoryview:
         if (copy := self._copies.get(ref)) is None:

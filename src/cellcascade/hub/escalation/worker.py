@@ -35,6 +35,8 @@ from cellcascade.hub.escalation.worker_messages import (
 )
 from cellcascade.model.gpu.device import open_gpu_device
 from cellcascade.node.limits import count_cores
+from cellcascade.node.process import trim_heap
+from cellcascade.protocol.client import ESCALATED_DEADLINE_NS
 
 _THREAD_SWITCH_INTERVAL_S = 0.0002
 _NICENESS_INCREMENT = -10
@@ -92,13 +94,19 @@ class Worker:
         except Exception as error:  # The errors of the runtimes have no narrower common base.
             _send_reply(LoadResult(LoadReport(str(error) or type(error).__name__)))
             return
+        finally:
+            trim_heap()
         self.loop.set_models(self._models)
         _, cost, rows_per_s = loaded
         _send_reply(LoadResult(LoadReport(None, 1e3 * cost.predict_duration_s(1), rows_per_s, 1e3 * cost.row_s)))
 
     def _unload_generation(self, number: int) -> None:
-        del self._models[number]
+        loaded = self._models.pop(number)
         self.loop.set_models(self._models)
+        time.sleep(ESCALATED_DEADLINE_NS / 1e9)  # Its queued requests expire, so that this thread frees it.
+        del loaded
+        trim_heap()
+        _send_reply(LoadResult(LoadReport()))
 
 
 def _send_reply(reply: Reply) -> None:

@@ -32,6 +32,8 @@ class LoadGeneration(msgspec.Struct, tag=True):
 
 
 class UnloadGeneration(msgspec.Struct, tag=True):
+    """The reply is an empty LoadResult."""
+
     number: int
 
 

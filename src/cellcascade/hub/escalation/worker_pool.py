@@ -3,9 +3,9 @@
 import asyncio
 import contextlib
 import socket
-from collections.abc import Callable, Hashable, Iterable
+from collections.abc import Callable, Hashable, Iterator, Sequence
 from contextlib import AbstractAsyncContextManager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Protocol
 
@@ -13,13 +13,15 @@ from cellcascade.errors import InputError
 from cellcascade.generation.load_report import LoadReport
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.model_store import load_spec
-from cellcascade.hub.escalation.model_loader import get_structure
-from cellcascade.hub.escalation.worker_messages import UnloadGeneration, UpdateSessions, WorkerArguments
+from cellcascade.hub.escalation.model_loader import estimate_load_bytes, get_structure
+from cellcascade.hub.escalation.worker_messages import UpdateSessions, WorkerArguments
 from cellcascade.hub.escalation.worker_process import HEARTBEAT_INTERVAL_S, WorkerProcess, start_worker
 from cellcascade.link.datagram.envelope import IP_UDP_HEADER_BYTES, SessionUpdate
 from cellcascade.link.sockets import bind_socket
 from cellcascade.node.context import NodeContext
 from cellcascade.node.listen_host import select_listen_host
+from cellcascade.node.limits import count_cores, measure_available_bytes
+from cellcascade.storage.blob_ref import BlobRef
 from cellcascade.storage.blob_store import BlobStore
 
 _RESTART_DELAY_S = 0.2
@@ -42,6 +44,8 @@ class _Generation:
     """Whether serving workers may load it."""
     structure: Hashable = None
     load_timeout_s: float = _MIN_LOAD_TIMEOUT_S
+    load_bytes: int = 0
+    tables: set[BlobRef] = field(default_factory=set)
     failure_count: int = 0
     error: str | None = None
 
@@ -59,6 +63,8 @@ class WorkerPool:
         self._worker_problems: dict[int, str] = {}
         """By worker index, until that worker or its replacement serves again."""
         self._generations: dict[int, _Generation] = {}
+        self._load_bytes: dict[WorkerProcess, int] = {}
+        """The memory that each load in progress needs."""
         self._changed = asyncio.Event()
         hub_link.subscribe_sessions(self._broadcast_session)
 
@@ -80,7 +86,7 @@ class WorkerPool:
                         if generation.admission and generation.admission.done():
                             generation.admission.result()  # An unexpected exception ends the daemon.
 
-    async def set_generations(self, manifests: Iterable[Manifest]) -> dict[int, LoadReport]:
+    async def set_generations(self, manifests: Sequence[Manifest]) -> dict[int, LoadReport]:
         """Serve exactly those of `manifests` that can be loaded, in that order, and return a report on each."""
         self._replace_generations(manifests)
         while True:
@@ -89,9 +95,19 @@ class WorkerPool:
                 return reports
             await self._changed.wait()
 
-    def _replace_generations(self, manifests: Iterable[Manifest]) -> None:
+    def _replace_generations(self, manifests: Sequence[Manifest]) -> None:
         previous, self._generations = self._generations, {}
+        dropped_numbers = previous.keys() - {manifest.number for manifest in manifests}
         for manifest in manifests:
+            generation = previous.get(manifest.number)
+            if (
+                generation
+                and generation.admission
+                and dropped_numbers
+                and LoadReport(generation.error).is_out_of_memory
+            ):
+                generation.admission.cancel()  # It may fit now.
+                del previous[manifest.number]
             generation = self._generations[manifest.number] = previous.pop(manifest.number, _Generation(manifest))
             generation.admission = generation.admission or asyncio.create_task(self._admit_generation(generation))
         for generation in previous.values():
@@ -118,8 +134,9 @@ class WorkerPool:
             self._notify_change()
 
     async def _check_generation(self, generation: _Generation) -> bool:
-        spec = await asyncio.to_thread(load_spec, BlobStore(self._context.disk), generation.manifest.hub.spec)
+        spec = await asyncio.to_thread(load_spec, blobs := BlobStore(self._context.disk), generation.manifest.hub.spec)
         size_bytes = sum(ref.size_bytes for ref in spec.list_blobs())
+        generation.load_bytes, generation.tables = await asyncio.to_thread(estimate_load_bytes, blobs, spec)
         generation.structure = get_structure(spec)
         generation.load_timeout_s = _MIN_LOAD_TIMEOUT_S + size_bytes / _MIN_LOAD_BYTES_PER_S
         structures = {other.structure for other in self._generations.values() if other.is_admitted}
@@ -130,7 +147,7 @@ class WorkerPool:
 
     async def _load_generation(self, worker: WorkerProcess, generation: _Generation) -> bool:
         failure_count = generation.failure_count
-        report = await worker.load_generation(generation.manifest, generation.load_timeout_s)
+        report = await self._load_within_limits(worker, generation)
         if report and not report.error:
             return True
         if generation.failure_count == failure_count:  # Workers that fail together count once.
@@ -138,6 +155,32 @@ class WorkerPool:
             exit_error = f"loading the hub model ends the process ({worker.describe_exit()})" if not report else None
             self._record_failure(generation, report.error if report else exit_error if failure_count else None)
         return False
+
+    async def _load_within_limits(self, worker: WorkerProcess, generation: _Generation) -> LoadReport | None:
+        """Loads run together only on spare cores, and in memory that the kernel need not kill a worker for."""
+        resident = [self._generations[number].tables for number in worker.reports if number in self._generations]
+        size_bytes = generation.load_bytes + sum(ref.size_bytes for ref in generation.tables.difference(*resident))
+        size_bytes = 0 if generation.manifest.hub.spec in worker.spec_refs.values() else size_bytes
+        while True:
+            available_bytes = measure_available_bytes() - sum(self._load_bytes.values())
+            spare_cores = count_cores() - sum(other.compute_utilization() or 0 for other in self._workers.values())
+            has_core = len(self._load_bytes) + 1 <= spare_cores or not worker.reports
+            if not self._load_bytes or (size_bytes <= available_bytes and has_core):
+                break
+            await self._changed.wait()
+        if size_bytes > max(available_bytes, 0):
+            return LoadReport(f"out of memory: a worker needs {size_bytes / 1e6:,.0f} MB to load the hub model")
+        with self._reserve_memory(worker, size_bytes):
+            return await worker.load_generation(generation.manifest, generation.load_timeout_s)
+
+    @contextlib.contextmanager
+    def _reserve_memory(self, worker: WorkerProcess, size_bytes: int) -> Iterator[None]:
+        self._load_bytes[worker] = size_bytes
+        try:
+            yield
+        finally:
+            del self._load_bytes[worker]
+            self._notify_change()
 
     def _record_failure(self, generation: _Generation, error: str | None) -> None:
         generation.failure_count += 1
@@ -169,9 +212,10 @@ class WorkerPool:
     async def _update_worker(self, worker: WorkerProcess) -> None:
         """Keep the generations of `worker` equal to the admitted ones, until it ends."""
         while not worker.exit_code.done():
-            for number in worker.reports.keys() - self._generations.keys():
-                del worker.reports[number]
-                worker.send_command(UnloadGeneration(number))
+            if dropped_numbers := worker.reports.keys() - self._generations.keys():
+                with self._reserve_memory(worker, 0):  # A load that lacks memory waits for this.
+                    await worker.unload_generation(min(dropped_numbers))
+                continue
             missing = [item for number, item in self._generations.items() if number not in worker.reports]
             if (generation := next((item for item in missing if item.is_admitted), None)) is None:
                 await self._changed.wait()

@@ -23,6 +23,7 @@ from cellcascade.hub.escalation.worker_messages import (
     WorkerArguments,
     encode_message,
 )
+from cellcascade.storage.blob_ref import BlobRef
 
 HEARTBEAT_INTERVAL_S = 0.5
 _MAX_MISSED_HEARTBEATS = 6
@@ -33,9 +34,10 @@ _WORKER_COMMAND = (sys.executable, "-P", "-m", "cellcascade.hub.escalation.worke
 _WORKER_ENVIRONMENT = {
     "OMP_NUM_THREADS": "1",
     "OPENBLAS_NUM_THREADS": "1",
-    # Otherwise glibc returns the arrays of a large batch to the kernel, and the next batch takes their page faults.
-    "MALLOC_MMAP_THRESHOLD_": str(4 << 20),
-    "MALLOC_TRIM_THRESHOLD_": str(16 << 20),
+    # With these, `free` never unmaps memory, which takes 0.4 ms per MB with the interpreter lock held.
+    "MALLOC_MMAP_MAX_": "0",
+    "MALLOC_TRIM_THRESHOLD_": str(1 << 40),
+    "MALLOC_TOP_PAD_": str(64 << 20),  # The size of a thread's heaps. glibc would delete an empty one.
 }
 
 
@@ -44,6 +46,8 @@ class WorkerProcess:
         self.pid = process.pid
         self.reports: dict[int, LoadReport] = {}
         """The generations that the process serves."""
+        self.spec_refs: dict[int, BlobRef] = {}
+        """The hub model of each of those generations."""
         self._process = process
         self._metrics = metrics
         self._missed_heartbeat_count = -_STARTUP_HEARTBEATS
@@ -81,8 +85,14 @@ class WorkerProcess:
             await asyncio.wait([self.exit_code])
             return LoadReport(f"loading the hub model took more than {timeout_s:.0f} s")
         if report and not report.error:
-            self.reports[manifest.number] = report
+            self.reports[manifest.number], self.spec_refs[manifest.number] = report, manifest.hub.spec
         return report
+
+    async def unload_generation(self, number: int) -> None:
+        """Return when its memory is free, or the process has ended."""
+        del self.reports[number], self.spec_refs[number]
+        self.send_command(UnloadGeneration(number))
+        await self._load_reports.get()
 
     def kill_process(self) -> None:
         with contextlib.suppress(ProcessLookupError):

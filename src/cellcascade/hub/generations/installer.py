@@ -18,6 +18,7 @@ from cellcascade.hub.generations.state import HubGenerationState
 from cellcascade.link.rpc import CallError
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import FailureLog
+from cellcascade.storage.blob_ref import BlobRef
 from cellcascade.storage.blob_store import BlobStore
 
 SetGenerations = Callable[[list[Manifest]], Awaitable[dict[int, LoadReport]]]
@@ -25,6 +26,7 @@ SetGenerations = Callable[[list[Manifest]], Awaitable[dict[int, LoadReport]]]
 
 TOWER_EXPIRY_POLL_COUNT = 60
 """A tower's generations stop counting toward residency after this many poll intervals of silence."""
+SCRUB_BYTES_PER_INTERVAL = 64 << 20
 
 
 class GenerationInstaller:
@@ -76,12 +78,19 @@ class GenerationInstaller:
             tasks.create_task(self._scrub_models())
 
     async def _scrub_models(self) -> None:
-        """Workers map their weights, so a file that is overwritten in place would change their answers."""
+        """Hash the resident blobs in rotation. Answers do not depend on this, because workers hold verified copies."""
+        pending_refs: list[BlobRef] = []
+        budget_bytes = 0
         while True:
             await asyncio.sleep(self._context.fleet.distribution.scrub_interval_s)
             manifests = [self._store.manifests[number] for number in sorted(self._state.loaded)]
+            budget_bytes = min(budget_bytes, 0) + SCRUB_BYTES_PER_INTERVAL
             with contextlib.suppress(OSError):
-                await asyncio.to_thread(self._verify_models, manifests)
+                refs = await asyncio.to_thread(self._list_blobs, manifests)
+                pending_refs = [ref for ref in pending_refs if ref in refs] or list(refs)
+                while pending_refs and budget_bytes > 0:
+                    budget_bytes -= pending_refs[-1].size_bytes
+                    await asyncio.to_thread(self._blobs.verify_blob, pending_refs.pop().sha256)
             if self._has_lost_blobs():
                 self._download_scope.cancel_operation()
 
@@ -127,7 +136,6 @@ class GenerationInstaller:
         state, loss_count = self._state, self._blobs.lost_blob_count
         limit = self._context.fleet.distribution.resident_generation_limit
         for number in state.select_resident_generations(limit):
-            # Workers must unmap a damaged blob before it is downloaded again.
             if self._release_changed.is_set() or self._blobs.lost_blob_count != loss_count:
                 return
             if number in state.loaded & state.available or number not in self._store.manifests:
@@ -153,8 +161,13 @@ class GenerationInstaller:
         if await self._download_scope.run_operation(self._download_models(manifest)):
             others = self._state.rank_generations(self._state.loaded - {manifest.number} - abandoned)
             await self._load_generations([manifest.number, *others])
-            if (report := self.load_reports.get(manifest.number)) and report.error:
-                raise OSError(report.error)
+            while (report := self.load_reports.get(manifest.number)) and report.error:
+                # The most urgent other generation stays, because no eviction may be enough.
+                *retained, evicted = self._state.rank_generations({manifest.number, *self._state.loaded})
+                if not report.is_out_of_memory or evicted == manifest.number or len(retained) < 2:
+                    raise OSError(report.error)
+                self._context.log.emit_event("generation_evicted", "warning", generation=evicted, reason=report.error)
+                await self._load_generations(retained)
             self._failures.record_success()
 
     async def _download_models(self, manifest: Manifest) -> None:
@@ -184,7 +197,9 @@ class GenerationInstaller:
         reports = await self._set_generations([self._store.manifests[number] for number in resident])
         numbers = {number for number, report in reports.items() if not report.error}
         new_failures = [
-            number for number in reports.keys() - numbers if reports[number] != self.load_reports.get(number)
+            number
+            for number in reports.keys() - numbers
+            if reports[number] != self.load_reports.get(number) and not reports[number].is_out_of_memory
         ]
         await asyncio.to_thread(self._verify_models, [self._store.manifests[number] for number in new_failures])
         # A damaged blob is downloaded again, and says nothing about the model.
@@ -200,10 +215,12 @@ class GenerationInstaller:
 
     def _verify_models(self, manifests: list[Manifest]) -> None:
         """Delete the blobs that were damaged after their first verification."""
+        for ref in self._list_blobs(manifests):
+            self._blobs.verify_blob(ref.sha256)
+
+    def _list_blobs(self, manifests: list[Manifest]) -> dict[BlobRef, None]:
         specs = [model.spec for manifest in manifests for model in (manifest.tower, manifest.hub)]
-        refs = {ref for spec in specs for ref in list_model_blobs(self._blobs, spec)}
-        for sha256 in sorted(ref.sha256 for ref in refs):
-            self._blobs.verify_blob(sha256)
+        return dict.fromkeys(ref for spec in specs for ref in list_model_blobs(self._blobs, spec))
 
     async def _collect_garbage(self) -> None:
         """Keep the loaded and retained models, the inputs of pending downloads, and recent tower patches and specs."""

@@ -36,7 +36,7 @@ class OnnxSession:
         """Take ownership of `graph`."""
         self._tables = {}
         constants = {}  # Passed beside the graph, because serializing them would hold the GIL.
-        table_names = {node.input[0] for node in graph.graph.node if node.op_type == "Gather"}
+        table_names = list_table_names(graph)
         for name, array in tensors.items():
             data_type = helper.np_dtype_to_tensor_dtype(array.dtype)
             if array.nbytes <= _MAX_INLINE_BYTES:
@@ -65,6 +65,10 @@ class OnnxSession:
         except Exception as error:
             raise OnnxRuntimeError(str(error)) from error
         return outputs
+
+
+def list_table_names(graph: onnx.ModelProto) -> set[str]:
+    return {node.input[0] for node in graph.graph.node if node.op_type == "Gather"}
 
 
 def _create_session(graph: onnx.ModelProto, options: Any) -> Any:

@@ -7,7 +7,7 @@ import numpy as np
 from cellcascade.model.format.row_encoding import RowCodec
 from cellcascade.model.format.rows import MAX_FEATURE_MAGNITUDE, has_bounded_norm
 from cellcascade.model.serving.gate import ConfidenceGate
-from cellcascade.model.serving.runtime import DEFAULT_OPTIONS, RuntimeOptions, load_runtime
+from cellcascade.model.serving.runtime import Runtime, load_runtime
 from cellcascade.model.spec import Floats, Gate, Model
 
 
@@ -21,8 +21,9 @@ class ServedModel:
         gates: Sequence[Gate],
         model: Model,
         for_hub: bool,
-        options: RuntimeOptions = DEFAULT_OPTIONS,
+        runtime: Runtime | None = None,
     ) -> None:
+        """Without a `runtime`, this loads the default one."""
         self.generation = generation
         self.feature_count = feature_count
         self.heads = model.spec.heads
@@ -31,8 +32,9 @@ class ServedModel:
         self.row_codec = RowCodec(gates, feature_count)
         self.gate = ConfidenceGate(self.heads, gates, self.schema)
         self._logit_count = model.spec.logit_count
-        self._runtime = load_runtime(model, for_hub, options)
-        self._runtime.compute_logits(np.zeros((8, feature_count), np.float32))  # The first call is slow.
+        self._runtime = runtime or load_runtime(model, for_hub)
+        if runtime is None:
+            self._runtime.compute_logits(np.zeros((8, feature_count), np.float32))  # The first call is slow.
 
     def compute_logits(self, features: Floats) -> Floats:
         """Return the logits of untrusted rows. An invalid row gets NaN logits and does not affect the others."""

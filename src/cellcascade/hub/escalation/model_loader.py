@@ -44,7 +44,7 @@ def get_structure(spec: ModelSpec) -> Hashable:
 
 
 def estimate_load_bytes(blobs: BlobStore, spec: ModelSpec) -> tuple[int, set[BlobRef]]:
-    """Return a worker's peak memory for loading all but the lookup tables, and those tables, which generations share."""
+    """Return a worker's peak memory for loading all but the lookup tables, and those tables."""
     table_names = list_table_names(onnx.load_from_string(blobs.read_blob(spec.graph))) if spec.graph else set()
     dense_bytes = sum(tensor.blob.size_bytes for tensor in spec.tensors if tensor.name not in table_names)
     copy_count = 1 if spec.device == "gpu" else 1.75 if spec.precision == "int8" else 2.25

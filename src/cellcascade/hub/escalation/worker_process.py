@@ -20,6 +20,7 @@ from cellcascade.hub.escalation.worker_messages import (
     LoadResult,
     Reply,
     ReportCounters,
+    UnloadGeneration,
     WorkerArguments,
     encode_message,
 )

@@ -215,7 +215,7 @@ class SyncCluster:
         async def set_generations(manifests):
             await asyncio.sleep(self.load_delays_s[node_id])
             reports = {manifest.number: load_generation(manifest) for manifest in manifests}
-            numbers = sorted(reports, key=self.loaded[node_id].__contains__, reverse=True)
+            numbers = sorted(reports, key=self.loaded.get(node_id, ()).__contains__, reverse=True)
             reports |= dict.fromkeys(numbers[self.max_loaded_count :], LoadReport("std::bad_alloc"))
             self.loaded[node_id] = {number for number, report in reports.items() if not report.error}
             return reports

@@ -121,12 +121,12 @@ def parse_update(data: bytes | memoryview, parameter_count: int) -> SignUpdate:
 
 def _transform_vector(vector: Floats) -> Iterator[Floats]:
     flips, hadamard = _build_transform()
-    inverse = hadamard / np.float32(BLOCK_SIZE)
+    outer, inner = hadamard[:8, :8] / np.float32(BLOCK_SIZE), hadamard[:16, :16].copy()  # Kronecker factors.
     for blocks in iterate_chunks(count_blocks(len(vector))):
         chunk = vector[blocks.start * BLOCK_SIZE : blocks.stop * BLOCK_SIZE]
         padded = np.zeros((blocks.stop - blocks.start, BLOCK_SIZE), np.float32)
         np.multiply(chunk, flips.reshape(-1)[: len(chunk)], out=padded.reshape(-1)[: len(chunk)])
-        yield padded @ inverse
+        yield (outer @ (padded.reshape(-1, 16) @ inner).reshape(-1, 8, 16)).reshape(-1, BLOCK_SIZE)
 
 
 @functools.cache

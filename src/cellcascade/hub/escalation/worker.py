@@ -9,8 +9,10 @@ import sys
 import threading
 import time
 import traceback
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
+from queue import SimpleQueue
 
 import msgspec
 import numpy as np
@@ -45,7 +47,10 @@ _MAX_ITERATION_S = 1.0
 
 
 class Worker:
-    """The main thread serves escalations. One thread reads commands, and another loads and frees models."""
+    """One thread serves escalations, and another reads commands. The main thread loads and frees models.
+
+    Only its malloc arena can hold a matrix of any size, and trimming that arena then blocks no other thread.
+    """
 
     def __init__(self, arguments: WorkerArguments) -> None:
         gpu_device = open_gpu_device(arguments.gpu_device)
@@ -57,23 +62,26 @@ class Worker:
         has_spare_core = core_count >= 2 * arguments.worker_count
         self.loop = ServingLoop(self._endpoint, has_spare_core or gpu_device is not None)
         self._loader = ModelLoader(Path(arguments.data_directory), arguments.worker_count, core_count, gpu_device)
-        self._loader_thread = ThreadPoolExecutor(1)
+        self._loader_tasks = SimpleQueue[Callable[[], None]]()
         self._models: dict[int, LoadedModel] = {}
         self.has_sessions = threading.Event()
 
     def read_commands(self) -> None:
-        """End the process when standard input closes, which includes the death of the control process."""
+        """Return when standard input closes, which includes the death of the control process."""
         decoder = msgspec.msgpack.Decoder(Command)
-        commands = os.fdopen(0, "rb")  # The interpreter aborts at exit if a thread is blocked in sys.stdin.
-        try:
-            while prefix := commands.read(SIZE_PREFIX.size):
-                self._handle_command(decoder.decode(commands.read(SIZE_PREFIX.unpack(prefix)[0])))
-        except BrokenPipeError:
-            pass
-        except Exception:
-            traceback.print_exc()
-            os._exit(1)
-        os._exit(0)
+        commands = os.fdopen(0, "rb")
+        while prefix := commands.read(SIZE_PREFIX.size):
+            self._handle_command(decoder.decode(commands.read(SIZE_PREFIX.unpack(prefix)[0])))
+
+    def serve_requests(self) -> None:
+        with contextlib.suppress(PermissionError):
+            os.nice(_NICENESS_INCREMENT)  # On Linux, this applies to the calling thread only.
+        self.has_sessions.wait()  # The socket may already hold requests.
+        self.loop.serve_forever()
+
+    def run_loader(self) -> None:
+        while True:
+            self._loader_tasks.get()()
 
     def _handle_command(self, command: Command) -> None:
         match command:
@@ -82,9 +90,9 @@ class Worker:
                     self._endpoint.sessions.apply_update(update)
                 self.has_sessions.set()
             case LoadGeneration(manifest):
-                self._loader_thread.submit(self._load_generation, manifest)
+                self._loader_tasks.put(partial(self._load_generation, manifest))
             case UnloadGeneration(number):
-                self._loader_thread.submit(self._unload_generation, number)
+                self._loader_tasks.put(partial(self._unload_generation, number))
             case ReportCounters() if time.monotonic() - self.loop.busy_since_s < _MAX_ITERATION_S:
                 _send_reply(Counters(self.loop.get_totals()))
 
@@ -114,6 +122,18 @@ def _send_reply(reply: Reply) -> None:
     sys.stdout.buffer.flush()
 
 
+def _run_and_exit(function: Callable[[], None]) -> None:
+    """The process ends with any of its threads."""
+    try:
+        with contextlib.suppress(BrokenPipeError), np.errstate(all="ignore"):
+            function()
+    except Exception:
+        traceback.print_exc()
+        os._exit(1)
+    finally:
+        os._exit(0)
+
+
 def main() -> None:
     for signal_number in (signal.SIGINT, signal.SIGTERM):  # The control process stops its workers.
         signal.signal(signal_number, signal.SIG_IGN)
@@ -123,13 +143,10 @@ def main() -> None:
             Path("/proc/self/oom_score_adj").write_text("1000")
     worker = Worker(arguments)
     sys.setswitchinterval(_THREAD_SWITCH_INTERVAL_S)
-    np.seterr(all="ignore")
     gc.freeze()  # A full collection over the imported modules would stall the loop.
-    threading.Thread(target=worker.read_commands, daemon=True).start()
-    with contextlib.suppress(PermissionError):
-        os.nice(_NICENESS_INCREMENT)  # On Linux, this applies to the calling thread only.
-    worker.has_sessions.wait()  # The socket may already hold requests.
-    worker.loop.serve_forever()
+    for function in (worker.read_commands, worker.serve_requests):
+        threading.Thread(target=_run_and_exit, args=(function,)).start()
+    _run_and_exit(worker.run_loader)
 
 
 if __name__ == "__main__":

@@ -19,8 +19,8 @@ from cellcascade.hub.escalation.worker_process import HEARTBEAT_INTERVAL_S, Work
 from cellcascade.link.datagram.envelope import IP_UDP_HEADER_BYTES, SessionUpdate
 from cellcascade.link.sockets import bind_socket
 from cellcascade.node.context import NodeContext
-from cellcascade.node.listen_host import select_listen_host
 from cellcascade.node.limits import count_cores, measure_available_bytes
+from cellcascade.node.listen_host import select_listen_host
 from cellcascade.storage.blob_ref import BlobRef
 from cellcascade.storage.blob_store import BlobStore
 

@@ -35,10 +35,9 @@ _WORKER_COMMAND = (sys.executable, "-P", "-m", "cellcascade.hub.escalation.worke
 _WORKER_ENVIRONMENT = {
     "OMP_NUM_THREADS": "1",
     "OPENBLAS_NUM_THREADS": "1",
-    # With these, `free` never unmaps memory, which takes 0.4 ms per MB with the interpreter lock held.
+    # With these, `free` never unmaps memory, which takes up to 0.4 ms per MB with the interpreter lock held.
     "MALLOC_MMAP_MAX_": "0",
     "MALLOC_TRIM_THRESHOLD_": str(1 << 40),
-    "MALLOC_TOP_PAD_": str(64 << 20),  # The size of a thread's heaps. glibc would delete an empty one.
 }
 
 

@@ -21,7 +21,7 @@ from cellcascade.tower.deltas.tower_model import TowerModel
 
 _INTERVAL_S = 1.0
 _MAX_ROWS = 256
-_CALL_ROWS = 8  # A call cannot be paced, and 32 rows of a dense 40 MB model take 5 ms.
+_CALL_ROWS = 8  # A call cannot be interrupted, and 32 rows of a dense 40 MB model take 5 ms.
 _CPU_SHARE = 0.02
 
 

@@ -77,7 +77,8 @@ class SettingsSync:
         context, store = self._context, self._store
         failures = FailureLog(context.log, "settings_sync_failed")
         for poll_index in itertools.count(context.random.randrange(12)):
-            await asyncio.sleep(self._get_interval_s() * context.random.uniform(0.9, 1.1))
+            interval_s = SETTLING_S / 4 if store.needs_trial() else self._get_interval_s()
+            await asyncio.sleep(interval_s * context.random.uniform(0.9, 1.1))
             distribution = context.fleet.distribution
             is_idle_tower = (
                 store.role is Role.TOWER

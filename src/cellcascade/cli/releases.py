@@ -15,6 +15,7 @@ from cellcascade.cli.options import (
 )
 from cellcascade.cli.tables import format_fields, format_table
 from cellcascade.delta.records import parse_delta_id
+from cellcascade.generation.history import SCORED_MODELS
 from cellcascade.generation.manifest import Release
 from cellcascade.generation.operator_messages import (
     LIST_GENERATIONS,
@@ -22,7 +23,7 @@ from cellcascade.generation.operator_messages import (
     GenerationInfo,
     GenerationQuery,
 )
-from cellcascade.model.training.scores import Quality, summarize_scores
+from cellcascade.model.training.scores import Quality
 
 if TYPE_CHECKING:
     from cellcascade.admin.core_client import CoreClient
@@ -145,8 +146,7 @@ def _describe_generation(generation: GenerationInfo, release: Release) -> dict[s
         "cause": record and record.cause,
         "verdict": record and record.verdict,
         "reason": record and record.reason,
-        "tower_quality": record and summarize_scores(record.tower_scores),
-        "hub_quality": record and summarize_scores(record.hub_scores),
+        **{f"{model}_quality": record and record.summarize_quality()[model] for model in SCORED_MODELS},
     }
 
 
@@ -162,7 +162,7 @@ def _format_generations(rows: list[dict[str, object]]) -> str:
     qualities = [
         {"number": row["number"], "model": model} | _format_quality(quality)
         for row in rows
-        for model in ("tower", "hub")
+        for model in SCORED_MODELS
         if isinstance(quality := row[f"{model}_quality"], Quality)
     ]
     reasons = [

@@ -18,7 +18,7 @@ from cellcascade.cli.options import (
 from cellcascade.cli.tables import format_fields, format_share, format_table, remove_control_characters
 from cellcascade.generation.operator_messages import CoreStatus
 from cellcascade.link.rpc import CallError, Empty, UnreachableError
-from cellcascade.model.training.scores import Quality, summarize_scores
+from cellcascade.model.training.scores import Quality
 from cellcascade.telemetry.escalations import BUCKET_BOUNDS_MS, STAGES, StageTime
 from cellcascade.telemetry.problems import build_status_document, list_problems
 from cellcascade.telemetry.summary import (
@@ -126,8 +126,14 @@ def _describe_core(core: CoreStatus) -> dict[str, object]:
     ):
         facts["Last failure"] = f"generation {failed.generation} {failed.verdict.replace('_', ' ')}: {failed.reason}"
     for record in core.history:
-        for name, scores in (("Tower model", record.tower_scores), ("Hub model", record.hub_scores)):
-            if name not in facts and (quality := summarize_scores(scores)):
+        qualities = record.summarize_quality()
+        for name, model in (
+            ("Tower model", "tower"),
+            ("Hub model", "hub"),
+            ("Cascade", "cascade"),
+            ("Tower alone, same rows", "tower_only"),
+        ):
+            if name not in facts and (quality := qualities[model]):
                 facts[name] = f"generation {record.generation}: {_format_quality(quality)}"
     return facts | {"Queued deltas": f"{core.queued_delta_count:,}"}
 

@@ -5,7 +5,9 @@ from typing import Literal
 import msgspec
 
 from cellcascade.generation.manifest import GenerationKind
-from cellcascade.model.training.scores import Scores
+from cellcascade.model.training.scores import Quality, Scores, summarize_scores
+
+SCORED_MODELS = ("tower", "hub", "tower_only", "cascade")
 
 Verdict = Literal["in_trial", "healthy", "unverified", "unhealthy", "rejected", "withheld", "rolled_back", "replaced"]
 """
@@ -35,6 +37,12 @@ class ReleaseRecord(msgspec.Struct, frozen=True, kw_only=True):
     """The tower model's scores on the outcomes that clients reported while towers served it."""
     hub_scores: Scores = ()
     """The hub model's scores on the samples of the next round."""
+    tower_only_scores: Scores = ()
+    cascade_scores: Scores = ()
+    """The scores without escalation, and with every escalation answered, on the same rows of those samples."""
+
+    def summarize_quality(self) -> dict[str, Quality | None]:
+        return {model: summarize_scores(getattr(self, f"{model}_scores")) for model in SCORED_MODELS}
 
 
 class TrialProgress(msgspec.Struct, frozen=True):

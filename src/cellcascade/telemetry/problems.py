@@ -7,7 +7,6 @@ import msgspec
 
 from cellcascade.generation.history import ReleaseRecord
 from cellcascade.generation.operator_messages import CoreStatus
-from cellcascade.model.training.scores import summarize_scores
 from cellcascade.telemetry.summary import FleetSummary, HubSummary
 
 MIN_ON_TIME_SHARE = 0.99
@@ -96,6 +95,7 @@ def _join_examples(examples: Sequence[str], total_count: int) -> str:
 
 def _describe_record(record: ReleaseRecord) -> dict[str, object]:
     fields = msgspec.structs.asdict(record)
-    for model in ("tower", "hub"):
-        fields[f"{model}_quality"] = summarize_scores(fields.pop(f"{model}_scores"))
+    for model, quality in record.summarize_quality().items():
+        fields[f"{model}_quality"] = quality
+        del fields[f"{model}_scores"]
     return fields

@@ -45,7 +45,16 @@ SCORES = (HeadScore(DecisionType.HANDOFF, 25.0, (90, 10), (85, 5)),)
 HISTORY = [
     ReleaseRecord(generation=5, timestamp_seconds=3, kind="rollback", cause="automatic", restores=3),
     ReleaseRecord(generation=4, timestamp_seconds=2, kind="import", cause="publish", verdict="rejected", reason="<i>"),
-    ReleaseRecord(generation=3, timestamp_seconds=1, kind="learned", cause="", verdict="healthy", tower_scores=SCORES),
+    ReleaseRecord(
+        generation=3,
+        timestamp_seconds=1,
+        kind="learned",
+        cause="",
+        verdict="healthy",
+        tower_scores=SCORES,
+        tower_only_scores=SCORES,
+        cascade_scores=(msgspec.structs.replace(SCORES[0], loss_sum=20.0),),
+    ),
 ]
 
 
@@ -117,7 +126,9 @@ async def test_dashboard_shows_and_follows_the_fleet(site):
         await expect(page.locator("#tiles")).to_contain_text("885,000 on connected towers")
         await expect(page.locator("#problems li").first).to_contain_text("Hub outage: hub-59")
         await expect(page.locator("#problems")).to_contain_text("disk_full on tower-7-3: <b>no space</b>")
-        await expect(page.locator("#history tbody tr")).to_contain_text(["4 of 9 nodes passed", "rejected<i>", "0.250"])
+        await expect(page.locator("#history tbody tr")).to_contain_text(
+            ["4 of 9 nodes passed", "rejected<i>", "0.250–0.250 → 0.200"]
+        )
         await expect(page.locator("#fallbacks")).to_have_text("timeout750/sUnknown for hubs in an outage")
         await expect(page.locator("#errors")).to_have_text("Unknown")
         await expect(page.locator(".hub:visible")).to_have_count(60)

@@ -10,7 +10,7 @@ from cellcascade.core.folding.validation import validate_import, validate_learne
 from cellcascade.delta.content import build_delta_content
 from cellcascade.delta.sample import SampleOrigin
 from cellcascade.errors import InputError
-from cellcascade.model.format.rows import encode_rows, select_rows
+from cellcascade.model.format.rows import concatenate_rows, encode_rows, select_rows
 from cellcascade.model.format.tensors import attach_schema, replace_spec
 from cellcascade.model.schema import InputSpec, Schema
 from cellcascade.model.training.evaluation import evaluate_pair
@@ -127,6 +127,17 @@ def test_samples_are_weighted_by_traffic_and_scored_by_tower():
     assert weights.max() / weights.min() == pytest.approx(10)
     accuracies = [summarize_scores(candidate.hub_scores[f"tower-{index}"]).accuracy for index in range(2)]
     assert accuracies[0] > 0.9 and accuracies[1] < 0.4
+
+
+def test_the_cascade_and_the_tower_alone_are_scored_on_the_same_samples():
+    pair, tower_rows = get_trained_pair(), draw_tower_rows(1)
+    candidate = fold_rows(pair, tower_rows)
+    expected = evaluate_pair(
+        pair, concatenate_rows([select_rows(rows, slice(SETTINGS.sample_rows)) for rows in tower_rows])
+    )
+    losses = [summarize_scores(scores).log_loss for scores in (candidate.tower_only_scores, candidate.cascade_scores)]
+    assert losses == pytest.approx([expected.tower_log_loss, expected.cascade_log_loss], abs=1e-3)
+    assert losses[1] < losses[0] - 0.002
 
 
 def test_rows_of_another_schema_with_the_same_width_are_not_mixed_in():

@@ -5,7 +5,6 @@ from collections.abc import Iterator
 
 from cellcascade.core.dashboard.fleet_status import HubTotals
 from cellcascade.generation.operator_messages import CoreStatus
-from cellcascade.model.training.scores import summarize_scores
 from cellcascade.telemetry.metrics import Sample, list_histogram_samples, list_quality_samples
 from cellcascade.telemetry.summary import HubSummary
 
@@ -21,9 +20,9 @@ def list_core_samples(core: CoreStatus) -> Iterator[Sample]:
         yield Sample("canary_generation", core.release.canary or 0)
     scored = [record for record in core.history if record.tower_scores or record.hub_scores]
     for record in scored[:_SCORED_GENERATION_COUNT]:
-        for model, scores in (("tower", record.tower_scores), ("hub", record.hub_scores)):
+        for model, quality in record.summarize_quality().items():
             labels = {"generation": str(record.generation), "model": model}
-            yield from list_quality_samples("generation_", summarize_scores(scores), labels)
+            yield from list_quality_samples("generation_", quality, labels)
     if failed := next((record for record in core.history if record.verdict in ("rejected", "unhealthy")), None):
         labels = {"generation": str(failed.generation), "verdict": failed.verdict, "reason": failed.reason}
         yield Sample("failed_generation_timestamp_seconds", failed.timestamp_seconds, labels)

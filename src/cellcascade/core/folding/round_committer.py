@@ -165,8 +165,13 @@ class RoundCommitter:
             base = self._releaser.close_record(base)
             self._status.hub_scores = candidate.hub_scores
             scored = released if released.content_hash == parent.content_hash else parent
-            hub_scores = merge_scores(candidate.hub_scores.values())
-            base = base.replace_state(base.state.update_record(scored.number, hub_scores=hub_scores))
+            state = base.state.update_record(
+                scored.number,
+                hub_scores=merge_scores(candidate.hub_scores.values()),
+                tower_only_scores=candidate.tower_only_scores,
+                cascade_scores=candidate.cascade_scores,
+            )
+            base = base.replace_state(state)
         manifest = await self._replica.commit_generation(base, successor)
         if rejection:
             self._context.log.emit_event("round_rejected", "warning", generation=manifest.number, reason=rejection)

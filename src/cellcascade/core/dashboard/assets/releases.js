@@ -20,6 +20,7 @@ const table = new SortableTable(
     ["Evidence", (record) => record.reason || null, String, "text"],
     ["Tower loss", (record) => record.tower_quality?.log_loss, (_, record) => createQuality(record.tower_quality)],
     ["Hub loss", (record) => record.hub_quality?.log_loss, (_, record) => createQuality(record.hub_quality)],
+    ["Tower alone → cascade", (record) => record.cascade_quality?.log_loss, createComparison, "label"],
   ],
   -1,
 );
@@ -30,6 +31,10 @@ function createVerdict(verdict) {
 
 function createQuality(quality) {
   return Object.assign(createElement("span", "", formatLoss(quality.log_loss)), { title: formatQuality(quality) });
+}
+
+function createComparison(_, record) {
+  return createElement("span", "", createQuality(record.tower_only_quality), " → ", createQuality(record.cascade_quality));
 }
 
 function describeTrial(trial) {
@@ -58,14 +63,16 @@ export function describeRollout(core, rolloutShare) {
 
 export function renderReleases(core) {
   const { history, trial } = core ?? { history: [] };
-  getElement("history-state").textContent = core?.release ? "" : describeMissingRelease(core).join(": ");
+  getElement("history-state").textContent = core?.release ? "" : describeMissingRelease(core).slice(0, 2).join(": ");
   const reason = trial && `${describeTrial(trial)}; awaiting ${trial.awaited}`;
   table.setRows(history.map((record) => (record.generation === trial?.generation ? { ...record, reason } : record)));
   const scored = history.filter((record) => record.tower_quality || record.hub_quality).reverse();
   const generations = scored.map((record) => record.generation);
   const charts = [["Log loss", "log_loss", formatLoss], ["Accuracy", "accuracy", formatShare]].flatMap(([title, name, formatValue]) => {
     const listValues = (model) => scored.map((record) => record[model]?.[name] ?? null);
-    const series = { accent: listValues("tower_quality"), outdated: listValues("hub_quality") };
+    // Where the cascade has a score, the tower's line has the one on the same rows.
+    const towerValues = scored.map((record) => (record.tower_only_quality ?? record.tower_quality)?.[name] ?? null);
+    const series = { accent: towerValues, outdated: listValues("hub_quality"), released: listValues("cascade_quality") };
     return [createElement("h3", "", title), createChart(generations, series, [], (number) => `generation ${number}`, formatValue)];
   });
   updateChildren(getElement("quality"), charts);

@@ -3,6 +3,8 @@
 import ast
 from pathlib import Path
 
+import pytest
+
 import cellcascade
 
 LAYERS = [
@@ -19,23 +21,39 @@ LAYERS = [
     {"storage", "config", "protocol", "csv_table"},
     {"errors", "__init__", "__version__"},
 ]
-DEPTHS = {package: depth for depth, packages in enumerate(LAYERS) for package in packages}
+ROLE_LAYERS = {
+    "core": [
+        {"daemon"},
+        {"service", "settings_service", "dashboard"},
+        {"operator_service", "release_server"},
+        {"recovery"},
+        {"folding"},
+        {"release"},
+        {"store", "validation"},
+        {"fleet_status", "polling", "relay", "heap_trimmer"},
+    ],
+    "hub": [{"daemon"}, {"deltas", "escalation", "generations"}, {"topology", "coalescer"}],
+}
 
 
-def list_imported_packages(path):
+def list_imported_parts(path, package):
+    """Yield the direct parts of `package` that the module at `path` imports."""
     for node in ast.walk(ast.parse(path.read_text())):
         if isinstance(node, ast.Import | ast.ImportFrom):
             prefix = f"{node.module}." if isinstance(node, ast.ImportFrom) else ""
-            names = [prefix + alias.name for alias in node.names]
-            yield from (name.split(".")[1] for name in names if name.startswith("cellcascade."))
+            for name in (prefix + alias.name for alias in node.names):
+                if name.startswith(f"{package}."):
+                    yield name.removeprefix(f"{package}.").partition(".")[0]
 
 
-def test_imports_point_down():
-    root = Path(cellcascade.__file__).parent
+@pytest.mark.parametrize("role", ["", *ROLE_LAYERS])
+def test_imports_point_down(role):
+    root, package = Path(cellcascade.__file__).parent / role, f"cellcascade.{role}".rstrip(".")
+    depths = {part: depth for depth, parts in enumerate(ROLE_LAYERS.get(role, LAYERS)) for part in parts}
     imports = {
         (path.relative_to(root).with_suffix("").parts[0], imported, path.name)
         for path in root.rglob("*.py")
-        for imported in list_imported_packages(path)
+        for imported in list_imported_parts(path, package)
     }
-    assert ("tower", "link", "daemon.py") in imports
-    assert [item for item in imports if item[0] != item[1] and DEPTHS[item[0]] >= DEPTHS[item[1]]] == []
+    assert any(name == "daemon.py" for _, _, name in imports)
+    assert [item for item in imports if item[0] != item[1] and depths[item[0]] >= depths[item[1]]] == []

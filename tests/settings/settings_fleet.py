@@ -12,7 +12,7 @@ from cellcascade.admin.push import Push
 from cellcascade.config.distribution import DistributionSettings
 from cellcascade.config.fleet import CoreNode, Fleet, Hub, HubMachine, Role, Tower, load_fleet
 from cellcascade.config.telemetry import TelemetrySettings
-from cellcascade.core.dashboard.fleet_status import FleetStatus
+from cellcascade.core.fleet_status import FleetStatus
 from cellcascade.core.settings_service import CoreSettingsService
 from cellcascade.generation.manifest import Release
 from cellcascade.generation.operator_messages import GET_STATUS, CoreStatus

@@ -7,7 +7,7 @@ from cellcascade import __version__
 from cellcascade.config.fleet import Role
 from cellcascade.config.links import LinkSettings
 from cellcascade.config.telemetry import TelemetrySettings
-from cellcascade.core.dashboard.fleet_status import FleetStatus
+from cellcascade.core.fleet_status import FleetStatus
 from cellcascade.link.rpc import Peer, RejectedError, Router
 from cellcascade.telemetry.escalations import EscalationAccount, MissCause, sum_histogram_increments
 from cellcascade.telemetry.messages import COUNTER_NAMES, REPORT_HUB, REPORT_TOWER, HubReport, NodeReport

@@ -3,20 +3,20 @@
 import asyncio
 from functools import partial
 
-from cellcascade.core.dashboard.fleet_status import FleetStatus
+from cellcascade.core.fleet_status import FleetStatus
 from cellcascade.core.folding.batch_intake import BatchIntake
 from cellcascade.core.folding.round_committer import RoundCommitter
+from cellcascade.core.operator_service import OperatorService
 from cellcascade.core.recovery.backup import BackupService
 from cellcascade.core.recovery.coordinator import RecoveryCoordinator
 from cellcascade.core.recovery.hub_reports import HubReports
 from cellcascade.core.recovery.inventory_service import InventoryService
 from cellcascade.core.relay import add_relay_handlers
 from cellcascade.core.release.importer import Importer
-from cellcascade.core.release.operator_service import OperatorService
 from cellcascade.core.release.releaser import Releaser
-from cellcascade.core.release.server import add_release_handlers
 from cellcascade.core.release.validation_set import ValidationSetService
 from cellcascade.core.release.watch import add_watch_handler
+from cellcascade.core.release_server import add_release_handlers
 from cellcascade.core.store.interface import Store
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.maintenance import Maintenance

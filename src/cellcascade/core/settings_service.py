@@ -3,7 +3,7 @@
 import asyncio
 
 from cellcascade.config.fleet import Role
-from cellcascade.core.dashboard.fleet_status import FleetStatus
+from cellcascade.core.fleet_status import FleetStatus
 from cellcascade.link.identity.keyring import decode_signing_key, derive_verify_key
 from cellcascade.link.rpc import Empty, Peer, RejectedError, RetryLaterError, Router, Transport
 from cellcascade.node.context import NodeContext

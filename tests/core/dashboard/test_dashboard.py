@@ -16,8 +16,8 @@ from cellcascade.admin.monitoring import ALERT_RULES_PATH, render_prometheus_fil
 from cellcascade.config.fleet import Role
 from cellcascade.config.telemetry import TelemetrySettings
 from cellcascade.core.dashboard import server
-from cellcascade.core.dashboard.fleet_status import FleetStatus
 from cellcascade.core.dashboard.server import Dashboard
+from cellcascade.core.fleet_status import FleetStatus
 from cellcascade.generation.history import ReleaseRecord, TrialProgress
 from cellcascade.generation.manifest import Release
 from cellcascade.generation.operator_messages import CoreStatus
@@ -127,7 +127,7 @@ async def test_dashboard_shows_and_follows_the_fleet(site):
         await expect(page.locator("#problems li").first).to_contain_text("Hub outage: hub-59")
         await expect(page.locator("#problems")).to_contain_text("disk_full on tower-7-3: <b>no space</b>")
         await expect(page.locator("#history tbody tr")).to_contain_text(
-            ["4 of 9 nodes passed", "rejected<i>", "0.250–0.250 → 0.200"]
+            ["4 of 9 nodes passed", "rejected<i>", "0.250 → 0.200"]
         )
         await expect(page.locator("#fallbacks")).to_have_text("timeout750/sUnknown for hubs in an outage")
         await expect(page.locator("#errors")).to_have_text("Unknown")

@@ -5,8 +5,8 @@ import pytest
 from cellcascade.background.jobs import run_to_completion
 from cellcascade.config.learning import LearningSettings
 from cellcascade.core.folding.candidate import build_candidate
-from cellcascade.core.folding.recent_rows import decode_state
-from cellcascade.core.folding.validation import validate_import
+from cellcascade.core.validation.model_checks import validate_import
+from cellcascade.core.validation.recent_rows import decode_state
 from cellcascade.delta.content import build_delta_content
 from cellcascade.delta.fold import recompute_tower_patch
 from cellcascade.delta.merge import BatchBuilder, BatchSum

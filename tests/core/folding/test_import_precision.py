@@ -2,7 +2,7 @@ import dataclasses
 
 import pytest
 
-from cellcascade.core.folding.import_precision import validate_import_precision
+from cellcascade.core.validation.import_precision import validate_import_precision
 from cellcascade.errors import InputError
 from cellcascade.model.format.rows import encode_rows
 from cellcascade.model.format.tensors import replace_spec

@@ -5,8 +5,8 @@ import pytest
 
 from cellcascade.background.jobs import run_to_completion
 from cellcascade.core.folding.candidate import build_candidate
-from cellcascade.core.folding.recent_rows import WeightedRows, decode_state, roll_back_samples
-from cellcascade.core.folding.validation import validate_import, validate_learned_pair
+from cellcascade.core.validation.model_checks import validate_import, validate_learned_pair
+from cellcascade.core.validation.recent_rows import WeightedRows, decode_state, roll_back_samples
 from cellcascade.delta.content import build_delta_content
 from cellcascade.delta.sample import SampleOrigin
 from cellcascade.errors import InputError

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Iterator
 
-from cellcascade.core.dashboard.fleet_status import HubTotals
+from cellcascade.core.fleet_status import HubTotals
 from cellcascade.generation.operator_messages import CoreStatus
 from cellcascade.telemetry.metrics import Sample, list_histogram_samples, list_quality_samples
 from cellcascade.telemetry.summary import HubSummary

@@ -10,7 +10,7 @@ import msgspec
 from aiohttp import web
 
 from cellcascade.core.dashboard.fleet_metrics import list_core_samples, list_hub_samples
-from cellcascade.core.dashboard.fleet_status import FleetStatus
+from cellcascade.core.fleet_status import FleetStatus
 from cellcascade.generation.operator_messages import CoreStatus
 from cellcascade.node.context import NodeContext
 from cellcascade.telemetry.endpoints import HttpEndpoints, build_json_response

@@ -5,10 +5,10 @@ import asyncio
 from msgspec.structs import replace
 
 from cellcascade.core.folding.batch_intake import BatchIntake
-from cellcascade.core.folding.validation import validate_served_hub_model
 from cellcascade.core.release.rollback import commit_rollback
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.state import CoreState, Snapshot
+from cellcascade.core.validation.model_checks import validate_served_hub_model
 from cellcascade.errors import InputError
 from cellcascade.node.context import NodeContext
 

@@ -2,11 +2,10 @@
 
 import asyncio
 
-from cellcascade.core.dashboard.fleet_status import FleetStatus
+from cellcascade.core.fleet_status import FleetStatus
 from cellcascade.core.folding.batch_intake import BatchIntake, Round
 from cellcascade.core.folding.candidate import build_candidate
 from cellcascade.core.folding.deferred_validation import DeferredValidator
-from cellcascade.core.folding.validation import validate_import
 from cellcascade.core.polling import repeat_step
 from cellcascade.core.release.importer import Importer
 from cellcascade.core.release.releaser import Releaser
@@ -14,6 +13,7 @@ from cellcascade.core.release.rollback import commit_rollback
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import ConflictError, Replica, Successor
 from cellcascade.core.store.state import CoreState, Snapshot
+from cellcascade.core.validation.model_checks import validate_import
 from cellcascade.delta.merge import BatchSum
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest

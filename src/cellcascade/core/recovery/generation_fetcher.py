@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Collection, Iterable
 
 from cellcascade.core.recovery.hub_reports import list_majority_hubs
-from cellcascade.core.recovery.hub_source import HubSource
+from cellcascade.core.store.hub_source import HubSource
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.replicated_blobs import Proposal, list_audit_blobs, list_essential_blobs, list_peer_ids
 from cellcascade.generation.manifest import Manifest, Signed

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from cellcascade.core.dashboard.fleet_status import NodeReports
+from cellcascade.core.fleet_status import NodeReports
 from cellcascade.generation.load_report import LoadReport
 from cellcascade.model.serving.cost import HUB_CALL_S
 from cellcascade.model.training.scores import Scores

@@ -7,13 +7,13 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from cellcascade.core.folding.import_precision import validate_import_precision
-from cellcascade.core.folding.validation import validate_import
 from cellcascade.core.release.releaser import Releaser
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.ledger import Ledger
 from cellcascade.core.store.replica import ConflictError, Replica, Successor, Transition
 from cellcascade.core.store.state import CoreState, Snapshot
+from cellcascade.core.validation.import_precision import validate_import_precision
+from cellcascade.core.validation.model_checks import validate_import
 from cellcascade.delta.records import MAX_STALENESS
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest

@@ -8,7 +8,7 @@ import time
 
 from msgspec.structs import replace
 
-from cellcascade.core.dashboard.fleet_status import FleetStatus
+from cellcascade.core.fleet_status import FleetStatus
 from cellcascade.core.polling import repeat_step
 from cellcascade.core.release import selection
 from cellcascade.core.release.rollback import commit_rollback
@@ -210,9 +210,9 @@ class Releaser:
         if verdict == "withheld":  # The next round builds on it, so its updates reach the towers after the next trial.
             state = state.set_lineage_head(evaluator.manifest.lineage, generation)
         base, cause = base.replace_state(state), f"generation {generation} was {verdict}"
-        distrust_samples = verdict == "rejected" and evaluator.manifest.kind == "learned"
+        discard_samples = verdict == "rejected" and evaluator.manifest.kind == "learned"
         with self._leadership.resign_on_disk_error():
-            await commit_rollback(self._replica, base, baseline, cause, distrust_samples=distrust_samples)
+            await commit_rollback(self._replica, base, baseline, cause, discard_samples=discard_samples)
         self._log_verdict(evaluator, verdict, reason)
 
     def _record_verdict(self, state: CoreState, evaluator: TrialEvaluator) -> CoreState:

@@ -5,10 +5,10 @@ from typing import NamedTuple
 
 import msgspec
 
-from cellcascade.core.folding.recent_rows import roll_back_samples
 from cellcascade.core.store.ledger import Ledger, decode_ledger
 from cellcascade.core.store.replica import Replica, Successor
 from cellcascade.core.store.state import CoreState, Snapshot
+from cellcascade.core.validation.recent_rows import roll_back_samples
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.model_store import load_model
@@ -31,11 +31,11 @@ async def commit_rollback(
     cause: str,
     *,
     request_id: str | None = None,
-    distrust_samples: bool = False,
+    discard_samples: bool = False,
 ) -> Manifest:
     """Release the content of `target` to all towers, as the next generation.
 
-    An operator's call has a `request_id`. That, or `distrust_samples`, also discards the samples since `target`.
+    An operator's call has a `request_id`. That, or `discard_samples`, also discards the samples since `target`.
     """
     if isinstance(target, int):
         manifest = base.manifests[target]
@@ -47,7 +47,7 @@ async def commit_rollback(
         # The deltas that hubs still hold may share the cause of the rollback. They stay with the abandoned weights.
         lineage = base.state.next_generation
     record, samples = base.state.get_record(restores), await replica.read_samples(base)
-    if request_id is not None or distrust_samples:
+    if request_id is not None or discard_samples:
         samples = await asyncio.to_thread(roll_back_samples, samples, restores, base.state.next_generation)
 
     keeps_withheld_rounds = lineage_head is not None and base.state.get_verdict(lineage_head) == "withheld"

@@ -11,7 +11,7 @@ from typing import Literal, NamedTuple
 import msgspec
 
 from cellcascade.config.fleet import Fleet
-from cellcascade.core.dashboard.fleet_status import NodeReports
+from cellcascade.core.fleet_status import NodeReports
 from cellcascade.core.release import checks
 from cellcascade.core.release.checks import MIN_SAMPLE_SIZE, ControlGroup, TowerCheck
 from cellcascade.core.release.selection import count_canaries, rank_towers

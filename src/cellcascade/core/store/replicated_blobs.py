@@ -7,7 +7,7 @@ from collections.abc import Iterable
 import msgspec
 
 from cellcascade.config.fleet import Role
-from cellcascade.core.recovery.hub_source import HubSource
+from cellcascade.core.store.hub_source import HubSource
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.model_store import list_model_blobs, load_model
 from cellcascade.generation.transfer import BlobUnavailableError, PeerSource, add_blob_handler, download_blob

@@ -13,7 +13,7 @@ from cellcascade.delta.upload import DeltaHeader, Incarnations
 from cellcascade.generation.messages import BlobChunk
 from cellcascade.generation.view import GenerationView
 from cellcascade.generation.waiting import SYNC_ERRORS
-from cellcascade.hub.deltas.coalescer import Coalescer
+from cellcascade.hub.coalescer import Coalescer
 from cellcascade.hub.deltas.peer_messages import (
     READ_COPY,
     READ_STATE,

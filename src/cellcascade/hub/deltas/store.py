@@ -8,7 +8,7 @@ import msgspec
 
 from cellcascade.delta.records import Delta, DeltaId, parse_delta_id
 from cellcascade.errors import InputError
-from cellcascade.hub.deltas.coalescer import Coalescer
+from cellcascade.hub.coalescer import Coalescer
 from cellcascade.hub.deltas.screening import TowerScreening
 from cellcascade.hub.deltas.verdicts import DeltaState, VerdictTable, VerdictTableV1
 from cellcascade.link.rpc import RetryLaterError

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from cellcascade.generation.messages import FORWARD_ACTIVATIONS, RECORD_ACTIVATION, Activation, ActivationRecord
 from cellcascade.generation.waiting import cancel_tasks, consume_event
-from cellcascade.hub.deltas.coalescer import Coalescer
+from cellcascade.hub.coalescer import Coalescer
 from cellcascade.hub.generations.state import PEER_COUNT
 from cellcascade.hub.topology import check_hub_member, list_peer_ids
 from cellcascade.link.rpc import CallError, Peer, Router, Transport

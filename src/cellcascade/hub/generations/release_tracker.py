@@ -56,7 +56,7 @@ class ReleaseTracker:
         self._state = state
         self._on_release = on_release
         self.state_changed = Notifier()
-        self._site_has_news = context.create_fleet_event()
+        self._core_poll_requested = context.create_fleet_event()
         self._change_count = 0
         self._poll_requests = [context.create_fleet_event() for _ in range(PEER_COUNT)]
         self._file_lock = asyncio.Lock()
@@ -110,7 +110,7 @@ class ReleaseTracker:
                 else:
                     self._state.has_core_link = False
                 interval_s = settings.poll_interval_s * self._context.random.uniform(0.9, 1.0)
-                await consume_event(self._site_has_news, interval_s)
+                await consume_event(self._core_poll_requested, interval_s)
 
     async def _watch_site(self, site_id: str) -> None:
         """Poll `site_id` as soon as it has a newer release. The leading site has it first."""
@@ -122,7 +122,7 @@ class ReleaseTracker:
                     newest = await self._transport.call_method(site_id, WATCH_CORE, sequence, 1.1 * CORE_WATCH_S)
                     if newest > sequence:
                         sequence, self._preferred_site_id = newest, site_id
-                        self._site_has_news.set()
+                        self._core_poll_requested.set()
                     continue
             await asyncio.sleep(WATCH_RETRY_S if self._state.has_core_link else 1.0)
 
@@ -191,7 +191,7 @@ class ReleaseTracker:
             await self._store.fetch_manifests(self._transport, source_id, numbers)
             if self._set_release(release, signed):
                 await self._save_release()
-                self._site_has_news.set()  # An operator's command waits for the poll that reports its release.
+                self._core_poll_requested.set()  # An operator's command waits for the poll that reports its release.
         return release
 
     def _is_newer(self, release: Release) -> bool:

@@ -99,7 +99,7 @@ class HubGenerationSync:
         if poll.active:
             self._register.update_record(peer.node_id, Activation(poll.active, poll.rehome_count), is_from_tower=True)
 
-        def has_news() -> bool:
+        def has_status_changed() -> bool:
             if state.release and state.release.sequence > (poll.release_sequence or 0):
                 return True
             if not (poll.awaited_available or poll.awaited_ready):
@@ -108,7 +108,9 @@ class HubGenerationSync:
             return poll.awaited_available in status.available or poll.awaited_ready in status.ready
 
         if hold_s := poll.hold_ms / 1000:
-            await self._tracker.state_changed.wait_until(has_news, hold_s + -(loop.time() + hold_s) % HOLD_STEP_S)
+            await self._tracker.state_changed.wait_until(
+                has_status_changed, hold_s + -(loop.time() + hold_s) % HOLD_STEP_S
+            )
         return replace(
             state.handle_tower_poll(peer.node_id, poll, loop.time()),
             activation=None if poll.active else self._register.get_record(peer.node_id, poll.rehome_count),

@@ -7,7 +7,7 @@ import msgspec
 from cellcascade.background.jobs import run_to_completion
 from cellcascade.config.learning import LearningSettings
 from cellcascade.core.folding.candidate import build_candidate
-from cellcascade.core.folding.recent_rows import roll_back_samples
+from cellcascade.core.validation.recent_rows import roll_back_samples
 from cellcascade.delta.merge import BatchBuilder, BatchSum
 from cellcascade.delta.records import Delta, DeltaId
 from cellcascade.delta.sample import SampleOrigin

@@ -2,7 +2,7 @@
 
 import dataclasses
 
-from cellcascade.core.folding.recent_rows import decode_state
+from cellcascade.core.validation.recent_rows import decode_state
 from cellcascade.errors import InputError
 from cellcascade.model.hardware import measure_precision_loss
 from cellcascade.model.spec import ModelPair

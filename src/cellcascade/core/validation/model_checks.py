@@ -6,8 +6,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cellcascade.config.learning import LearningSettings
-from cellcascade.core.folding.model_updates import compute_row_limit
-from cellcascade.core.folding.recent_rows import (
+from cellcascade.core.validation.model_cost import compute_row_limit
+from cellcascade.core.validation.recent_rows import (
     LearningState,
     WeightedRows,
     decode_samples,

@@ -1,0 +1,1 @@
+"""Checks imported and learned models on labelled rows, before they are committed."""

@@ -1,0 +1,19 @@
+"""Limits the core's work on a model by the model's size."""
+
+from cellcascade.model.onnx.graph import parse_graph
+from cellcascade.model.spec import Model
+
+_MAX_ROWS_TIMES_WEIGHTS = 10**10  # About a quarter of a second of inference.
+_MIN_ROW_LIMIT = 256
+
+
+def compute_row_limit(model: Model) -> int:
+    """Return the number of rows on which the core can evaluate `model` without delaying a generation."""
+    return max(_MAX_ROWS_TIMES_WEIGHTS // count_dense_weights(model), _MIN_ROW_LIMIT)
+
+
+def count_dense_weights(model: Model) -> int:
+    """A row reads only a few entries of an embedding table."""
+    nodes = parse_graph(model).graph.node if model.graph else []
+    table_names = {node.input[0] for node in nodes if node.op_type == "Gather"}
+    return max(sum(array.size for name, array in model.tensors.items() if name not in table_names), 1)

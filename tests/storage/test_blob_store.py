@@ -1,4 +1,5 @@
 import errno
+import itertools
 import os
 from random import Random
 
@@ -147,3 +148,24 @@ def test_an_adopted_file_is_durable():
     disk.append_file(f"blobs/{REF.sha256}", DATA)
     assert BlobStore(disk).has_blob(REF)
     assert disk.read_durable_file(f"blobs/{REF.sha256}") is not None
+
+
+@pytest.mark.parametrize("read_index", range(2))
+@pytest.mark.parametrize("method_name", ["read_range", "verify_blob"])
+def test_collection_during_a_read_is_not_counted_as_corruption(monkeypatch, method_name, read_index):
+    disk, read_indices = VirtualDisk(), itertools.count()
+    blobs, read_file = BlobStore(disk), disk.read_file
+    ref = blobs.write_blob(b"data")
+
+    def read_during_collection(*arguments):
+        is_collected = next(read_indices) == read_index
+        data = read_file(*arguments)
+        if is_collected:
+            blobs.collect_garbage([])
+        return data if read_index else read_file(*arguments)
+
+    monkeypatch.setattr(disk, "read_file", read_during_collection)
+    for _ in range(2):
+        getattr(blobs, method_name)(ref.sha256, *((0, 4) if method_name == "read_range" else ()))
+
+    assert not blobs.has_blob(ref) and blobs.lost_blob_count == 0

@@ -15,7 +15,7 @@ from cellcascade.delta.records import DeltaId, Receipt
 from cellcascade.errors import InputError
 from cellcascade.generation import operator_messages as messages
 from cellcascade.generation.manifest import Manifest
-from cellcascade.link.rpc import Empty, Peer, Router
+from cellcascade.link.rpc import CallError, Empty, Peer, Router
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.blob_store import MissingBlobError
 
@@ -149,7 +149,12 @@ class OperatorService:
             ref = snapshot.manifests[number].receipt
             if number < snapshot.state.min_generation and await self._replica.blobs.list_missing([ref]):
                 continue  # The core recovered this generation without its receipt.
-            data = await self._replica.blobs.read_blob(ref)
+            try:
+                data = await self._replica.blobs.read_blob(ref)
+            except CallError:
+                if number in (await self._replica.read_snapshot()).state.retained:
+                    raise
+                continue  # Garbage collection has just deleted it.
             if encoded_id not in data:
                 continue
             receipt = await asyncio.to_thread(msgspec.msgpack.Decoder(Receipt).decode, data)

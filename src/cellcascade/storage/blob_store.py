@@ -1,5 +1,6 @@
 """Content-addressed files, verified against their hashes."""
 
+import contextlib
 import hashlib
 import itertools
 import struct
@@ -33,6 +34,7 @@ class BlobStore:
         self._block_checksums: dict[str, array[int]] = {}
         """The CRC-32 of each block of each verified blob, so that a range can be checked without the whole file."""
         self._partial_lock = threading.Lock()
+        self._collection_lock = threading.Lock()
         self.lost_blob_count = 0
         """The number of blobs that were found corrupt, or that disappeared after verification."""
 
@@ -55,8 +57,10 @@ class BlobStore:
         if checksums is None:
             self._discard_corrupt_blob(sha256)
             return False
-        self._block_checksums[sha256] = checksums
-        return True
+        with self._collection_lock:
+            if is_present := self.disk.get_size(f"blobs/{sha256}") is not None:
+                self._block_checksums[sha256] = checksums
+        return is_present
 
     def write_blob(self, data: bytes | memoryview) -> BlobRef:
         """Store `data` durably, unless the store already holds it."""
@@ -68,7 +72,7 @@ class BlobStore:
 
     def read_blob(self, ref: BlobRef) -> bytes:
         """Return a verified copy of the blob, or raise MissingBlobError."""
-        if self.disk.get_size(f"blobs/{ref.sha256}") is not None:
+        with contextlib.suppress(FileNotFoundError):
             data = self.disk.read_file(f"blobs/{ref.sha256}")
             if compute_blob_ref(data).sha256 == ref.sha256:
                 return data
@@ -95,7 +99,7 @@ class BlobStore:
         except FileNotFoundError:
             data = b""
         if _compute_checksums(data) != expected:
-            self._discard_corrupt_blob(sha256)
+            self.verify_blob(sha256)  # This does not count a blob that garbage collection has just deleted.
             return None
         return data[skipped_bytes : skipped_bytes + length]
 
@@ -175,8 +179,9 @@ class BlobStore:
         for directory in ("blobs", "partial"):
             for name in self.disk.list_files(directory):
                 if name not in retained_hashes:
-                    self._block_checksums.pop(name, None)
-                    self.disk.delete_file(f"{directory}/{name}")
+                    with self._collection_lock:
+                        self._block_checksums.pop(name, None)
+                        self.disk.delete_file(f"{directory}/{name}")
 
     def _compute_block_checksums(self, name: str, sha256: str) -> "array[int] | None":
         """Return the block checksums of file `name`, or None if its hash is not `sha256`."""

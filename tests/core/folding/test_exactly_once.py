@@ -91,6 +91,22 @@ async def test_late_commit_of_a_deposed_leader_does_not_void_the_round_of_its_su
 
 
 @run_on_core()
+async def test_round_is_committed_although_a_command_had_its_blobs_collected(core, monkeypatch):
+    blobs = core.services[await core.get_leader_id()].replica.blobs
+
+    async def replicate_after_command(proposal):
+        monkeypatch.undo()
+        await core.client.set_pinned(1, True)
+        await asyncio.sleep(2)
+        await blobs.replicate_proposal(proposal)
+
+    monkeypatch.setattr(blobs, "replicate_proposal", replicate_after_command)
+    await core.fold_deltas(build_delta(0))
+
+    assert core.list_folded_sequences() == [0] and not core.list_events("commit_failed")
+
+
+@run_on_core()
 async def test_pending_deltas_apply_after_an_import_that_replaces_only_the_hub_model(core):
     queued, saved = build_delta(0), build_delta(1)
     await core.submit_batch(build_batch(queued))

@@ -100,6 +100,8 @@ class Maintenance:
                 await asyncio.to_thread(self._write_archive, archive, number, snapshot.signed_manifests[number], refs)
                 self._archived_numbers.add(number)
         self._context.metrics["missing_blobs"] = len(missing)
+        if missing and await self._replica.read_snapshot() is not snapshot:
+            raise RetryLaterError("a commit replaced the state, so the peers may have collected the missing blobs")
         for error in missing.values():
             if not self._blobs.is_loss(error):
                 raise RetryLaterError(f"cannot fetch {len(missing)} blobs of retained generations: {error}")

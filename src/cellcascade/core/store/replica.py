@@ -211,8 +211,13 @@ class Replica:
 
         proposal = Proposal(snapshot.record.version, frozenset(refs))
         await self.blobs.pin_proposal(proposal)
-        await asyncio.to_thread(write_blobs)
-        await self.blobs.replicate_proposal(proposal)
+        try:
+            await asyncio.to_thread(write_blobs)
+            await self.blobs.replicate_proposal(proposal)
+        except RetryLaterError:
+            if (await self.read_snapshot()).record.version == proposal.base_version:
+                raise
+            raise ConflictError(f"another commit ended the pins of version {proposal.base_version}") from None
         return replace(snapshot.state, manifests=refs[0], ledger=refs[1])
 
     def _build_successor(self, base: Snapshot, successor: Successor) -> tuple[Manifest, Snapshot, list[bytes]]:
@@ -264,6 +269,7 @@ class Replica:
         if not self._is_newer(record):
             await self._follow_keyring()
             return
+        await self.blobs.protect_version(record.version)
         state = msgspec.msgpack.decode(record.value, type=CoreState) if record.value else CoreState()
         try:
             snapshot = await self.build_snapshot(record, state)

@@ -77,6 +77,7 @@ class ReplicatedBlobs:
         self._proposals: deque[Proposal] = deque(maxlen=MAX_PINNED_PROPOSALS)
         self._imports: dict[str, frozenset[BlobRef]] = {}
         self._collection_lock = asyncio.Lock()
+        self._loading_version = 0
         add_blob_handler(router, self.local)
         router.add_handler(UPLOAD_BLOB, self._handle_upload)
 
@@ -131,9 +132,16 @@ class ReplicatedBlobs:
     def unpin_import(self, request_id: str) -> None:
         self._imports.pop(request_id, None)
 
+    async def protect_version(self, version: int) -> None:
+        """Keep a collection for an earlier version of the state from deleting the blobs that `version` names."""
+        async with self._collection_lock:
+            self._loading_version = version
+
     async def collect_garbage(self, version: int, referenced: Iterable[BlobRef]) -> None:
         """Delete every blob that is neither pinned nor `referenced` by version `version` of the state."""
         async with self._collection_lock:
+            if version < self._loading_version:
+                return
             undecided = [proposal for proposal in self._proposals if proposal.base_version >= version]
             self._proposals = deque(undecided, MAX_PINNED_PROPOSALS)
             await asyncio.to_thread(self.local.collect_garbage, self._get_pinned_refs().union(referenced))

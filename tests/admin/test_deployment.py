@@ -46,7 +46,7 @@ def test_init_writes_the_fleet_and_private_credentials(fleet_path):
 
 @pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="systemd is not installed")
 def test_systemd_accepts_the_units(fleet_path):
-    units = list((fleet_path.parent / "systemd").iterdir())
+    units = list((fleet_path.parent / "systemd").glob("*.service"))
     for unit in units:
         unit.write_text(unit.read_text().replace("/opt/cellcascade/bin/cellcascade", shutil.which("true")))
     result = subprocess.run(["systemd-analyze", "verify", *units], capture_output=True, text=True)
@@ -58,7 +58,8 @@ def test_a_watermark_directory_in_the_inventory_reaches_the_unit_of_its_node(tmp
     lines = [f"{header},watermark_directory", *(f"{row}," for row in rows[:-1]), f"{rows[-1]},/mnt/nvram/"]
     (tmp_path / "sites.csv").write_text("\n".join(lines))
     create_deployment(tmp_path / "output", read_inventory(tmp_path / "sites.csv").fleet)
-    (drop_in,) = tmp_path.glob("output/systemd/*/*")
+    *defaults, drop_in = sorted(tmp_path.glob("output/systemd/*/*"))
+    assert len(defaults) == 4 and all("directory=/var/cache/cellcascade\n" in path.read_text() for path in defaults)
     assert drop_in.parent.name == "cellcascade-tower@tower-2.service.d"
     assert "Environment=WATERMARK_OPTION=--watermark-directory=/mnt/nvram\n" in drop_in.read_text()
     assert " $WATERMARK_OPTION\n" in (tmp_path / "output/systemd/cellcascade-tower@.service").read_text()

@@ -15,6 +15,8 @@ from cellcascade.csv_table import read_table
 from cellcascade.errors import InputError
 
 EXAMPLE_INVENTORY_PATH = Path(__file__).with_name("example_inventory.csv")
+DEFAULT_WATERMARK_DIRECTORY = "/var/cache/cellcascade"
+"""It outlasts a reboot, and backups conventionally omit it. A lost watermark is safe, and a restored one is not."""
 NODE_TYPES: dict[str, type[Node]] = {"tower": Tower, "hub": HubMachine, "core": CoreNode, "witness": CoreNode}
 HUB_COLUMNS = ("access_budget_mbps", "core_budget_mbps")
 """Properties of a hub, given in the rows of its machines."""
@@ -77,6 +79,8 @@ def _parse_node(row: dict[str, str]) -> Node:
     for name in values.keys() & {"host", "http_host"}:
         values[name] = re.sub(r"\A\[(.*:.*)\]\Z", r"\1", values[name])  # An IPv6 address as URLs write it.
     values["witness"] = role == "witness"
+    if role != "tower":
+        values.setdefault("watermark_directory", DEFAULT_WATERMARK_DIRECTORY)
     node_type = NODE_TYPES[role]
     return _convert_entry({name: values[name] for name in node_type.__struct_fields__ if name in values}, node_type)
 

@@ -19,7 +19,7 @@ from cellcascade.admin.deployment import (
     migrate_fleet_file,
     open_deployment,
 )
-from cellcascade.admin.inventory import EXAMPLE_INVENTORY_PATH, read_inventory
+from cellcascade.admin.inventory import DEFAULT_WATERMARK_DIRECTORY, EXAMPLE_INVENTORY_PATH, read_inventory
 from cellcascade.cli.options import DEFAULT_FLEET_PATH, CredentialsOption, FleetOption, JsonOption, print_result
 from cellcascade.cli.push import push_fleet, retire_keys, rotate_key, run_push
 from cellcascade.config.fleet import load_fleet
@@ -50,6 +50,11 @@ node) or hubs/HUB.toml to /etc/cellcascade/fleet.toml, credentials/ID to /etc/ce
 user), and the files in systemd/ to /etc/systemd/system. Then run:
 
   systemctl enable --now cellcascade-ROLE@ID
+
+Core nodes and hub machines keep a watermark in their watermark_directory, by default {watermark_directory}. Exclude
+it from backups, and empty it before you start a machine that was restored from an image. A tower without a
+watermark_directory answers nothing after a reboot until it reaches its hub. It can return to an older generation if its
+disk and two of its hub's are restored while the core is unreachable.
 
 Keep authority/ private, and back it up. docs/deployment.md has the details."""
 
@@ -84,7 +89,10 @@ def initialize_deployment(
     counts = {"towers": len(fleet.towers), "hubs": len(fleet.hubs), "cores": len(fleet.cores)}
     instructions = SITE_INSTRUCTIONS if inventory_path else LOCAL_INSTRUCTIONS
     summary = f"Wrote {output} ({', '.join(f'{name}: {count:,}' for name, count in counts.items())})."
-    text = f"{summary}\n\n{instructions.format(directory=shlex.quote(str(output)))}"
+    instructions = instructions.format(
+        directory=shlex.quote(str(output)), watermark_directory=DEFAULT_WATERMARK_DIRECTORY
+    )
+    text = f"{summary}\n\n{instructions}"
     print_result(as_json, {"fleet": str(output / FLEET_FILE), **counts}, text)
 
 

@@ -9,6 +9,7 @@ from cellcascade.generation.signing import verify_record
 from cellcascade.generation.transfer import add_manifest_handler
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import Peer, RetryLaterError, Router
+from cellcascade.storage.watermarked_file import Freshness
 
 
 def add_release_handlers(router: Router, replica: Replica, reports: HubReports, keyring: Keyring) -> None:
@@ -21,6 +22,8 @@ def add_release_handlers(router: Router, replica: Replica, reports: HubReports, 
         else:
             release = verify_record(poll.release, Release, keyring)
         reports.add_report(peer.node_id, release, poll)
+        if snapshot.record.freshness is Freshness.UNKNOWN:
+            return CoreRelease(None, snapshot.state.release.sequence)
         if reports.needs_recovery():
             raise RetryLaterError("the core is comparing its state with the hubs")
         return CoreRelease(snapshot.signed_release)

@@ -1,6 +1,7 @@
 """The calls that move generations down the tree. Cores serve them to hubs, and hubs to towers and LAN peers."""
 
 import dataclasses
+import math
 from enum import IntEnum
 from typing import Annotated
 
@@ -29,6 +30,8 @@ class CorePoll(msgspec.Struct, frozen=True):
 class CoreRelease(msgspec.Struct, frozen=True):
     release: Signed | None
     """None before the first generation. A site that cannot confirm its state with a quorum raises RetryLaterError."""
+    unconfirmed_sequence: int | None = None
+    """Instead of `release`, while a rebooted core waits for other hubs: the sequence of the release on its disks."""
 
 
 class Activation(msgspec.Struct, frozen=True, array_like=True):
@@ -68,9 +71,11 @@ class HubStatus(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     ready: tuple[int, ...]
     """The generations that the hub's live machines have loaded."""
     activation: ActivationRecord | None = None
-    """Only for a tower that runs no generation yet."""
+    """Only for a tower that runs no generation yet. One that is not current is sent only if the core cannot answer."""
     settings_version: int = 0
     """The version of the signed settings that the machine offers."""
+    core_agreement_age_s: float = math.inf
+    """Like `core_contact_age_s`, for a core that cannot prove yet that its disks are current."""
 
 
 class MachinePoll(msgspec.Struct, frozen=True):

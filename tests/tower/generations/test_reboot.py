@@ -105,3 +105,25 @@ async def test_an_activation_needs_two_machines_but_a_link_to_only_one(cluster):
     cluster.heal_partitions()
     cluster.partition_nodes(["hub-b", "hub-c"], ["tower-0"])
     await cluster.wait_for_towers(2, 20)
+
+
+@use_cluster
+async def test_towers_of_a_hub_that_was_restored_whole_take_their_bound_from_the_core(cluster):
+    await cluster.advance_generations(1)
+    await asyncio.sleep(5)
+    old_files = {node_id: dict(node.disk.files) for node_id, node in cluster.nodes.items() if node_id != "core"}
+    await cluster.advance_generations(2)
+    cluster.nodes["core"].process.pause()  # The towers reach the machines before the core answers.
+    for node_id, files in old_files.items():
+        cluster.restart_node(node_id, files, keep_watermark=False)
+    await asyncio.sleep(0.5)
+    cluster.nodes["core"].process.resume()
+    await cluster.wait_for_towers(4, 30)
+
+
+@use_cluster
+async def test_towers_serve_generation_1_after_a_regional_power_loss(cluster):
+    cluster.partition_nodes(["core"])
+    for node_id in (*MACHINE_IDS, "tower-0", "tower-1"):
+        cluster.restart_node(node_id, keep_watermark=False)
+    await cluster.wait_for_towers(1, 5)

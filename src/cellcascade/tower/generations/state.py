@@ -79,6 +79,8 @@ class TowerGenerationState:
             search.handle_record(machine_id, status.activation)
             if status.core_contact_age_s <= uptime_s:
                 search.handle_confirmed_target(max(self._targets, default=1))
+            elif status.core_agreement_age_s <= uptime_s:
+                search.handle_unconfirmed_target(max(self._targets, default=1))
             if bound := search.get_bound(machine_ids):
                 # Every bound is valid, and an activation that an earlier one permitted may be in progress.
                 self._lowest_permitted = max(min(bound, self._lowest_permitted or bound), self._stored_activation)
@@ -91,8 +93,7 @@ class TowerGenerationState:
             self._lowest_permitted, self._bound_search = on_watermark, None
 
     def is_recorded_at_hub(self, number: int) -> bool:
-        """Generation 1 needs no record, because no tower can go back from it."""
-        return number <= max(self._stored_activation, 1)
+        return number <= self._stored_activation
 
     def handle_download_start(self, number: int) -> None:
         if self.is_target(number):

@@ -1,10 +1,13 @@
 """Each function removes one safety mechanism from the production code."""
 
+from cellcascade.core.recovery import adoption
 from cellcascade.core.store.checkpoint import Checkpoint
+from cellcascade.core.store.ledger import Ledger
 from cellcascade.delta.id_set import DeltaIdSet
 from cellcascade.hub.deltas.replica import DeltaReplica
 from cellcascade.hub.deltas.store import COPY_DIRECTORY, DeltaStore
 from cellcascade.hub.escalation.request_batch import answer_payload
+from cellcascade.hub.generations.retention import GenerationRetention
 from cellcascade.lab.simulation.faults import FaultInjector
 from cellcascade.storage.watermarked_file import Freshness, WatermarkedFile
 
@@ -67,7 +70,27 @@ def remove_core_watermark(monkeypatch):
     favor_fault(monkeypatch, FaultInjector._restore_core)
 
 
+def remove_branch_retention(monkeypatch):
+    """A hub offers the core only its newest generation."""
+    monkeypatch.setattr(GenerationRetention, "list_offers", lambda self: dict(sorted(self.get_lineages().items())[-1:]))
+    favor_fault(monkeypatch, FaultInjector._restore_core)
+
+
+def remove_ledger_transfer(monkeypatch):
+    """The core adopts the weights of a generation without its ledger."""
+    monkeypatch.setattr("cellcascade.core.store.replica.Replica.read_ledger", read_core_ledger)
+    retain = adoption._retain_generations
+    monkeypatch.setattr(adoption, "_retain_generations", lambda *arguments: retain(*arguments[:-1], Ledger()))
+    favor_fault(monkeypatch, FaultInjector._restore_core)
+
+
+async def read_core_ledger(replica, base, manifest):
+    return base.ledger
+
+
 VIOLATED_PROMISES = {
+    remove_branch_retention: "exactly_once",
+    remove_ledger_transfer: "exactly_once",
     remove_core_watermark: "content_hash",
     remove_deduplication: "exactly_once",
     remove_second_fsync: "delta_durability",

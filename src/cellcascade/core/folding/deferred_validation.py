@@ -12,7 +12,7 @@ from cellcascade.core.validation.model_checks import validate_served_hub_model
 from cellcascade.errors import InputError
 from cellcascade.node.context import NodeContext
 
-_DISCARDED_VERDICTS = ("rejected", "withheld", "rolled_back")
+_DISCARDED_VERDICTS = ("rejected", "withheld", "rolled_back", "replaced")
 
 
 class DeferredValidator:

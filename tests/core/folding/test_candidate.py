@@ -6,6 +6,7 @@ from cellcascade.background.jobs import run_to_completion
 from cellcascade.config.learning import LearningSettings
 from cellcascade.core.folding.candidate import build_candidate
 from cellcascade.core.validation.model_checks import validate_import
+from cellcascade.core.validation.model_cost import compute_row_limit
 from cellcascade.core.validation.recent_rows import decode_state
 from cellcascade.delta.content import build_delta_content
 from cellcascade.delta.fold import recompute_tower_patch
@@ -16,6 +17,7 @@ from cellcascade.errors import InputError
 from cellcascade.model.format.files import read_model, write_model_pair
 from cellcascade.model.format.rows import allocate_rows, encode_rows
 from cellcascade.model.format.tensors import get_trainable_vector
+from cellcascade.model.serving.mlp import create_mlp
 from cellcascade.model.training.calibration import calibrate_gates
 from cellcascade.model.training.evaluation import evaluate_pair
 from cellcascade.model.training.pair import train_model_pair
@@ -94,3 +96,9 @@ def test_import_validation_rejects_weak_pairs():
     with pytest.raises(InputError, match="log loss"):
         validate_import(train_model_pair(rows, HEADS, 6, step_count=0), pair, state, SETTINGS)
     validate_import(uncertain, None, None, SETTINGS)
+
+
+def test_the_costlier_model_limits_the_rows_of_a_check():
+    small, large = (create_mlp((8, width, width), HEADS, seed=0) for width in (8, 1024))
+    assert compute_row_limit(small, large) == compute_row_limit(large, small) == compute_row_limit(large)
+    assert compute_row_limit(large) < compute_row_limit(small)

@@ -161,7 +161,7 @@ def check_trusted_rows(data: bytes, pair: ModelPair) -> LabelledRows:
 
 
 def _compute_import_row_limit(pair: ModelPair) -> int:
-    return min(max(compute_row_limit(pair.hub), MIN_CALIBRATION_ROWS), _MAX_IMPORT_ROWS)
+    return min(max(compute_row_limit(pair.tower, pair.hub), MIN_CALIBRATION_ROWS), _MAX_IMPORT_ROWS)
 
 
 def _is_hub_worse(

@@ -7,9 +7,9 @@ _MAX_ROWS_TIMES_WEIGHTS = 10**10  # About a quarter of a second of inference.
 _MIN_ROW_LIMIT = 256
 
 
-def compute_row_limit(model: Model) -> int:
-    """Return the number of rows on which the core can evaluate `model` without delaying a generation."""
-    return max(_MAX_ROWS_TIMES_WEIGHTS // count_dense_weights(model), _MIN_ROW_LIMIT)
+def compute_row_limit(*models: Model) -> int:
+    """Return the number of rows on which the core can evaluate each of `models` without delaying a generation."""
+    return max(_MAX_ROWS_TIMES_WEIGHTS // max(map(count_dense_weights, models)), _MIN_ROW_LIMIT)
 
 
 def count_dense_weights(model: Model) -> int:

@@ -114,7 +114,7 @@ async def test_corrupt_files_are_fetched_from_the_other_nodes(core):
     leader.restart()
     await wait_until(lambda: len(core.list_events("recovery_finished")) == 4)
 
-    assert leader.disk.files == expected | {"checkpoint": mock.ANY}
+    assert leader.disk.files == expected | {"checkpoint": mock.ANY, "trial": mock.ANY}  # No peer holds these two.
 
 
 @run_on_core(generation_period_s=1, retained_generations=3)

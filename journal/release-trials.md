@@ -78,3 +78,22 @@ rollback came 8.1 s after the first outcome.
 
 With 9,000 towers, one evaluation of 200 trial and 200 control towers took 49 ms of CPU time, twice a second during a trial. The
 groups were halved to 100.
+
+## Trials that judged something other than the model
+
+Four faults were reproduced on 0.2.0. In each, the verdict followed from something that the trial had not observed.
+
+| Fault | Cause | Change | On daemons (3 towers) |
+| --- | --- | --- | --- |
+| A hub model with 215 timeouts and no answer became `healthy` | Timeouts counted only if the load had measured the model as slower, and a load uses synthetic rows | A tower without any answer cannot pass. A rise of unanswered rows by 0.8, or of `hub_queue` misses by 0.05, fails it | Rejected |
+| A restart of the core accepted an import that escalated 62% | Baselines were in memory, and a check without a baseline passed | Every check has a baseline that survives | Rejected: 0.675 against 0.050 |
+| NaN features got a good import rejected | One error code covers bad rows and a failing model | The tower counts failures on valid rows separately | `healthy` with 20% NaN rows |
+| Lost or idle canaries held rounds until the timeout | The set could grow by two, but needed a majority of everyone who had ever been in it | Idle towers leave the count; lost ones are replaced for as long as the replacements vote | Virtual time only: 3 of 4 lost, released within 60 s |
+
+Control towers share their workers with the canaries, so a slow hub model raises their misses too, and subtracting their rise
+hides it. The two new checks use only a tower's own past.
+
+The first fix for restarts saved each tower's baseline on the site's disk. Its test passed, and failed after an unrelated change
+of timing: a follower that is killed before it reads the trial has saved nothing, and may lead afterwards. Towers now report
+their previous scores, about 60 bytes, which also covers a lost disk. The site saves only what no tower can report: who has
+crashed. Waking the trial loop at each commit, to save earlier, was dropped with it.

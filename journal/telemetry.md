@@ -46,3 +46,13 @@ logs of ordinary lab runs had 436 bytes. No event that the checker reads can be 
 
 Repairing each reader would leave the operator's own readers exposed. The writer now truncates the longest values in the
 middle, so that every line is one atomic write. The cost is the middle frames of a traceback over about 3,700 characters.
+
+## The account of escalations
+
+Four histograms of 12 buckets would more than double a report's counters, exceed the 64 that a 0.2.0 hub accepts, and cost the core
+a Python integer each. They travel as one appended field of 208 bytes instead: 32-bit totals that wrap, which older peers skip and
+NumPy subtracts for a whole hub at once. At one report in 2 s, that is 0.04% of a tower's budget.
+
+The cascade's live quality could be scored on towers, by matching each outcome to the hub's earlier answer. That needs a table
+on the decision path, and outcomes arrive without a request ID. The core already runs the hub model on each round's samples, so
+it scores the cascade there. The price is that the figure assumes every answer on time.

@@ -102,7 +102,7 @@ async def run_tower(tower_id: str, machines: list[Machine], content: DeltaConten
     for report_index in itertools.count(context.random.randrange(1000)):
         machine, count = machines[machine_index % len(machines)], 800 * report_index
         head, uptime_ms = machine.sync.get_head(), int(1000 * interval_s * report_index)
-        counters = tuple(0 if ":" in name else count for name in COUNTER_NAMES)  # Failures have labels.
+        counters = tuple(0 if ":" in name or "failures" in name else count for name in COUNTER_NAMES)
         report = msgspec.msgpack.encode(NodeReport(1, uptime_ms, counters, head, count, count // 20))
         try:
             await machine.router.dispatch_request(Peer(tower_id, Role.TOWER), REPORT_TOWER.name, report)

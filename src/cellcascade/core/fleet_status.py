@@ -32,10 +32,9 @@ from cellcascade.telemetry.summary import (
 
 DISCONNECT_INTERVAL_COUNT = 5
 """A node is disconnected after this many report intervals without a report."""
-SUMMARY_CACHE_S = 1.0
-"""A summary visits every tower, so `status`, the metrics and the dashboard share one."""
-SCORE_CACHE_S_PER_TOWER = 0.001
-"""Limits the summing of scores for display to about 1% of the event loop's time."""
+MIN_SUMMARY_CACHE_S = 1.0
+CACHE_S_PER_TOWER = 0.001
+"""Summaries and sums of scores visit every tower, so they are reused for a time in proportion to their cost."""
 
 
 class NodeReports(msgspec.Struct, frozen=True, gc=False):
@@ -108,7 +107,7 @@ class FleetStatus:
         self._fleet = context.fleet
         self._totals_by_hub_id: defaultdict[str, HubTotals] = defaultdict(HubTotals)
         self._summary: FleetSummary | None = None
-        self._summary_expiry_s = -math.inf
+        self._summary_time_s = -math.inf
         self._scores: dict[int, tuple[float, Scores]] = {}
         """By generation, the expiry time and the result of `sum_tower_scores`."""
         self._summary_lock = asyncio.Lock()
@@ -132,7 +131,7 @@ class FleetStatus:
                 for part in (reports, reports.previous_generation)
                 if part and part.newest.generation == generation
             )
-            self._scores[generation] = now_s + SCORE_CACHE_S_PER_TOWER * len(self._reports), scores
+            self._scores[generation] = now_s + CACHE_S_PER_TOWER * len(self._reports), scores
         return self._scores[generation][1]
 
     def get_connected_nodes(self) -> Mapping[str, NodeReports]:
@@ -145,16 +144,29 @@ class FleetStatus:
         self._update_totals(hub_id, [tower.id for tower in towers if tower.id in self._reports])
         return self._totals_by_hub_id[hub_id]
 
-    async def get_summary(self) -> FleetSummary:
+    async def get_summary(self, max_age_s: float | None = None) -> FleetSummary:
         """Compute it in short steps on the event loop. A thread would delay each system call of the loop instead."""
-        loop = asyncio.get_running_loop()
-        async with self._summary_lock:
-            if self._summary is None or loop.time() >= self._summary_expiry_s:
-                summarizer = self.create_summarizer()
-                while summarizer.summarize_next_hub():
-                    await asyncio.sleep(0)
-                self._summary, self._summary_expiry_s = summarizer.summarize_fleet(), loop.time() + SUMMARY_CACHE_S
-            return self._summary
+        loop, max_age_s = asyncio.get_running_loop(), max_age_s or self._get_max_summary_age_s()
+        while self._summary is None or loop.time() >= self._summary_time_s + max_age_s:
+            previous = self._summary
+            async with self._summary_lock:
+                if self._summary is previous:
+                    summarizer = self.create_summarizer()
+                    while summarizer.summarize_next_hub():
+                        await asyncio.sleep(0)
+                    self._summary, self._summary_time_s = summarizer.summarize_fleet(), loop.time()
+        return self._summary
+
+    async def refresh_summary(self) -> None:
+        """Renew the summary of a large fleet before it expires, so that no request waits for it."""
+        while True:
+            interval_s = self._get_max_summary_age_s() / 2
+            await asyncio.sleep(interval_s)
+            if interval_s > MIN_SUMMARY_CACHE_S:
+                await self.get_summary(MIN_SUMMARY_CACHE_S)
+
+    def _get_max_summary_age_s(self) -> float:
+        return max(CACHE_S_PER_TOWER * len(self._reports), MIN_SUMMARY_CACHE_S)
 
     def create_summarizer(self) -> FleetSummarizer:
         """The result holds a snapshot of the reports."""

@@ -1,5 +1,6 @@
 """Models, a fleet and an in-memory link for tests of the decision path."""
 
+import asyncio
 from functools import cache
 from random import Random
 
@@ -8,19 +9,16 @@ import numpy as np
 from cellcascade.config.fleet import CoreNode, Fleet, Hub, HubMachine, Tower
 from cellcascade.config.links import LinkSettings
 from cellcascade.generation.manifest import Manifest, ModelRef
-from cellcascade.hub.escalation.request_batch import answer_payload
-from cellcascade.link.budget.tower_budget import plan_access_link
-from cellcascade.link.datagram.envelope import CALL_CHANNEL, FIRST_WORKER_CHANNEL, SessionTable, SessionUpdate
-from cellcascade.link.datagram.key_exchange import KeyGrant
-from cellcascade.link.datagram.link_scheduler import LinkScheduler
-from cellcascade.link.datagram.tower_session import MachineState, TowerSession
+from cellcascade.hub.escalation.request_server import RequestServer
+from cellcascade.lab.simulation.escalation_link import InMemoryLink, answer_datagram
 from cellcascade.model.format.tensors import compute_spec_ref
+from cellcascade.model.serving.cost import ModelCost
 from cellcascade.model.serving.mlp import create_mlp, list_layers
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import DecisionType, Gate, Head, ModelPair
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import EventLog
-from cellcascade.protocol.escalation import FORMAT_VERSION, REQUEST_HEADER, RESPONSE_HEADER
+from cellcascade.protocol import escalation
 from cellcascade.storage.blob_ref import compute_blob_ref
 
 FEATURE_COUNT = 8
@@ -79,53 +77,35 @@ def compute_expected(model, features, decision_type=DecisionType.HANDOFF):
     return weights / weights.sum(axis=1, keepdims=True)
 
 
-def encode_request(generation, features, decision_type=0):
+def create_message(message_id, features, kind=escalation.FIRST, decision_type=0):
     rows = b"".join(bytes([decision_type]) + row.tobytes() for row in features)
-    return REQUEST_HEADER.pack(FORMAT_VERSION, generation) + b"\0" + rows
+    return escalation.Message(message_id, kind, len(features), b"\0" + rows)
 
 
-def decode_response(payload):
-    """Return the reason and the probabilities."""
-    probabilities = np.frombuffer(payload[RESPONSE_HEADER.size :], np.float32).reshape(-1, CLASS_COUNT)
-    return RESPONSE_HEADER.unpack_from(payload)[2], probabilities
+def decode_answer(answer):
+    return np.frombuffer(answer, np.float32).reshape(-1, CLASS_COUNT)
 
 
-def connect_scheduler(context, send_datagram, now_s=0.0):
-    """Return a LinkScheduler with a session for each machine, and the hub's tables by address: machine and channel."""
-    rate = plan_access_link(context.fleet, context.fleet.hubs[0]).link_rates["tower"]
-    scheduler, tables = LinkScheduler(context.fleet.links, rate, send_datagram, context.metrics, now_s), {}
-    for session_id, machine_id in enumerate(MACHINE_IDS):
-        grant, address = KeyGrant(session_id, bytes([session_id]) * 32), (machine_id, CALL_CHANNEL)
-        session = TowerSession(grant, None, address, now_s, now_s + 3600)
-        scheduler.machines[machine_id] = MachineState(machine_id, address, session)
-        for channel in (CALL_CHANNEL, FIRST_WORKER_CHANNEL):
-            tables[machine_id, channel] = SessionTable(channel)
-            tables[machine_id, channel].apply_update(SessionUpdate(session_id, "tower", grant.secret, now_s))
-    return scheduler, tables
+class MemoryLink(InMemoryLink):
+    """A link without delay, whose hub serves generations 1 and 2.
 
-
-class MemoryLink:
-    """An EscalationLink without delay or limits, whose hub serves generations 1 and 2.
-
-    `transmit` gets each response datagram, and passes it to `deliver_response`.
+    `transmit` gets each response datagram that answers rows, and passes it to `deliver_response`.
     """
 
-    def __init__(self, transmit, get_time_s):
-        context = create_context(links=LinkSettings(tower_budget_mbps=1e5))
-        self.scheduler, self._tables = connect_scheduler(context, self._answer_request, get_time_s() - 1)
-        self.scheduler.model.min_round_trip_s = 0.0
-        self._models = {generation: load_served_model(generation, for_hub=True) for generation in (1, 2)}
+    def __init__(self, context, transmit, get_time_s):
+        super().__init__(context, get_time_s())
+        costs = {load_served_model(generation, for_hub=True): ModelCost(1e-5, 1e-7) for generation in (1, 2)}
+        self._server = RequestServer(0, 1, get_time_s())
+        self._server.set_models(costs)
         self._transmit, self._get_time_s = transmit, get_time_s
 
-    def receive_datagrams(self):
-        pass
-
     def deliver_response(self, datagram):
-        self.scheduler.handle_datagram(datagram, self._get_time_s())
+        self.scheduler.handle_datagram(datagram, self._get_time_s(), self._get_time_s())
 
-    def _answer_request(self, datagram, address):
-        table, now_s = self._tables[address], self._get_time_s()
-        payloads, states = table.open_requests([(datagram, None, now_s)], now_s)
-        responses = [answer_payload(self._models, payload) for payload in payloads]
-        for response in table.seal_responses(states, responses, 1400, now_s)[1]:
+    def send_datagram(self, machine, datagram, address):
+        row_count = self._server.answered_row_count
+        response = answer_datagram(self._server, datagram, self._get_time_s())
+        if self._server.answered_row_count > row_count:
             self._transmit(response)
+        else:
+            asyncio.get_running_loop().call_soon(self.deliver_response, response)

@@ -1,8 +1,18 @@
 import os
+import sys
 
+import pytest
 from hypothesis import settings
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 settings.register_profile("seeded", derandomize=True, deadline=None, max_examples=60, database=None)
 settings.load_profile("seeded")
+
+
+@pytest.fixture(autouse=True)
+def close_virtual_fleets():
+    yield
+    open_fleets = getattr(sys.modules.get("tests.link.virtual_link"), "open_fleets", [])
+    while open_fleets:
+        open_fleets.pop().close()

@@ -14,7 +14,7 @@ from cellcascade.link.budget.http_budget import compute_chunk_bytes, compute_sha
 from cellcascade.link.budget.tower_budget import build_tower_limits, plan_access_link
 from cellcascade.link.datagram.envelope import ENVELOPE_BYTES, IP_UDP_HEADER_BYTES
 from cellcascade.model.spec import ModelSpec
-from cellcascade.protocol.escalation import REQUEST_HEADER, RESPONSE_HEADER
+from cellcascade.protocol.escalation import REQUEST_OVERHEAD_BYTES, RESPONSE_OVERHEAD_BYTES
 
 MAX_RECOVERY_S = 1800
 BATCH_INTERVAL_S = 0.009
@@ -46,7 +46,7 @@ class HubLinks:
         # With Poisson arrivals, a window in which no row arrives is followed by a batch of one row.
         batch_rows = rows_per_window + math.exp(-rows_per_window)
         datagram_rows = min(batch_rows, max(1, self._compute_payload_bytes() // request_row_bytes))
-        exchange_bytes = 2 * self._packet_overhead_bytes + REQUEST_HEADER.size + RESPONSE_HEADER.size
+        exchange_bytes = 2 * self._packet_overhead_bytes + REQUEST_OVERHEAD_BYTES + RESPONSE_OVERHEAD_BYTES
         row_bytes = request_row_bytes + 4 * self._capacity.class_count + exchange_bytes / datagram_rows
         return rows_per_s * row_bytes + CONTROL_BYTES_PER_S
 

@@ -11,7 +11,7 @@ from cellcascade.link.http.transport import HttpTransport
 from cellcascade.link.identity.credentials import Credentials
 from cellcascade.link.rpc import Router
 from cellcascade.node.context import NodeContext
-from cellcascade.node.process import run_components
+from cellcascade.node.process import drain_before_cancel, run_components
 from cellcascade.settings.store import SettingsStore
 from cellcascade.settings.sync import SettingsSync
 from cellcascade.telemetry.certificate_monitor import CertificateMonitor
@@ -27,7 +27,7 @@ async def run_hub(
     workers = WorkerPool(context, link, data_directory)
     async with HttpTransport(context, credentials) as transport:
         sync = HubGenerationSync(context, transport, router, credentials.keyring, workers.set_generations)
-        await run_components(
+        node = run_components(
             context,
             link,
             workers,
@@ -39,3 +39,4 @@ async def run_hub(
             HttpServer(context, credentials, router),
             HttpEndpoints(context),
         )
+        await drain_before_cancel(node, workers.drain)

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import fcntl
 import socket
 import struct
 import time
@@ -16,8 +15,12 @@ RECEIVE_BATCH_SIZE = 64
 LISTEN_BACKLOG = 1024
 MAX_RECEIVE_DELAY_S = 1.0
 
-_SIOCGSTAMP = 0x8906
+_SO_TIMESTAMP = 29
 _TIMEVAL = struct.Struct("ll")
+_ANCILLARY_BYTES = socket.CMSG_SPACE(_TIMEVAL.size)
+
+Arrival = tuple[bytes, Any, float]
+"""A datagram, its sender's address, and the `time.monotonic()` at which it reached the machine."""
 
 
 def bind_socket(kind: socket.SocketKind, host: str, port: int) -> socket.socket:
@@ -37,7 +40,7 @@ def bind_socket(kind: socket.SocketKind, host: str, port: int) -> socket.socket:
             else:
                 bound.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
                 bound.bind((host, port))
-                measure_receive_delay_s(bound)  # The first call turns the kernel's timestamps on.
+                bound.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMP, 1)
             ownership.pop_all()
     except OSError as error:
         address = f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
@@ -54,17 +57,23 @@ async def wait_until_readable(bound: socket.socket) -> None:
         loop.remove_reader(bound)
 
 
-def measure_receive_delay_s(udp_socket: socket.socket) -> float:
-    """Return how long ago the datagram that was read last reached the socket, or zero if that is unknown.
+def receive_datagrams(udp_socket: socket.socket, max_count: int = RECEIVE_BATCH_SIZE) -> list[Arrival]:
+    """Return up to `max_count` datagrams from a socket of `bind_socket`, without blocking.
 
-    The kernel's timestamp is on the wall clock, so a value that a clock step made implausible is discarded.
+    The kernel's timestamps are on the wall clock, so a value that a clock step made implausible is discarded.
     """
+    arrivals, receive, unpack_time = [], udp_socket.recvmsg, _TIMEVAL.unpack
+    wall_s, now_s = time.time(), time.monotonic()  # In this order, a stall between the two makes an arrival later.
     try:
-        seconds, microseconds = _TIMEVAL.unpack(fcntl.ioctl(udp_socket.fileno(), _SIOCGSTAMP, bytes(_TIMEVAL.size)))
+        for _ in range(max_count):
+            datagram, ancillary, _, address = receive(MAX_DATAGRAM_BYTES, _ANCILLARY_BYTES)
+            seconds, microseconds = unpack_time(ancillary[0][2])
+            age_s = wall_s - seconds - microseconds / 1e6
+            arrival_s = now_s - age_s if 0 < age_s < MAX_RECEIVE_DELAY_S else time.monotonic()
+            arrivals.append((datagram, address, arrival_s))
     except OSError:
-        return 0.0
-    delay_s: float = time.time() - seconds - microseconds / 1e6
-    return delay_s if 0 <= delay_s < MAX_RECEIVE_DELAY_S else 0.0
+        pass
+    return arrivals
 
 
 def is_closed_tls_error(details: dict[str, Any]) -> bool:

@@ -6,7 +6,7 @@ import ctypes
 import fcntl
 import gc
 import os
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Protocol
@@ -32,6 +32,20 @@ async def run_components(context: NodeContext, *components: Component) -> None:
     async with asyncio.TaskGroup() as tasks:
         for component in components:
             tasks.create_task(component.run())
+
+
+async def drain_before_cancel(node: Coroutine[None, None, None], drain: Callable[[], Awaitable[None]]) -> None:
+    """Run `node`. A cancellation reaches it only after `drain` has returned."""
+    task = asyncio.create_task(node)
+    try:
+        await asyncio.shield(task)
+    finally:
+        if not task.done():
+            try:
+                await drain()
+            finally:
+                task.cancel()
+                await task
 
 
 def open_data_directory(directory: Path) -> FileDisk:

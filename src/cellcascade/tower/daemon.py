@@ -1,6 +1,5 @@
 """Connects the components of a tower."""
 
-import asyncio
 from collections.abc import Callable
 from pathlib import Path
 
@@ -10,7 +9,7 @@ from cellcascade.link.identity.credentials import Credentials
 from cellcascade.link.rpc import Router
 from cellcascade.model.spec import Model
 from cellcascade.node.context import NodeContext
-from cellcascade.node.process import run_components
+from cellcascade.node.process import drain_before_cancel, run_components
 from cellcascade.settings.store import SettingsStore
 from cellcascade.settings.sync import SettingsSync
 from cellcascade.telemetry.certificate_monitor import CertificateMonitor
@@ -33,7 +32,7 @@ async def run_tower(
     link = TowerLink(context, credentials)
     sender = DeltaSender(context, link, lambda: sync.is_downloading())
     trainer = TowerTrainer(context, sender.seal_delta)
-    service = DecisionService(context, link, run_directory / f"{context.node_id}.sock", trainer.add_outcomes)
+    service = DecisionService(context, link, run_directory / f"{context.node_id}.sock", trainer.add_outcomes, account)
 
     async def prepare_generation(manifest: Manifest, model: Model) -> Callable[[], None]:
         switch_decisions = await service.prepare_generation(manifest, model)
@@ -47,7 +46,7 @@ async def run_tower(
 
     telemetry = TowerTelemetry(context, link, trainer.get_scores, account)
     sync = TowerGenerationSync(context, link, credentials.keyring, prepare_generation)
-    components = asyncio.create_task(
+    await drain_before_cancel(
         run_components(
             context,
             link,
@@ -60,12 +59,6 @@ async def run_tower(
             SettingsSync(context, link, Router(), settings),
             CertificateMonitor(context, credentials),
             HttpEndpoints(context, InferenceApi(service).list_routes(), telemetry.list_samples),
-        )
+        ),
+        service.drain,
     )
-    try:
-        await asyncio.shield(components)
-    finally:
-        if not components.done():
-            await service.drain()
-            components.cancel()
-            await components

@@ -1,99 +1,135 @@
+"""Many production towers against the workers' scheduling and overload control, in virtual time."""
+
+import numpy as np
 import pytest
 
+from cellcascade.lab.virtual.fleet import create_fleet
 from cellcascade.model.serving.cost import ModelCost
-from cellcascade.protocol.client import FallbackReason
-from tests.hub.escalation.virtual_worker import VirtualTower, VirtualWorker, compute_fair_share_ratios, create_towers
 
-COST = ModelCost(0.001, 0.00025)
 MODEL_ROWS_PER_S = 4000
+COSTS = {"hub_call_us": 1000, "hub_row_us": 250, "worker_datagram_us": 5, "worker_iteration_us": 20}
 
 
-def get_on_time_share(worker):
-    return worker.on_time.total() / worker.offered.total()
+def create_hub(*phases, tower_count=16, **tables):
+    """Return a fleet with one live worker. A phase is a duration and the rows per second of all towers."""
+    defaults = {
+        "phases": [{"duration_s": duration_s, "rate_factor": rate / 1000} for duration_s, rate in phases],
+        "topology": {"towers_per_hub": [tower_count]},
+        "quotas": {"tower_cores": 1},
+        "model": {"low_confidence_share": 1.0},
+        "load": {
+            "decisions_per_s": 1000 / tower_count,
+            "peak_decisions_per_s": 2500,
+            "burst_factor": 1,
+            "rows_per_request": 2,
+            "outcomes_per_s": 0,
+        },
+        "network": {"tower": {"rate_mbps": 2, "round_trip_ms": 10}},
+        "costs": COSTS,
+    }
+    fleet = create_fleet(**defaults | tables)
+    del fleet.nodes["hub-0-b"], fleet.nodes["hub-0-c"]
+    return fleet
+
+
+def get_server(fleet):
+    return fleet.machines["hub-0-a"].workers[0].server
+
+
+def compute_fair_share_ratios(fleet, start_s, end_s):
+    rows = [fleet.measure_interval(start_s, end_s, tower_id) for tower_id in fleet.towers]
+    demands, goodputs = np.array([(row.low_confidence_count, row.on_time_count) for row in rows]).T
+    level = next(level for level in range(demands.max() + 1) if np.minimum(demands, level).sum() >= goodputs.sum())
+    return goodputs / np.minimum(demands, level)
+
+
+def split_generations(fleet):
+    fleet.machines["hub-0-a"].set_generations([1, 2])
+    for tower in list(fleet.towers.values())[::2]:
+        tower.activate_generation(2)
 
 
 def test_load_near_capacity_loses_nothing_with_two_generations():
-    worker, towers = VirtualWorker(COST), create_towers(0.7 * MODEL_ROWS_PER_S)
-    for tower in towers[::2]:
-        tower.generation = 2
-    worker.serve_towers(towers, 5)
-    assert worker.on_time == worker.offered
+    with create_hub((5, 0.7 * MODEL_ROWS_PER_S)) as fleet:
+        split_generations(fleet)
+        assert fleet.measure_interval().on_time_share == 1
+        assert not fleet.sum_counts(fleet.towers)["wrong"].any()
 
 
-@pytest.mark.parametrize("demand_ratio", [3, 8])
+@pytest.mark.parametrize("demand_ratio", [1.5, 3, 8])
 def test_overload_keeps_goodput_and_fair_shares_and_ends_within_a_second(demand_ratio):
-    worker = VirtualWorker(COST)
-    worker.serve_towers(create_towers(demand_ratio * MODEL_ROWS_PER_S), 6)
-    assert worker.on_time.total() / 6 > 0.9 * MODEL_ROWS_PER_S
-    assert worker.late_count < 0.005 * worker.on_time.total()
-    assert min(compute_fair_share_ratios(worker.offered, worker.on_time).values()) > 0.85
-    assert 0 < 2 * worker.refusals[FallbackReason.HUB_OVERLOADED] < 0.8 * worker.on_time.total(), "towers shed most"
-    assert worker.refusals[FallbackReason.TIMEOUT] == 0
-    worker.serve_towers(create_towers(0.6 * MODEL_ROWS_PER_S), 1)
-    worker.serve_towers(create_towers(0.6 * MODEL_ROWS_PER_S), 1)
-    assert worker.on_time == worker.offered
-    assert worker.scheduler.rate_controller.get_rate_limit() == 0
+    with create_hub((6, demand_ratio * MODEL_ROWS_PER_S), (2, 0.6 * MODEL_ROWS_PER_S)) as fleet:
+        overload = fleet.measure_interval(0, 6)
+        assert overload.on_time_count / 6 > 0.9 * ModelCost(0.00102, 0.00025).compute_hub_rows_per_s()
+        assert fleet.measure_interval(1, 6).fallback_counts.get("timeout", 0) < 0.005 * overload.on_time_count
+        assert compute_fair_share_ratios(fleet, 1, 6).min() > 0.85
+        assert 0 < get_server(fleet).shed_row_count < 0.4 * overload.on_time_count, "towers shed most"
+        assert fleet.measure_interval(7, 8).on_time_share == 1
+        assert get_server(fleet).controller.advice.rate_limit == 0
 
 
-def test_tower_on_a_long_link_gets_its_fair_share_of_an_overloaded_worker():
-    worker, towers = VirtualWorker(COST), create_towers(3 * MODEL_ROWS_PER_S)
-    towers[-1].slack_s = 0.013
-    worker.serve_towers(towers, 5)
-    assert compute_fair_share_ratios(worker.offered, worker.on_time)[towers[-1].name] > 0.85
+def test_light_tower_on_a_long_link_is_unaffected_by_an_overloaded_worker():
+    phases = [{"duration_s": 6, "rate_factor": 12, "groups": {"far": {"rate_factor": 1.5}}}]
+    groups = {"far": {"count": 2, "link": {"round_trip_ms": 38}}}
+    load = {"decisions_per_s": 62, "busiest_share": 0.05, "burst_factor": 1, "rows_per_request": 2, "outcomes_per_s": 0}
+    with create_hub(phases=phases, groups=groups, load=load) as fleet:
+        assert fleet.measure_interval(1, 6, "far").on_time_share > 0.99
 
 
 def test_request_that_is_too_large_for_its_deadline_gets_its_leading_rows():
-    worker = VirtualWorker(COST, jitter=0)
-    worker.serve_towers([VirtualTower("tower", 200, slack_s=0.01, request_rows=100)], 5)
-    assert 0.25 < get_on_time_share(worker) < 0.36
+    with create_hub((5, 0), costs=COSTS | {"hub_row_us": 2000}) as fleet:
+        reasons = fleet.count_reasons("tower-0-0", fleet.send_rows("tower-0-0", 36))
+        assert 15 <= reasons[0] < 22
 
 
 def test_nearly_idle_worker_never_reports_overload():
-    worker = VirtualWorker(COST)
-    worker.serve_towers(create_towers(0.1 * MODEL_ROWS_PER_S, slack_s=0.003), 5)
-    assert worker.refusals[FallbackReason.TIMEOUT] > 0
-    assert worker.refusals[FallbackReason.HUB_OVERLOADED] == 0
+    with create_hub((5, 0.1 * MODEL_ROWS_PER_S), network={"tower": {"round_trip_ms": 53}}) as fleet:
+        counts = fleet.measure_interval().fallback_counts
+        assert counts["timeout"] > 0 and "hub_overloaded" not in counts
 
 
-@pytest.mark.parametrize(("cost", "request_s"), [(COST, 1e-5), (ModelCost(1e-5, 1e-6), 2e-4)])
-def test_rate_limit_engages_when_the_worker_gets_a_quarter_of_its_cpu(cost, request_s):
-    worker, towers = VirtualWorker(cost, request_s), create_towers(0.7 / (cost.row_s + request_s / 2))
-    worker.serve_towers(towers, 1)
-    assert worker.scheduler.rate_controller.get_rate_limit() == 0
-    worker.cost, worker.request_s = ModelCost(4 * cost.fixed_s, 4 * cost.row_s), 4 * request_s
-    worker.serve_towers(towers, 6)
-    assert worker.scheduler.rate_controller.get_rate_limit() > 0
-    assert worker.on_time.total() / 6 > 0.7 / (4 * (cost.row_s + request_s / 2))
+def test_goodput_of_a_worker_that_io_and_a_quota_limit_does_not_fall_with_demand():
+    costs = {"hub_call_us": 50, "hub_row_us": 2, "worker_datagram_us": 100, "worker_iteration_us": 50}
+    phases = [(3, rate) for rate in (2000, 4000, 12_000)]
+    with create_hub(*phases, costs=costs, quotas={"hub_cores": 0.15, "tower_cores": 1}) as fleet:
+        goodputs = [fleet.measure_interval(start_s + 1, start_s + 3).on_time_count / 2 for start_s in (0, 3, 6)]
+        assert get_server(fleet).controller.advice.rate_limit > 0
+    assert (
+        goodputs[0] > 0.5 * 2 * 0.15 / 200e-6
+        and min(goodputs[1:]) > 0.9 * goodputs[0]
+        and goodputs[2] > 0.9 * goodputs[1]
+    )
 
 
 def test_short_burst_sets_no_rate_limit():
-    worker = VirtualWorker(COST)
-    for _ in range(10):
-        worker.serve_towers(create_towers(0.3 * MODEL_ROWS_PER_S), 0.5)
-        for demand_ratio, duration_s in [(4, 0.04), *4 * [(0.3, 0.05)]]:
-            worker.serve_towers(create_towers(demand_ratio * MODEL_ROWS_PER_S), duration_s)
-            assert worker.scheduler.rate_controller.get_rate_limit() == 0
+    with create_hub((7, 0.3 * MODEL_ROWS_PER_S)) as fleet:
+        for _ in range(10):
+            fleet.advance_time(0.4)
+            for tower_id in fleet.towers:
+                fleet.send_rows(tower_id, 40)
+            for _ in range(6):
+                fleet.advance_time(0.05)
+                assert get_server(fleet).controller.advice.rate_limit == 0
 
 
 def test_model_with_a_high_cost_per_call_keeps_efficient_calls_with_two_generations():
-    worker, towers = VirtualWorker(ModelCost(0.0045, 1e-4)), create_towers(20_000)
-    for tower in towers[::2]:
-        tower.generation = 2
-    worker.serve_towers(towers, 2)
-    assert worker.on_time.total() / 2 > 5000
+    with create_hub((2, 20_000), costs=COSTS | {"hub_call_us": 4500, "hub_row_us": 100}) as fleet:
+        split_generations(fleet)
+        assert fleet.measure_interval().on_time_count / 2 > 5000
 
 
 def test_overestimated_cost_is_corrected_although_no_row_seems_to_fit():
-    worker, towers = VirtualWorker(ModelCost(0.1, 0.01)), create_towers(0.5 * MODEL_ROWS_PER_S)
-    worker.cost = COST
-    worker.serve_towers(towers, 1)
-    worker.serve_towers(towers, 1)
-    assert worker.on_time == worker.offered
+    with create_hub((2, 0.5 * MODEL_ROWS_PER_S)) as fleet:
+        costs = get_server(fleet).scheduler.costs
+        costs.update(dict.fromkeys(costs, ModelCost(0.1, 0.01)))
+        assert fleet.measure_interval(1, 2).on_time_share == 1
 
 
-def test_poll_interval_follows_the_slack_of_the_requests():
-    worker = VirtualWorker(ModelCost(1e-5, 1e-6))
-    for slack_s, expected_s in [(0.04, 0.0036), (0.015, 0.0013), (0.005, 0.001), (0.04, 0.0036)]:
-        worker.serve_towers([VirtualTower("near", 2000), VirtualTower("far", 500, slack_s)], 1)
-        assert worker.scheduler.get_poll_interval_s() == pytest.approx(expected_s, abs=0.0003)
-        assert worker.on_time == worker.offered
+def test_uneven_towers_load_three_busy_workers_evenly():
+    tables = {"topology": {"towers_per_hub": [30]}, "model": {"low_confidence_share": 0.5}, "costs": COSTS}
+    network = {"tower": {"rate_mbps": 2, "round_trip_ms": 10, "loss": 0.001}}
+    load = {"decisions_per_s": 0.7 * 3 * MODEL_ROWS_PER_S / 15, "outcomes_per_s": 0, "burst_factor": 1}
+    with create_fleet(phases=[{"duration_s": 5}], load=load, network=network, **tables) as fleet:
+        assert fleet.measure_interval(1).on_time_share >= 0.9999
+        counts = [machine.workers[0].server.answered_row_count for machine in fleet.machines.values()]
+    assert max(counts) < 1.03 * min(counts)

@@ -18,6 +18,7 @@ from cellcascade.hub.escalation.worker_pool import WorkerPool
 from cellcascade.link.datagram.envelope import FIRST_WORKER_CHANNEL, HEADER, SessionUpdate, derive_ciphers
 from cellcascade.model.serving.mlp import create_mlp
 from cellcascade.protocol.client import FallbackReason
+from cellcascade.protocol.escalation import Request, decode_response, encode_payload
 from cellcascade.storage.blob_store import BlobStore
 from cellcascade.storage.file_disk import FileDisk
 from tests.cascade import (
@@ -26,10 +27,10 @@ from tests.cascade import (
     compute_expected,
     create_context,
     create_manifest,
+    create_message,
     create_pair,
-    decode_response,
+    decode_answer,
     draw_features,
-    encode_request,
 )
 from tests.waiting import wait_until
 
@@ -85,14 +86,18 @@ class HubUnderTest:
         request_cipher, response_cipher = derive_ciphers(self._session.secret, FIRST_WORKER_CHANNEL + worker_index)
         self._counter += 1
         header = HEADER.pack(self._session.session_id, self._counter, 2**30)
-        request = header + request_cipher.encrypt(header, encode_request(generation, FEATURES), None)
+        request = header + request_cipher.encrypt(
+            header, encode_payload(Request(generation, [create_message(self._counter, FEATURES)])), None
+        )
         for datagram in (b"", request[:-1], bytes(9000), request):
             self._socket.sendto(datagram, (self._host, PORT + 1 + worker_index))
         response = await asyncio.wait_for(asyncio.get_running_loop().sock_recv(self._socket, 2048), 60)
-        reason, probabilities = decode_response(response_cipher.decrypt(response[:12], response[12:], None))
-        if reason == FallbackReason.GENERATION_UNAVAILABLE:
+        response = decode_response(response_cipher.decrypt(response[:12], response[12:], None))
+        if response.reason == FallbackReason.GENERATION_UNAVAILABLE:
             return False
-        np.testing.assert_allclose(probabilities, compute_expected(create_pair(generation).hub, FEATURES), atol=1e-4)
+        np.testing.assert_allclose(
+            decode_answer(*response.answers), compute_expected(create_pair(generation).hub, FEATURES), atol=1e-4
+        )
         return True
 
 

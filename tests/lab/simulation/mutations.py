@@ -6,7 +6,7 @@ from cellcascade.core.store.ledger import Ledger
 from cellcascade.delta.id_set import DeltaIdSet
 from cellcascade.hub.deltas.replica import DeltaReplica
 from cellcascade.hub.deltas.store import COPY_DIRECTORY, DeltaStore
-from cellcascade.hub.escalation.request_batch import answer_payload
+from cellcascade.hub.escalation.request_server import RequestServer
 from cellcascade.hub.generations.retention import GenerationRetention
 from cellcascade.lab.simulation.faults import FaultInjector
 from cellcascade.storage.watermarked_file import Freshness, WatermarkedFile
@@ -51,10 +51,14 @@ def remove_catch_up(monkeypatch):
 def remove_generation_pin(monkeypatch):
     """A hub answers every escalation with its newest generation."""
 
-    def answer_with_newest_model(models, payload):
-        return answer_payload({number: models[max(models)] for number in models}, payload)
+    take_call = RequestServer.take_call
 
-    monkeypatch.setattr("cellcascade.lab.simulation.daemons.answer_payload", answer_with_newest_model)
+    def take_call_with_newest_model(server, now_s):
+        call = take_call(server, now_s)
+        call.model = server._models[max(server._models)]
+        return call
+
+    monkeypatch.setattr(RequestServer, "take_call", take_call_with_newest_model)
 
 
 def remove_core_watermark(monkeypatch):

@@ -33,10 +33,10 @@ def test_loss_and_jitter_do_not_slow_a_download_or_make_escalations_late():
 
 def test_busy_hub_is_not_mistaken_for_a_slow_link():
     link = VirtualLink()
-    link.get_hub_delay_s = lambda _: 0.04 - link.now_s % 0.004
+    link.delay_machines(0.038)
     link.start_download()
-    link.advance_time(10)
-    assert link.synced_bytes / 10 > 205_000
+    link.advance_time(20)
+    assert link.synced_bytes / 20 > 205_000
 
 
 def test_download_regains_its_rate_after_a_fade():

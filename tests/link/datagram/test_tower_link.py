@@ -173,10 +173,10 @@ async def test_worker_answers_an_escalation_with_a_published_session(network):
         assert not send_escalation(tower, "a1", b"no session", 10, 10.0)
         assert send_escalation(tower, "a0", b"features", 10, 10.0, lambda payload, *_: responses.append(payload))
         datagram, address = await asyncio.get_running_loop().sock_recvfrom(worker, 2000)
-        payloads, states = table.open_requests([(datagram, address, 0.0)], time.monotonic())
-        assert (payloads, states[0][0].tower_id) == ([b"features"], "t0")
+        (request,) = table.open_requests([(datagram, address, 0.0)], time.monotonic())
+        assert request.payload == b"features"
         assert b"features" not in datagram
-        for response in [table.seal_response(states[0], b"logits", 0.0)] * 2:
+        for response in [request.seal_response(b"logits", 0.0)] * 2:
             worker.sendto(response, address)
     await tower.call_method("a0", ECHO, EchoRequest(), 20)
     assert responses == [b"logits"]
@@ -242,3 +242,24 @@ async def test_version_mismatch_is_named_on_the_tower(network, monkeypatch, is_h
     machine = network.fleet.machines_by_id["a0"]
     with pytest.raises(RejectedError, match=f"version mismatch: {'a0' if is_hub_older else 't0'} does not speak"):
         await key_exchange.request_key(network.create_node("t0")[1], "a0", machine.host, machine.port + 1)
+
+
+async def test_address_that_never_worked_is_replaced_by_the_next_one(network, monkeypatch):
+    await network.start_hub_machine()
+    machine, loop = network.fleet.machines_by_id["a0"], asyncio.get_running_loop()
+    hosts = [allocate_host(), machine.host]
+
+    async def resolve_host(host, port, **options):
+        return [(socket.AF_INET, socket.SOCK_STREAM, 0, "", (address, port)) for address in hosts]
+
+    monkeypatch.setattr(loop, "getaddrinfo", resolve_host)
+    tower = await network.start_tower()
+    assert (await tower.call_method("a0", ECHO, EchoRequest(b"x"), 20)).data == b"x"
+
+
+async def test_session_is_replaced_after_a_suspension_of_the_towers_clock(network):
+    await network.start_hub_machine()
+    tower = await network.start_tower()
+    await tower.call_method("a0", ECHO, EchoRequest(), 20)
+    tower.get_session("a0")._epoch_s += 8
+    assert (await tower.call_method("a0", ECHO, EchoRequest(b"x"), 20)).data == b"x"

@@ -27,6 +27,7 @@ from cellcascade.model.serving.runtime import load_runtime
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import DecisionType, Gate, Head
 from cellcascade.telemetry.endpoints import HttpEndpoints
+from cellcascade.telemetry.escalations import EscalationAccount
 from cellcascade.tower.api.inference_api import InferenceApi
 from cellcascade.tower.api.inference_tensors import decode_request
 from cellcascade.tower.decisions.service import DecisionService
@@ -44,13 +45,14 @@ async def tower():
     port, outcomes = find_free_port(), []
     context = create_context(build_fleet(http_port=port), "tower-0-0")
     link = SimpleNamespace(scheduler=LinkScheduler(context.fleet.links, 1e6, None, context.metrics, 0.0))
+    link.set_polled = link.receive_datagrams = lambda *_: None
 
     def add_outcomes(rows):
         check_rows(rows, MODEL.spec)
         outcomes.append(rows)
 
     with tempfile.TemporaryDirectory() as directory:
-        service = DecisionService(context, link, Path(directory, "tower.sock"), add_outcomes)
+        service = DecisionService(context, link, Path(directory, "tower.sock"), add_outcomes, EscalationAccount())
         (await service.prepare_generation(SimpleNamespace(number=7, feature_count=3, gates=GATES), MODEL))()
         async with (
             run_components(service),

@@ -18,7 +18,9 @@ from cellcascade.client import (
     sync_client,
 )
 from cellcascade.model.format.rows import check_rows
+from cellcascade.telemetry.escalations import EscalationAccount
 from cellcascade.tower.decisions.service import DecisionService
+from cellcascade.tower.escalation.schedule import Schedule
 from tests.cascade import (
     MemoryLink,
     create_context,
@@ -32,8 +34,10 @@ class TowerUnderTest:
         self.socket_path = socket_path
         self.now_ns = time.monotonic_ns()
         self.context = create_context()
-        self.link = MemoryLink(self._transmit, lambda: self.now_ns / 1e9)
-        self.service = DecisionService(self.context, self.link, socket_path, self._add_outcomes, lambda: self.now_ns)
+        self.link = MemoryLink(self.context, self._transmit, lambda: self.now_ns / 1e9)
+        self.service = DecisionService(
+            self.context, self.link, socket_path, self._add_outcomes, EscalationAccount(), lambda: self.now_ns
+        )
         self.outcomes = []
         self.held_responses = None
 
@@ -64,7 +68,8 @@ class TowerUnderTest:
 
 @pytest.fixture
 async def tower(monkeypatch):
-    monkeypatch.setattr("cellcascade.tower.escalation.escalator._MAX_BATCH_WINDOW_S", 0)  # The clock is frozen.
+    schedule = Schedule(send_interval_s=0, attempt_count=2)  # The clock is frozen.
+    monkeypatch.setattr("cellcascade.tower.escalation.escalator.plan_schedule", lambda _: schedule)
     callback_errors = []
     asyncio.get_running_loop().set_exception_handler(lambda _, details: callback_errors.append(details))
     with tempfile.TemporaryDirectory() as directory:  # The path of tmp_path can exceed the limit of a Unix socket.

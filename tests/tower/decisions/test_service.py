@@ -24,7 +24,6 @@ from cellcascade.protocol.client import (
     get_decision_dtype,
 )
 from cellcascade.tower.api import client_listener
-from cellcascade.tower.decisions.poll_policy import MAX_POLL_INTERVAL_MS
 from cellcascade.tower.decisions.service import MAX_QUEUED_ROWS
 from tests.cascade import (
     FEATURE_COUNT,
@@ -241,11 +240,10 @@ async def test_escalations_expire_after_the_polling_of_their_connection_stops(to
     reader, writer = await asyncio.open_unix_connection(tower.socket_path)
     writer.write(2 * encode_requests(FEATURES[:1]))
     await tower.held_responses.get()
-    poll_timer = tower.service._listener.poll_timer
-    assert poll_timer.interval_ns == MAX_POLL_INTERVAL_MS * 10**6
+    assert tower.service._steps.polls
     writer.write(encode_requests(FEATURES[:1]))
     async with asyncio.timeout(30):
-        while poll_timer.interval_ns < np.inf:
+        while tower.service._steps.polls:
             await asyncio.sleep(0.01)
         await reader.read(1 << 16)  # The provisional records.
         tower.now_ns += 58 * 10**6
@@ -263,7 +261,7 @@ async def test_response_in_the_socket_is_read_before_its_hedge_timer(tower, clie
     tower.link.receive_datagrams = lambda: tower.link.deliver_response(response)
     tower.now_ns += 30 * 10**6
     assert (await request).source == Source.ESCALATED
-    assert tower.context.metrics["hedges_total"] == 0
+    assert tower.held_responses.empty()
 
 
 async def test_half_closed_client_gets_its_decisions(tower):

@@ -1,165 +1,138 @@
-"""Schedules a worker's model calls by deadline, from measured costs. This module performs no I/O."""
+"""Chooses the requests of a worker's next model call, from deadlines and measured costs. It performs no I/O."""
 
 import math
-from collections.abc import Callable, Iterable
-from dataclasses import dataclass, field
-from typing import Generic
+from operator import attrgetter
 from weakref import WeakKeyDictionary
 
-from cellcascade.hub.escalation.batch_selection import (
-    Batch,
-    QueuedRequest,
-    fill_batch,
-    is_in_batch,
-    schedule_by_deadline,
-)
-from cellcascade.hub.escalation.fair_share import FairShare
-from cellcascade.hub.escalation.rate_controller import RateController
-from cellcascade.hub.escalation.request_group import HandleT, RequestGroup
+from cellcascade.hub.escalation.model_call import ModelCall
+from cellcascade.hub.escalation.requests import QueuedRequest
 from cellcascade.model.serving.cost import ModelCost
 from cellcascade.model.serving.served_model import ServedModel
-from cellcascade.protocol.client import FallbackReason
 
-_RESPONSE_MARGIN_S = 0.001
-"""The time between the predicted end of a call and its earliest deadline."""
-_COST_GAIN = 0.2
-_DEVIATION_GAIN = 0.02
-_MARGIN_DEVIATIONS = 3
+_COST_GAIN, _DEVIATION_GAIN = 0.2, 0.02
+_MARGIN_DEVIATIONS = 2
 """A call is planned to meet its deadlines even if it overruns its prediction by this many mean deviations."""
-_OVERLOAD_MARGIN_SHARE = 0.15
-"""In overload most calls end near a deadline, and other rows can replace those that jitter would make late."""
-_POLL_SLACK_SHARE = 0.1
-_MIN_POLL_INTERVAL_S = 0.001
-"""The copy of a lost request has almost no slack. Waking for every datagram after it would take a whole core."""
-_MAX_SLACK_S = 0.04
-_SLACK_RECOVERY_PER_S = 0.1
-"""How fast the smallest observed slack is forgotten."""
+
+_Costs = dict[ServedModel, ModelCost]
 
 
-@dataclass(slots=True)
-class ModelCall(Generic[HandleT]):
-    requests: RequestGroup[HandleT]
-    predicted_s: float
-    reason: FallbackReason = FallbackReason.NONE
-    """Applies to the rows that were cut from `requests`, and to `refused_handles`."""
-    refused_handles: list[HandleT] = field(default_factory=list)
-    """The requests that cannot wait for a later call."""
+class Scheduler:
+    """Every request leaves the queue once, in a call or refused. The model is never idle while one waits."""
 
-
-class Scheduler(Generic[HandleT]):
-    """Every request leaves in exactly one ModelCall, computed or refused. The model is never idle while one waits."""
-
-    def __init__(self, get_tower_id: Callable[[HandleT], str], now_s: float) -> None:
+    def __init__(self) -> None:
         self.costs: WeakKeyDictionary[ServedModel, ModelCost] = WeakKeyDictionary()
         """The caller enters each model's measured cost before its first request. It then follows the actual calls."""
-        self.rate_controller = RateController(now_s)
-        self.shed_row_count = 0
-        self._get_tower_id = get_tower_id
-        self._queues: dict[int, RequestGroup[HandleT]] = {}
-        self._fair_share = FairShare(now_s)
+        self.queue: list[QueuedRequest] = []
+        self._response_s = 0.0
         self._deviation = 0.0
         """The mean relative error of the predicted durations."""
-        self._min_slack_s = self._fixed_cost_s = 0.0
-        self._received_s = now_s
 
-    def has_requests(self) -> bool:
-        return bool(self._queues)
+    def take_call(self, now_s: float, max_call_s: float, has_idle_time: bool) -> tuple[ModelCall, list[QueuedRequest]]:
+        """Return the next call, and the requests that cannot wait for a later one. The queue must not be empty."""
+        queue, model = self.queue, self.queue[0].model
+        row_count = backup_row_count = 0
+        deadline_s = now_s + max_call_s
+        for request in queue:
+            backup_row_count += request.backup_row_count
+            if request.model is not model:
+                return self._take_contended_call(now_s, max_call_s, has_idle_time)
+            if request.row_count:
+                row_count += request.row_count
+                if request.deadline_s < deadline_s:
+                    deadline_s = request.deadline_s
+        fixed_s, row_s = self._get_safe_cost(model)
+        end_s = now_s + fixed_s + row_count * row_s + len(queue) * self._response_s
+        if end_s > max(deadline_s, now_s + max_call_s / 4):  # Dividing a shorter call costs more than it gains.
+            return self._take_contended_call(now_s, max_call_s, has_idle_time)
+        self.queue = []
+        has_backups = has_idle_time and end_s + backup_row_count * row_s <= deadline_s
+        return ModelCall(queue, has_backups), []
 
-    def get_poll_interval_s(self) -> float:
-        """Return the shortest time between the starts of two calls. Requests that accumulate share one call."""
-        wait_s = _POLL_SLACK_SHARE * self._min_slack_s
-        return max(wait_s + min(self._fixed_cost_s, wait_s), _MIN_POLL_INTERVAL_S)
-
-    def add_requests(self, groups: Iterable[RequestGroup[HandleT]], now_s: float) -> None:
-        controller = self.rate_controller
-        for group in groups:
-            cost, row_count = self.costs[group.model], len(group.features)
-            controller.record_rows(row_count * cost.row_s, row_count, len(group.handles))
-            if controller.is_overloaded:
-                controller.tower_ids.update(map(self._get_tower_id, group.handles))
-            recovered_s = self._min_slack_s + _SLACK_RECOVERY_PER_S * (now_s - self._received_s)
-            self._min_slack_s = min(
-                max(min(group.deadlines_ms) / 1e3 - now_s - cost.fixed_s, 0), recovered_s, _MAX_SLACK_S
-            )
-            self._received_s, self._fixed_cost_s = now_s, cost.fixed_s
-            if (queue := self._queues.setdefault(group.model.generation, group)) is not group:
-                queue.append_requests(group)
-        controller.update_limit(now_s)
-
-    def take_call(self, now_s: float) -> ModelCall[HandleT]:
-        """Remove the next call from the queue, which must not be empty."""
-        start_s, total_s, deadline_ms = now_s + _RESPONSE_MARGIN_S, 0.0, math.inf
-        for queue in self._queues.values():
-            total_s += self._predict_duration_s(queue)
-            deadline_ms = min(deadline_ms, min(queue.deadlines_ms))
-        margin_factor = 1 + _MARGIN_DEVIATIONS * self._deviation
-        margin_factor += _OVERLOAD_MARGIN_SHARE * self.rate_controller.is_overloaded
-        if start_s + margin_factor * total_s > deadline_ms / 1e3:
-            return self._take_contended_call(start_s, margin_factor)
-        queue = self._queues.pop(next(iter(self._queues)))
-        return ModelCall(queue, self._predict_duration_s(queue))
-
-    def record_duration(self, call: ModelCall[HandleT], elapsed_s: float) -> None:
+    def record_call(self, call: ModelCall, elapsed_s: float) -> ModelCost:
         """Follow CPU quotas, preemption and changes of speed. A stall counts as twice the predicted duration.
 
         Each part of the cost is corrected in proportion to its share of the call, so short calls do not distort the
         prediction of long ones.
         """
-        error = min(elapsed_s / call.predicted_s - 1, 1)
+        fixed_s, row_s = self.costs[call.model]
+        predicted_s = fixed_s + call.row_count * row_s
+        error = min(elapsed_s / predicted_s - 1, 1)
         self._deviation += _DEVIATION_GAIN * (abs(error) - self._deviation)
         step = _COST_GAIN * error
-        fixed_s, row_s = self.costs[call.requests.model]
-        fixed_step = step * fixed_s / call.predicted_s
-        self.costs[call.requests.model] = ModelCost(fixed_s * (1 + fixed_step), row_s * (1 + step - fixed_step))
+        fixed_step = step * fixed_s / predicted_s
+        cost = self.costs[call.model] = ModelCost(fixed_s * (1 + fixed_step), row_s * (1 + step - fixed_step))
+        return cost
 
-    def _predict_duration_s(self, group: RequestGroup[HandleT]) -> float:
-        return self.costs[group.model].predict_duration_s(len(group.features))
+    def record_responses(self, response_count: int, elapsed_s: float) -> None:
+        gain = min(response_count * _DEVIATION_GAIN / 10, _COST_GAIN)
+        self._response_s += gain * (elapsed_s / response_count - self._response_s)
 
-    def _take_contended_call(self, start_s: float, margin_factor: float) -> ModelCall[HandleT]:
-        queues, is_overloaded = self._queues, self.rate_controller.is_overloaded
-        mean_costs = {generation: self.costs[queue.model] for generation, queue in queues.items()}
-        costs = {key: ModelCost(*(margin_factor * part_s for part_s in cost)) for key, cost in mean_costs.items()}
-        requests = [
-            QueuedRequest(queue.deadlines_ms[index] / 1e3 - start_s, generation, index, row_count)
-            for generation, queue in queues.items()
-            for index, row_count in enumerate(queue.row_counts)
-        ]
-        # In overload the earliest deadline is always near, so its calls would be short and inefficient.
-        batch = None
-        if not is_overloaded:
-            batch = schedule_by_deadline(requests, costs) or schedule_by_deadline(requests, mean_costs)
-        batch = batch or self._select_fair_batch(requests, costs, start_s)
-        selected = queues[batch.generation].select_requests(list(batch.row_counts), list(batch.row_counts.values()))
-        self._fair_share.record_rows(map(self._get_tower_id, selected.handles), selected.row_counts)
-        reason = FallbackReason.HUB_OVERLOADED if self.rate_controller.is_busy() else FallbackReason.TIMEOUT
-        call = ModelCall(selected, self._predict_duration_s(selected), reason)
+    def _get_safe_cost(self, model: ServedModel) -> ModelCost:
+        (fixed_s, row_s), factor = self.costs[model], 1 + _MARGIN_DEVIATIONS * self._deviation
+        return ModelCost(factor * fixed_s, factor * row_s)
 
-        retained: dict[int, dict[int, int]] = {}
-        shed_count = -len(selected.features)
+    def _take_contended_call(
+        self, now_s: float, max_call_s: float, has_idle_time: bool
+    ) -> tuple[ModelCall, list[QueuedRequest]]:
+        costs = {model: self._get_safe_cost(model) for model in {request.model for request in self.queue}}
+        queue = sorted(self.queue, key=attrgetter("deadline_s"))
+        timely = self._filter_timely(queue, now_s)
+        selected, end_s = self._fill_call(timely, costs, now_s, max_call_s)
+        finish_s = self._predict_finish_s(_exclude_requests(timely, selected), costs, end_s, max_call_s)
+        if finish_s == math.inf:
+            # Some row must be lost. The earliest deadline is then always near, so its calls would be inefficient.
+            candidates = [request for request in timely if request.deadline_s >= now_s + max_call_s]
+            candidates.sort(key=attrgetter("tower.rows_per_s"))
+            fair, fair_end_s = self._fill_call(candidates, costs, now_s, max_call_s)
+            if len(fair) < len(candidates):
+                selected, end_s = fair, fair_end_s
+        max_row_count = None
+        if not selected:  # The worker would be idle, and a call corrects a cost that is overestimated.
+            selected, cost = queue[-1:], costs[queue[-1].model]
+            max_row_count = max(cost.count_rows(queue[-1].deadline_s - now_s), 1)
+        call = ModelCall(selected, has_idle_time and finish_s < now_s + max_call_s / 2, max_row_count)
+        remaining = _exclude_requests(queue, selected)
+        self.queue = self._filter_timely(remaining, now_s + self.costs[call.model].predict_duration_s(call.row_count))
+        return call, _exclude_requests(remaining, self.queue)
+
+    def _filter_timely(self, requests: list[QueuedRequest], start_s: float) -> list[QueuedRequest]:
+        models = {request.model for request in requests}
+        ends_s = {model: start_s + self.costs[model].predict_duration_s(1) for model in models}
+        return [request for request in requests if request.deadline_s >= ends_s[request.model]]
+
+    def _fill_call(
+        self, requests: list[QueuedRequest], costs: _Costs, start_s: float, max_call_s: float
+    ) -> tuple[list[QueuedRequest], float]:
+        """Take each of `requests`, in order, that fits its own deadline and those before it. Also return the end."""
+        selected: list[QueuedRequest] = []
+        model, end_s, limit_s = None, start_s, math.inf
         for request in requests:
-            slack_s, generation, index, row_count = request
-            next_call_s = batch.end_s if is_overloaded else costs[generation].predict_duration_s(1)
-            if is_in_batch(request, batch):
-                shed_count += row_count
-            elif slack_s >= call.predicted_s + next_call_s:
-                retained.setdefault(generation, {})[index] = row_count
-            else:
-                shed_count += row_count
-                call.refused_handles.append(queues[generation].handles[index])
-        self._queues = {
-            generation: queues[generation].select_requests(list(row_counts), list(row_counts.values()))
-            for generation, row_counts in retained.items()
-        }
-        self.shed_row_count += shed_count
-        if not shed_count:
-            call.reason = FallbackReason.NONE
-        return call
+            if model is None or request.model is model:
+                fixed_s, row_s = costs[request.model]
+                next_end_s = end_s + request.row_count * row_s + self._response_s + (0 if model else fixed_s)
+                if next_end_s <= limit_s and next_end_s <= request.deadline_s:
+                    selected.append(request)
+                    model, end_s = request.model, next_end_s
+                    limit_s = min(limit_s, start_s + max_call_s, request.deadline_s if request.row_count else math.inf)
+        return selected, end_s
 
-    def _select_fair_batch(self, requests: list[QueuedRequest], costs: dict[int, ModelCost], now_s: float) -> Batch:
-        tower_ids = [self._get_tower_id(handle) for queue in self._queues.values() for handle in queue.handles]
-        order = self._fair_share.order_requests(tower_ids, [request.row_count for request in requests], now_s)
-        if batch := fill_batch([requests[index] for index in order], costs):
-            return batch
-        # Nothing fits. The worker would be idle, and a call corrects a cost that is overestimated.
-        _, generation, index, row_count = max(requests)
-        return Batch(generation, {index: row_count}, costs[generation].predict_duration_s(row_count))
+    def _predict_finish_s(
+        self, requests: list[QueuedRequest], costs: _Costs, start_s: float, max_call_s: float
+    ) -> float:
+        """Return when `requests`, in order of deadline, can all be answered, or infinity if one would be late."""
+        end_s, call_limits_s = start_s, dict.fromkeys(costs, -math.inf)
+        for request in requests:
+            if request.row_count:
+                fixed_s, row_s = costs[request.model]
+                end_s += request.row_count * row_s + self._response_s
+                if end_s > call_limits_s[request.model]:
+                    call_limits_s[request.model] = min(end_s + max_call_s, request.deadline_s)
+                    end_s += fixed_s
+                if end_s > request.deadline_s:
+                    return math.inf
+        return end_s
+
+
+def _exclude_requests(requests: list[QueuedRequest], excluded: list[QueuedRequest]) -> list[QueuedRequest]:
+    excluded_set = set(excluded)
+    return [request for request in requests if request not in excluded_set]

@@ -19,11 +19,12 @@ import numpy as np
 
 from cellcascade.generation.load_report import LoadReport
 from cellcascade.generation.manifest import Manifest
-from cellcascade.hub.escalation.endpoint import EscalationEndpoint
 from cellcascade.hub.escalation.model_loader import LoadedModel, ModelLoader
-from cellcascade.hub.escalation.serving_loop import ServingLoop
+from cellcascade.hub.escalation.request_server import RequestServer
+from cellcascade.hub.escalation.serving_loop import ServingLoop, WorkerHost
 from cellcascade.hub.escalation.worker_messages import (
     SIZE_PREFIX,
+    AnnounceStop,
     Command,
     Counters,
     LoadGeneration,
@@ -57,10 +58,11 @@ class Worker:
         # The socket of a trial process is not bound, so it receives nothing.
         descriptor = arguments.socket_descriptor
         udp_socket = socket.socket(type=socket.SOCK_DGRAM) if descriptor is None else socket.socket(fileno=descriptor)
-        self._endpoint = EscalationEndpoint(udp_socket, arguments.index, arguments.max_datagram_bytes)
+        udp_socket.setblocking(False)
         core_count = count_cores()
+        self._server = RequestServer(arguments.index, min(core_count / arguments.worker_count, 1), time.monotonic())
         has_spare_core = core_count >= 2 * arguments.worker_count
-        self.loop = ServingLoop(self._endpoint, has_spare_core or gpu_device is not None)
+        self.loop = ServingLoop(self._server, WorkerHost(udp_socket), has_spare_core or gpu_device is not None)
         self._loader = ModelLoader(Path(arguments.data_directory), arguments.worker_count, core_count, gpu_device)
         self._loader_tasks = SimpleQueue[Callable[[], None]]()
         self._models: dict[int, LoadedModel] = {}
@@ -87,12 +89,14 @@ class Worker:
         match command:
             case UpdateSessions(updates):
                 for update in updates:
-                    self._endpoint.sessions.apply_update(update)
+                    self._server.sessions.apply_update(update)
                 self.has_sessions.set()
             case LoadGeneration(manifest):
                 self._loader_tasks.put(partial(self._load_generation, manifest))
             case UnloadGeneration(number):
                 self._loader_tasks.put(partial(self._unload_generation, number))
+            case AnnounceStop():
+                self._server.is_stopping = True
             case ReportCounters() if time.monotonic() - self.loop.busy_since_s < _MAX_ITERATION_S:
                 _send_reply(Counters(self.loop.get_totals()))
 
@@ -104,17 +108,20 @@ class Worker:
             return
         finally:
             trim_heap()
-        self.loop.set_models(self._models)
+        self._serve_models()
         _, cost, rows_per_s = loaded
         _send_reply(LoadResult(LoadReport(None, 1e3 * cost.predict_duration_s(1), rows_per_s, 1e3 * cost.row_s)))
 
     def _unload_generation(self, number: int) -> None:
         loaded = self._models.pop(number)
-        self.loop.set_models(self._models)
+        self._serve_models()
         time.sleep(ESCALATED_DEADLINE_NS / 1e9)  # Its queued requests expire, so that this thread frees it.
         del loaded
         trim_heap()
         _send_reply(LoadResult(LoadReport()))
+
+    def _serve_models(self) -> None:
+        self._server.set_models({loaded.model: loaded.cost for loaded in self._models.values()})
 
 
 def _send_reply(reply: Reply) -> None:

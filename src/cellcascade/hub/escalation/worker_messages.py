@@ -18,7 +18,6 @@ class WorkerArguments(msgspec.Struct):
     socket_descriptor: int | None
     """None starts a trial process, which loads models but serves nothing."""
     worker_count: int
-    max_datagram_bytes: int
     data_directory: str
     gpu_device: str
 
@@ -37,6 +36,10 @@ class UnloadGeneration(msgspec.Struct, tag=True):
     number: int
 
 
+class AnnounceStop(msgspec.Struct, tag=True):
+    """The worker keeps answering, and tells its towers to use the other machines."""
+
+
 class ReportCounters(msgspec.Struct, tag=True):
     """Also the heartbeat: a worker whose serving loop is blocked does not reply."""
 
@@ -51,7 +54,7 @@ class Counters(msgspec.Struct, tag=True):
     totals: dict[str, float]
 
 
-Command = UpdateSessions | LoadGeneration | UnloadGeneration | ReportCounters
+Command = UpdateSessions | LoadGeneration | UnloadGeneration | AnnounceStop | ReportCounters
 Reply = LoadResult | Counters
 
 

@@ -14,13 +14,14 @@ from cellcascade.generation.load_report import LoadReport
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.model_store import load_spec
 from cellcascade.hub.escalation.model_loader import estimate_load_bytes, get_structure
-from cellcascade.hub.escalation.worker_messages import UpdateSessions, WorkerArguments
+from cellcascade.hub.escalation.worker_messages import AnnounceStop, UpdateSessions, WorkerArguments
 from cellcascade.hub.escalation.worker_process import HEARTBEAT_INTERVAL_S, WorkerProcess, start_worker
-from cellcascade.link.datagram.envelope import IP_UDP_HEADER_BYTES, SessionUpdate
+from cellcascade.link.datagram.envelope import SessionUpdate
 from cellcascade.link.sockets import bind_socket
 from cellcascade.node.context import NodeContext
 from cellcascade.node.limits import count_cores, measure_available_bytes
 from cellcascade.node.listen_host import select_listen_host
+from cellcascade.protocol.escalation import DRAIN_TIME_S
 from cellcascade.storage.blob_ref import BlobRef
 from cellcascade.storage.blob_store import BlobStore
 
@@ -85,6 +86,13 @@ class WorkerPool:
                     for generation in self._generations.values():
                         if generation.admission and generation.admission.done():
                             generation.admission.result()  # An unexpected exception ends the daemon.
+
+    async def drain(self) -> None:
+        """Return when the towers have moved to the other machines."""
+        for worker in self._workers.values():
+            worker.send_command(AnnounceStop())
+        if self._hub_link.list_sessions():
+            await asyncio.sleep(DRAIN_TIME_S)
 
     async def set_generations(self, manifests: Sequence[Manifest]) -> dict[int, LoadReport]:
         """Serve exactly those of `manifests` that can be loaded, in that order, and return a report on each."""
@@ -230,7 +238,6 @@ class WorkerPool:
             index,
             socket_descriptor,
             self._machine.worker_count,
-            self._context.fleet.links.max_ip_packet_bytes - IP_UDP_HEADER_BYTES,
             str(self._data_directory),
             self._context.fleet.workers.gpu_device,
         )

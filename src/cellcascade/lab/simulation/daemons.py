@@ -14,19 +14,21 @@ from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.model_store import load_model
 from cellcascade.generation.waiting import consume_event
 from cellcascade.hub.deltas.service import DeltaService
-from cellcascade.hub.escalation.request_batch import answer_payload
+from cellcascade.hub.escalation.request_server import RequestServer
 from cellcascade.hub.generations.sync import HubGenerationSync
 from cellcascade.lab.simulation.checker import SimulationChecker
-from cellcascade.lab.simulation.escalation_link import ESCALATE, VirtualEscalationLink
+from cellcascade.lab.simulation.escalation_link import ESCALATE, VirtualEscalationLink, answer_datagram
 from cellcascade.lab.simulation.network import VirtualNode
 from cellcascade.lab.simulation.store import Clusters, start_virtual_store
 from cellcascade.lab.simulation.workload import draw_rows
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import Peer
+from cellcascade.model.serving.cost import ModelCost
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import Model
 from cellcascade.node.process import run_components
 from cellcascade.storage.blob_store import BlobStore
+from cellcascade.telemetry.escalations import EscalationAccount
 from cellcascade.telemetry.reporting import HubTelemetry, TowerTelemetry
 from cellcascade.tower.decisions.service import DecisionService
 from cellcascade.tower.deltas.sender import DeltaSender
@@ -48,7 +50,12 @@ class SimulatedTower:
         self._sync = TowerGenerationSync(node.context, node, KEYRING, self._prepare_generation)
         self._sender = DeltaSender(node.context, node, self._sync.is_downloading)
         self._service = DecisionService(
-            node.context, VirtualEscalationLink(node), Path(), lambda rows: None, lambda: int(loop.time() * 1e9)
+            node.context,
+            VirtualEscalationLink(node),
+            Path(),
+            lambda rows: None,
+            EscalationAccount(),
+            lambda: int(loop.time() * 1e9),
         )
         self._active: tuple[Manifest, Model] | None = None
         self._generation_prepared = asyncio.Event()
@@ -103,6 +110,7 @@ class SimulatedTower:
 async def run_simulated_hub(node: VirtualNode) -> None:
     context, router = node.context, node.router
     served_models: dict[int, ServedModel] = {}
+    server = RequestServer(0, 1, node.network.loop.time())
 
     def load_served_model(manifest: Manifest) -> ServedModel:
         model = load_model(BlobStore(context.disk), manifest.hub.spec)
@@ -114,10 +122,11 @@ async def run_simulated_hub(node: VirtualNode) -> None:
             manifest.number: served_models.get(manifest.number) or await asyncio.to_thread(load_served_model, manifest)
             for manifest in manifests
         }
+        server.set_models(dict.fromkeys(served_models.values(), ModelCost(1e-4, 1e-6)))
         return dict.fromkeys(served_models, LoadReport(rows_per_s=1e6))
 
-    async def answer_escalation(peer: Peer, payload: bytes) -> bytes:
-        return answer_payload(served_models, payload)
+    async def answer_escalation(peer: Peer, datagram: bytes) -> bytes:
+        return answer_datagram(server, datagram, node.network.loop.time())
 
     router.add_handler(ESCALATE, answer_escalation)
     sync = HubGenerationSync(context, node, router, KEYRING, set_generations)

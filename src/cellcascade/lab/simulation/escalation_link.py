@@ -1,55 +1,76 @@
-"""The tower link of a simulated tower, which has no sockets and no session keys."""
+"""The escalations of a simulated tower and hub machine, which have no sockets, key exchange or worker processes."""
 
 import contextlib
+import math
 
 from cellcascade.config.fleet import Role
+from cellcascade.hub.escalation.request_server import RequestServer
 from cellcascade.lab.simulation.loop import is_caller_alive
 from cellcascade.lab.simulation.network import VirtualNode
-from cellcascade.link.datagram.link_scheduler import LinkScheduler, MessageCallback
-from cellcascade.link.datagram.messages import OutgoingMessage
-from cellcascade.link.datagram.tower_session import MachineState
+from cellcascade.link.datagram.envelope import CALL_CHANNEL, SessionUpdate
+from cellcascade.link.datagram.key_exchange import KeyGrant
+from cellcascade.link.datagram.link_scheduler import LinkScheduler
+from cellcascade.link.datagram.tower_session import MachineState, TowerSession
 from cellcascade.link.rpc import CallError, Method
+from cellcascade.node.context import NodeContext
 
 ESCALATE = Method("simulation.escalate", bytes, bytes, (Role.TOWER,))
-RATE_BYTES_PER_S = 1e9
+
+_RATE_BYTES_PER_S = 1e9
+_SECRET = bytes(32)
 
 
-class _ConnectedMachine(MachineState):
-    def is_live(self) -> bool:
-        return True
+class InMemoryLink:
+    """An EscalationLink without a budget, which has a session with each machine. A subclass carries its datagrams."""
 
+    def __init__(self, context: NodeContext, now_s: float) -> None:
+        links, metrics = context.fleet.links, context.metrics
+        self.scheduler = LinkScheduler(links, _RATE_BYTES_PER_S, self.send_datagram, metrics, now_s - 1)
+        for entry in context.fleet.get_hub(context.node_id).machines:
+            grant, address = KeyGrant(context.random.getrandbits(32), _SECRET), (entry.host, entry.port)
+            session = TowerSession(grant, None, address, 0.0, math.inf)  # type: ignore[arg-type]
+            machine = self.scheduler.machines[entry.id] = MachineState(entry.id, address, session)
+            machine.flows[CALL_CHANNEL].min_round_trip_s = 0.0
 
-class VirtualEscalationLink(LinkScheduler):
-    """Carries each escalation as a call, without a budget."""
+    def send_datagram(self, machine: MachineState, datagram: bytes, address: tuple[str, int]) -> None:
+        raise NotImplementedError
 
-    def __init__(self, node: VirtualNode) -> None:
-        context = node.context
-        super().__init__(context.fleet.links, RATE_BYTES_PER_S, lambda *_: None, context.metrics, -1.0)
-        self.scheduler: LinkScheduler = self
-        self.model.min_round_trip_s = 0.0
-        for machine in context.fleet.get_hub(context.node_id).machines:
-            self.machines[machine.id] = _ConnectedMachine(machine.id, (machine.host, machine.port))
-        self._node = node
+    def set_polled(self, polls_sending: bool, polls_receiving: bool) -> None:
+        """Responses are always delivered at once."""
 
     def receive_datagrams(self) -> None:
-        """The virtual network has no socket buffer."""
+        """There is no socket buffer."""
 
-    def send_escalation(
-        self,
-        machine: MachineState,
-        channel_index: int,
-        messages: list[OutgoingMessage],
-        is_repeatable: bool,
-        on_responses: MessageCallback,
-        now_s: float,
-        deadline_s: float,
-    ) -> None:
-        async def exchange_messages() -> None:
+    def send_frames(self, now_s: float, next_tick_s: float) -> None:
+        """Calls do not use this link."""
+
+
+class VirtualEscalationLink(InMemoryLink):
+    """Carries each datagram as a call."""
+
+    def __init__(self, node: VirtualNode) -> None:
+        super().__init__(node.context, node.network.loop.time())
+        self._node = node
+
+    def send_datagram(self, machine: MachineState, datagram: bytes, address: tuple[str, int]) -> None:
+        async def exchange_datagram() -> None:
             with contextlib.suppress(CallError):
-                responses = [
-                    await self._node.call_method(machine.machine_id, ESCALATE, data) for _, data, _ in messages
-                ]
-                on_responses(responses, now_s, self._node.network.loop.time())
+                response = await self._node.call_method(machine.machine_id, ESCALATE, datagram)
+                now_s = self._node.network.loop.time()
+                self.scheduler.handle_datagram(response, now_s, now_s)
 
         if is_caller_alive():
-            self._node.process.spawn_task(exchange_messages())
+            self._node.process.spawn_task(exchange_datagram())
+
+
+def answer_datagram(server: RequestServer, datagram: bytes, now_s: float) -> bytes:
+    """Return the response of an idle worker to a `datagram` of an InMemoryLink, or no bytes if it drops that."""
+    server.sessions.apply_update(SessionUpdate(int.from_bytes(datagram[:4]), "", _SECRET, 0.0))
+    server.add_datagrams([(datagram, None, now_s)], now_s)
+    if server.scheduler.queue:
+        call = server.take_call(now_s)
+        server.finish_call(call, call.compute_probabilities(), 1e-4)
+    if not server.responses:
+        return b""
+    request, payload = server.responses.pop()
+    return request.seal_response(payload, now_s)

@@ -23,13 +23,13 @@ from cellcascade.lab.scenario.groups import draw_groups, draw_tower_links
 from cellcascade.lab.scenario.plan import select_nodes
 from cellcascade.lab.scenario.topology import build_topology
 from cellcascade.lab.virtual.client import count_outcomes, label_reasons
-from cellcascade.lab.virtual.hub import HUB_REPLACEMENTS, VirtualMachine
+from cellcascade.lab.virtual.hub import VirtualMachine
 from cellcascade.lab.virtual.model_estimates import estimate_tower_bytes
 from cellcascade.lab.virtual.network import VirtualNetwork
 from cellcascade.lab.virtual.node import VirtualNode
 from cellcascade.lab.virtual.process import Clock
 from cellcascade.lab.virtual.system import VirtualSystem, list_replacements
-from cellcascade.lab.virtual.tower import TOWER_REPLACEMENTS, VirtualTower
+from cellcascade.lab.virtual.tower import VirtualTower
 from cellcascade.protocol.client import FallbackReason
 
 LOAD_START_S = 10
@@ -54,8 +54,7 @@ class VirtualFleet:
         self.towers = {node_id: VirtualTower(node_id, scenario, network) for node_id in fleet.towers_by_id}
         self.machines = {node_id: VirtualMachine(node_id, scenario, network) for node_id in fleet.machines_by_id}
         self.nodes: dict[str, VirtualNode] = {**self.machines, **self.towers}
-        replacements = list_replacements(network, scenario)
-        self._system = VirtualSystem(replacements + TOWER_REPLACEMENTS + HUB_REPLACEMENTS)
+        self._system = VirtualSystem(list_replacements(network, scenario))
         self._faults = resolve_faults(scenario, fleet, self.groups, 1)
         self._totals: dict[str, list[Counts]] = {node_id: [] for node_id in self.nodes}
         """Each node's totals at the start of each second."""

@@ -1,8 +1,6 @@
 """The production decision service and link of one tower, in virtual time."""
 
 import asyncio
-import math
-from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -13,12 +11,9 @@ from cellcascade.lab.virtual.models import create_generation
 from cellcascade.lab.virtual.network import VirtualNetwork, VirtualSocket
 from cellcascade.lab.virtual.node import CREDENTIALS, VirtualNode
 from cellcascade.lab.virtual.sync import SyncTraffic
-from cellcascade.lab.virtual.system import Replacements
 from cellcascade.link.datagram.tower_link import TowerLink
-from cellcascade.link.sockets import measure_receive_delay_s
 from cellcascade.node.process import run_components
 from cellcascade.telemetry.escalations import EscalationAccount
-from cellcascade.tower.decisions.periodic_timer import PeriodicTimer
 from cellcascade.tower.decisions.service import DecisionService
 
 
@@ -35,7 +30,9 @@ class VirtualTower(VirtualNode):
 
     async def run(self) -> None:
         self.link = TowerLink(self.context, CREDENTIALS)
-        self.service = DecisionService(self.context, self.link, Path("/dev/null/unused"), lambda rows: None)
+        self.service = DecisionService(
+            self.context, self.link, Path("/dev/null/unused"), lambda rows: None, self.account
+        )
         await self._activate_generation()
         self._connect_client()
         self.sync.transport = self.link
@@ -61,33 +58,3 @@ class VirtualTower(VirtualNode):
         connections.put_nowait((self.client.stream, None))
         vars(process)["sock_accept"] = lambda listener: connections.get()
         vars(self.service._listener)["_bind_socket"] = lambda: VirtualSocket(process)
-
-
-class _PeriodicTimer:
-    def __init__(self, callback: Callable[[], None]) -> None:
-        self.interval_ns = math.inf
-        self._callback = callback
-        self._process: Any = asyncio.get_running_loop()
-        self._handle: Any = None
-
-    def start(self, interval_ns: float) -> None:
-        self.stop()
-        self.interval_ns, now_s = interval_ns, self._process.time()
-        phase_s = int.from_bytes(self._process.node_id.encode()[-3:]) * 0.618034e-2
-        delay_s = interval_ns / 1e9 - (now_s + phase_s + 1e-7) % (interval_ns / 1e9) + 1e-7
-        self._handle = self._process.schedule_callback(now_s + delay_s, self._handle_expiration)
-
-    def stop(self) -> None:
-        self.interval_ns = math.inf
-        if self._handle:
-            self._handle.cancel()
-
-    def _handle_expiration(self) -> None:
-        self.start(self.interval_ns)
-        self._callback()
-
-
-TOWER_REPLACEMENTS: Replacements = [
-    (PeriodicTimer, _PeriodicTimer),
-    (measure_receive_delay_s, lambda udp_socket: udp_socket.process.time() - udp_socket.arrival_s),
-]

@@ -8,14 +8,15 @@ from random import Random
 
 from cellcascade.link.budget.buckets import TrafficClass
 from cellcascade.link.datagram.envelope import CALL_CHANNEL
+from cellcascade.link.datagram.flow import Exchange, Flow
 from cellcascade.link.datagram.frames import SLOT_COUNT, RequestKind
-from cellcascade.link.datagram.link_model import Transmission
 from cellcascade.link.datagram.link_scheduler import EXPIRY_INTERVAL_S, LinkScheduler
 from cellcascade.link.datagram.outgoing_call import OutgoingCall
 from cellcascade.link.datagram.tower_session import MachineState, TowerSession
 from cellcascade.link.rpc import CallError, UnreachableError
 
-MIN_BUDGET_WAIT_S = 0.005
+SEND_AHEAD_S = 0.002
+"""A sender that waits for the link may start this long before it is idle, because timers are late."""
 MIN_RETRANSMIT_TIMEOUT_S = 0.06
 
 
@@ -30,7 +31,7 @@ class ScheduledCall:
     is_long_poll: bool = False
     session: TowerSession | None = None
     attempt: OutgoingCall | None = None
-    """The call's progress in `session`. A new session starts the call again."""
+    """The call's progress in `session`. A new session or a lower path MTU starts the call again."""
     disconnected_since_s: float = math.inf
 
 
@@ -43,11 +44,12 @@ class CallScheduler:
         """A response has made `send_frames` due before the time that it returned."""
         self._scheduler = scheduler
         self._random = random
-        self._smoothed_delay_s, self._deviation_s = 0.02, 0.0
-        """The estimator of RFC 6298, for the round trip of data frames above the link's minimum."""
 
-    def send_frames(self, now_s: float) -> float:
-        """Finish calls, retransmit and send. Return when to run again, unless a response arrives earlier."""
+    def send_frames(self, now_s: float, ahead_s: float = SEND_AHEAD_S) -> float:
+        """Finish calls, retransmit and send. Return when to run again, unless a response arrives earlier.
+
+        Data frames keep the link busy until `ahead_s` after `now_s`.
+        """
         next_run_s = math.inf
         self.is_run_needed = False
         active = []
@@ -62,7 +64,7 @@ class CallScheduler:
         blocked_classes: set[TrafficClass] = set()
         for call, attempt in active:
             if attempt.queued_offsets and call.traffic_class not in blocked_classes:
-                next_run_s = min(next_run_s, self._send_queued_frames(call, attempt, blocked_classes, now_s))
+                next_run_s = min(next_run_s, self._send_queued_frames(call, attempt, blocked_classes, now_s, ahead_s))
             for _, retransmit_s in attempt.in_flight.values():
                 next_run_s = min(next_run_s, retransmit_s, attempt.unanswered_since_s + call.timeout_s)
         return next_run_s
@@ -78,11 +80,12 @@ class CallScheduler:
             self._check_timeout(call, call.disconnected_since_s, "has no session", now_s)
             return None
         call.disconnected_since_s = math.inf
-        if attempt is None or call.session is not machine.session:
+        max_payload_bytes = self._scheduler.max_payload_bytes
+        exceeds_mtu = attempt is not None and attempt.max_payload_bytes > max_payload_bytes and attempt.is_stalled()
+        if attempt is None or call.session is not machine.session or exceeds_mtu:
             call.session = machine.session
             call.session.call_count += 1
             call_id = call.session.call_count * SLOT_COUNT + call.slot
-            max_payload_bytes = self._scheduler.max_payload_bytes
             attempt = call.attempt = OutgoingCall(call_id, call.message, max_payload_bytes, call.is_long_poll)
         if attempt.in_flight and self._check_timeout(call, attempt.unanswered_since_s, "did not respond", now_s):
             return None
@@ -101,7 +104,12 @@ class CallScheduler:
         call.on_finished(result)
 
     def _send_queued_frames(
-        self, call: ScheduledCall, attempt: OutgoingCall, blocked_classes: set[TrafficClass], now_s: float
+        self,
+        call: ScheduledCall,
+        attempt: OutgoingCall,
+        blocked_classes: set[TrafficClass],
+        now_s: float,
+        ahead_s: float,
     ) -> float:
         """Send until a limit is reached, and return when that limit may be lifted."""
         scheduler, machine, traffic_class = self._scheduler, call.machine, call.traffic_class
@@ -111,27 +119,22 @@ class CallScheduler:
             is_control = traffic_class is TrafficClass.CONTROL
             if is_control and not scheduler.has_control_capacity(machine, len(frame) + response_bytes, now_s):
                 return now_s + EXPIRY_INTERVAL_S
-            send_s = scheduler.get_transfer_time_s(now_s) if attempt.is_transferring else now_s
+            send_s = scheduler.get_transfer_time_s(now_s, ahead_s) if attempt.is_transferring else now_s
             if budget_wait_s := max(0.0, scheduler.compute_wait_s(traffic_class, len(frame), response_bytes, now_s)):
-                send_s = max(send_s, now_s + max(budget_wait_s, MIN_BUDGET_WAIT_S))
+                send_s = max(send_s, now_s + max(budget_wait_s, SEND_AHEAD_S))
             if send_s > now_s:
                 blocked_classes.add(traffic_class)
                 return send_s
             callback = partial(self._handle_response, attempt, attempt.kind, attempt.queued_offsets[0], is_control)
-            timeout_s = attempt.compute_frame_timeout_s(self._get_retransmit_timeout_s())
-            transmission = scheduler.send_request(
+            timeout_s = attempt.compute_frame_timeout_s(_compute_retransmit_timeout_s(machine.flows[CALL_CHANNEL]))
+            exchange = scheduler.send_request(
                 machine, CALL_CHANNEL, traffic_class, frame, response_bytes, callback, now_s, now_s + timeout_s
             )
-            assert transmission is not None
+            assert exchange is not None
             if attempt.is_transferring:
-                scheduler.record_transfer(transmission)
+                scheduler.record_transfer(exchange)
             attempt.record_send(timeout_s + self._random.uniform(0, MIN_RETRANSMIT_TIMEOUT_S / 4), now_s)
         return math.inf
-
-    def _get_retransmit_timeout_s(self) -> float:
-        min_round_trip_s = self._scheduler.model.min_round_trip_s
-        round_trip_s = self._smoothed_delay_s + (min_round_trip_s if min_round_trip_s < math.inf else 0.1)
-        return max(MIN_RETRANSMIT_TIMEOUT_S, 2 * round_trip_s + 4 * self._deviation_s)
 
     def _handle_response(
         self,
@@ -140,13 +143,16 @@ class CallScheduler:
         offset: int,
         is_control: bool,
         frame: bytes,
-        transmission: Transmission,
+        exchange: Exchange,
         now_s: float,
     ) -> None:
         self.is_run_needed |= attempt.is_stalled() or is_control
         attempt.handle_response(kind, offset, frame)
         self.is_run_needed |= attempt.result is not None or attempt.kind is not kind
         if kind in (RequestKind.PUSH, RequestKind.PULL):
-            delay_s = max(0.0, now_s - transmission.sent_s - self._scheduler.model.min_round_trip_s)
-            self._deviation_s += (abs(delay_s - self._smoothed_delay_s) - self._deviation_s) / 4
-            self._smoothed_delay_s += (delay_s - self._smoothed_delay_s) / 8
+            exchange.record_delay()
+
+
+def _compute_retransmit_timeout_s(flow: Flow) -> float:
+    round_trip_s = flow.min_round_trip_s if flow.min_round_trip_s < math.inf else 0.1
+    return max(MIN_RETRANSMIT_TIMEOUT_S, 2 * (round_trip_s + flow.delay.get_bound_s()))

@@ -34,6 +34,8 @@ class RequestKind(IntEnum):
     POLL = 3
     PULL = 4
     LONG_INVOKE = 5
+    ECHO = 6
+    """The response is the same frame. It tests the path MTU."""
 
 
 class ResponseKind(IntEnum):

@@ -1,7 +1,6 @@
 """A hub machine's end of its tower links: sessions, calls and access-link credit."""
 
 import asyncio
-import contextlib
 import math
 import secrets
 import socket
@@ -23,9 +22,8 @@ from cellcascade.link.datagram.envelope import (
     ENVELOPE_BYTES,
     EXCHANGE_ID_BYTES,
     FORMAT_VERSION,
-    MAX_LATENESS_MS,
-    Arrival,
-    ReplyState,
+    MAX_LATENESS_S,
+    IncomingRequest,
     SessionTable,
     SessionUpdate,
 )
@@ -33,13 +31,7 @@ from cellcascade.link.datagram.frames import HEARTBEAT_REQUEST, HEARTBEAT_RESPON
 from cellcascade.link.datagram.key_exchange import SESSION_LIFETIME_S, KeyGrant, KeyServer
 from cellcascade.link.identity.credentials import Credentials, PeerCertificate
 from cellcascade.link.rpc import RejectedError, Router
-from cellcascade.link.sockets import (
-    MAX_DATAGRAM_BYTES,
-    RECEIVE_BATCH_SIZE,
-    bind_socket,
-    measure_receive_delay_s,
-    wait_until_readable,
-)
+from cellcascade.link.sockets import RECEIVE_BATCH_SIZE, bind_socket, receive_datagrams, wait_until_readable
 from cellcascade.node.context import NodeContext
 from cellcascade.node.listen_host import select_listen_host
 
@@ -157,33 +149,27 @@ class HubLink:
 
     def _serve_datagrams(self) -> int:
         """Return the number of datagrams that were read."""
-        arrivals: list[Arrival] = []
-        with contextlib.suppress(OSError):
-            while len(arrivals) < RECEIVE_BATCH_SIZE:
-                datagram, address = self._socket.recvfrom(MAX_DATAGRAM_BYTES)
-                receive_delay_s = measure_receive_delay_s(self._socket)
-                arrivals.append((datagram, address, time.monotonic() - receive_delay_s))
-        now_s = time.monotonic()
-        frames, states = self._table.open_requests(arrivals, now_s)
-        for frame, state in zip(frames, states, strict=True):
-            session = self._sessions[state[0].session_id]
-            if not frame:
-                self._send_response(state, b"")
+        arrivals, now_s = receive_datagrams(self._socket), time.monotonic()
+        requests = self._table.open_requests(arrivals, now_s - MAX_LATENESS_S)
+        for request in requests:
+            session, frame = self._sessions[request.session.session_id], request.payload
+            if not frame or frame[0] == RequestKind.ECHO:
+                self._send_response(request, frame)
             elif len(frame) == HEARTBEAT_REQUEST.size and frame[0] == RequestKind.HEARTBEAT:
-                self._send_response(state, self._answer_heartbeat(session.update, frame, now_s))
+                self._send_response(request, self._answer_heartbeat(session.update, frame, now_s))
             else:
-                session.calls.handle_frame(frame, partial(self._send_response, state), now_s)
+                session.calls.handle_frame(frame, partial(self._send_response, request), now_s)
                 if frame[0] in (RequestKind.PUSH, RequestKind.PULL):
                     self._transfer_seen_s = now_s
-        if len(states) < len(arrivals):
-            self._context.metrics["datagrams_dropped_total"] += len(arrivals) - len(states)
+        if len(requests) < len(arrivals):
+            self._context.metrics["datagrams_dropped_total"] += len(arrivals) - len(requests)
             for datagram, address, _ in arrivals:
                 self._reset_unknown_session(datagram, address)
         return len(arrivals)
 
     def _answer_heartbeat(self, update: SessionUpdate, frame: bytes, now_s: float) -> bytes:
         credit = self._credit.grant_credit(update.tower_id, Demand(*HEARTBEAT_REQUEST.unpack(frame)[1:]), now_s)
-        return HEARTBEAT_RESPONSE.pack(round((now_s - update.created_s) * 1000), credit)
+        return HEARTBEAT_RESPONSE.pack(int((now_s - update.created_s) * 1000), credit)
 
     def _reset_unknown_session(self, datagram: bytes, address: Any) -> None:
         """Echo the exchange ID, which tells a tower that this machine restarted and that it needs a new key."""
@@ -191,11 +177,10 @@ class HubLink:
         if is_well_formed and int.from_bytes(datagram[:4]) not in self._sessions:
             self._send_datagram(datagram[:EXCHANGE_ID_BYTES], address)
 
-    def _send_response(self, state: ReplyState, frame: bytes) -> None:
+    def _send_response(self, request: IncomingRequest, frame: bytes) -> None:
         """Drop a response for which the tower may no longer reserve budget."""
-        (_, _, deadline_ms, address, _, _), now_s = state, time.monotonic()
-        if now_s * 1000 <= deadline_ms + MAX_LATENESS_MS:
-            self._send_datagram(self._table.seal_response(state, frame, now_s), address)
+        if (now_s := time.monotonic()) <= request.deadline_s + MAX_LATENESS_S:
+            self._send_datagram(request.seal_response(frame, now_s), request.address)
 
     def _send_datagram(self, datagram: bytes, address: Any) -> None:
         try:

@@ -45,13 +45,17 @@ def _check_version(connection: ssl.SSLObject | None, peer_id: str) -> None:
 
 
 async def request_key(
-    credentials: Credentials, machine_id: str, host: str, port: int
+    credentials: Credentials, machine_id: str, host: str, port: int, address_index: int = 0
 ) -> tuple[KeyGrant, PeerCertificate, str]:
-    """Return the grant, the machine's certificate and the IP address that `host` resolved to, or raise CallError."""
+    """Return the grant, the machine's certificate and the IP address that was used, or raise CallError.
+
+    `address_index` counts cyclically through the addresses of `host`.
+    """
     try:
         async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
+            addresses = await asyncio.get_running_loop().getaddrinfo(host, port, type=socket.SOCK_STREAM)
             reader, writer = await asyncio.open_connection(
-                host,
+                str(addresses[address_index % len(addresses)][4][0]),
                 port,
                 ssl=_offer_protocol(credentials.get_client_context()),
                 server_hostname=format_server_name(machine_id),

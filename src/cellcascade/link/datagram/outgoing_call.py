@@ -26,6 +26,7 @@ class OutgoingCall:
         self.unanswered_since_s = math.inf
         """When the first frame after the last progress was sent, plus the time since then with no frame in flight."""
         self._idle_since_s = math.inf
+        self.max_payload_bytes = max_payload_bytes
         self._call_id = call_id
         self._message = message
         self._is_inline = REQUEST_HEADER.size + len(message) <= max_payload_bytes
@@ -53,7 +54,7 @@ class OutgoingCall:
 
         `max_payload_bytes` limits a new fragment. A retransmitted one keeps its size.
         """
-        offset = self.queued_offsets[0]
+        offset, max_payload_bytes = self.queued_offsets[0], min(max_payload_bytes, self.max_payload_bytes)
         if self.kind is RequestKind.PULL:
             length = self._split_range(offset, max_payload_bytes - len(DATA_HEADER))
             return REQUEST_HEADER.pack(self.kind, self._call_id, offset, length), len(DATA_HEADER) + length

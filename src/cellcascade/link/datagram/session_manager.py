@@ -1,7 +1,6 @@
-"""Keeps a tower's sessions, clock estimates and access-link credit current."""
+"""Keeps a tower's sessions, clock estimates and access-link credit current, and replaces dead paths."""
 
 import asyncio
-import math
 import time
 from collections.abc import Callable
 from functools import partial
@@ -10,11 +9,12 @@ from cellcascade.config.fleet import Fleet
 from cellcascade.link.budget.buckets import TrafficClass
 from cellcascade.link.budget.tower_budget import CREDIT_LEASE_S, compute_handshake_bytes, plan_access_link
 from cellcascade.link.datagram.envelope import CALL_CHANNEL, IPV6_UDP_HEADER_BYTES
+from cellcascade.link.datagram.flow import Exchange
 from cellcascade.link.datagram.frames import HEARTBEAT_REQUEST, HEARTBEAT_RESPONSE, Demand, RequestKind
 from cellcascade.link.datagram.key_exchange import HANDSHAKE_TIMEOUT_S, SESSION_LIFETIME_S, request_key
-from cellcascade.link.datagram.link_model import Transmission
 from cellcascade.link.datagram.link_scheduler import LinkScheduler
-from cellcascade.link.datagram.tower_session import MachineState, TowerSession
+from cellcascade.link.datagram.path_monitor import PathMonitor
+from cellcascade.link.datagram.tower_session import REKEY_MISSED_HEARTBEATS, MachineState, TowerSession
 from cellcascade.link.identity.credentials import Credentials
 from cellcascade.link.rpc import CallError, RejectedError, RetryLaterError
 from cellcascade.node.context import NodeContext
@@ -31,13 +31,19 @@ TIMER_RESOLUTION_S = 0.002
 
 class SessionManager:
     def __init__(
-        self, context: NodeContext, credentials: Credentials, scheduler: LinkScheduler, on_session: Callable[[], None]
+        self,
+        context: NodeContext,
+        credentials: Credentials,
+        scheduler: LinkScheduler,
+        paths: PathMonitor,
+        on_session: Callable[[], None],
     ) -> None:
         self._context = context
         self._credentials = credentials
         self._tls_context = credentials.get_client_context()
         self._scheduler = scheduler
         self._mean_demand_bytes_per_s = self._peak_demand_bytes_per_s = 0.0
+        self._paths = paths
         self._on_session = on_session
         self._handshake_bytes = compute_handshake_bytes(context.fleet.links)
         self._connecting: set[MachineState] = set()
@@ -56,7 +62,8 @@ class SessionManager:
                 if now_s >= next_heartbeat_s:
                     next_heartbeat_s = now_s + HEARTBEAT_INTERVAL_S
                     self._update_rate(now_s)
-                    self._update_statistics()
+                    self._update_demand()
+                    self._paths.check_paths(now_s)
                     for machine in self._scheduler.machines.values():
                         if self._is_heartbeat_due(machine, now_s):
                             self._send_heartbeat(machine, now_s)
@@ -107,17 +114,11 @@ class SessionManager:
         self._update_rate(time.monotonic())
         self.request_check()
 
-    def _update_statistics(self) -> None:
-        scheduler, model = self._scheduler, self._scheduler.model
+    def _update_demand(self) -> None:
+        scheduler = self._scheduler
         rate, scheduler.escalation_demand_bytes = scheduler.escalation_demand_bytes / HEARTBEAT_INTERVAL_S, 0
         self._mean_demand_bytes_per_s += 0.1 * (rate - self._mean_demand_bytes_per_s)
         self._peak_demand_bytes_per_s = max(rate, 0.9 * self._peak_demand_bytes_per_s)
-        if model.min_round_trip_s < math.inf:
-            self._context.metrics.update(
-                link_round_trip_seconds=round(model.min_round_trip_s, 4),
-                link_rate_bytes_per_second=round(model.rate_bytes_per_s),
-                link_loss_ratio=round(model.get_loss_rate(), 4),
-            )
 
     def _update_rate(self, now_s: float) -> None:
         """Use the leases that stay valid until the next heartbeat, when this runs again."""
@@ -133,7 +134,8 @@ class SessionManager:
     def _is_heartbeat_due(self, machine: MachineState, now_s: float) -> bool:
         """Without credit to renew, heartbeats only track the clock, so they slow down as the session ages."""
         session = machine.session
-        if session is None or self._guaranteed_rate < self._link_rate:
+        is_silent = now_s > machine.answered_s + 2 * HEARTBEAT_INTERVAL_S
+        if session is None or is_silent or self._guaranteed_rate < self._link_rate:
             return True
         interval_s = min((now_s - session.created_s) / 4, MAX_CLOCK_SAMPLE_INTERVAL_S)
         return now_s >= session.synchronized_s + interval_s
@@ -144,7 +146,7 @@ class SessionManager:
             return
         is_syncing = self._scheduler.sync_call_count > 0
         demand = Demand(int(self._mean_demand_bytes_per_s), int(self._peak_demand_bytes_per_s), is_syncing)
-        transmission = self._scheduler.send_request(
+        exchange = self._scheduler.send_request(
             machine,
             CALL_CHANNEL,
             TrafficClass.CONTROL,
@@ -154,16 +156,16 @@ class SessionManager:
             now_s,
             now_s + HEARTBEAT_LIFETIME_S,
         )
-        machine.missed_heartbeat_count += transmission is not None
+        machine.missed_heartbeat_count += exchange is not None
 
     def _handle_heartbeat(
-        self, machine: MachineState, session: TowerSession, frame: bytes, transmission: Transmission, now_s: float
+        self, machine: MachineState, session: TowerSession, frame: bytes, exchange: Exchange, now_s: float
     ) -> None:
         if len(frame) != HEARTBEAT_RESPONSE.size:
             return
         hub_elapsed_ms, machine.credit_bytes_per_s = HEARTBEAT_RESPONSE.unpack(frame)
-        machine.credit_expiry_s = transmission.sent_s + CREDIT_LEASE_S  # The hub counts from a later instant.
-        session.synchronize_clock(hub_elapsed_ms / 1000, transmission.sent_s, now_s)
+        machine.credit_expiry_s = exchange.sent_s + CREDIT_LEASE_S  # The hub counts from a later instant.
+        session.synchronize_clock(hub_elapsed_ms / 1000, exchange.sent_s, now_s)
         self._update_rate(now_s)
 
     async def _connect_machine(self, machine: MachineState) -> None:
@@ -172,9 +174,12 @@ class SessionManager:
         while machine in self._scheduler.machines.values() and machine.needs_key(time.monotonic()):
             await asyncio.sleep(self._context.random.uniform(0, backoff_s))
             backoff_s = min(1.4 * backoff_s, MAX_HANDSHAKE_BACKOFF_S)
+            machine.address_index += machine.missed_heartbeat_count > REKEY_MISSED_HEARTBEATS
             try:
                 await self._create_session(machine)
             except CallError as error:
+                machine.address_index += machine.missed_heartbeat_count <= REKEY_MISSED_HEARTBEATS
+                machine.missed_heartbeat_count = 0  # The session may outlast an outage, so its next attempt can wait.
                 if str(error) != logged_reason:
                     logged_reason = str(error)
                     self._context.log.emit_event("key_exchange_failed", "warning", reason=logged_reason)
@@ -186,7 +191,9 @@ class SessionManager:
             await asyncio.sleep(HANDSHAKE_BUDGET_WAIT_S)
         host, port = machine.address
         try:
-            grant, certificate, ip_address = await request_key(self._credentials, machine.machine_id, host, port + 1)
+            grant, certificate, ip_address = await request_key(
+                self._credentials, machine.machine_id, host, port + 1, machine.address_index
+            )
         finally:
             budget.release_bytes(TrafficClass.HANDSHAKE, size_bytes, size_bytes, 0, time.monotonic())
         self._context.metrics["link_bytes_total:up"] += size_bytes

@@ -2,10 +2,8 @@
 
 import asyncio
 import math
-import socket
 import time
 
-from cellcascade.errors import InputError
 from cellcascade.link.budget.buckets import TrafficClass
 from cellcascade.link.budget.tower_budget import MIN_TOWER_RATE_BYTES_PER_S
 from cellcascade.link.call_status import unwrap_result
@@ -13,43 +11,47 @@ from cellcascade.link.datagram.call_scheduler import CallScheduler, ScheduledCal
 from cellcascade.link.datagram.envelope import EXCHANGE_ID_BYTES
 from cellcascade.link.datagram.frames import CHUNK_BYTES, MAX_MESSAGE_BYTES, SLOT_COUNT, encode_message
 from cellcascade.link.datagram.link_scheduler import LinkScheduler
+from cellcascade.link.datagram.path_monitor import PathMonitor
 from cellcascade.link.datagram.session_manager import SessionManager
 from cellcascade.link.datagram.tower_session import TowerSession
+from cellcascade.link.datagram.tower_sockets import TowerSockets
 from cellcascade.link.identity.credentials import Credentials
 from cellcascade.link.rpc import CallError, Priority, RejectedError, Transport, UnreachableError
-from cellcascade.link.sockets import MAX_DATAGRAM_BYTES, RECEIVE_BATCH_SIZE, bind_socket, measure_receive_delay_s
 from cellcascade.node.context import NodeContext
-
-MIN_TIMER_S = 0.001
-"""uvloop rounds a shorter delay to zero, which would spin."""
+from cellcascade.node.timer import Timer
 
 
 class TowerLink(Transport):
     chunk_bytes = CHUNK_BYTES
 
     def __init__(self, context: NodeContext, credentials: Credentials) -> None:
+        self._sockets = TowerSockets(context.metrics)
         self.scheduler = LinkScheduler(
-            context.fleet.links, MIN_TOWER_RATE_BYTES_PER_S, self._send_datagram, context.metrics, time.monotonic()
+            context.fleet.links,
+            MIN_TOWER_RATE_BYTES_PER_S,
+            self._sockets.send_datagram,
+            context.metrics,
+            time.monotonic(),
         )
-        self._metrics = context.metrics
         self._calls = CallScheduler(self.scheduler, context.random)
-        self._sessions = SessionManager(context, credentials, self.scheduler, self._send_frames)
+        paths = PathMonitor(context, self.scheduler, self._sockets.replace_socket)
+        self._sessions = SessionManager(context, credentials, self.scheduler, paths, self._send_frames)
         self._free_slots = {kind: asyncio.LifoQueue[int]() for kind in (TrafficClass.CONTROL, TrafficClass.SYNC)}
         for slot in range(SLOT_COUNT):
             self._free_slots[TrafficClass.CONTROL if slot % 2 else TrafficClass.SYNC].put_nowait(slot)
-        self._sockets: dict[str, socket.socket] = {}
-        """By wildcard address: one for each IP version in use."""
-        self._timer: asyncio.TimerHandle | None = None
-        self._timer_s = math.inf
+        self._timer = Timer(self._send_frames)
+        self._send_s = math.inf
+        self._polls_sending = self._has_reader = self._is_running = False
 
     async def run(self) -> None:
-        loop = asyncio.get_running_loop()
+        self._is_running = True
+        self.set_polled(False, False)
         try:
             await self._sessions.run()
         finally:
-            for udp_socket in self._sockets.values():
-                loop.remove_reader(udp_socket)
-                udp_socket.close()
+            self._is_running = False
+            self.set_polled(True, True)
+            self._sockets.close()
 
     def list_live_machines(self) -> tuple[str, ...]:
         return tuple(machine.machine_id for machine in self.scheduler.list_live_machines())
@@ -85,44 +87,35 @@ class TowerLink(Transport):
             raise result
         return unwrap_result(*result)
 
+    def set_polled(self, polls_sending: bool, polls_receiving: bool) -> None:
+        """The caller runs `send_frames` or `receive_datagrams` at every tick, which saves the link's own wake-ups."""
+        if polls_sending != self._polls_sending:
+            self._polls_sending = polls_sending
+            self._timer.set_time(math.inf if polls_sending else self._send_s)
+        if self._has_reader != (self._is_running and not polls_receiving):
+            self._has_reader = not self._has_reader
+            if self._has_reader:
+                asyncio.get_running_loop().add_reader(self._sockets.fileno(), self.receive_datagrams)
+            else:
+                asyncio.get_running_loop().remove_reader(self._sockets.fileno())
+
     def receive_datagrams(self) -> None:
-        """Drain the sockets, so that responses that queued during a long callback are not delayed again."""
-        for udp_socket in list(self._sockets.values()):
-            for _ in range(RECEIVE_BATCH_SIZE):
-                try:
-                    datagram = udp_socket.recv(MAX_DATAGRAM_BYTES)
-                except OSError:
-                    break
-                # In this order, a stall between the two clock readings lengthens the measured round trip.
-                receive_delay_s = measure_receive_delay_s(udp_socket)
-                self.scheduler.handle_datagram(datagram, time.monotonic(), receive_delay_s)
+        if arrivals := self._sockets.receive_datagrams():
+            now_s = time.monotonic()
+            for datagram, _, arrival_s in arrivals:
+                self.scheduler.handle_datagram(datagram, arrival_s, now_s)
                 if len(datagram) == EXCHANGE_ID_BYTES:
                     self._sessions.request_check()
-        if self._calls.is_run_needed:
-            self._send_frames()
+            if self._calls.is_run_needed:
+                self._send_frames()
 
-    def _send_datagram(self, datagram: bytes, address: tuple[str, int]) -> None:
-        wildcard = "::" if ":" in address[0] else ""
-        try:
-            if wildcard not in self._sockets:
-                self._sockets[wildcard] = bind_socket(socket.SOCK_DGRAM, wildcard, 0)
-                asyncio.get_running_loop().add_reader(self._sockets[wildcard], self.receive_datagrams)
-            self._sockets[wildcard].sendto(datagram, address)
-        except (OSError, InputError):
-            self._metrics["datagrams_dropped_total"] += 1
+    def send_frames(self, now_s: float, next_tick_s: float) -> None:
+        if next_tick_s > self._send_s:
+            self._send_s = self._calls.send_frames(now_s, next_tick_s - now_s)
 
     def _send_frames(self) -> None:
-        now_s = time.monotonic()
-        self._schedule_timer(self._calls.send_frames(now_s), now_s)
-
-    def _schedule_timer(self, deadline_s: float, now_s: float) -> None:
-        if deadline_s < self._timer_s:
-            if self._timer is not None:
-                self._timer.cancel()
-            self._timer_s = deadline_s
-            delay_s = max(deadline_s - now_s, 0) + MIN_TIMER_S
-            self._timer = asyncio.get_running_loop().call_later(delay_s, self._handle_timer)
-
-    def _handle_timer(self) -> None:
-        self._timer, self._timer_s = None, math.inf
-        self._send_frames()
+        if self._polls_sending:
+            self._send_s = -math.inf
+        else:
+            self._send_s = self._calls.send_frames(time.monotonic())
+            self._timer.set_time(self._send_s)

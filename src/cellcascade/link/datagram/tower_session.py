@@ -1,25 +1,19 @@
 """What a tower knows about one hub machine: session keys, the machine's clock, liveness and credit."""
 
 import math
-from dataclasses import dataclass
+from collections import defaultdict
+from dataclasses import dataclass, field
 
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from cellcascade.link.datagram.envelope import FRAGMENT_FLAG, HEADER, derive_ciphers
+from cellcascade.link.datagram.envelope import HEADER, derive_ciphers
+from cellcascade.link.datagram.flow import Flow
 from cellcascade.link.datagram.key_exchange import KeyGrant
 from cellcascade.link.identity.credentials import PeerCertificate
 
-REKEY_MISSED_HEARTBEATS = 30
+REKEY_MISSED_HEARTBEATS = 4
 """A restarted machine asks for a new key. No response means an outage, or that the clock estimate is wrong."""
 MAX_CLOCK_DRIFT = 0.0002
-
-
-@dataclass(slots=True)
-class TowerChannel:
-    request_cipher: AESGCM
-    response_cipher: AESGCM
-    unanswered_count: int = 0
-    """The requests that have expired since the channel's last response."""
 
 
 class TowerSession:
@@ -33,22 +27,20 @@ class TowerSession:
         self.call_count = 0
         self.session_id = grant.session_id
         self._secret = grant.secret
-        self.channels: dict[int, TowerChannel] = {}
+        self._ciphers: dict[int, tuple[AESGCM, AESGCM]] = {}
         self._counter = 0
         self._epoch_s = now_s
         """When the hub created the session, on the tower's clock, plus the shortest delay from the hub."""
         self.synchronized_s = now_s
 
-    def seal_request(
-        self, channel_index: int, payload: bytes, deadline_s: float, has_fragments: bool = False
-    ) -> tuple[bytes, AESGCM]:
+    def seal_request(self, channel: int, payload: bytes, deadline_s: float) -> tuple[bytes, AESGCM]:
         """Return the datagram and the cipher of its response, which is useful if it arrives by `deadline_s`."""
-        if (channel := self.channels.get(channel_index)) is None:
-            channel = self.channels[channel_index] = TowerChannel(*derive_ciphers(self._secret, channel_index))
+        if channel not in self._ciphers:
+            self._ciphers[channel] = derive_ciphers(self._secret, channel)
+        request_cipher, response_cipher = self._ciphers[channel]
         self._counter += 1
-        deadline_ms = max(0, math.ceil((deadline_s - self._epoch_s) * 1000))
-        header = HEADER.pack(self.session_id, self._counter, FRAGMENT_FLAG * has_fragments + deadline_ms)
-        return header + channel.request_cipher.encrypt(header, payload, None), channel.response_cipher
+        header = HEADER.pack(self.session_id, self._counter, max(0, math.floor((deadline_s - self._epoch_s) * 1000)))
+        return header + request_cipher.encrypt(header, payload, None), response_cipher
 
     def synchronize_clock(self, hub_elapsed_s: float, sent_s: float, now_s: float) -> None:
         """The hub read `hub_elapsed_s` between `sent_s` and `now_s`. Keep the tightest bound, allowing for drift."""
@@ -65,7 +57,12 @@ class MachineState:
     session: TowerSession | None = None
     is_reset: bool = False
     """The machine reported that it does not know the session. The report is unauthenticated, so the key is kept."""
+    flows: defaultdict[int, Flow] = field(default_factory=lambda: defaultdict(Flow))
+    """By channel."""
+    answered_s: float = -math.inf
     missed_heartbeat_count: int = 0
+    address_index: int = 0
+    """Which of the host's IP addresses the next key exchange uses."""
     outstanding_control_bytes: int = 0
     credit_bytes_per_s: int = 0
     credit_expiry_s: float = 0.0

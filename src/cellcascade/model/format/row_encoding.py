@@ -7,7 +7,7 @@ A value outside its column's grid has the lowest code, and follows as float32. F
 start with their highest bit.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from itertools import compress
 from typing import Any
 
@@ -51,8 +51,8 @@ class RowCodec:
             self._steps[decision_type] = _compute_steps(grids["exponent"])
             self._centers[decision_type] = grids["center"]
 
-    def encode_exact_rows(self, decision_types: NDArray[np.uint8], features: Floats) -> list[bytes]:
-        return _split_table(decision_types, np.ascontiguousarray(features).view(np.uint8))
+    def encode_exact_rows(self, decision_types: Iterable[int], features: Iterable[bytes] | Floats) -> list[bytes]:
+        return [b"%c%b" % row for row in zip(decision_types, features, strict=True)]
 
     def encode_compact_rows(self, decision_types: NDArray[np.uint8], features: Floats) -> list[bytes]:
         """The length of each result is what the row adds to a body."""

@@ -2,9 +2,9 @@
 
 import asyncio
 import contextlib
-import math
 import socket
 from collections.abc import Callable, Iterator
+from functools import partial
 from operator import attrgetter
 from pathlib import Path
 
@@ -13,8 +13,7 @@ from cellcascade.model.client_schema import ClientSchema
 from cellcascade.model.schema import Schema
 from cellcascade.node.context import NodeContext
 from cellcascade.protocol.client import ESCALATED_DEADLINE_NS, FrameDecoder, FrameKind, FrameRun, encode_frame
-from cellcascade.tower.decisions.periodic_timer import PeriodicTimer
-from cellcascade.tower.decisions.poll_policy import PollPolicy
+from cellcascade.tower.decisions.step_loop import StepLoop
 
 MAX_CONNECTION_COUNT = 1024
 """A further connection replaces the one that has been idle the longest."""
@@ -129,10 +128,10 @@ class ClientConnection:
 
 
 class ClientListener:
-    """Passes each connection's frames to `handle_frames`, and then calls `process_batch` once for all of them.
+    """Passes each connection's frames to `handle_frames`, and then runs one step for all of them.
 
-    A wake-up and a model call cost more than many rows, so a connection whose requests overlap is polled at an
-    interval. Any other connection, such as one that waits for each response, is read as soon as it has data.
+    A wake-up and a model call cost more than many rows, so a connection whose requests overlap is read at
+    each tick. Any other connection, such as one that waits for each response, is read as soon as it has data.
     """
 
     def __init__(
@@ -140,20 +139,15 @@ class ClientListener:
         context: NodeContext,
         socket_path: Path,
         handle_frames: Callable[[ClientConnection, Iterator[FrameRun]], Iterator[int]],
-        process_batch: Callable[[], None],
-        poll_policy: PollPolicy,
+        steps: StepLoop,
         get_time_ns: Callable[[], int],
     ) -> None:
         self._context = context
         self._socket_path = socket_path
         self._handle_frames = handle_frames
-        self._process_batch = process_batch
-        self._poll_policy = poll_policy
+        self._steps = steps
         self._get_time_ns = get_time_ns
         self._connections: list[ClientConnection] = []
-        self._polled_connections: list[ClientConnection] = []
-        self.poll_timer = PeriodicTimer(self._poll_connections)
-        """While it runs, `process_batch` is called once per interval. It is also called after the timer stops."""
 
     async def run(self) -> None:
         loop = asyncio.get_running_loop()
@@ -172,8 +166,6 @@ class ClientListener:
                     if len(self._connections) > MAX_CONNECTION_COUNT:
                         min(self._connections, key=attrgetter("last_active_ns")).close()
             finally:
-                self.poll_timer.stop()
-                self._polled_connections.clear()
                 for connection in self._connections.copy():
                     connection.close()
                 with contextlib.suppress(OSError):
@@ -194,24 +186,15 @@ class ClientListener:
         return listener
 
     def _handle_readable(self, connection: ClientConnection) -> None:
+        self._poll_connection(connection)
+        self._steps.run_step()
+
+    def _poll_connection(self, connection: ClientConnection) -> None:
         self._serve_connection(connection)
         self._schedule_connection(connection)
-        self._process_batch()
-
-    def _poll_connections(self) -> None:
-        is_interval_current = self.poll_timer.interval_ns == self._poll_policy.get_interval_ns()
-        connections, self._polled_connections = self._polled_connections, []
-        for connection in connections:
-            self._serve_connection(connection)
-            if not is_interval_current:
-                connection.remaining_poll_count = 0
-            self._schedule_connection(connection)
-        if not self._polled_connections:
-            self.poll_timer.stop()
-        self._process_batch()
 
     def _schedule_connection(self, connection: ClientConnection) -> None:
-        """Serve `connection` again in the next loop iteration, at the next poll, or when it has data."""
+        """Serve `connection` again in the next loop iteration, at the next tick, or when it has data."""
         if not connection.is_readable:
             return
         needs_reader = True
@@ -219,11 +202,8 @@ class ClientListener:
             asyncio.get_running_loop().call_soon(self._handle_readable, connection)
             needs_reader = False
         elif connection.remaining_poll_count:
-            with contextlib.suppress(OSError):  # Without a free descriptor, the connection remains event-driven.
-                if self.poll_timer.interval_ns == math.inf:
-                    self.poll_timer.start(self._poll_policy.get_interval_ns())
-                self._polled_connections.append(connection)
-                needs_reader = False
+            self._steps.polls.append(partial(self._poll_connection, connection))
+            needs_reader = False
         if needs_reader and not connection.has_reader:
             asyncio.get_running_loop().add_reader(connection.socket.fileno(), self._handle_readable, connection)
         elif connection.has_reader and not needs_reader:

@@ -30,7 +30,8 @@ _FRAME_COST_ROWS = 8
 class Backend(Protocol):
     """The part of the decision service that the native protocol uses."""
 
-    active: ServedModel | None
+    @property
+    def active(self) -> ServedModel | None: ...
 
     def queue_requests(self, feature_count: int, payload: bytes, sink: DecisionSink, arrival_ns: int) -> None: ...
 

@@ -4,7 +4,6 @@ import numpy as np
 
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import DecisionType
-from cellcascade.tower.decisions.row import DecisionRow
 
 _MAX_CONSECUTIVE_FAILURES = 16
 _FAILURE_MEMORY_NS = 10_000_000_000
@@ -24,14 +23,16 @@ class ModelHealth:
         """The decision types that failed the test, and have not answered a request since."""
         self._failures: dict[int, tuple[int, int]] = {}
         """The number of consecutive failures and the time of the last, by decision type."""
+        self.suspect_types = set(self._unverified_types)
+        """The decision types for which the caller reports a success."""
 
-    def record_successes(self, rows: list[DecisionRow]) -> None:
-        if self._failures or self._unverified_types:
-            for decision_type in {row.decision_type for row in rows}:
-                self._failures.pop(decision_type, None)
-                self._unverified_types.discard(decision_type)
+    def record_success(self, decision_type: int) -> None:
+        self._failures.pop(decision_type, None)
+        self._unverified_types.discard(decision_type)
+        self.suspect_types.discard(decision_type)
 
     def record_failure(self, decision_type: int, now_ns: int) -> None:
+        self.suspect_types.add(decision_type)
         self._failures[decision_type] = self._failures.get(decision_type, (0, 0))[0] + 1, now_ns
 
     def describe_failures(self, now_ns: int) -> dict[int, str]:

@@ -9,9 +9,10 @@ import numpy as np
 
 from cellcascade.background.jobs import run_long_job
 from cellcascade.background.objects import BackgroundObject
+from cellcascade.model.serving.gate import TowerAnswer
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.node.context import NodeContext
-from cellcascade.tower.decisions.row import DecisionRow
+from cellcascade.tower.decisions.decider import Request
 from cellcascade.tower.deltas.scoring import evaluate_rows
 from cellcascade.tower.deltas.tower_model import TowerModel
 
@@ -28,9 +29,10 @@ class RequestReplay:
     """Tells a weak generation from an avalanche: only the generation raises the low-confidence share of equal rows."""
 
     def __init__(self, context: NodeContext) -> None:
-        self.recent_rows: deque[DecisionRow] = deque(maxlen=_MAX_ROWS)
+        self.recent_rows: deque[tuple[Request, TowerAnswer]] = deque(maxlen=_MAX_ROWS)
         """The caller appends the rows that the active generation has answered."""
         self._context = context
+        self._inputs: object = None
         self._pending: tuple[TowerModel, list[_Request]] | None = None
         self._activated = asyncio.Event()
 
@@ -38,15 +40,15 @@ class RequestReplay:
         """`model` has just been activated. It cannot replay the rows of a generation with other inputs."""
         self._context.metrics.update(replayed_rows=0, replayed_low_confidence_increase=0)
         rows, self._pending = self.recent_rows, None
-        if rows and rows[0].model.schema.inputs == model.schema.inputs:
-            thresholds = rows[0].model.gate.thresholds.tolist()
+        if self._inputs == model.schema.inputs:
             requests = [
-                _Request(row.decision_type, row.features, row.confidence < thresholds[row.decision_type])
-                for row in rows
-                if row.decision_type in model.class_counts
+                _Request(decision_type, features, is_low)
+                for (_, _, decision_type, features), (*_, is_low) in rows
+                if decision_type in model.class_counts
             ]
             self._pending = (model, requests) if requests else None
         rows.clear()
+        self._inputs = model.schema.inputs
         self._activated.set()
 
     async def run(self) -> None:

@@ -1,272 +1,281 @@
-"""Gets each batch of rows answered despite packet loss and failed workers. This module performs no I/O.
+"""Gets each batch answered despite packet loss and failed workers. This module performs no I/O.
 
-Where the slack covers a second round trip, an overdue batch is retried on another machine. Otherwise, copies are spread
-over the slack. They go to the same worker, which computes them once, and share the datagram of a later batch
-where possible, as in RFC 2198 (journal/loss-recovery.md).
+Where the slack covers a second round trip, an overdue batch is retried. Otherwise, copies span the slack, and one of
+them goes to another machine as a backup. They share the datagram of a later batch where possible, as in RFC 2198
+(journal/loss-recovery.md).
 """
 
 import math
 from collections.abc import Callable
-from dataclasses import dataclass
 from functools import partial
 
-import numpy as np
+import msgspec
 
-from cellcascade.link.datagram.envelope import FIRST_WORKER_CHANNEL
-from cellcascade.link.datagram.link_scheduler import SEND_AHEAD_S, LinkScheduler
-from cellcascade.link.datagram.messages import OutgoingMessage
-from cellcascade.node.context import NodeContext
-from cellcascade.protocol.client import DecisionFlag, FallbackReason, Source
-from cellcascade.protocol.escalation import REQUEST_HEADER, RESPONSE_HEADER
-from cellcascade.tower.decisions.row import DecisionRow, deliver_decisions, deliver_hub_answers
-from cellcascade.tower.escalation.batch_packer import Request
-from cellcascade.tower.escalation.spare_capacity import SpareCapacity
+from cellcascade.link.budget.buckets import TrafficClass
+from cellcascade.link.datagram.flow import DelayEstimator, Exchange
+from cellcascade.link.datagram.link_scheduler import LinkScheduler
+from cellcascade.protocol.client import FallbackReason
+from cellcascade.protocol.escalation import (
+    ANSWER_OVERHEAD_BYTES,
+    BACKUP,
+    COPY,
+    FIRST,
+    MESSAGE_OVERHEAD_BYTES,
+    RESPONSE_OVERHEAD_BYTES,
+    Message,
+    decode_response,
+    encode_requests,
+)
+from cellcascade.tower.escalation.batch import Batch
+from cellcascade.tower.escalation.batch_packer import get_deadline_s
+from cellcascade.tower.escalation.delivery import Delivery
+from cellcascade.tower.escalation.link_utilization import BACKUP_DATAGRAM, EARLIER_COPY, LAST_COPY, LinkUtilization
+from cellcascade.tower.escalation.schedule import HOST_TIME_S
 from cellcascade.tower.escalation.worker_selector import HubWorker, WorkerSelector
 
 _PROBE_LIFETIME_S = 0.2
-_MAX_RETRY_COUNT = 2
-_MIN_INTERVAL_SHARE = 0.6
-"""A copy may leave after this share of its interval, if that saves a datagram."""
-_HUB_REASONS = (FallbackReason.HUB_OVERLOADED, FallbackReason.GENERATION_UNAVAILABLE, FallbackReason.TIMEOUT)
+_RESERVED_CREDIT_S = 0.04
+"""This much of the budget's burst is left to first transmissions."""
+_REFUSALS = {
+    reason.value: reason
+    for reason in (FallbackReason.HUB_OVERLOADED, FallbackReason.GENERATION_UNAVAILABLE, FallbackReason.TIMEOUT)
+}
+_GENERATION_UNAVAILABLE, _ESCALATION = int(FallbackReason.GENERATION_UNAVAILABLE), TrafficClass.ESCALATION
 
 
-@dataclass(slots=True, eq=False)
-class _Batch:
-    request: Request
-    message: OutgoingMessage
-    rows: list[DecisionRow]
-    """The undelivered rows of `request`."""
-    worker: HubWorker
-    """The target of the latest attempt."""
-    copy_count: int = 0
-    """The further attempts that the loss rate calls for."""
-    retry_count: int = 0
-    overdue_s: float = math.inf
-    """When the latest attempt counts as lost."""
-    next_attempt_s: float = math.inf
-    earliest_copy_s: float = math.inf
-    """From when the next attempt may join another datagram. Infinity if it is a retry."""
-    expiry_s: float = math.inf
-    """The earliest deadline of `rows`."""
+class _Datagram(msgspec.Struct):
+    batches: list[Batch]
+    workers: list[HubWorker]
+    """Those that suit all of `batches`."""
+    request_bytes: int
+    response_bytes: int
+    expiry_s: float
 
 
 class BatchSender:
     def __init__(
         self,
-        context: NodeContext,
         scheduler: LinkScheduler,
         selector: WorkerSelector,
-        capacity: SpareCapacity,
+        utilization: LinkUtilization,
+        delivery: Delivery,
         on_response: Callable[[], None],
     ) -> None:
-        self._metrics = context.metrics
+        self.batches: list[Batch] = []
+        """Those that have been sent, and have a row without a decision."""
+        self.copy_count = self.retry_count = 0
         self._scheduler = scheduler
         self._selector = selector
-        self._capacity = capacity
+        self._utilization = utilization
+        self._delivery = delivery
         self._on_response = on_response
-        self._batches: list[_Batch] = []
         self._message_id = 0
-        self._last_batch_s = -math.inf
+        self._delay = DelayEstimator(1 / 32)
+        """What an exchange takes beyond its round trip and its first batch's bytes: queues, other batches, the hub."""
 
-    def send_batch(self, request: Request, worker: HubWorker, now_s: float) -> None:
-        self._message_id = (self._message_id + 1) % 2**32
-        message = OutgoingMessage(self._message_id, request.message, request.response_payload_bytes)
-        batch = _Batch(request, message, request.rows, worker, self._capacity.count_attempts() - 1)
-        batch.expiry_s = min([row.deadline_ns for row in batch.rows]) / 1e9
-        next_batch_s, self._last_batch_s = 2 * now_s - self._last_batch_s + SEND_AHEAD_S, now_s
-        for other in self._batches:
-            if other.worker is not worker and other.worker.has_failed(now_s):
-                other.next_attempt_s = now_s
-        if self._send_attempt(batch, worker, now_s, next_batch_s):
-            self._batches.append(batch)
-            self._capacity.record_first_transmission(request.request_bytes, request.response_bytes, now_s)
+    def send_probe(self, worker: HubWorker, generation: int, padding_bytes: int, now_s: float) -> None:
+        messages = [Message(0, BACKUP, 0, bytes(padding_bytes))] if padding_bytes else []
+        if exchange := self._send_messages(worker, generation, messages, [], now_s, now_s + _PROBE_LIFETIME_S):
+            self._selector.record_request(worker, exchange, 0)
+
+    def send_batch(self, batch: Batch, workers: list[HubWorker], now_s: float, next_step_s: float) -> None:
+        """Send a new `batch` to one of `workers`, together with the attempts that are due."""
+        batch.message_id = self._message_id = self._message_id + 1
+        self._scheduler.escalation_demand_bytes += batch.request_bytes + batch.response_bytes
+        self.send_attempts(now_s, next_step_s, _start_datagram(batch, workers))
+        if batch.attempts:
+            self.batches.append(batch)
         else:
-            self.deliver_fallbacks(batch.rows, FallbackReason.LINK_BUDGET)
+            self._delivery.deliver_fallbacks(batch.rows, FallbackReason.LINK_BUDGET)
 
-    def send_probe(self, request: Request, worker: HubWorker, now_s: float) -> None:
-        message = OutgoingMessage(0, request.message, request.response_payload_bytes)
-        self._send_attempt(_Batch(request, message, [], worker), worker, now_s)
-
-    def get_next_timer_s(self) -> float:
-        timer_s = math.inf
-        for batch in self._batches:
-            timer_s = min(timer_s, batch.next_attempt_s, batch.expiry_s)
-        return timer_s
-
-    def handle_timers(self, now_s: float) -> None:
-        for batch in self._batches.copy():
+    def send_attempts(self, now_s: float, next_step_s: float, first: _Datagram | None = None) -> None:
+        """Expire rows, and send the attempts that cannot wait until `next_step_s` or that can join a datagram."""
+        datagrams, usable = [first] if first else [], None
+        for batch in self.batches.copy():
             if now_s >= batch.expiry_s:
-                self._keep_rows(batch, self.expire_rows(batch.rows, now_s, FallbackReason.TIMEOUT))
-            if batch.rows and now_s >= batch.next_attempt_s:
-                self._repeat_batch(batch, now_s)
+                self._expire_rows(batch, now_s)
+            end_s = now_s + HOST_TIME_S if batch.is_retried else next_step_s
+            is_due = batch.next_attempt_s < end_s or batch.overdue_s <= now_s
+            is_eligible = is_due or (datagrams and batch.earliest_attempt_s <= now_s)
+            if is_eligible and batch.expiry_s < math.inf and batch.attempts[-1][1].sent_s < now_s:
+                usable = usable or self._selector.list_usable_workers(now_s)
+                is_last = batch.remaining_attempt_count == 1 or batch.last_attempt_s < end_s
+                workers = self._list_targets(batch, usable, is_last or batch.overdue_s <= now_s, now_s)
+                if not (workers and self._add_attempt(batch, workers, datagrams, is_due, now_s)) and is_due:
+                    self._skip_attempt(batch, now_s)
+        if first and len(datagrams) > 1:
+            datagrams.sort(key=lambda datagram: datagram.expiry_s)
+        for datagram in datagrams:
+            self._send_datagram(datagram, usable or [], now_s)
 
-    def deliver_fallbacks(self, rows: list[DecisionRow], reason: FallbackReason) -> None:
-        if rows:
-            deliver_decisions(rows, Source.LOCAL_FALLBACK, reason)
-            self._metrics[f"fallbacks_total:{reason.name.lower()}"] += len(rows)
+    def _list_targets(self, batch: Batch, usable: list[HubWorker], is_last: bool, now_s: float) -> list[HubWorker]:
+        """Return the workers that may get the next attempt of `batch`. At most two of them compute it."""
+        scheduler, primary = self._scheduler, batch.workers[0]
+        reserved_bytes = _RESERVED_CREDIT_S * scheduler.budget.rate_bytes_per_s + batch.request_bytes
+        if scheduler.get_escalation_credit_bytes(now_s) < reserved_bytes or not self._utilization.is_below(
+            LAST_COPY if is_last else EARLIER_COPY, now_s
+        ):
+            return []
+        if batch.refusal:
+            usable = [worker for worker in usable if worker is not primary and len(batch.workers) == 1]
+        if _needs_failover(batch, usable, now_s):
+            return [worker for worker in usable if worker.has_credit(1, now_s)]
+        if len(batch.workers) > 1:
+            return [worker for worker in batch.workers if worker is primary or worker in usable]
+        backups = [
+            worker for worker in usable if worker.advice.accepts_backups and worker.machine is not primary.machine
+        ]
+        is_copy_useless = primary.advice.send_interval_ms and scheduler.losses.is_lossless() and now_s < batch.overdue_s
+        needs_backup = is_last and backups and self._utilization.is_below(BACKUP_DATAGRAM, now_s)
+        needs_backup = needs_backup or (backups and primary not in usable)
+        return backups if needs_backup or is_copy_useless or not primary.has_credit(1, now_s) else [primary, *backups]
 
-    def expire_rows(self, rows: list[DecisionRow], arrival_s: float, reason: FallbackReason) -> list[DecisionRow]:
-        """Return the `rows` for which an answer at `arrival_s` is on time. The others fall back with `reason`."""
-        timely_rows = [row for row in rows if row.deadline_ns / 1e9 > arrival_s]
-        if len(timely_rows) < len(rows):
-            self.deliver_fallbacks([row for row in rows if row.deadline_ns / 1e9 <= arrival_s], reason)
-        return timely_rows
-
-    def _repeat_batch(self, batch: _Batch, now_s: float) -> None:
-        """Send a retry or a copy, if one is useful and affordable."""
-        worker = batch.worker
-        has_failed = worker.has_failed(now_s, overdue_count=1 if batch.copy_count <= 1 else 2)
-        if (now_s >= batch.overdue_s or has_failed) and self._retry_batch(batch, now_s):
-            return
-        is_allowed = batch.copy_count > 0 and self._allows_copy(batch, batch.request.request_bytes, now_s)
-        batch.copy_count = max(batch.copy_count - 1, 0)
-        if not (is_allowed and self._send_attempt(batch, worker, now_s, math.inf, is_copy=True)):
-            self._schedule_attempt(batch, now_s)
-
-    def _allows_copy(self, batch: _Batch, request_bytes: int, now_s: float) -> bool:
-        """A copy in a datagram of `request_bytes` must be likely to be on time, and not delay other rows much."""
-        scheduler, model = self._scheduler, self._scheduler.model
-        blocked_s = max(model.uplink_idle_s - now_s, 0.0) + request_bytes / model.rate_bytes_per_s
-        return (
-            blocked_s <= SEND_AHEAD_S + scheduler.escalation_slack_s / 4
-            and now_s + blocked_s + model.min_round_trip_s + batch.worker.delay_s < batch.expiry_s
-            and not batch.worker.rate_limit
-            and self._capacity.allows_copy(batch.copy_count == 1, now_s)
-        )
-
-    def _retry_batch(self, batch: _Batch, now_s: float) -> bool:
-        """Send `batch` to another machine, and return whether that was permitted and possible."""
-        if batch.retry_count == _MAX_RETRY_COUNT:
-            return False
-        worker = self._selector.select_alternative(batch.worker, now_s)
-        if worker is None or not self._send_attempt(batch, worker, now_s):
-            return False
-        batch.retry_count, batch.copy_count = batch.retry_count + 1, max(batch.copy_count - 1, 0)
-        self._schedule_attempt(batch, now_s)
-        self._metrics["hedges_total"] += 1
-        return True
-
-    def _send_attempt(
-        self, batch: _Batch, worker: HubWorker, now_s: float, next_datagram_s: float = -math.inf, is_copy: bool = False
+    def _add_attempt(
+        self, batch: Batch, workers: list[HubWorker], datagrams: list[_Datagram], is_due: bool, now_s: float
     ) -> bool:
-        """Send `batch` with the copies that are due before `next_datagram_s`.
-
-        Return False if the budget is exhausted, or if the response would be too late for every row.
-        """
-        request, scheduler = batch.request, self._scheduler
-        sizes_bytes = request.request_bytes, request.response_bytes
-        arrival_s = scheduler.model.predict_arrival_s(*sizes_bytes, now_s)
-        deadline_s = max([row.deadline_ns / 1e9 for row in batch.rows], default=arrival_s + _PROBE_LIFETIME_S)
-        if arrival_s > deadline_s or sum(sizes_bytes) > scheduler.get_escalation_credit_bytes(now_s):
-            return False
-        batches = [batch]
-        for other in self._batches:
-            is_due = other.earliest_copy_s <= now_s and other.next_attempt_s < next_datagram_s
-            if is_due and other.worker is worker and other is not batch:
-                request_bytes = sizes_bytes[0] + other.request.request_bytes - scheduler.datagram_overhead_bytes
-                response_bytes = sizes_bytes[1] + other.request.response_bytes - scheduler.datagram_overhead_bytes
-                shared_arrival_s = scheduler.model.predict_arrival_s(request_bytes, response_bytes, now_s)
-                if (
-                    max(request_bytes, response_bytes) <= scheduler.mtu_bytes
-                    and shared_arrival_s + worker.delay_s + worker.deviation_s
-                    < min([entry.expiry_s for entry in (*batches, other)])
-                    and self._allows_copy(other, request_bytes, now_s)
-                ):
-                    batches.append(other)
-                    other.copy_count -= 1
-                    sizes_bytes, arrival_s = (request_bytes, response_bytes), shared_arrival_s
-        for entry in batches:
-            entry.worker, entry.overdue_s = worker, arrival_s + worker.get_timeout_s()
-            self._schedule_attempt(entry, now_s)
-        scheduler.send_escalation(
-            worker.machine,
-            FIRST_WORKER_CHANNEL + worker.index,
-            [entry.message for entry in batches],
-            is_copy or batch.earliest_copy_s < math.inf,
-            partial(self._handle_responses, batches, worker, arrival_s),
-            now_s,
-            deadline_s,
-        )
-        self._selector.record_request(worker, 0 if is_copy else len(request.rows), batch.overdue_s, now_s)
-        self._capacity.record_exchange(*sizes_bytes, now_s)
-        self._metrics["escalation_copies_total"] += len(batches) - 1 + is_copy
-        return True
-
-    def _schedule_attempt(self, batch: _Batch, now_s: float) -> None:
-        batch.next_attempt_s = batch.overdue_s if batch.overdue_s > now_s else math.inf
-        batch.earliest_copy_s = math.inf
-        if batch.copy_count:
-            request, scheduler, model = batch.request, self._scheduler, self._scheduler.model
-            transfer_bytes = scheduler.get_transfer_payload_bytes() / 2 if scheduler.sync_call_count else 0
-            link_time_s = (request.request_bytes + request.response_bytes + transfer_bytes) / model.rate_bytes_per_s
-            last_s = (
-                batch.expiry_s - model.min_round_trip_s - link_time_s - batch.worker.get_margin_s() - SEND_AHEAD_S / 2
+        """Add `batch` to one of `datagrams`, or to a new one if it `is_due`, unless an answer would then be late."""
+        for index, datagram in enumerate(datagrams):
+            joined = _Datagram(
+                [*datagram.batches, batch],
+                [worker for worker in datagram.workers if worker in workers],
+                datagram.request_bytes + MESSAGE_OVERHEAD_BYTES + len(batch.body),
+                datagram.response_bytes + ANSWER_OVERHEAD_BYTES + batch.answer_bytes,
+                min(datagram.expiry_s, batch.expiry_s),
             )
-            if batch.next_attempt_s > last_s:
-                # Back-to-back copies would share a loss burst, and add datagrams just when a host is slow.
-                interval_s = (
-                    max(last_s - now_s, (batch.expiry_s - model.min_round_trip_s - now_s) / 4, 0.0) / batch.copy_count
-                )
-                batch.earliest_copy_s, batch.next_attempt_s = (
-                    now_s + _MIN_INTERVAL_SHARE * interval_s,
-                    now_s + interval_s,
-                )
+            if (
+                joined.workers
+                and max(joined.request_bytes, joined.response_bytes) <= self._scheduler.mtu.size_bytes
+                and batch.rows[0].model is datagram.batches[0].rows[0].model
+                and self._is_timely(joined, now_s)
+            ):
+                datagrams[index] = joined
+                return True
+        if is_due and self._is_timely(datagram := _start_datagram(batch, workers), now_s):
+            datagrams.append(datagram)
+            return True
+        return False
 
-    def _handle_responses(
+    def _is_timely(self, datagram: _Datagram, now_s: float) -> bool:
+        finish_s = self._scheduler.model.predict_finish_s(datagram.request_bytes, datagram.response_bytes, now_s)
+        worker = datagram.workers[0]
+        return finish_s + worker.round_trip_s + worker.flow.delay.mean_s < datagram.expiry_s
+
+    def _send_datagram(self, datagram: _Datagram, usable: list[HubWorker], now_s: float) -> None:
+        worker, batches = self._selector.select_worker(datagram.workers), datagram.batches
+        messages, new_row_count = [], 0
+        for batch in batches:
+            kind = COPY if batch.workers else FIRST
+            if kind == FIRST or _needs_failover(batch, usable, now_s):
+                batch.workers.insert(0, worker)
+                new_row_count += len(batch.rows)
+                self.retry_count += kind == COPY
+            else:
+                self.copy_count += 1
+                if worker is not batch.workers[0]:
+                    kind, batch.workers = BACKUP, [batch.workers[0], worker]
+            messages.append(Message(batch.message_id, kind, len(batch.rows), batch.body))
+        rows = batches[0].rows
+        deadline_s = (batches[0].expiry_s + max(map(get_deadline_s, rows))) / 2
+        if self._is_timely(datagram, now_s):
+            response_time_s = datagram.response_bytes / self._scheduler.model.rate_bytes_per_s
+            deadline_s = batches[0].expiry_s - response_time_s - HOST_TIME_S
+        if exchange := self._send_messages(worker, rows[0].model.generation, messages, batches, now_s, deadline_s):
+            overdue_s = self._selector.record_request(worker, exchange, new_row_count)
+            for batch in batches:
+                batch.attempts.append((worker, exchange))
+        for batch in batches:
+            self._schedule_attempt(batch, overdue_s if exchange else math.inf, now_s)
+
+    def _send_messages(
         self,
-        batches: list[_Batch],
         worker: HubWorker,
-        predicted_s: float,
-        payloads: list[bytes],
-        sent_s: float,
+        generation: int,
+        messages: list[Message],
+        batches: list[Batch],
         now_s: float,
+        deadline_s: float,
+    ) -> Exchange | None:
+        """Return the exchange of the last datagram."""
+        scheduler, exchange = self._scheduler, None
+        response_bytes = RESPONSE_OVERHEAD_BYTES + ANSWER_OVERHEAD_BYTES * len(messages)
+        for batch in batches:
+            response_bytes += batch.answer_bytes
+        callback = partial(self._handle_response, worker, generation, batches)
+        for payload in encode_requests(generation, messages, scheduler.max_payload_bytes):
+            exchange = scheduler.send_request(
+                worker.machine, worker.channel, _ESCALATION, payload, response_bytes, callback, now_s, deadline_s
+            )
+            if exchange:
+                self._utilization.record_exchange(exchange.request_bytes, exchange.response_bytes, now_s)
+        return exchange
+
+    def _schedule_attempt(self, batch: Batch, overdue_s: float, now_s: float) -> None:
+        """An attempt has been sent or skipped. Spread the remaining ones evenly, unless a retry would be in time."""
+        batch.remaining_attempt_count = count = batch.remaining_attempt_count - 1
+        if count <= 0:
+            batch.overdue_s = batch.earliest_attempt_s = batch.next_attempt_s = math.inf
+            return
+        link_time_s = (batch.request_bytes + batch.response_bytes) / self._scheduler.model.rate_bytes_per_s
+        latest_s = batch.expiry_s - batch.workers[0].round_trip_s - link_time_s - HOST_TIME_S
+        # A host that stalls often has a high bound. Back-to-back copies would then share its stalls and loss bursts.
+        batch.last_attempt_s = max(latest_s - self._delay.get_bound_s(), (now_s + latest_s) / 2)
+        batch.overdue_s = overdue_s
+        retry_s = batch.last_attempt_s - (count - 1) * 2 * HOST_TIME_S
+        if overdue_s - 3 * HOST_TIME_S <= retry_s:
+            batch.is_retried = True
+            batch.next_attempt_s = batch.earliest_attempt_s = max(retry_s, now_s + HOST_TIME_S)
+        else:
+            interval_s = max((batch.last_attempt_s - now_s) / count, HOST_TIME_S)
+            batch.next_attempt_s = now_s + interval_s
+            batch.earliest_attempt_s = now_s + interval_s * (1 if count == 1 else 0.6)
+
+    def _skip_attempt(self, batch: Batch, now_s: float) -> None:
+        if batch.refusal and all(exchange.arrival_s < math.inf for _, exchange in batch.attempts):
+            self._expire_rows(batch, math.inf)
+        else:
+            self._schedule_attempt(batch, batch.overdue_s if batch.overdue_s > now_s else math.inf, now_s)
+
+    def _expire_rows(self, batch: Batch, now_s: float) -> None:
+        self._delivery.expire_rows(batch, now_s)
+        if batch.expiry_s == math.inf:
+            self.batches.remove(batch)
+
+    def _handle_response(
+        self, worker: HubWorker, generation: int, batches: list[Batch], payload: bytes, exchange: Exchange, now_s: float
     ) -> None:
+        try:
+            response = decode_response(payload)
+        except msgspec.DecodeError:
+            return
+        if response.generation != generation:
+            return
+        has_generation = response.reason != _GENERATION_UNAVAILABLE
+        self._selector.record_response(worker, exchange, response.advice if has_generation else None)
+        if not batches:
+            return
+        link_time_s = (batches[0].request_bytes + batches[0].response_bytes) / self._scheduler.model.rate_bytes_per_s
+        delay_s = exchange.arrival_s - exchange.sent_s - worker.round_trip_s - link_time_s
+        self._delay.add_sample(min(delay_s, 2 * self._delay.get_bound_s() + HOST_TIME_S))
         is_changed = False
-        for batch, payload in zip(batches, payloads, strict=False):
-            if len(payload) >= RESPONSE_HEADER.size and payload.startswith(batch.message.data[: REQUEST_HEADER.size]):
-                _, _, code, rate_limit = RESPONSE_HEADER.unpack_from(payload)
-                if batch.request.rows and len(payload) == batch.message.max_response_bytes:
-                    code = FallbackReason.NONE  # It applied to the rows of other requests.
-                if batch is batches[0]:
-                    self._selector.record_response(worker, code, rate_limit, sent_s, now_s - predicted_s, now_s)
-                if batch.rows:
-                    self._apply_response(batch, worker, code, payload, now_s)
-                    is_changed = True
+        for batch, answer in zip(batches, response.answers if has_generation else [b""] * len(batches), strict=False):
+            if batch.expiry_s < math.inf:
+                is_changed = True
+                if answer:
+                    self._delivery.deliver_answer(batch, answer, exchange, now_s)
+                if batch.expiry_s == math.inf:
+                    self.batches.remove(batch)
+                elif batch.refusal or worker is batch.workers[0]:
+                    batch.refusal = batch.refusal or _REFUSALS.get(response.reason, FallbackReason.HUB_ERROR)
+                    batch.overdue_s = now_s
         if is_changed:
             self._on_response()
 
-    def _apply_response(self, batch: _Batch, worker: HubWorker, code: int, payload: bytes, now_s: float) -> None:
-        if now_s >= batch.expiry_s:
-            self.expire_rows(batch.rows, now_s, FallbackReason.TIMEOUT)
-        self._deliver_answers(batch.request, payload[RESPONSE_HEADER.size :])
-        self._keep_rows(batch, [row for row in batch.rows if not row.is_delivered])
-        if batch.rows and worker is batch.worker and not (code and self._retry_batch(batch, now_s)):
-            reason = FallbackReason(code) if code in _HUB_REASONS else FallbackReason.HUB_ERROR
-            self.deliver_fallbacks(batch.rows, reason)
-            self._keep_rows(batch, [])
 
-    def _deliver_answers(self, request: Request, body: bytes) -> None:
-        width = request.rows[0].model.gate.class_count
-        rows = request.rows[: len(body) // (4 * width)]
-        if not rows or len(body) != 4 * width * len(rows):
-            return
-        answers = np.frombuffer(body, np.float32).reshape(-1, width)
-        indices = [
-            index
-            for index, answer in enumerate(answers.tolist())
-            if not rows[index].is_delivered and math.isfinite(sum(answer))
-        ]
-        if len(indices) < len(rows):
-            rows, answers = [rows[index] for index in indices], answers[indices]
-        if rows:
-            deliver_hub_answers(rows, answers, DecisionFlag.REDUCED_PRECISION if request.is_compact else 0)
-            self._metrics["escalated_total"] += len(rows)
-            if request.is_compact:
-                self._metrics["reduced_precision_total"] += len(rows)
+def _needs_failover(batch: Batch, usable: list[HubWorker], now_s: float) -> bool:
+    """One overdue request of another batch is more likely to be packet loss than a failure."""
+    primary = batch.workers[0]
+    return bool(batch.refusal) or (primary not in usable and (batch.overdue_s <= now_s or primary.is_overdue(2, now_s)))
 
-    def _keep_rows(self, batch: _Batch, rows: list[DecisionRow]) -> None:
-        batch.rows = rows
-        if rows:
-            batch.expiry_s = min([row.deadline_ns for row in rows]) / 1e9
-        else:
-            self._batches.remove(batch)
+
+def _start_datagram(batch: Batch, workers: list[HubWorker]) -> _Datagram:
+    return _Datagram([batch], workers, batch.request_bytes, batch.response_bytes, batch.expiry_s)

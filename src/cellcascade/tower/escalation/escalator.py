@@ -5,207 +5,239 @@ Rows wait here and not in the link's queue, so that a busy link gets large batch
 
 import math
 from collections.abc import Callable
-from dataclasses import dataclass, field
-from operator import attrgetter
-from typing import Protocol
 
-from cellcascade.link.datagram.link_scheduler import SEND_AHEAD_S, LinkScheduler
+from cellcascade.link.datagram.link_scheduler import LinkScheduler
+from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.node.context import NodeContext
+from cellcascade.node.timer import TIMER_RESOLUTION_S
 from cellcascade.protocol.client import FallbackReason
-from cellcascade.tower.decisions.row import DecisionRow
-from cellcascade.tower.escalation.batch_packer import BatchPacker
+from cellcascade.protocol.escalation import PROBE_INTERVAL_S
+from cellcascade.telemetry.escalations import EscalationAccount
+from cellcascade.tower.decisions.row import ROW_LIFETIME_S, UncertainRow
+from cellcascade.tower.escalation.batch_packer import BatchPacker, get_confidence, get_deadline_s
 from cellcascade.tower.escalation.batch_sender import BatchSender
-from cellcascade.tower.escalation.spare_capacity import SpareCapacity
+from cellcascade.tower.escalation.delivery import Delivery
+from cellcascade.tower.escalation.link_utilization import BACKUP_DATAGRAM, EXACT_ROWS, LAST_COPY, LinkUtilization
+from cellcascade.tower.escalation.schedule import HOST_TIME_S, MAX_TICK_S, PathState, Schedule, plan_schedule
 from cellcascade.tower.escalation.worker_selector import WorkerSelector
 
-_BATCH_WINDOW_SLACK_SHARE = 1 / 8
-_MAX_BATCH_WINDOW_S = 0.004
-_BUSY_SLACK_FACTOR, _BUSY_MEMORY_S = 1.6, 1.0
-"""A link that lacks room spends more of its slack on batching, which saves header bytes and wake-ups.
-
-The batch window of a link that sheds rows grows by this factor twice.
-"""
+_PLAN_INTERVAL_S, _URGENT_PLAN_INTERVAL_S = 0.15, 0.03
 _SHEDDING_MEMORY_S = 0.25
-_FLUSH_AHEAD_S = SEND_AHEAD_S + 0.001
-"""Rows get an idle link before a transfer does."""
-_MIN_SLACK_S = 0.001
-"""The least time that the tower and the hub need for a row."""
-_EARLIEST_DEADLINE_FIRST = attrgetter("deadline_ns", "confidence")
-_LEAST_CONFIDENT_FIRST = attrgetter("confidence")
+_HEADER_SHARE = 0.17
+"""The share of a busy link's budget that datagram headers may take."""
 _CONDITION = "link_latency"
-
-
-class EscalationLink(Protocol):
-    """The part of the tower link that the decision service uses."""
-
-    scheduler: LinkScheduler
-
-    def receive_datagrams(self) -> None: ...
-
-
-@dataclass(slots=True)
-class _Queue:
-    """The unsent rows of one generation."""
-
-    exact: BatchPacker
-    compact: BatchPacker
-    new_rows: list[DecisionRow] = field(default_factory=list)
-    rows: list[DecisionRow] = field(default_factory=list)
 
 
 class Escalator:
     """Gives each row exactly one decision.
 
-    After each call and in `on_response`, the caller schedules `handle_timers` for `get_next_timer_ns()`.
+    After each step and in `on_response`, the caller schedules `run_step` for `get_next_step_s`.
     """
 
-    def __init__(self, context: NodeContext, scheduler: LinkScheduler, on_response: Callable[[], None]) -> None:
+    def __init__(
+        self,
+        context: NodeContext,
+        scheduler: LinkScheduler,
+        account: EscalationAccount,
+        on_response: Callable[[], None],
+    ) -> None:
+        self.schedule = Schedule()
+        self.rows: list[UncertainRow] = []
+        """The unsent rows. The caller appends to them."""
         self._context = context
         self._scheduler = scheduler
         self._selector = WorkerSelector(context, scheduler)
-        self._capacity = SpareCapacity(scheduler)
-        self._sender = BatchSender(context, scheduler, self._selector, self._capacity, on_response)
-        self.deliver_fallbacks = self._sender.deliver_fallbacks
-        self._queues: dict[int, _Queue] = {}
-        self._flush_s = math.inf
-        self._window_end_s = self._shedding_end_s = self._busy_end_s = -math.inf
-        self._slack_factor = 1.0
+        self._utilization = LinkUtilization(scheduler)
+        self._delivery = Delivery(context.metrics, account)
+        self._sender = BatchSender(scheduler, self._selector, self._utilization, self._delivery, on_response)
+        self._model: ServedModel | None = None
+        self._packers: tuple[BatchPacker, BatchPacker]
+        """The exact and the compact one of `_model`."""
+        self._refusal = FallbackReason.NONE
+        """Why all rows fall back at once, if they do."""
+        self._round_trip_s = math.inf
+        self._planned_s = self._plan_due_s = self._shedding_end_s = -math.inf
+        self._interval_end_s = self._link_ready_s = -math.inf
 
-    def add_rows(self, rows: list[DecisionRow]) -> None:
-        """Queue `rows`, which share one model and have their local answers, for the next `handle_timers`."""
-        model = rows[0].model
-        if model.generation not in self._queues:
-            self._queues = {number: queue for number, queue in self._queues.items() if queue.new_rows or queue.rows}
-            self._queues[model.generation] = _Queue(
-                BatchPacker(self._scheduler, model, is_compact=False),
-                BatchPacker(self._scheduler, model, is_compact=True),
-            )
-        self._queues[model.generation].new_rows += rows
-        self._flush_s = -math.inf
+    def set_model(self, model: ServedModel) -> None:
+        """Plan for the rows of `model`, and use only workers that have its generation."""
+        self._model, self._packers = model, self._create_packers(model)
+        self._planned_s = self._plan_due_s = -math.inf
 
-    def get_slack_ns(self) -> float:
-        """Return the slack from which batching delays are derived: infinity if it is unknown or negative."""
-        return 1e9 * self._slack_factor * self._scheduler.escalation_slack_s
+    def has_pending_rows(self) -> bool:
+        return bool(self.rows or self._sender.batches)
 
-    def get_next_timer_ns(self) -> float:
-        """Return infinity if no row is pending."""
-        return 1e9 * min(self._flush_s, self._sender.get_next_timer_s())
+    def get_deadline_s(self) -> float:
+        """Return the earliest deadline of the rows that have been sent."""
+        return min([batch.expiry_s for batch in self._sender.batches], default=math.inf)
 
-    def handle_timers(self, now_ns: int) -> None:
-        now_s = now_ns / 1e9
-        if self._flush_s < math.inf:
-            self._flush_s = math.inf
-            is_window_open = now_s >= self._window_end_s or now_s >= self._sender.get_next_timer_s()
-            for queue in self._queues.values():
-                if queue.new_rows:
-                    self._admit_rows(queue, now_s)
-                while is_window_open and queue.rows and self._get_link_ready_s(now_s) <= now_s:
-                    self._send_batch(queue, now_s)
-                if queue.rows:
-                    self._defer_rows(queue, now_s)
-        self._sender.handle_timers(now_s)
+    def get_next_step_s(self, is_ticking: bool) -> float:
+        """While the tower `is_ticking`, only a full link, a retry and a deadline need a step between two ticks."""
+        step_s = self._planned_s + PROBE_INTERVAL_S if self._model else math.inf
+        if self._delivery.unexplained_misses and not is_ticking:
+            step_s = self._plan_due_s
+        if self.rows and (self._link_ready_s > self._interval_end_s or not is_ticking):
+            step_s = max(self._interval_end_s, self._link_ready_s)
+        for batch in self._sender.batches:
+            if not is_ticking:
+                step_s = min(step_s, batch.expiry_s, batch.next_attempt_s, batch.overdue_s)
+            else:
+                step_s = min(step_s, batch.expiry_s, batch.next_attempt_s if batch.is_retried else math.inf)
+        return step_s
 
-    def _admit_rows(self, queue: _Queue, now_s: float) -> None:
-        """Queue the new rows that an idle link would answer in time."""
-        scheduler, model = self._scheduler, self._scheduler.model
-        rows, queue.new_rows = queue.new_rows, []
-        worker = self._selector.select_worker(now_s)
-        if worker is None or model.min_round_trip_s == math.inf:
-            self.deliver_fallbacks(rows, FallbackReason.HUB_UNREACHABLE)
-            return
-        latency_s = model.min_round_trip_s + sum(queue.compact.compute_wire_bytes(1)) / model.rate_bytes_per_s
-        slack_s = max([row.deadline_ns - row.issued_ns for row in rows]) / 1e9 - latency_s
-        is_too_slow, is_unreachable = slack_s < _MIN_SLACK_S, self._selector.is_hub_unreachable(now_s)
-        if target := self._selector.select_probe_target(is_too_slow, now_s):
-            self._sender.send_probe(queue.compact.encode_probe(is_padded=is_too_slow), target, now_s)
-        if is_too_slow:
-            scheduler.escalation_slack_s = math.inf
-            self._context.conditions.setdefault(
-                _CONDITION, f"an escalation needs {latency_s * 1000:.0f} ms on this link, so all rows fall back"
-            )
-            self.deliver_fallbacks(rows, FallbackReason.LINK_LATENCY)
-            return
-        self._context.conditions.pop(_CONDITION, None)
-        # Less slack means more wake-ups. Without the bound, a delay from a busy CPU would reinforce itself.
-        scheduler.escalation_slack_s = max(slack_s - worker.delay_s, 0.75 * slack_s)
-        if is_unreachable:
-            self.deliver_fallbacks(rows, FallbackReason.HUB_UNREACHABLE)
-        else:
-            queue.rows += self._sender.expire_rows(rows, now_s + latency_s, FallbackReason.LOCAL_DEADLINE)
+    def align_tick(self, start_s: float, interval_s: float) -> float:
+        """Return the time of the next tick: after about `interval_s`, and if possible when a last copy is due."""
+        earliest_s, tick_s = start_s + 0.75 * interval_s, start_s + min(1.3 * interval_s, MAX_TICK_S)
+        for batch in self._sender.batches:
+            if earliest_s <= batch.last_attempt_s <= tick_s and batch.remaining_attempt_count > 0:
+                return batch.last_attempt_s
+        return start_s + interval_s
 
-    def _get_link_ready_s(self, now_s: float) -> float:
-        model = self._scheduler.model
-        if now_s >= self._shedding_end_s:
-            return model.uplink_idle_s - _FLUSH_AHEAD_S
-        ahead_s = min(_FLUSH_AHEAD_S, _BATCH_WINDOW_SLACK_SHARE * self._scheduler.escalation_slack_s)
-        return max(model.uplink_idle_s - ahead_s, model.get_drain_end_s(now_s))
+    def run_step(self, now_s: float, next_tick_s: float = math.inf) -> None:
+        """Send what is due, or would be overdue at `next_tick_s`."""
+        gap_s = TIMER_RESOLUTION_S if next_tick_s == math.inf else max(next_tick_s - now_s, TIMER_RESOLUTION_S)
+        next_step_s = now_s + gap_s - TIMER_RESOLUTION_S / 2
+        is_active = self.rows or self._delivery.unexplained_misses
+        is_plan_due = next_step_s >= (self._plan_due_s if is_active else self._planned_s + PROBE_INTERVAL_S)
+        is_plan_due = is_plan_due or (not self._refusal and self._selector.is_hub_unreachable(now_s))
+        if is_plan_due and self._model:
+            self._update_plan(now_s)
+        if self.rows:
+            oldest_s = min(map(get_deadline_s, self.rows)) - ROW_LIFETIME_S
+            self._interval_end_s = min(self._interval_end_s, oldest_s + 2 * self.schedule.send_interval_s)
+            if self._refusal:
+                self._shed_rows(self._refusal, math.inf)
+            elif now_s + gap_s / 2 >= self._interval_end_s:
+                self._send_rows(now_s, next_step_s)
+        if self._sender.batches:
+            self._sender.send_attempts(now_s, next_step_s)
+        if is_plan_due and self._model:
+            self._send_probes(self._model, now_s)
 
-    def _defer_rows(self, queue: _Queue, now_s: float) -> None:
-        """Schedule the next batch, and shed at once the rows for which it is too late."""
-        flush_s = max(self._window_end_s, self._get_link_ready_s(now_s))
-        arrival_s = queue.compact.predict_arrival_s(1, flush_s)
-        self._shed_rows(queue, arrival_s, now_s)
-        if queue.rows:
-            self._flush_s = min(self._flush_s, flush_s)
+    def _create_packers(self, model: ServedModel) -> tuple[BatchPacker, BatchPacker]:
+        return BatchPacker(self._scheduler, model, False), BatchPacker(self._scheduler, model, True)
 
-    def _shed_rows(self, queue: _Queue, arrival_s: float, now_s: float) -> None:
-        """Shed the rows whose deadline precedes `arrival_s`. On a link with room, a stall of the tower is the cause."""
-        scheduler, row_count = self._scheduler, len(queue.rows)
-        has_credit = queue.compact.count_rows(scheduler.get_escalation_credit_bytes(now_s)) > 0
-        is_overloaded = self._capacity.is_exhausted(now_s) or not has_credit
-        is_link_busy = is_overloaded or scheduler.model.uplink_idle_s > now_s + _FLUSH_AHEAD_S
-        reason = FallbackReason.LINK_BUDGET if is_link_busy else FallbackReason.LOCAL_DEADLINE
-        queue.rows = self._sender.expire_rows(queue.rows, arrival_s, reason)
-        if is_overloaded and len(queue.rows) < row_count:
-            self._shedding_end_s = now_s + _SHEDDING_MEMORY_S
-
-    def _send_batch(self, queue: _Queue, now_s: float) -> None:
-        """Send one batch of `queue`, or shed all of its rows."""
-        worker, reason = self._selector.select_worker(now_s), FallbackReason.HUB_UNREACHABLE
-        if worker is not None:
-            packer, rows = self._plan_batch(queue, worker.get_margin_s(), now_s)
-            if not rows:
-                self._shed_rows(queue, math.inf, now_s)
-                worker = None
-            elif worker.rate_limit:
-                worker = self._selector.select_worker_with_credit(_get_relative_confidence(rows), now_s)
-                reason = FallbackReason.HUB_OVERLOADED
-        if worker is None:
-            self.deliver_fallbacks(queue.rows, reason)
-            queue.rows = []
-        else:
-            request = packer.encode_request(rows)
-            sent_rows = set(request.rows)
-            queue.rows = [row for row in queue.rows if row not in sent_rows]
-            self._sender.send_batch(request, worker, now_s)
-        if not queue.rows:
-            if not self._capacity.allows_exact_rows(now_s):
-                self._busy_end_s = now_s + _BUSY_MEMORY_S
-            self._slack_factor = _BUSY_SLACK_FACTOR if now_s < self._busy_end_s else 1
-            window_s = min(_BATCH_WINDOW_SLACK_SHARE * self._scheduler.escalation_slack_s, _MAX_BATCH_WINDOW_S)
-            self._window_end_s = now_s + window_s * self._slack_factor ** (2 if now_s < self._shedding_end_s else 1)
-
-    def _plan_batch(self, queue: _Queue, margin_s: float, now_s: float) -> tuple[BatchPacker, list[DecisionRow]]:
-        """A link with room carries any row that may be on time. An overloaded one carries those that should be."""
-        scheduler, rows = self._scheduler, queue.rows
-        credit_bytes = scheduler.get_escalation_credit_bytes(now_s)
-        exact_bytes = queue.exact.compute_wire_bytes(len(rows))
-        exact_time_s = exact_bytes[0] / scheduler.model.rate_bytes_per_s
-        has_room = sum(exact_bytes) <= credit_bytes and exact_time_s <= max(
-            scheduler.escalation_slack_s / 4, _MIN_SLACK_S
+    def _update_plan(self, now_s: float) -> None:
+        scheduler, selector, sender = self._scheduler, self._selector, self._sender
+        selector.update_workers(max(self.schedule.slack_s / 3, 4 * HOST_TIME_S))
+        workers = selector.list_usable_workers(now_s)
+        self._round_trip_s = sum([worker.round_trip_s for worker in workers]) / max(len(workers), 1)
+        latency_s = self._round_trip_s + sum(self._packers[1].compute_wire_bytes(1)) / scheduler.model.rate_bytes_per_s
+        link_interval_s = 2 * scheduler.datagram_overhead_bytes / (_HEADER_SHARE * scheduler.budget.rate_bytes_per_s)
+        link_interval_s *= not self._utilization.is_below(EXACT_ROWS[:1] * 2, now_s)
+        path = PathState(
+            ROW_LIFETIME_S - latency_s - HOST_TIME_S,
+            scheduler.losses.get_loss_rate(),
+            max([worker.flow.delay.mean_s for worker in workers], default=0),
+            max([worker.advice.send_interval_ms for worker in workers], default=0) / 1000,
+            math.inf if now_s < self._shedding_end_s else link_interval_s,
         )
-        packer = queue.exact if has_room and self._capacity.allows_exact_rows(now_s) else queue.compact
+        self.schedule = plan_schedule(path)
+        scheduler.fragment_time_s = self.schedule.fragment_time_s
+        if self.schedule.slack_s <= 0:
+            self._refusal = FallbackReason.LINK_LATENCY
+            explanation = f"an escalation needs {latency_s * 1000:.0f} ms on this link, so all rows fall back"
+            self._context.conditions.setdefault(_CONDITION, explanation)
+        else:
+            is_reachable = workers and not selector.is_hub_unreachable(now_s)
+            self._refusal = FallbackReason.NONE if is_reachable else FallbackReason.HUB_UNREACHABLE
+            self._context.conditions.pop(_CONDITION, None)
+        is_urgent = self._refusal == FallbackReason.HUB_UNREACHABLE
+        self._planned_s, self._plan_due_s = now_s, now_s + (_URGENT_PLAN_INTERVAL_S if is_urgent else _PLAN_INTERVAL_S)
+        answered_s = max([machine.answered_s for machine in scheduler.machines.values()], default=-math.inf)
+        self._delivery.explain_misses(self.schedule.send_interval_s, answered_s, now_s)
+        self._context.metrics.update(escalation_copies_total=sender.copy_count, hedges_total=sender.retry_count)
+
+    def _send_probes(self, model: ServedModel, now_s: float) -> None:
+        """Without rows, only a padded probe measures the link's rate. The hub finds no whole row in the padding."""
+        is_too_slow = self._refusal == FallbackReason.LINK_LATENCY
+        padding_bytes = is_too_slow * min(model.row_codec.compact_row_bytes, self._scheduler.max_payload_bytes // 2)
+        for worker in self._selector.take_probe_targets(bool(self._refusal), now_s):
+            self._sender.send_probe(worker, model.generation, padding_bytes, now_s)
+
+    def _send_rows(self, now_s: float, next_step_s: float) -> None:
+        """Send batches while the uplink is about to be idle, and shed the rows for which the next one is too late."""
+        link, schedule = self._scheduler.model, self.schedule
+        while self.rows:
+            if now_s < self._shedding_end_s:
+                ready_s = max(link.uplink_idle_s - schedule.tick_s / 2, link.get_drain_end_s(now_s))
+            else:
+                ready_s = link.uplink_idle_s - schedule.fragment_time_s
+            if ready_s > now_s + TIMER_RESOLUTION_S / 2:
+                self._link_ready_s = ready_s
+                finish_s = link.predict_finish_s(*self._packers[1].compute_wire_bytes(1), ready_s)
+                self._shed_late_rows(finish_s + self._round_trip_s, now_s)
+                return
+            self._send_batch(now_s, next_step_s)
+        self._interval_end_s = now_s + schedule.send_interval_s
+
+    def _send_batch(self, now_s: float, next_step_s: float) -> None:
+        """Send one batch, or shed all rows."""
+        model = self.rows[-1].model
+        packer, rows = self._plan_batch([row for row in self.rows if row.model is model], now_s)
+        if not rows:
+            self._shed_late_rows(math.inf, now_s)
+            return
+        workers = self._selector.list_usable_workers(now_s)
+        if any(worker.advice.rate_limit for worker in workers):
+            confidence = _get_relative_confidence(rows)
+            workers = [worker for worker in workers if worker.has_credit(confidence, now_s)]
+        if not workers:
+            self._shed_rows(FallbackReason.HUB_OVERLOADED, math.inf)
+            return
+        if self._utilization.is_below(BACKUP_DATAGRAM, now_s):  # Otherwise a batch follows the copies that are due.
+            workers = self._selector.exclude_leaders(workers, len(rows))
+        batch = packer.encode_batch(rows)
+        batch.remaining_attempt_count = self.schedule.attempt_count
+        sent_rows = set(batch.rows) if len(batch.rows) < len(self.rows) else None
+        self.rows = [row for row in self.rows if row not in sent_rows] if sent_rows else []
+        self._sender.send_batch(batch, workers, now_s, next_step_s)
+
+    def _plan_batch(self, rows: list[UncertainRow], now_s: float) -> tuple[BatchPacker, list[UncertainRow]]:
+        """A link with capacity carries any row that may be on time. An overloaded one carries those that should be."""
+        link, credit_bytes = self._scheduler.model, self._scheduler.get_escalation_credit_bytes(now_s)
+        packer, compact_packer = self._packers if rows[0].model is self._model else self._create_packers(rows[0].model)
+        request_bytes, response_bytes = packer.compute_wire_bytes(len(rows))
+        is_affordable = request_bytes + response_bytes <= credit_bytes
+        queue_s = 0.0 if self._scheduler.sync_call_count else max(link.uplink_idle_s - now_s, 0.0)
+        is_short = queue_s + request_bytes / link.rate_bytes_per_s <= self.schedule.exact_time_s
+        is_whole = (
+            request_bytes <= self._scheduler.mtu.size_bytes or self.schedule.send_interval_s == self.schedule.tick_s
+        )
+        if not (is_affordable and is_short and is_whole and self._utilization.is_below(EXACT_ROWS, now_s)):
+            packer = compact_packer
         max_count = packer.count_rows(credit_bytes)
-        if len(rows) > 1 and (now_s < self._shedding_end_s or sum(exact_bytes) > credit_bytes):
+        if len(rows) > 1 and (now_s < self._shedding_end_s or not is_affordable):
             # A short queue is indistinguishable from jitter. The upper bound keeps the batches efficient.
-            margin_s = min(margin_s + scheduler.model.jitter_bound_s / 2, 0.75 * scheduler.escalation_slack_s)
-            if selected := packer.select_rows(rows, max_count, margin_s, _LEAST_CONFIDENT_FIRST, now_s):
+            bound_s = max([worker.flow.delay.get_bound_s() for worker in self._selector.list_usable_workers(now_s)])
+            delay_s = self._round_trip_s + min(bound_s + link.jitter_bound_s / 2, 0.6 * self.schedule.slack_s)
+            if selected := packer.select_rows(rows, max_count, delay_s, get_confidence, now_s):
                 return packer, selected
             rows = rows[-1:]
-        return packer, packer.select_rows(rows, max_count, 0.0, _EARLIEST_DEADLINE_FIRST, now_s)
+        return packer, packer.select_rows(rows, max_count, self._round_trip_s, get_deadline_s, now_s)
+
+    def _shed_late_rows(self, arrival_s: float, now_s: float) -> None:
+        """Shed the rows whose deadline precedes `arrival_s`. On an idle link, a stall of the tower is the cause."""
+        scheduler, row_count = self._scheduler, len(self.rows)
+        has_credit = self._packers[1].count_rows(scheduler.get_escalation_credit_bytes(now_s)) > 0
+        is_overloaded = not (has_credit and self._utilization.is_below(LAST_COPY, now_s))
+        stalled_rows = [
+            row for row in self.rows if row.read_s - row.issued_s > min(self.schedule.slack_s, ROW_LIFETIME_S) / 2
+        ]
+        if stalled_rows:
+            self._shed_rows(FallbackReason.LOCAL_DEADLINE, min(max(map(get_deadline_s, stalled_rows)), arrival_s))
+            row_count = len(self.rows)
+        is_link_busy = is_overloaded or scheduler.model.uplink_idle_s > now_s
+        self._shed_rows(FallbackReason.LINK_BUDGET if is_link_busy else FallbackReason.LOCAL_DEADLINE, arrival_s)
+        if is_overloaded and len(self.rows) < row_count:
+            self._shedding_end_s = now_s + _SHEDDING_MEMORY_S
+
+    def _shed_rows(self, reason: FallbackReason, arrival_s: float) -> None:
+        self._delivery.deliver_fallbacks([row for row in self.rows if row.deadline_s <= arrival_s], reason)
+        self.rows = [row for row in self.rows if row.deadline_s > arrival_s]
 
 
-def _get_relative_confidence(rows: list[DecisionRow]) -> float:
-    """Return the median confidence of the sorted `rows`, as a share of its threshold."""
-    row = rows[len(rows) // 2]
+def _get_relative_confidence(rows: list[UncertainRow]) -> float:
+    """Return the median confidence of `rows`, as a share of its threshold."""
+    row = sorted(rows, key=get_confidence)[len(rows) // 2]
     return row.confidence / float(row.model.gate.thresholds[row.decision_type])

@@ -11,13 +11,13 @@ from pathlib import Path
 
 from cellcascade.config.fleet import Fleet
 from cellcascade.lab.bench.hub.http2 import GrpcConnection, MosecConnection
-from cellcascade.link.datagram.envelope import EXCHANGE_ID_BYTES, FIRST_WORKER_CHANNEL, open_responses
+from cellcascade.link.datagram.envelope import EXCHANGE_ID_BYTES, FIRST_WORKER_CHANNEL, open_response
 from cellcascade.link.datagram.tower_link import TowerLink
 from cellcascade.link.identity.credentials import load_credentials
 from cellcascade.link.sockets import MAX_DATAGRAM_BYTES
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import EventLog
-from cellcascade.protocol.escalation import FORMAT_VERSION, REQUEST_HEADER, RESPONSE_HEADER
+from cellcascade.protocol.escalation import FIRST, Message, Request, decode_response, encode_payload
 from cellcascade.storage.file_disk import FileDisk
 
 REQUEST_LIFETIME_S = 0.04
@@ -32,6 +32,7 @@ class Requests:
     connection_indices: list[int]
     generations: list[int]
     bodies: list[bytes]
+    rows_per_request: int
     responses: dict[int, tuple[float, bytes]] = field(default_factory=dict)
     """Arrival time and body."""
 
@@ -83,7 +84,8 @@ async def connect_hub(links: list[TowerLink], machine_ids: list[str], requests: 
     ciphers, request_ids = {}, {}
     for request_id, time_s in enumerate(requests.times_s):
         index = requests.connection_indices[request_id]
-        payload = REQUEST_HEADER.pack(FORMAT_VERSION, requests.generations[request_id]) + requests.bodies[request_id]
+        message = Message(request_id, FIRST, requests.rows_per_request, requests.bodies[request_id])
+        payload = encode_payload(Request(requests.generations[request_id], [message]))
         datagram, ciphers[index] = sessions[index].seal_request(
             FIRST_WORKER_CHANNEL, payload, time_s + REQUEST_LIFETIME_S
         )
@@ -94,5 +96,6 @@ async def connect_hub(links: list[TowerLink], machine_ids: list[str], requests: 
         loop.remove_reader(udp_socket.fileno())
         udp_socket.close()
     for index, received_s, datagram in received:
-        for exchange_id, payload in open_responses(ciphers[index], datagram):
-            requests.responses[request_ids[index, exchange_id]] = (received_s, payload[RESPONSE_HEADER.size :])
+        if response := open_response(ciphers[index], datagram):
+            answer = b"".join(decode_response(response[0]).answers)
+            requests.responses[request_ids[index, datagram[:EXCHANGE_ID_BYTES]]] = (received_s, answer)

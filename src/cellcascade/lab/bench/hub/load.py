@@ -88,6 +88,7 @@ def _draw_requests(random: np.random.Generator, step: LoadStep, bodies: list[byt
         indices.tolist(),
         np.where((times_s > activation_times_s[indices]) & (step.activation_s > 0), 2, 1).tolist(),
         [bodies[request_id % len(bodies)] for request_id in range(len(times_s))],
+        step.rows_per_request,
     )
 
 

@@ -1,0 +1,128 @@
+"""Turns a worker's queueing delay and utilization into its advice to towers. This module performs no I/O.
+
+As load grows, a worker asks for fewer datagrams, then for no backup copies, and only then limits rows
+(journal/hub-overload.md).
+"""
+
+import math
+from collections.abc import Collection
+from dataclasses import dataclass
+
+from cellcascade.hub.escalation.requests import TowerState
+from cellcascade.model.serving.cost import HUB_CALL_S
+from cellcascade.protocol.escalation import MAX_RATE_LIMIT, Advice
+
+_INTERVAL_S = 0.1
+_SMOOTHING_TIME_S = 2.0
+"""All towers weigh workers by the same utilization, so it must change more slowly than they react."""
+_TARGET_DELAY_SHARE = 0.4
+"""The share of their slack for which requests wait in an overloaded worker. With less, its calls are not full."""
+_DELAY_GAIN = 0.5
+_TARGET_SEND_SHARE, _MAX_SEND_INTERVAL_MS = 0.06, 20
+"""Sending a response is about a third of the cost of a datagram, and the only part without a fixed cost."""
+_MAX_UTILIZATION_WITH_BACKUPS = 0.7
+_POLL_SLACK_SHARE, _MIN_POLL_INTERVAL_S = 0.12, 0.001
+
+
+@dataclass(slots=True)
+class IntervalTotals:
+    start_s: float
+    busy_s: float = 0.0
+    send_s: float = 0.0
+    fixed_s: float = 0.0
+    """The cost of model calls apart from their rows. It fills any idle time, so it is no load."""
+    row_s: float = 0.0
+    backup_s: float = 0.0
+    queueing_delay_s: float = 0.0
+    slack_s: float = 0.0
+    """Both are summed over the requests that have left the queue."""
+    answered_row_count: int = 0
+    shed_row_count: int = 0
+    datagram_count: int = 0
+    dropped_datagram_count: int = 0
+
+
+class LoadController:
+    def __init__(self, core_share: float, now_s: float) -> None:
+        """`core_share` is the part of one core that the machine's CPU quota leaves to this worker."""
+        self.totals = IntervalTotals(now_s)
+        self.advice = Advice()
+        self.utilization = 0.0
+        self.is_overloaded = False
+        self.fixed_cost_s = 0.0
+        """Of the latest model call."""
+        self.max_call_s = HUB_CALL_S
+        """A request waits for the call in progress and then for its own."""
+        self.poll_interval_s = 2 * _MIN_POLL_INTERVAL_S
+        """The shortest time between the starts of two calls. Requests that accumulate share one call."""
+        self._core_share = core_share
+        self._send_interval_ms = 0.0
+        self._rate_limit = self._capacity_rows_per_s = self._backup_utilization = 0.0
+
+    def update_advice(self, towers: Collection[TowerState], now_s: float) -> bool:
+        """Start a new interval if the current one has ended, and return whether it has."""
+        totals = self.totals
+        if (elapsed_s := now_s - totals.start_s) < _INTERVAL_S:
+            return False
+        self.totals = IntervalTotals(now_s)
+        available_s, gain = elapsed_s * self._core_share, 1 - math.exp(-elapsed_s / _SMOOTHING_TIME_S)
+        utilization = min(max(totals.busy_s - totals.fixed_s - totals.backup_s, 0) / available_s, 1)
+        self.utilization += gain * (utilization - self.utilization)
+        self._backup_utilization += (utilization + totals.row_s / available_s - self._backup_utilization) / 3
+        send_ratio = min(max(totals.send_s / available_s / _TARGET_SEND_SHARE, 0.9), 8)
+        interval_ms = (
+            max(self._send_interval_ms, _MAX_SEND_INTERVAL_MS / 4) if send_ratio > 1 else self._send_interval_ms
+        )
+        self._send_interval_ms = min(interval_ms * send_ratio, _MAX_SEND_INTERVAL_MS)
+        self._update_rate_limit(totals, [tower.row_count / elapsed_s for tower in towers], elapsed_s)
+        for tower in towers:
+            tower.rows_per_s += gain * (tower.row_count / elapsed_s - tower.rows_per_s)
+            tower.row_count = 0
+        if slacks_s := [tower.slack_s for tower in towers if tower.slack_s < math.inf]:
+            self._update_call_times(min(slacks_s), sum(slacks_s) / len(slacks_s))
+        accepts_backups = self._backup_utilization < _MAX_UTILIZATION_WITH_BACKUPS and not (
+            self._rate_limit or self.is_overloaded
+        )
+        self.advice = Advice(
+            round(100 * self.utilization), int(self._send_interval_ms), accepts_backups, math.ceil(self._rate_limit)
+        )
+        return True
+
+    def _update_call_times(self, min_slack_s: float, mean_slack_s: float) -> None:
+        """The tower with the least slack limits the calls, unless they would then consist mostly of fixed cost."""
+        efficient_call_s = min(3 * self.fixed_cost_s, mean_slack_s / 2)
+        self.max_call_s = min(max(0.45 * min_slack_s, efficient_call_s, 4 * _MIN_POLL_INTERVAL_S), HUB_CALL_S)
+        self.poll_interval_s = max(_POLL_SLACK_SHARE * min(min_slack_s, 2.5 * HUB_CALL_S), _MIN_POLL_INTERVAL_S)
+
+    def _update_rate_limit(self, totals: IntervalTotals, rates: list[float], elapsed_s: float) -> None:
+        """One limit applies to every tower, so the allocation is max-min fair, as in the Rate Control Protocol."""
+        delay_share = min(totals.queueing_delay_s / totals.slack_s, 1) if totals.slack_s > 0 else 0.0
+        if totals.shed_row_count + totals.dropped_datagram_count <= totals.answered_row_count / 100:
+            delay_share = min(delay_share, 0.8 * _TARGET_DELAY_SHARE)  # A delay that costs no rows needs no limit.
+        was_overloaded, self.is_overloaded = self.is_overloaded, delay_share > _TARGET_DELAY_SHARE
+        goodput = totals.answered_row_count / elapsed_s
+        if was_overloaded and self.is_overloaded:  # A stall affects only one interval.
+            self._capacity_rows_per_s += (goodput - self._capacity_rows_per_s) / (2 if self._rate_limit else 1)
+        elif not self._rate_limit:
+            return
+        busy_share = min(max(totals.busy_s / elapsed_s / self._core_share, 0.1), 1)
+        self._capacity_rows_per_s = max(
+            self._capacity_rows_per_s, goodput / (1 if self.is_overloaded else busy_share), 1
+        )
+        target_rate = self._capacity_rows_per_s * (1 + _DELAY_GAIN * (_TARGET_DELAY_SHARE - delay_share))
+        read_share = 1 - totals.dropped_datagram_count / (totals.datagram_count + 1)
+        if self._rate_limit:
+            limit = self._rate_limit * min(max(math.sqrt(target_rate * read_share / (sum(rates) or 1)), 0.5), 2)
+        else:
+            limit = _compute_fair_rate([rate / read_share for rate in rates], target_rate)
+        limit = max(limit, target_rate / max(len(rates), 1))
+        self._rate_limit = 0.0 if limit > 2 * target_rate else min(limit, MAX_RATE_LIMIT)
+
+
+def _compute_fair_rate(rates: list[float], total_rate: float) -> float:
+    """Return the limit under which `rates` add up to `total_rate`."""
+    for index, rate in enumerate(sorted(rates)):
+        if (fair_rate := total_rate / (len(rates) - index)) <= rate:
+            return fair_rate
+        total_rate -= rate
+    return total_rate + max(rates, default=0)

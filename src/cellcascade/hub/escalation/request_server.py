@@ -1,0 +1,132 @@
+"""A worker's protocol logic: from datagrams to model calls, and from answers to responses. It performs no I/O."""
+
+from collections.abc import Mapping
+
+import msgspec
+
+from cellcascade.hub.escalation.load_controller import LoadController
+from cellcascade.hub.escalation.model_call import ModelCall
+from cellcascade.hub.escalation.requests import QueuedRequest, TowerState
+from cellcascade.hub.escalation.scheduler import Scheduler
+from cellcascade.link.datagram.envelope import (
+    FIRST_WORKER_CHANNEL,
+    MAX_LATENESS_S,
+    HubSession,
+    IncomingRequest,
+    SessionTable,
+)
+from cellcascade.link.sockets import Arrival
+from cellcascade.model.serving.cost import HUB_CALL_S, ModelCost
+from cellcascade.model.serving.served_model import ServedModel
+from cellcascade.model.spec import Floats
+from cellcascade.protocol.client import FallbackReason
+from cellcascade.protocol.escalation import Response, decode_request, encode_payload
+
+_IDLE_TOWER_TIMEOUT_S = 10.0
+
+
+class RequestServer:
+    def __init__(self, worker_index: int, core_share: float, now_s: float) -> None:
+        self.sessions = SessionTable(FIRST_WORKER_CHANNEL + worker_index)
+        self.scheduler = Scheduler()
+        self.controller = LoadController(core_share, now_s)
+        self.responses: list[tuple[IncomingRequest, bytes]] = []
+        """The caller seals, sends and removes them."""
+        self.is_stopping = False
+        self.answered_row_count = self.backup_row_count = self.shed_row_count = self.rejected_request_count = 0
+        self._is_contended = False
+        self._models: Mapping[int, ServedModel] = {}
+        self._towers: dict[HubSession, TowerState] = {}
+
+    def set_models(self, costs: Mapping[ServedModel, ModelCost]) -> None:
+        """Serve exactly the models in `costs`. Another thread may call this."""
+        for model, cost in costs.items():
+            self.scheduler.costs.setdefault(model, cost)
+        self._models = {model.generation: model for model in costs}
+
+    def add_datagrams(self, arrivals: list[Arrival], now_s: float) -> None:
+        """Queue the requests that need a model call, and answer the others."""
+        controller, models, towers, queue = self.controller, self._models, self._towers, self.scheduler.queue
+        if controller.update_advice(towers.values(), now_s):
+            for session in [key for key, tower in towers.items() if tower.active_s < now_s - _IDLE_TOWER_TIMEOUT_S]:
+                del towers[session]
+        # The head of a standing backlog is about to expire. Opening it only to refuse it would keep the worker behind.
+        has_backlog = controller.is_overloaded and arrivals and arrivals[0][2] < now_s - 1.5 * controller.max_call_s
+        min_deadline_s = now_s + controller.max_call_s if has_backlog else now_s - MAX_LATENESS_S
+        envelopes = self.sessions.open_requests(arrivals, min_deadline_s)
+        self.rejected_request_count += len(arrivals) - len(envelopes)
+        controller.totals.datagram_count += len(arrivals)
+        controller.totals.dropped_datagram_count += len(arrivals) - len(envelopes) if has_backlog else 0
+        answered = []
+        for envelope in envelopes:
+            try:
+                request = decode_request(envelope.payload)
+            except msgspec.DecodeError:
+                self.rejected_request_count += bool(envelope.payload)
+                self.responses.append((envelope, b""))
+                continue
+            if (tower := towers.get(envelope.session)) is None and request.messages:
+                tower = towers[envelope.session] = TowerState(active_s=now_s)
+            if request.part_count > 1 and tower:
+                tower.join_parts(request)
+            if (model := models.get(request.generation)) is None or tower is None:
+                reason = FallbackReason.NONE if model else FallbackReason.GENERATION_UNAVAILABLE
+                advice = None if self.is_stopping else controller.advice
+                self.responses.append((envelope, encode_payload(Response(request.generation, reason, advice, []))))
+                continue
+            queued = tower.add_request(envelope, request, model)
+            if queued.row_count or None in [computation.answer for computation in queued.computations]:
+                queue.append(queued)
+            else:
+                answered.append(queued)
+        if answered:
+            self._add_responses(answered)
+
+    def take_call(self, now_s: float) -> ModelCall:
+        """Return the next call, and refuse the requests that cannot wait. The scheduler's queue must not be empty."""
+        controller = self.controller
+        call, refused = self.scheduler.take_call(now_s, controller.max_call_s, controller.advice.accepts_backups)
+        self._is_contended = self.scheduler.costs[call.model].row_s * call.row_count > controller.max_call_s / 2
+        delay_s = slack_s = 0.0
+        for request in call.requests + refused:
+            arrival_s = request.envelope.arrival_s
+            if request.row_count and (request_slack_s := request.deadline_s - arrival_s) > controller.fixed_cost_s:
+                delay_s += now_s - arrival_s
+                slack_s += request_slack_s if request_slack_s > HUB_CALL_S else HUB_CALL_S  # Less is the link's fault.
+        for request in refused:
+            self.shed_row_count += request.row_count
+            controller.totals.shed_row_count += request.row_count
+            delay_s += max(request.deadline_s - now_s - controller.fixed_cost_s, 0) if request.row_count else 0
+            for computation in request.computations:
+                computation.body, computation.answer = b"", computation.answer or b""
+        controller.totals.queueing_delay_s += delay_s
+        controller.totals.slack_s += slack_s
+        if refused:
+            self._add_responses(refused)
+        return call
+
+    def finish_call(self, call: ModelCall, probabilities: Floats, elapsed_s: float) -> None:
+        call.store_answers(probabilities)
+        self._add_responses(call.requests)
+        if call.row_count:
+            cost, totals = self.scheduler.record_call(call, elapsed_s), self.controller.totals
+            row_count = min(sum([request.row_count for request in call.requests]), call.row_count)
+            self.answered_row_count += row_count
+            self.backup_row_count += call.row_count - row_count
+            self.controller.fixed_cost_s = cost.fixed_s
+            totals.answered_row_count += row_count
+            totals.fixed_s += cost.fixed_s
+            totals.row_s += row_count * cost.row_s
+            totals.backup_s += (call.row_count - row_count) * cost.row_s
+
+    def _add_responses(self, requests: list[QueuedRequest]) -> None:
+        controller = self.controller
+        advice = None if self.is_stopping else controller.advice
+        is_busy = self._is_contended or not controller.advice.accepts_backups
+        reason = int(FallbackReason.HUB_OVERLOADED if is_busy else FallbackReason.TIMEOUT)
+        for request in requests:
+            answers = []
+            for computation in request.computations:  # In Python 3.11, a comprehension costs a function call.
+                answers.append(computation.answer or b"")
+            response = Response(request.model.generation, reason, advice, answers)
+            self.responses.append((request.envelope, encode_payload(response)))

@@ -1,0 +1,104 @@
+"""Tells the causes of unanswered requests apart: random loss, a policer and a lower MTU. It performs no I/O."""
+
+import math
+from collections import deque
+
+from cellcascade.link.datagram.flow import Exchange
+
+_SETTLING_TIME_S = 0.3
+"""An exchange without a response at this age is lost."""
+_MAX_LOSS_RUN = 3
+"""A longer run on one flow is an outage or a dead worker, against which redundancy is useless."""
+_LOSS_SAMPLE_COUNT, _WINDOW_SAMPLE_COUNT = 2000, 100
+_CONGESTION_LOSS = 0.2
+"""A window that loses this much more than the link's random loss indicates a policer. Half as much confirms one."""
+_POLICED_RATE_GROWTH = 1.02
+_BLACK_HOLE_LOSS_COUNT = 8
+
+
+class LossMonitor:
+    """Lowers the rate after heavy loss, and keeps it there only if the loss then falls."""
+
+    def __init__(self) -> None:
+        self.policed_bytes_per_s = math.inf
+        """The limit on the sum of each exchange's larger datagram."""
+        self.policed_until_s = -math.inf
+        """When the exchanges so far have passed at that rate."""
+        self._unsettled: deque[Exchange] = deque()
+        self._lost_count, self._exchange_count = 0.0, 20.0
+        self._random_loss = self._loss_before_reduction = 0.0
+        self._start_window(-math.inf)
+
+    def get_loss_rate(self) -> float:
+        """Return the share of exchanges that get no response. Few samples give a high estimate."""
+        return (self._lost_count + 1) / self._exchange_count
+
+    def is_lossless(self) -> bool:
+        return self._lost_count < 0.1 and self._exchange_count > _WINDOW_SAMPLE_COUNT
+
+    def record_request(self, exchange: Exchange) -> None:
+        self._unsettled.append(exchange)
+        if self.policed_bytes_per_s < math.inf:
+            duration_s = max(exchange.request_bytes, exchange.response_bytes) / self.policed_bytes_per_s
+            backlog_s = min(max(self.policed_until_s - exchange.sent_s, 0), _SETTLING_TIME_S)
+            self.policed_until_s = exchange.sent_s + backlog_s + duration_s
+
+    def settle_exchanges(self, now_s: float) -> None:
+        unsettled, decay = self._unsettled, 1 - 1 / _LOSS_SAMPLE_COUNT
+        while unsettled and unsettled[0].sent_s < now_s - _SETTLING_TIME_S:
+            exchange = unsettled.popleft()
+            flow = exchange.flow
+            if exchange.arrival_s == math.inf:
+                flow.loss_run_length += 1
+                continue
+            lost_count, flow.loss_run_length = flow.loss_run_length * (flow.loss_run_length <= _MAX_LOSS_RUN), 0
+            self._lost_count = decay * self._lost_count + lost_count
+            self._exchange_count = decay * self._exchange_count + lost_count + 1
+            if self._window_start_s == -math.inf:
+                self._start_window(exchange.sent_s)
+            elif exchange.sent_s > self._window_start_s:
+                self._window_bytes += max(exchange.request_bytes, exchange.response_bytes)
+                self._window_lost_count += lost_count
+                self._window_count += lost_count + 1
+                if self._window_count >= _WINDOW_SAMPLE_COUNT:
+                    self._finish_window(exchange.sent_s, now_s)
+
+    def _start_window(self, start_s: float) -> None:
+        self._window_start_s = start_s
+        self._window_count = self._window_lost_count = self._window_bytes = 0
+
+    def _finish_window(self, end_s: float, now_s: float) -> None:
+        loss = self._window_lost_count / self._window_count
+        previous_loss, self._loss_before_reduction = self._loss_before_reduction, 0.0
+        if previous_loss and loss > 0.7 * previous_loss:
+            self._random_loss, self.policed_bytes_per_s = loss, math.inf
+        elif loss > self._random_loss + _CONGESTION_LOSS / (1 if self.policed_bytes_per_s == math.inf else 2):
+            self.policed_bytes_per_s = self._window_bytes / (end_s - self._window_start_s)
+            self._loss_before_reduction, end_s = loss, now_s
+        elif self.policed_bytes_per_s == math.inf:
+            self._random_loss += (min(loss, _CONGESTION_LOSS / 2) - self._random_loss) / 4
+        else:
+            self.policed_bytes_per_s *= _POLICED_RATE_GROWTH ** min(max(end_s - self._window_start_s, 1), 100)
+        self._start_window(end_s)
+
+
+class PathMtu:
+    """Falls back to `min_bytes` when only large packets vanish, until a probe of `max_bytes` returns (RFC 8899)."""
+
+    def __init__(self, min_bytes: int, max_bytes: int) -> None:
+        self.min_bytes = min_bytes
+        self.max_bytes = self.size_bytes = max_bytes
+        self._lost_sizes: list[int] = []
+
+    def record_loss(self, packet_bytes: int) -> None:
+        """An exchange with a machine that answers other requests has been lost."""
+        if self.min_bytes < packet_bytes <= self.size_bytes:
+            self._lost_sizes.append(packet_bytes)
+            if len(self._lost_sizes) == _BLACK_HOLE_LOSS_COUNT:
+                self.size_bytes, self._lost_sizes = self.min_bytes, []
+
+    def record_delivery(self, request_bytes: int, response_bytes: int) -> None:
+        if self._lost_sizes:
+            self._lost_sizes = [size for size in self._lost_sizes if size > max(request_bytes, response_bytes)]
+        if request_bytes == response_bytes == self.max_bytes:
+            self.size_bytes = self.max_bytes

@@ -1,0 +1,166 @@
+"""Queues client requests, and answers them with the tower model and the gate. This module performs no I/O."""
+
+import contextvars
+import math
+from collections import defaultdict, deque
+from collections.abc import Callable
+from operator import itemgetter
+
+import numpy as np
+
+from cellcascade.model.schema import MAX_FEATURE_MAGNITUDE
+from cellcascade.model.serving.gate import TowerAnswer
+from cellcascade.model.serving.served_model import ServedModel
+from cellcascade.model.spec import Floats
+from cellcascade.protocol.client import (
+    DELIVERY_MARGIN_NS,
+    LOCAL_DEADLINE_NS,
+    DecisionFlag,
+    ErrorCode,
+    FallbackReason,
+    Source,
+    get_decision_struct,
+    get_request_struct,
+)
+from cellcascade.tower.decisions.model_health import ModelHealth
+from cellcascade.tower.decisions.row import ROW_LIFETIME_S, DecisionSink, UncertainRow
+
+MAX_QUEUED_ROWS = 8192
+_MAX_BATCH_ROWS = 128
+"""Rows per model call. Between two calls, the event loop handles hub responses and deadlines."""
+_LOCAL_LABEL = int(Source.LOCAL), int(FallbackReason.NONE), 0
+_LATE_LABEL = int(Source.LOCAL_FALLBACK), int(FallbackReason.LOCAL_DEADLINE), 0
+_PROVISIONAL_LABEL = int(Source.LOCAL_FALLBACK), int(FallbackReason.TIMEOUT), int(DecisionFlag.PROVISIONAL)
+_get_decision_type, _get_features = itemgetter(2), itemgetter(3)
+
+Request = tuple[int, int, int, bytes]
+"""The ID, the issue time, the decision type and the features of a row."""
+_Chunk = tuple[ServedModel, DecisionSink, int, list[Request]]
+"""Rows of one client, with the generation that was active at their arrival time."""
+
+
+class Decider:
+    def __init__(
+        self,
+        metrics: defaultdict[str, float],
+        recent_rows: deque[tuple[Request, TowerAnswer]],
+        get_time_ns: Callable[[], int],
+    ) -> None:
+        """The rows that the active generation answers are appended to `recent_rows`."""
+        self.active: ServedModel | None = None
+        """The generation for new requests. None while the tower is not ready."""
+        self.health: ModelHealth
+        """Of `active`."""
+        self.queued_row_count = 0
+        self.batch_caller_count = 0
+        """Of the latest batch."""
+        self.call_time_s = 0.0
+        """The usual duration of a model call, which stalls hardly affect."""
+        self._metrics = metrics
+        self._recent_rows = recent_rows
+        self._get_time_ns = get_time_ns
+        self._chunks: deque[_Chunk] = deque()
+        with np.errstate(invalid="ignore"):  # Entering it for each batch would add 1.4% to the tower's CPU time.
+            self._run_without_warnings = contextvars.copy_context().run
+
+    def queue_requests(self, feature_count: int, payload: bytes, sink: DecisionSink, arrival_ns: int) -> None:
+        model, requests = self.active, list(get_request_struct(feature_count).iter_unpack(payload))
+        if model is None:
+            code = ErrorCode.NOT_READY
+        elif feature_count != model.feature_count:
+            code = ErrorCode.WRONG_FEATURE_COUNT
+        elif self.queued_row_count >= MAX_QUEUED_ROWS:
+            code = ErrorCode.OVERLOADED
+        else:
+            self.queued_row_count += len(requests)
+            for start in range(0, len(requests), _MAX_BATCH_ROWS):
+                self._chunks.append((model, sink, arrival_ns, requests[start : start + _MAX_BATCH_ROWS]))
+            return
+        self.reject_requests(sink, [request[0] for request in requests], code)
+
+    def reject_requests(self, sink: DecisionSink, request_ids: list[int], code: ErrorCode) -> None:
+        self.count_errors(code, len(request_ids))
+        pack, feature_count = get_decision_struct(0).pack, self.active.feature_count if self.active else 0
+        records = [pack(request_id, 0, 0, code, 0, 0, 0, feature_count, 0) for request_id in request_ids]
+        for start in range(0, len(records), MAX_QUEUED_ROWS):
+            sink(0, b"".join(records[start : start + MAX_QUEUED_ROWS]))
+
+    def count_errors(self, code: ErrorCode, count: int = 1) -> None:
+        self._metrics[f"client_errors_total:{code.name.lower()}"] += count
+
+    def decide_batch(self, uncertain_rows: list[UncertainRow]) -> None:
+        """Answer the oldest queued rows with one model call, and append those to escalate to `uncertain_rows`."""
+        queue = self._chunks
+        chunks = [queue.popleft()]
+        model, _, _, requests = chunks[0]
+        while queue and queue[0][0] is model and len(requests) + len(queue[0][3]) <= _MAX_BATCH_ROWS:
+            chunks.append(queue.popleft())
+            requests = requests + chunks[-1][3]
+        self.queued_row_count -= len(requests)
+        self.batch_caller_count = len(chunks)
+        decision_types = list(map(_get_decision_type, requests))
+        if not model.class_counts.keys() >= set(decision_types):
+            requests = [request for chunk in chunks for request in self._remove_unknown_types(chunk)]
+            if not (decision_types := list(map(_get_decision_type, requests))):
+                return
+        shape = len(requests), model.feature_count
+        features: Floats = np.ndarray(shape, np.float32, b"".join(map(_get_features, requests)))
+        start_ns = self._get_time_ns()
+        logits = model.compute_logits(features)
+        call_time_s = (self._get_time_ns() - start_ns) / 1e9
+        self.call_time_s += 1e-5 if call_time_s > self.call_time_s else -1e-5
+        answers = self._run_without_warnings(model.gate.answer_rows, logits, decision_types, features)
+        start, decision_count, previous_count = 0, 0, len(uncertain_rows)
+        for chunk in chunks:
+            decision_count += self._deliver_answers(chunk, answers[start : start + len(chunk[3])], uncertain_rows)
+            start += len(chunk[3])
+        metrics, uncertain_count = self._metrics, len(uncertain_rows) - previous_count
+        metrics["decisions_total"] += decision_count
+        metrics["low_confidence_total"] += uncertain_count
+        if model is self.active:
+            metrics["generation_decisions"] += decision_count
+            metrics["generation_low_confidence"] += uncertain_count
+            self._recent_rows.extend(zip(requests, answers, strict=True))
+
+    def _deliver_answers(self, chunk: _Chunk, answers: list[TowerAnswer], uncertain_rows: list[UncertainRow]) -> int:
+        """Send the final and the provisional records of `chunk` in one write, and return their number."""
+        model, sink, arrival_ns, requests = chunk
+        generation, class_counts, width = model.generation, model.class_counts, model.gate.class_count
+        pack, records = get_decision_struct(width).pack, []
+        failing_types = self.health.suspect_types if model is self.active else ()
+        late_ns = self._get_time_ns() - LOCAL_DEADLINE_NS + DELIVERY_MARGIN_NS
+        for (request_id, issued_ns, decision_type, features), answer in zip(requests, answers, strict=True):
+            values, confidence, action, is_low = answer
+            if not 0 < issued_ns < arrival_ns:
+                issued_ns = arrival_ns
+            if is_low:
+                source, reason, flags = _PROVISIONAL_LABEL
+                times_s = issued_ns / 1e9, arrival_ns / 1e9, issued_ns / 1e9 + ROW_LIFETIME_S
+                uncertain_rows.append(
+                    UncertainRow(sink, model, request_id, decision_type, features, *times_s, values, confidence, action)
+                )
+            elif math.isnan(confidence):
+                self.reject_requests(sink, [request_id], ErrorCode.NON_FINITE)
+                if model is self.active and np.abs(np.frombuffer(features, np.float32)).max() <= MAX_FEATURE_MAGNITUDE:
+                    self._metrics["model_failures_total"] += 1
+                    self.health.record_failure(decision_type, self._get_time_ns())
+                continue
+            elif issued_ns < late_ns:
+                source, reason, flags = _LATE_LABEL
+                self._metrics["fallbacks_total:local_deadline"] += 1
+            else:
+                source, reason, flags = _LOCAL_LABEL
+            if decision_type in failing_types:
+                self.health.record_success(decision_type)
+            count = class_counts[decision_type]
+            records.append(pack(request_id, generation, confidence, 0, source, reason, action, count, flags, *values))
+        if records:
+            sink(width, b"".join(records))
+        return len(records)
+
+    def _remove_unknown_types(self, chunk: _Chunk) -> list[Request]:
+        model, sink, _, requests = chunk
+        unknown_ids = [request[0] for request in requests if request[2] not in model.class_counts]
+        self.reject_requests(sink, unknown_ids, ErrorCode.UNKNOWN_DECISION_TYPE)
+        requests[:] = [request for request in requests if request[2] in model.class_counts]
+        return requests

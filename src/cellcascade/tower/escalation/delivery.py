@@ -1,0 +1,89 @@
+"""Gives escalated rows their final decisions, and accounts for their time and their misses. It performs no I/O."""
+
+import math
+import struct
+from collections import defaultdict, deque
+
+from cellcascade.link.datagram.flow import Exchange
+from cellcascade.protocol.client import DecisionFlag, FallbackReason, Source
+from cellcascade.telemetry.escalations import EscalationAccount, MissCause
+from cellcascade.tower.decisions.row import UncertainRow, deliver_decisions
+from cellcascade.tower.escalation.batch import Batch, find_miss_cause
+
+_EVIDENCE_DELAY_S = 0.5
+"""A timeout gets its cause this long after its deadline, when late responses and probes have returned."""
+_ESCALATED, _REDUCED_PRECISION = int(Source.ESCALATED), int(DecisionFlag.REDUCED_PRECISION)
+_CAUSES = {
+    FallbackReason.LINK_BUDGET: MissCause.LINK_CAPACITY,
+    FallbackReason.LINK_LATENCY: MissCause.LINK_DELAY,
+    FallbackReason.HUB_OVERLOADED: MissCause.HUB_QUEUE,
+    FallbackReason.HUB_UNREACHABLE: MissCause.HUB_UNREACHABLE,
+    FallbackReason.LOCAL_DEADLINE: MissCause.TOWER_STALL,
+    FallbackReason.HUB_ERROR: MissCause.OTHER,
+}
+
+
+class Delivery:
+    def __init__(self, metrics: defaultdict[str, float], account: EscalationAccount) -> None:
+        self.unexplained_misses: deque[tuple[Batch, list[UncertainRow]]] = deque()
+        self.has_high_jitter = False
+        """Jitter that takes much of the slack lowers the estimate of the link's rate."""
+        self._metrics = metrics
+        self._account = account
+
+    def deliver_fallbacks(self, rows: list[UncertainRow], reason: FallbackReason, batch: Batch | None = None) -> None:
+        """If `rows` were sent, the attempts of their `batch` show the cause."""
+        if rows:
+            deliver_decisions(rows, Source.LOCAL_FALLBACK, reason, 0)
+            self._metrics[f"fallbacks_total:{reason.name.lower()}"] += len(rows)
+            if batch:
+                self.unexplained_misses.append((batch, rows))
+            elif reason == FallbackReason.LINK_BUDGET and self.has_high_jitter:
+                self._account.record_miss(MissCause.LINK_DELAY, len(rows))
+            else:
+                self._account.record_miss(_CAUSES[reason], len(rows))
+
+    def expire_rows(self, batch: Batch, now_s: float) -> None:
+        """Let the open rows of `batch` whose deadline is at most `now_s` fall back."""
+        rows = [row for row in batch.rows if not row.is_delivered and row.deadline_s <= now_s]
+        self.deliver_fallbacks(rows, batch.refusal or FallbackReason.TIMEOUT, batch)
+        _update_expiry(batch)
+
+    def deliver_answer(self, batch: Batch, answer: bytes, exchange: Exchange, now_s: float) -> None:
+        """`answer` holds the hub's probabilities for a prefix of the rows of `batch`."""
+        if now_s >= batch.expiry_s:
+            self.expire_rows(batch, now_s)
+        gate, rows, failed_rows = batch.rows[0].model.gate, [], []
+        if len(answer) % (4 * gate.class_count) or len(answer) > batch.answer_bytes:
+            return
+        for row, values in zip(batch.rows, struct.iter_unpack(f"<{gate.class_count}f", answer), strict=False):
+            if row.is_delivered:
+                continue
+            if math.isfinite(sum(values)):
+                row.probabilities = gate.blend_row(row.probabilities, values, row.decision_type)
+                row.action = gate.choose_action(row.probabilities, row.decision_type)
+                rows.append(row)
+            else:
+                failed_rows.append(row)
+        if rows:
+            deliver_decisions(rows, _ESCALATED, 0, _REDUCED_PRECISION * batch.is_compact)
+            self._metrics["escalated_total"] += len(rows)
+            self._metrics["reduced_precision_total"] += len(rows) * batch.is_compact
+            row, remote_s = rows[0], exchange.arrival_s - exchange.sent_s
+            local_times_s = row.read_s - row.issued_s, now_s - row.read_s - remote_s
+            self._account.record_times(*local_times_s, remote_s - exchange.hold_s, exchange.hold_s, len(rows))
+        if len(rows) == len(batch.rows):
+            batch.expiry_s = math.inf
+            batch.attempts = []  # The exchanges refer to the batch, and the garbage collector need not find that cycle.
+        else:
+            self.deliver_fallbacks(failed_rows, FallbackReason.HUB_ERROR)
+            _update_expiry(batch)
+
+    def explain_misses(self, tick_s: float, hub_answered_s: float, now_s: float) -> None:
+        while self.unexplained_misses and now_s > self.unexplained_misses[0][1][0].deadline_s + _EVIDENCE_DELAY_S:
+            batch, rows = self.unexplained_misses.popleft()
+            self._account.record_miss(find_miss_cause(batch, rows[0], tick_s, hub_answered_s), len(rows))
+
+
+def _update_expiry(batch: Batch) -> None:
+    batch.expiry_s = min([row.deadline_s for row in batch.rows if not row.is_delivered], default=math.inf)

@@ -1,0 +1,35 @@
+"""Decides what a link's spare capacity buys: exact rows, and copies against loss. This module performs no I/O."""
+
+import math
+
+from cellcascade.link.datagram.link_scheduler import LinkScheduler
+
+EXACT_ROWS, EARLIER_COPY, BACKUP_DATAGRAM, LAST_COPY = (0.55, 0.35), (0.68, 0.45), (0.75, 0.75), (0.9, 0.9)
+"""The utilization up to which each is sent: without a transfer, and during one."""
+
+_SMOOTHING_TIME_S = 0.1
+_UPLINK_SHARE = 0.75
+"""With LAST_COPY, the uplink is then about two thirds full. Above that, random arrivals build a queue."""
+
+
+class LinkUtilization:
+    """The recent escalation traffic, as a share of the tightest of the budget, the uplink and a policer."""
+
+    def __init__(self, scheduler: LinkScheduler) -> None:
+        self._scheduler = scheduler
+        self._utilization, self._updated_s = 0.0, -math.inf
+
+    def record_exchange(self, request_bytes: int, response_bytes: int, now_s: float) -> None:
+        scheduler = self._scheduler
+        duration_s = max(
+            (request_bytes + response_bytes) / scheduler.budget.rate_bytes_per_s,
+            request_bytes / (_UPLINK_SHARE * scheduler.model.rate_bytes_per_s),
+            request_bytes / scheduler.losses.policed_bytes_per_s,
+        )
+        self._utilization, self._updated_s = self._get_utilization(now_s) + duration_s / _SMOOTHING_TIME_S, now_s
+
+    def is_below(self, limits: tuple[float, float], now_s: float) -> bool:
+        return self._get_utilization(now_s) < limits[self._scheduler.sync_call_count > 0]
+
+    def _get_utilization(self, now_s: float) -> float:
+        return self._utilization * math.exp((self._updated_s - now_s) / _SMOOTHING_TIME_S)

@@ -1,0 +1,59 @@
+"""Divides the slack of an escalation among a tower's batching, its precision and its transfers.
+
+The slack is the time that a row can wait and still be answered. What this schedule leaves of it separates the row's
+first transmission from its last copy (journal/escalation-schedule.md). This module performs no I/O.
+"""
+
+import math
+from typing import NamedTuple
+
+MAX_TICK_S = 0.007
+"""A wake-up and a model call cost more than ten rows. The rest of the local deadline must absorb a stall."""
+HOST_TIME_S = 0.001
+"""The least time that the tower and the hub need for a row."""
+_BATCHING_SHARE, _BUSY_LINK_BATCHING_SHARE, _FRAGMENT_SHARE = 1 / 6, 1 / 3, 1 / 3
+_RETRY_SLACK_S = 0.032
+"""Enough for a retry on a short link. Batching may use all slack beyond it."""
+_MIN_FRAGMENT_TIME_S = 0.004
+_TARGET_MISS_RATE, _MAX_ATTEMPT_COUNT = 2e-5, 4
+
+
+class Schedule(NamedTuple):
+    slack_s: float = math.inf
+    tick_s: float = MAX_TICK_S
+    """A busy tower does all its I/O at this interval."""
+    send_interval_s: float = MAX_TICK_S
+    """The shortest time between the first transmissions of two batches, unless the first one is full."""
+    exact_time_s: float = math.inf
+    """How long a batch of exact rows may occupy the link."""
+    fragment_time_s: float = math.inf
+    """How long a fragment of a transfer may occupy the link."""
+    attempt_count: int = 1
+
+
+class PathState(NamedTuple):
+    slack_s: float
+    loss_rate: float
+    hub_delay_s: float
+    hub_interval_s: float
+    """The time between datagrams that the hub asks for."""
+    link_interval_s: float
+    """The time between datagrams that leaves enough of a busy link to their rows."""
+
+
+def plan_schedule(path: PathState) -> Schedule:
+    if path.slack_s <= 0:
+        return Schedule(path.slack_s)
+    # Less slack means more wake-ups. Without the bound, a delay from a busy CPU would reinforce itself.
+    slack_s = max(path.slack_s - path.hub_delay_s, 0.7 * path.slack_s)
+    batching_s = _compute_batching_time_s(slack_s)
+    link_interval_s = min(path.link_interval_s, _BUSY_LINK_BATCHING_SHARE * slack_s)
+    tick_s = min(max(batching_s, link_interval_s), MAX_TICK_S)
+    send_interval_s = max(tick_s, link_interval_s, min(path.hub_interval_s, _compute_batching_time_s(path.slack_s)))
+    attempt_count = min(math.ceil(math.log(_TARGET_MISS_RATE, min(path.loss_rate, 0.5))), _MAX_ATTEMPT_COUNT)
+    fragment_time_s = max(_FRAGMENT_SHARE * slack_s, _MIN_FRAGMENT_TIME_S)
+    return Schedule(path.slack_s, tick_s, send_interval_s, batching_s, fragment_time_s, attempt_count)
+
+
+def _compute_batching_time_s(slack_s: float) -> float:
+    return max(_BATCHING_SHARE * slack_s, slack_s - _RETRY_SLACK_S, HOST_TIME_S)

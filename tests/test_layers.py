@@ -32,6 +32,7 @@ ROLE_LAYERS = {
         {"store", "validation"},
         {"fleet_status", "polling", "relay", "heap_trimmer"},
     ],
+    "tower": [{"daemon"}, {"api", "generations"}, {"decisions"}, {"escalation", "deltas"}, {"row"}],
     "hub": [{"daemon"}, {"deltas", "escalation", "generations"}, {"topology", "coalescer"}],
 }
 

@@ -17,7 +17,7 @@ from cellcascade.telemetry.endpoints import HttpEndpoints
 from cellcascade.telemetry.escalations import EscalationAccount
 from cellcascade.telemetry.reporting import TowerTelemetry
 from cellcascade.tower.api.inference_api import InferenceApi
-from cellcascade.tower.decisions.service import DecisionService
+from cellcascade.tower.api.service import DecisionService
 from cellcascade.tower.deltas.sender import DeltaSender
 from cellcascade.tower.deltas.tower_model import TowerModel
 from cellcascade.tower.deltas.training import TowerTrainer

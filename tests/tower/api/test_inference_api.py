@@ -30,7 +30,7 @@ from cellcascade.telemetry.endpoints import HttpEndpoints
 from cellcascade.telemetry.escalations import EscalationAccount
 from cellcascade.tower.api.inference_api import InferenceApi
 from cellcascade.tower.api.inference_tensors import decode_request
-from cellcascade.tower.decisions.service import DecisionService
+from cellcascade.tower.api.service import DecisionService
 from tests.telemetry.support import build_fleet, create_context, find_free_port, run_components, run_listener
 from tests.waiting import wait_until
 

@@ -19,7 +19,7 @@ from cellcascade.client import (
 )
 from cellcascade.model.format.rows import check_rows
 from cellcascade.telemetry.escalations import EscalationAccount
-from cellcascade.tower.decisions.service import DecisionService
+from cellcascade.tower.api.service import DecisionService
 from cellcascade.tower.escalation.schedule import Schedule
 from tests.cascade import (
     MemoryLink,

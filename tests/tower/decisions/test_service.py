@@ -24,7 +24,7 @@ from cellcascade.protocol.client import (
     get_decision_dtype,
 )
 from cellcascade.tower.api import client_listener
-from cellcascade.tower.decisions.service import MAX_QUEUED_ROWS
+from cellcascade.tower.api.service import MAX_QUEUED_ROWS
 from tests.cascade import (
     FEATURE_COUNT,
     compute_expected,

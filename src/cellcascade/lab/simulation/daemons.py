@@ -30,7 +30,7 @@ from cellcascade.node.process import run_components
 from cellcascade.storage.blob_store import BlobStore
 from cellcascade.telemetry.escalations import EscalationAccount
 from cellcascade.telemetry.reporting import HubTelemetry, TowerTelemetry
-from cellcascade.tower.decisions.service import DecisionService
+from cellcascade.tower.api.service import DecisionService
 from cellcascade.tower.deltas.sender import DeltaSender
 from cellcascade.tower.deltas.training import train_delta
 from cellcascade.tower.generations.sync import TowerGenerationSync

@@ -14,7 +14,7 @@ from cellcascade.lab.virtual.sync import SyncTraffic
 from cellcascade.link.datagram.tower_link import TowerLink
 from cellcascade.node.process import run_components
 from cellcascade.telemetry.escalations import EscalationAccount
-from cellcascade.tower.decisions.service import DecisionService
+from cellcascade.tower.api.service import DecisionService
 
 
 class VirtualTower(VirtualNode):

@@ -26,7 +26,7 @@ from cellcascade.tower.api.inference_metadata import (
     describe_model,
 )
 from cellcascade.tower.api.inference_tensors import InferenceRequest, decode_request, encode_response
-from cellcascade.tower.decisions.service import DecisionService
+from cellcascade.tower.api.service import DecisionService
 
 DECISION_TYPES = {decision_type.label: decision_type for decision_type in DecisionType}
 SOURCE_NAMES = {source.value: source.name.lower() for source in Source}

@@ -21,7 +21,7 @@ from cellcascade.protocol.client import (
     get_request_struct,
 )
 from cellcascade.tower.api.client_listener import MAX_STEP_ROWS, ClientConnection
-from cellcascade.tower.decisions.row import DecisionSink
+from cellcascade.tower.row import DecisionSink
 
 MAX_CLIENT_SCHEMA_BYTES = 256 << 10
 _FRAME_COST_ROWS = 8

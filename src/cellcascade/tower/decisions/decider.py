@@ -23,7 +23,7 @@ from cellcascade.protocol.client import (
     get_request_struct,
 )
 from cellcascade.tower.decisions.model_health import ModelHealth
-from cellcascade.tower.decisions.row import ROW_LIFETIME_S, DecisionSink, UncertainRow
+from cellcascade.tower.row import ROW_LIFETIME_S, DecisionSink, UncertainRow
 
 MAX_QUEUED_ROWS = 8192
 _MAX_BATCH_ROWS = 128

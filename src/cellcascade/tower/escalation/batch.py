@@ -7,8 +7,8 @@ import msgspec
 from cellcascade.link.datagram.flow import Exchange
 from cellcascade.protocol.client import FallbackReason
 from cellcascade.telemetry.escalations import MissCause
-from cellcascade.tower.decisions.row import UncertainRow
 from cellcascade.tower.escalation.worker_selector import HubWorker
+from cellcascade.tower.row import UncertainRow
 
 
 class Batch(msgspec.Struct, eq=False):

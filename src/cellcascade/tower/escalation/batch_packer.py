@@ -17,8 +17,8 @@ from cellcascade.protocol.escalation import (
     RESPONSE_OVERHEAD_BYTES,
     count_parts,
 )
-from cellcascade.tower.decisions.row import UncertainRow
 from cellcascade.tower.escalation.batch import Batch
+from cellcascade.tower.row import UncertainRow
 
 _HEADER_BYTES = REQUEST_OVERHEAD_BYTES + MESSAGE_OVERHEAD_BYTES
 get_confidence, get_deadline_s = attrgetter("confidence"), attrgetter("deadline_s")

@@ -7,8 +7,8 @@ from collections import defaultdict, deque
 from cellcascade.link.datagram.flow import Exchange
 from cellcascade.protocol.client import DecisionFlag, FallbackReason, Source
 from cellcascade.telemetry.escalations import EscalationAccount, MissCause
-from cellcascade.tower.decisions.row import UncertainRow, deliver_decisions
 from cellcascade.tower.escalation.batch import Batch, find_miss_cause
+from cellcascade.tower.row import UncertainRow, deliver_decisions
 
 _EVIDENCE_DELAY_S = 0.5
 """A timeout gets its cause this long after its deadline, when late responses and probes have returned."""

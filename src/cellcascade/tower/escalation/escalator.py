@@ -13,13 +13,13 @@ from cellcascade.node.timer import TIMER_RESOLUTION_S
 from cellcascade.protocol.client import FallbackReason
 from cellcascade.protocol.escalation import PROBE_INTERVAL_S
 from cellcascade.telemetry.escalations import EscalationAccount
-from cellcascade.tower.decisions.row import ROW_LIFETIME_S, UncertainRow
 from cellcascade.tower.escalation.batch_packer import BatchPacker, get_confidence, get_deadline_s
 from cellcascade.tower.escalation.batch_sender import BatchSender
 from cellcascade.tower.escalation.delivery import Delivery
 from cellcascade.tower.escalation.link_utilization import BACKUP_DATAGRAM, EXACT_ROWS, LAST_COPY, LinkUtilization
 from cellcascade.tower.escalation.schedule import HOST_TIME_S, MAX_TICK_S, PathState, Schedule, plan_schedule
 from cellcascade.tower.escalation.worker_selector import WorkerSelector
+from cellcascade.tower.row import ROW_LIFETIME_S, UncertainRow
 
 _PLAN_INTERVAL_S, _URGENT_PLAN_INTERVAL_S = 0.15, 0.03
 _SHEDDING_MEMORY_S = 0.25

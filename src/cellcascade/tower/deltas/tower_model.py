@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import mmap
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 
@@ -20,6 +21,8 @@ _LOADER_THREAD = ThreadPoolExecutor(1, initializer=lower_priority)
 class TowerModel(ServedModel):
     def __init__(self, generation: int, feature_count: int, gates: Sequence[Gate], model: Model) -> None:
         super().__init__(generation, feature_count, gates, model, for_hub=False)
+        for array in model.tensors.values():  # Otherwise the event loop takes the page faults of a lookup table.
+            array.reshape(-1).view("uint8")[:: mmap.PAGESIZE].sum()
         self.background_copy = BackgroundObject(ServedModel, generation, feature_count, gates, model, for_hub=False)
 
 

@@ -1,4 +1,4 @@
-"""Products and gradient steps of dense layers, in slices between which a tower can pause."""
+"""Products and gradient steps of dense layers, in slices between which other jobs can run."""
 
 from collections.abc import Generator, Iterator
 

@@ -100,15 +100,29 @@ async def test_dead_or_blocked_process_fails_its_jobs_and_is_replaced(monkeypatc
         assert process.pid != first_pid
 
 
-async def test_job_that_never_yields_gets_half_of_the_cpu_that_the_tower_leaves():
+async def test_job_that_never_yields_gets_three_quarters_of_the_cpu_that_the_tower_leaves():
     async with start_process(core_count=0.5):
-        assert await measure_duration_s(run_job(jobs.use_cpu, 0.1)) > 0.9 * 0.1 / 0.25
+        assert await measure_duration_s(run_job(jobs.use_cpu, 0.1)) > 0.9 * 0.1 / 0.375
         start_s, start_cpu_s, job = time.monotonic(), time.process_time(), run_job(jobs.use_cpu, 0.2)
         while not job.done():
             jobs.use_cpu(0.002)
             await asyncio.sleep(0.005)
         spare_cpu_s = 0.5 * (time.monotonic() - start_s) - (time.process_time() - start_cpu_s)
-        assert spare_cpu_s > 0.8 * 2 * 0.2
+        assert spare_cpu_s > 0.8 * 0.2 / 0.75
+
+
+async def test_job_advances_on_a_cpu_that_the_tower_saturates():
+    cpus = os.sched_getaffinity(0)
+    async with start_process() as process:
+        try:
+            for pid in (0, process.pid):
+                os.sched_setaffinity(pid, [min(cpus)])
+            start_cpu_s, job = time.thread_time(), run_job(jobs.use_cpu, 0.05)
+            while not job.done():
+                await asyncio.sleep(0)
+        finally:
+            os.sched_setaffinity(0, cpus)
+    assert time.thread_time() - start_cpu_s < 100 * 0.05  # The weights of SCHED_IDLE would give a factor of 341.
 
 
 async def test_long_job_keeps_its_share_and_lets_other_jobs_run():

@@ -5,25 +5,54 @@ interrupts the running job, so that no job, library or trainer plug-in needs to 
 """
 
 import contextlib
+import math
 import os
 import select
 import signal
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 
+_NICE_INCREMENT = 10
 _SLICE_S = 0.001
-_SPARE_CPU_SHARE = 0.5
+_SPARE_CPU_SHARE = 0.75
 _MIN_CPU_SHARE = 0.05
 """A saturated tower must still be able to install a faster model."""
 _LOAD_WINDOW_S = 0.05
+_STARVATION_DELAY_S = 0.1
+_RAISED_PRIORITY_S = 5.0
 
 
 def compute_pause_s(used_cpu_s: float, cpu_share: float) -> float:
     return used_cpu_s * max(1 / cpu_share - 1, 0)
 
 
+def lower_priority() -> None:
+    """Leave the calling thread a tenth of a saturated CPU. Under SCHED_BATCH, it preempts nothing when it wakes."""
+    with contextlib.suppress(OSError):
+        os.nice(_NICE_INCREMENT)
+    _set_policy(os.SCHED_BATCH)
+
+
+def _set_policy(policy: int) -> bool:
+    try:
+        os.sched_setscheduler(0, policy, os.sched_param(0))
+    except OSError:
+        return False
+    return True
+
+
+def _can_leave_idle_policy() -> bool:
+    """That needs CAP_SYS_NICE or the `LimitNICE` of the systemd unit. A temporary thread tries it."""
+    with ThreadPoolExecutor(1) as executor:
+        return all(executor.map(_set_policy, (os.SCHED_IDLE, os.SCHED_BATCH)))
+
+
 class Pacer:
-    """Gives this process a share of the CPU time that its parent leaves of `core_count` cores."""
+    """Gives this process a share of the CPU time that its parent leaves of `core_count` cores.
+
+    It runs under SCHED_IDLE, so that the parent preempts it at once, except after a saturated CPU has starved it.
+    """
 
     def __init__(self, core_count: float) -> None:
         self._core_count = core_count
@@ -32,11 +61,13 @@ class Pacer:
         self._cpu_share = _SPARE_CPU_SHARE * core_count
         self._unpaced_cpu_s = self._last_cpu_s = 0.0
         self._is_active = False
+        self._resume_s = 0.0
+        self._raised_until_s = 0.0 if _can_leave_idle_policy() else math.inf
         signal.signal(signal.SIGALRM, self._handle_alarm)
 
     @contextlib.contextmanager
     def limit_cpu(self) -> Iterator[None]:
-        self._is_active, self._last_cpu_s = True, time.thread_time()
+        self._is_active, self._last_cpu_s, self._resume_s = True, time.thread_time(), time.monotonic()
         self._handle_alarm()
         try:
             yield
@@ -50,9 +81,14 @@ class Pacer:
             return
         self._unpaced_cpu_s += time.thread_time() - self._last_cpu_s
         self._last_cpu_s = time.thread_time()
+        if (now_s := time.monotonic()) > self._resume_s + _STARVATION_DELAY_S:
+            self._raised_until_s = max(self._raised_until_s, now_s + _RAISED_PRIORITY_S)
+        _set_policy(os.SCHED_BATCH if now_s < self._raised_until_s else os.SCHED_IDLE)
+        self._resume_s = now_s
         if self._unpaced_cpu_s >= _SLICE_S / 2:
             self._update_share()
             pause_s, self._unpaced_cpu_s = compute_pause_s(self._unpaced_cpu_s, self._cpu_share), 0
+            self._resume_s += pause_s
             select.select([], [], [], pause_s)  # `time.sleep` fails under libfaketime.
         signal.setitimer(signal.ITIMER_REAL, _SLICE_S)
 

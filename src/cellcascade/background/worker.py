@@ -4,7 +4,6 @@ import contextlib
 import contextvars
 import heapq
 import inspect
-import os
 import select
 import signal
 import socket
@@ -15,12 +14,11 @@ from pathlib import Path
 from typing import Any, NamedTuple, NoReturn
 
 from cellcascade.background.channel import Call, Channel
-from cellcascade.background.pacing import Pacer, compute_pause_s
+from cellcascade.background.pacing import Pacer, compute_pause_s, lower_priority
 from cellcascade.background.shared_memory import is_sharing_enabled
 from cellcascade.errors import InputError
 
 _TURN_CPU_S = 0.004
-_NICE_INCREMENT = 10
 
 
 class _Job(NamedTuple):
@@ -80,13 +78,6 @@ def _describe_error(error: Exception) -> tuple[list[object], str]:
     if isinstance(error, FileNotFoundError | InputError | AssertionError):
         return [str(error)], f"{type(error).__module__}:{type(error).__qualname__}"
     return [repr(error)], "builtins:ChildProcessError"
-
-
-def lower_priority() -> None:
-    """Apply to the calling thread. Unlike SCHED_IDLE, this leaves it a tenth of a saturated CPU."""
-    with contextlib.suppress(OSError):
-        os.nice(_NICE_INCREMENT)
-        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))  # It never preempts when it wakes.
 
 
 def serve_jobs(descriptor: int, core_count: float) -> None:

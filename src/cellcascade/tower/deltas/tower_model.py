@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from cellcascade.background.jobs import run_job
 from cellcascade.background.objects import BackgroundObject
-from cellcascade.background.worker import lower_priority
+from cellcascade.background.pacing import lower_priority
 from cellcascade.generation.manifest import Manifest
 from cellcascade.model.serving.runtime import needs_quantization, quantize_model
 from cellcascade.model.serving.served_model import ServedModel

@@ -138,3 +138,16 @@ async def test_unfolded_deltas_are_limited_per_tower(cluster):
     with pytest.raises(RetryLaterError, match="1 unfolded deltas of t0"):
         await cluster.send_header("a", build_chunk(10, sequence=1))
     assert await cluster.send_header("a", build_chunk(10, tower_id="t1")) == ADMITTED
+
+
+@run_on_cluster
+async def test_delta_is_acknowledged_only_while_two_machines_store_its_lineage(cluster):
+    chunk = build_chunk(10, lineage=10)
+    for view in cluster.views.values():
+        view.imports, view.stored_generation = [1, 10], 9
+    for machine_id in "ab":
+        with pytest.raises(RetryLaterError):
+            await cluster.send_chunk("a", chunk)
+        cluster.views[machine_id].stored_generation = 10
+    assert await cluster.send_chunk("a", chunk) == UploadProgress()
+    assert cluster.views["b"].list_pending_lineages() == {10}

@@ -42,7 +42,7 @@ blobs. Only their hash is in the release, so a recovered core rejects rounds ins
 ## Rebooted towers
 
 Towers of a hub that was restored whole served generation 4 and then 2: all three old records arrived before the core's answer.
-A machine now withholds a record that it cannot prove current until its own poll of the core has failed. Dropping that fallback
+A tower now uses records that are not provably current only after two machines have failed to reach the core. Dropping that fallback
 altogether would close the last gap, but towers would then stay down after a power loss that also cuts the uplink.
 
 `init` puts the watermarks of hubs and cores in `/var/cache`, which file backups conventionally omit. An image of the whole machine
@@ -51,5 +51,7 @@ includes it, and no file can detect that. This is the price of not waiting for e
 ## Mistakes
 
 - The first test of the leader's fence passed on the old code too. It paused the new leader after its write had been sent.
+- At first a machine withheld its record until it had tried the core. The tower took that for an empty disk, and went back on the
+  two other, older records. One of 482 seeds with extra core losses found it.
 - A hub that remembered "the core knows this generation" for a current tip would have deleted that tip after the next core loss.
   The mark now never applies to a generation that the core requires.

@@ -71,11 +71,13 @@ class HubStatus(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     ready: tuple[int, ...]
     """The generations that the hub's live machines have loaded."""
     activation: ActivationRecord | None = None
-    """Only for a tower that runs no generation yet. One that is not current is sent only if the core cannot answer."""
+    """Only for a tower that runs no generation yet."""
     settings_version: int = 0
     """The version of the signed settings that the machine offers."""
     core_agreement_age_s: float = math.inf
     """Like `core_contact_age_s`, for a core that cannot prove yet that its disks are current."""
+    is_core_unavailable: bool = True
+    """Whether the machine has tried to confirm its release with the core, and has failed."""
 
 
 class MachinePoll(msgspec.Struct, frozen=True):

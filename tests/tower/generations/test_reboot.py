@@ -127,3 +127,18 @@ async def test_towers_serve_generation_1_after_a_regional_power_loss(cluster):
     for node_id in (*MACHINE_IDS, "tower-0", "tower-1"):
         cluster.restart_node(node_id, keep_watermark=False)
     await cluster.wait_for_towers(1, 5)
+
+
+@use_cluster
+async def test_the_record_of_a_machine_that_has_not_tried_the_core_yet_still_raises_the_bound(cluster):
+    await asyncio.sleep(5)
+    old_files = {node_id: dict(node.disk.files) for node_id, node in cluster.nodes.items()}
+    cluster.nodes["hub-a"].power_off()
+    await cluster.advance_generations(1)
+    cluster.nodes["hub-c"].power_off()
+    cluster.partition_nodes(["core"])
+    for node_id in ("hub-a", "hub-b", "tower-0"):
+        cluster.restart_node(node_id, old_files[node_id], keep_watermark=False)
+    await asyncio.sleep(10)
+    cluster.restart_node("hub-c")
+    await cluster.wait_for_towers(2, 15)

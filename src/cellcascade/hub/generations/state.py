@@ -62,6 +62,7 @@ class HubGenerationState:
             release=self.signed_release if is_newer else None,
             core_contact_age_s=now - self.core_contact_time,
             core_agreement_age_s=now - self.core_agreement_time,
+            is_core_unavailable=self.is_core_unavailable,
             available=tuple(sorted(self.available.union(*(peer.available for peer in self.peers.values())))),
             ready=self._list_ready_generations(),
         )

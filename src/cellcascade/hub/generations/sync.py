@@ -111,10 +111,9 @@ class HubGenerationSync:
             await self._tracker.state_changed.wait_until(
                 has_status_changed, hold_s + -(loop.time() + hold_s) % HOLD_STEP_S
             )
-        record = None if poll.active else self._register.get_record(peer.node_id, poll.rehome_count)
         return replace(
             state.handle_tower_poll(peer.node_id, poll, loop.time()),
-            activation=record if record and (record.is_current or state.is_core_unavailable) else None,
+            activation=None if poll.active else self._register.get_record(peer.node_id, poll.rehome_count),
             settings_version=self._context.offered_settings_version,
         )
 

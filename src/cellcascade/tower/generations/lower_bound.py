@@ -8,11 +8,12 @@ from cellcascade.generation.messages import ACTIVATION_QUORUM, ActivationRecord
 class LowerBoundSearch:
     def __init__(self) -> None:
         self._records: dict[str, ActivationRecord | None] = {}
+        self._core_failures: dict[str, bool] = {}
         self._confirmed_target: int | None = None
         self._unconfirmed_target = 0
 
-    def handle_record(self, machine_id: str, record: ActivationRecord | None) -> None:
-        self._records[machine_id] = record
+    def handle_record(self, machine_id: str, record: ActivationRecord | None, is_core_unavailable: bool) -> None:
+        self._records[machine_id], self._core_failures[machine_id] = record, is_core_unavailable
 
     def handle_confirmed_target(self, number: int) -> None:
         """Record the tower's target in a release that the core confirmed after the tower started."""
@@ -28,6 +29,8 @@ class LowerBoundSearch:
         if sum(record.is_current for record in records) < ACTIVATION_QUORUM:
             if self._confirmed_target:
                 return self._confirmed_target
+            if sum(self._core_failures.values()) < ACTIVATION_QUORUM:
+                return None
             # After a reboot, a third source besides two records tolerates one old or empty disk among the three.
             if len(records) < ACTIVATION_QUORUM or not (
                 self._unconfirmed_target or self._records.keys() >= set(machine_ids)

@@ -141,4 +141,5 @@ async def test_the_record_of_a_machine_that_has_not_tried_the_core_yet_still_rai
         cluster.restart_node(node_id, old_files[node_id], keep_watermark=False)
     await asyncio.sleep(10)
     cluster.restart_node("hub-c")
+    cluster.restart_node("tower-0", keep_watermark=False)
     await cluster.wait_for_towers(2, 15)

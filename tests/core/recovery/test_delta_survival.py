@@ -173,6 +173,7 @@ async def test_pin_and_validation_set_are_reported_as_lost_until_a_restore(core,
     if is_hub_connected:
         condition = await get_condition(core, "commands_lost")
         assert "validation set" in condition and "pinned generations [1]" in condition
+        assert expected not in (await write_backup(core.client, VirtualDisk())).blobs
 
     await restore_backup(core.client, backup)
 

@@ -53,6 +53,11 @@ class BackupService:
         if snapshot.head is None:
             raise InputError("the core has no generation yet")
         refs, generations = list_state_blobs(snapshot), []
+        if (rows := snapshot.state.validation_rows) is not None:
+            try:
+                await self._replica.read_validation_rows(snapshot)
+            except InputError:  # The core has lost them, and reports that.
+                refs.remove(rows)
         for manifest in map(snapshot.manifests.__getitem__, snapshot.state.retained):
             pair_refs = await asyncio.to_thread(list_essential_blobs, blobs.local, manifest)
             missing = await blobs.list_missing(all_refs := pair_refs + list_audit_blobs(manifest))

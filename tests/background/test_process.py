@@ -2,6 +2,7 @@ import asyncio
 import contextlib
 import errno
 import os
+import resource
 import signal
 import time
 from pathlib import Path
@@ -64,6 +65,12 @@ async def test_arrays_of_any_size_arrive_and_their_memory_is_released():
         del results, values, reader
         while await run_job(jobs.count_mappings) or jobs.count_mappings() > initial_count:
             await asyncio.sleep(0.01)
+
+
+async def test_large_result_is_copied_if_shared_memory_cannot_be_allocated():
+    async with start_process() as process:
+        resource.prlimit(process.pid, resource.RLIMIT_FSIZE, (0, 0))
+        assert (await run_job(jobs.double_values, np.ones(10**6, np.float32))).sum() == 2 * 10**6
 
 
 async def test_model_is_verified_and_quantized_with_the_same_result_and_errors(tmp_path):

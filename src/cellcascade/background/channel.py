@@ -19,14 +19,12 @@ from cellcascade.background.shared_memory import SharedMapping, find_mapping, ge
 from cellcascade.storage.blob_store import BlobStore
 from cellcascade.storage.file_disk import FileDisk
 
-_MAX_PACKET_BYTES = 96 << 10
-"""A larger message is an additional mapping, and its packet is `_MAPPED_MESSAGE`."""
-_MAPPED_MESSAGE = b"\0"
+_MAX_PART_BYTES = 96 << 10
 _MAX_DESCRIPTOR_COUNT = 253
 
 Call = tuple[str, dict[str, Any]]
 """The qualified name of a function, and its arguments by name."""
-Packet = tuple[bytes, list[SharedMapping]]
+Packet = tuple[tuple[bytes, memoryview], list[SharedMapping]]
 
 
 class Channel:
@@ -38,28 +36,31 @@ class Channel:
         """The objects that the other end has sent, by its ID."""
         self.released_ids: list[int] = []
         """The sent objects whose handles no longer exist."""
+        self._received = bytearray()
         self._sent_objects = weakref.WeakSet[BackgroundObject[Any]]()
         self._mappings: list[SharedMapping] = []
 
-    def encode_packet(self, message: object) -> Packet:
-        data = msgspec.msgpack.encode(message, enc_hook=self._encode_value)
+    def encode_packets(self, message: object) -> list[Packet]:
+        """The first byte of a packet is 1 if it is the last of its message. That one carries the descriptors."""
+        data = memoryview(msgspec.msgpack.encode(message, enc_hook=self._encode_value))
         mappings, self._mappings = self._mappings, []
-        if len(data) <= _MAX_PACKET_BYTES:
-            return data, mappings
-        os.write(descriptor := os.memfd_create("cellcascade"), data)
-        return _MAPPED_MESSAGE, [*mappings, map_descriptor(descriptor)]
+        *parts, last_part = (data[offset : offset + _MAX_PART_BYTES] for offset in range(0, len(data), _MAX_PART_BYTES))
+        return [*(((b"\0", part), []) for part in parts), ((b"\1", last_part), mappings)]
 
     def send_packet(self, packet: Packet) -> None:
-        socket.send_fds(self.socket, packet[:1], [mapping.descriptor for mapping in packet[1]])
+        socket.send_fds(self.socket, packet[0], [mapping.descriptor for mapping in packet[1]])
 
     def receive_message(self, handle_message: Callable[..., None]) -> None:
-        """Pass the fields of one message to `handle_message`, which may convert them. Raise OSError at the end."""
-        data, descriptors, flags, _ = socket.recv_fds(self.socket, _MAX_PACKET_BYTES, _MAX_DESCRIPTOR_COUNT)
+        """Read one packet, or raise OSError. `handle_message` may convert the fields of the message that it ends."""
+        data, descriptors, flags, _ = socket.recv_fds(self.socket, 1 + _MAX_PART_BYTES, _MAX_DESCRIPTOR_COUNT)
         self._mappings = [map_descriptor(descriptor) for descriptor in descriptors]
         try:
             if not data or flags & socket.MSG_CTRUNC:
                 raise ConnectionError("too many open files" if data else "the process has ended")
-            handle_message(*msgspec.msgpack.decode(self._mappings[-1] if data == _MAPPED_MESSAGE else data))
+            self._received += data[1:]
+            if data[0]:
+                message, self._received = self._received, bytearray()
+                handle_message(*msgspec.msgpack.decode(message))
         finally:
             self._mappings = []
 

@@ -68,11 +68,7 @@ class BackgroundProcess:
     def submit_job(self, call: Call, cpu_share: float) -> asyncio.Future[Any]:
         job_id, future = next(self._job_ids), asyncio.get_running_loop().create_future()
         released_ids = [self._channel.released_ids.pop() for _ in self._channel.released_ids.copy()]
-        try:
-            self._unsent.append(self._channel.encode_packet((job_id, call, cpu_share, released_ids)))
-        except OSError:  # The two ends now disagree about the objects that were sent.
-            self._failed.set()
-            raise
+        self._unsent += self._channel.encode_packets((job_id, call, cpu_share, released_ids))
         self._jobs[job_id] = call[0], future
         self._send_packets()
         return future

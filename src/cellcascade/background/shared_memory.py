@@ -1,5 +1,6 @@
 """Arrays that a tower and its background process pass to each other without copying them."""
 
+import contextlib
 import functools
 import itertools
 import mmap
@@ -45,13 +46,14 @@ def map_descriptor(descriptor: int, access: int = mmap.ACCESS_READ) -> SharedMap
 
 def allocate_buffers(sizes_bytes: Sequence[int]) -> list[NDArray[np.uint8]]:
     """Return buffers of zeros. If sharing is enabled and they are large, they are parts of one shared mapping."""
-    if not is_sharing_enabled.get() or sum(sizes_bytes) < _MIN_SHARED_BYTES:
-        return [np.zeros(size, np.uint8) for size in sizes_bytes]
     *offsets, total_bytes = itertools.accumulate((size + -size % _ALIGNMENT_BYTES for size in sizes_bytes), initial=0)
-    descriptor = os.memfd_create("cellcascade")
-    os.ftruncate(descriptor, total_bytes)
-    mapping = map_descriptor(descriptor, mmap.ACCESS_WRITE)
-    return [np.frombuffer(mapping, np.uint8, *extent) for extent in zip(sizes_bytes, offsets, strict=True)]
+    if is_sharing_enabled.get() and total_bytes >= _MIN_SHARED_BYTES:
+        # This fails at the process's limit of descriptors or of file sizes.
+        with contextlib.suppress(OSError), open(os.memfd_create("cellcascade"), "wb", buffering=0) as file:
+            file.truncate(total_bytes)
+            mapping = map_descriptor(os.dup(file.fileno()), mmap.ACCESS_WRITE)
+            return [np.frombuffer(mapping, np.uint8, *extent) for extent in zip(sizes_bytes, offsets, strict=True)]
+    return [np.zeros(size, np.uint8) for size in sizes_bytes]
 
 
 def share_arrays(arrays: dict[str, NDArray[Any]]) -> dict[str, NDArray[Any]]:

@@ -59,12 +59,16 @@ class _Worker:
             while (used_cpu_s := time.thread_time() - start_cpu_s) < _TURN_CPU_S:
                 job.context.run(next, job.steps)
         except StopIteration as stop:
-            self._channel.send_packet(self._channel.encode_packet((job.id, stop.value, None)))
+            self._send_result(job.id, stop.value, None)
         except Exception as error:
-            self._channel.send_packet(self._channel.encode_packet((job.id, *_describe_error(error))))
+            self._send_result(job.id, *_describe_error(error))
         else:
             resume_s = start_s + used_cpu_s + compute_pause_s(used_cpu_s, job.cpu_share)
             heapq.heappush(self._jobs, job._replace(resume_s=resume_s))
+
+    def _send_result(self, job_id: int, value: object, error_class: str | None) -> None:
+        for packet in self._channel.encode_packets((job_id, value, error_class)):
+            self._channel.send_packet(packet)
 
 
 def _iterate_steps(function: Callable[[], Any]) -> Generator[None, None, Any]:

@@ -19,7 +19,9 @@ MAX_PAYLOAD_BYTES = 1 << 20
 LOCAL_DEADLINE_NS = 20_000_000
 ESCALATED_DEADLINE_NS = 60_000_000
 DELIVERY_MARGIN_NS = 3_000_000
-"""The part of each deadline that is reserved for timer delay and delivery."""
+"""The part of the escalated deadline that is reserved for timer delay and delivery."""
+LOCAL_MARGIN_NS = 1_000_000
+"""A local answer is sent without a timer, and its client checks the label again."""
 
 _HEADER = struct.Struct("<BBHI")  # Version, kind, width, payload size in bytes.
 

@@ -226,7 +226,7 @@ async def test_stall_during_the_gate_marks_the_answer_as_a_fallback(tower, clien
     answer_rows = gate.answer_rows
 
     def answer_after_stall(*arguments):
-        tower.now_ns += 18 * 10**6
+        tower.now_ns += 19_200_000  # Above the limit of the tower, and below that of the client.
         return answer_rows(*arguments)
 
     monkeypatch.setattr(gate, "answer_rows", answer_after_stall)

@@ -3,6 +3,7 @@
 import contextlib
 import gc
 import os
+import select
 import signal
 import socket
 import sys
@@ -115,7 +116,8 @@ class Worker:
     def _unload_generation(self, number: int) -> None:
         loaded = self._models.pop(number)
         self._serve_models()
-        time.sleep(ESCALATED_DEADLINE_NS / 1e9)  # Its queued requests expire, so that this thread frees it.
+        # Its queued requests expire, so that this thread frees it. `time.sleep` fails under libfaketime.
+        select.select([], [], [], ESCALATED_DEADLINE_NS / 1e9)
         del loaded
         trim_heap()
         _send_reply(LoadResult(LoadReport()))

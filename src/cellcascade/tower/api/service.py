@@ -15,12 +15,13 @@ from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import Floats, LabelledRows, Model
 from cellcascade.node.context import NodeContext
 from cellcascade.protocol.client import (
+    DELIVERY_MARGIN_NS,
     ErrorCode,
     Records,
     get_decision_dtype,
     get_request_struct,
 )
-from cellcascade.protocol.labelling import PendingCall, ResultT, split_records
+from cellcascade.protocol.labelling import PendingCall, ResultT, label_record, split_records
 from cellcascade.telemetry.escalations import EscalationAccount
 from cellcascade.tower.api.client_listener import ClientListener
 from cellcascade.tower.api.native_api import NativeApi
@@ -123,8 +124,10 @@ class DecisionService:
         call, finished = PendingCall(range(len(features)), issued_ns), asyncio.Event()
 
         def store_records(width: int, payload: bytes) -> None:
-            for record in split_records(width, payload):
-                call.add_record(*record)
+            # Unlike a native client, this caller need not label again, so it gets the larger margin.
+            label_age_ns = self._get_time_ns() - issued_ns + DELIVERY_MARGIN_NS
+            for request_id, is_provisional, record in split_records(width, payload):
+                call.add_record(request_id, is_provisional, label_record(record, None, label_age_ns))
             if call.return_at_ns == -math.inf:
                 finished.set()
 

@@ -13,8 +13,8 @@ from cellcascade.model.serving.gate import TowerAnswer
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import Floats
 from cellcascade.protocol.client import (
-    DELIVERY_MARGIN_NS,
     LOCAL_DEADLINE_NS,
+    LOCAL_MARGIN_NS,
     DecisionFlag,
     ErrorCode,
     FallbackReason,
@@ -128,7 +128,7 @@ class Decider:
         generation, class_counts, width = model.generation, model.class_counts, model.gate.class_count
         pack, records = get_decision_struct(width).pack, []
         failing_types = self.health.suspect_types if model is self.active else ()
-        late_ns = self._get_time_ns() - LOCAL_DEADLINE_NS + DELIVERY_MARGIN_NS
+        late_ns = self._get_time_ns() - LOCAL_DEADLINE_NS + LOCAL_MARGIN_NS
         for (request_id, issued_ns, decision_type, features), answer in zip(requests, answers, strict=True):
             values, confidence, action, is_low = answer
             if not 0 < issued_ns < arrival_ns:

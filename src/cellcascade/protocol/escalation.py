@@ -55,8 +55,11 @@ class Response(msgspec.Struct, array_like=True, gc=False):
     """The FallbackReason of the rows without an answer."""
     advice: Advice | None
     """None while the machine is stopping. It still answers, and towers move to the other machines."""
-    answers: list[bytes]
-    """For each message, little-endian float32 probabilities of a prefix of its rows. A failed row has NaN."""
+    answers: list[bytes | None]
+    """For each message, little-endian float32 probabilities of a prefix of its rows. A failed row has NaN.
+
+    None stands for a backup that was not computed, and for a copy whose first transmission is still queued.
+    """
 
 
 encode_payload = msgspec.msgpack.Encoder().encode

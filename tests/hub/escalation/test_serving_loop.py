@@ -100,7 +100,7 @@ def test_copies_are_answered_and_computed_once(worker):
 def test_backup_is_computed_only_in_idle_time_and_may_return_as_a_copy(worker):
     for kind, expected_count in [(BACKUP, 0), (COPY, 2)]:
         worker.send_messages(1, create_message(1, FEATURES[:2], kind))
-        assert len(decode_answer(*worker.receive_responses(1)[0].answers)) == expected_count
+        assert len(decode_answer(worker.receive_responses(1)[0].answers[0] or b"")) == expected_count
     worker.server.controller.advice = Advice()
     worker.send_messages(1, create_message(2, FEATURES, BACKUP))
     check_answer(*worker.receive_responses(1)[0].answers, 1, FEATURES)

@@ -40,6 +40,7 @@ class IntervalTotals:
     shed_row_count: int = 0
     datagram_count: int = 0
     dropped_datagram_count: int = 0
+    first_shed_s: float = -math.inf
 
 
 class LoadController:
@@ -59,11 +60,18 @@ class LoadController:
         self._send_interval_ms = 0.0
         self._rate_limit = self._capacity_rows_per_s = self._backup_utilization = 0.0
 
+    def record_shed_rows(self, row_count: int, now_s: float) -> None:
+        if row_count and not self.totals.shed_row_count:
+            self.totals.first_shed_s = now_s
+        self.totals.shed_row_count += row_count
+
     def update_advice(self, towers: Collection[TowerState], now_s: float) -> bool:
         """Start a new interval if the current one has ended, and return whether it has."""
         totals = self.totals
         if (elapsed_s := now_s - totals.start_s) < _INTERVAL_S:
             return False
+        if now_s < totals.first_shed_s + 0.7 * _INTERVAL_S and not (self.is_overloaded or self._rate_limit):
+            return False  # The losses of one burst belong to one interval.
         self.totals = IntervalTotals(now_s)
         available_s, gain = elapsed_s * self._core_share, 1 - math.exp(-elapsed_s / _SMOOTHING_TIME_S)
         utilization = min(max(totals.busy_s - totals.fixed_s - totals.backup_s, 0) / available_s, 1)
@@ -92,29 +100,33 @@ class LoadController:
         """The tower with the least slack limits the calls, unless they would then consist mostly of fixed cost."""
         efficient_call_s = min(3 * self.fixed_cost_s, mean_slack_s / 2)
         self.max_call_s = min(max(0.45 * min_slack_s, efficient_call_s, 4 * _MIN_POLL_INTERVAL_S), HUB_CALL_S)
-        self.poll_interval_s = max(_POLL_SLACK_SHARE * min(min_slack_s, 2.5 * HUB_CALL_S), _MIN_POLL_INTERVAL_S)
+        spare_slack_s = min_slack_s - HUB_CALL_S if self.advice.send_interval_ms else 0.0
+        poll_interval_s = max(_POLL_SLACK_SHARE * min_slack_s, 0.4 * spare_slack_s, _MIN_POLL_INTERVAL_S)
+        self.poll_interval_s = min(poll_interval_s, HUB_CALL_S / 2)
 
     def _update_rate_limit(self, totals: IntervalTotals, rates: list[float], elapsed_s: float) -> None:
         """One limit applies to every tower, so the allocation is max-min fair, as in the Rate Control Protocol."""
         delay_share = min(totals.queueing_delay_s / totals.slack_s, 1) if totals.slack_s > 0 else 0.0
+        read_share = 1 - totals.dropped_datagram_count / (totals.datagram_count + 1)
+        delay_share = 1 - read_share * (1 - delay_share)
         if totals.shed_row_count + totals.dropped_datagram_count <= totals.answered_row_count / 100:
             delay_share = min(delay_share, 0.8 * _TARGET_DELAY_SHARE)  # A delay that costs no rows needs no limit.
         was_overloaded, self.is_overloaded = self.is_overloaded, delay_share > _TARGET_DELAY_SHARE
         goodput = totals.answered_row_count / elapsed_s
         if was_overloaded and self.is_overloaded:  # A stall affects only one interval.
-            self._capacity_rows_per_s += (goodput - self._capacity_rows_per_s) / (2 if self._rate_limit else 1)
+            self._capacity_rows_per_s = max(0.8 * self._capacity_rows_per_s, goodput, 1)
         elif not self._rate_limit:
+            self._capacity_rows_per_s = max(self.is_overloaded * self._capacity_rows_per_s, goodput)
             return
-        busy_share = min(max(totals.busy_s / elapsed_s / self._core_share, 0.1), 1)
-        self._capacity_rows_per_s = max(
-            self._capacity_rows_per_s, goodput / (1 if self.is_overloaded else busy_share), 1
-        )
-        target_rate = self._capacity_rows_per_s * (1 + _DELAY_GAIN * (_TARGET_DELAY_SHARE - delay_share))
-        read_share = 1 - totals.dropped_datagram_count / (totals.datagram_count + 1)
-        if self._rate_limit:
-            limit = self._rate_limit * min(max(math.sqrt(target_rate * read_share / (sum(rates) or 1)), 0.5), 2)
         else:
-            limit = _compute_fair_rate([rate / read_share for rate in rates], target_rate)
+            is_idle = totals.busy_s < 0.4 * self._core_share * elapsed_s
+            self._capacity_rows_per_s = max(self._capacity_rows_per_s, goodput * (1.5 if is_idle else 1))
+        target_rate = self._capacity_rows_per_s * (1 + _DELAY_GAIN * (_TARGET_DELAY_SHARE - delay_share))
+        rates = [rate / read_share for rate in rates]
+        limit = self._rate_limit * min(max(math.sqrt(target_rate / (sum(rates) or 1)), 0.5), 2)
+        if self.is_overloaded:
+            fair_rate = _compute_fair_rate(rates, min(target_rate, sum(rates)))
+            limit = min(limit, 1.5 * fair_rate) if limit else fair_rate
         limit = max(limit, target_rate / max(len(rates), 1))
         self._rate_limit = 0.0 if limit > 2 * target_rate else min(limit, MAX_RATE_LIMIT)
 

@@ -12,15 +12,15 @@ class ModelCall:
         self.requests = requests
         self.model = model = requests[0].model
         self.has_backups = has_backups
-        self._computations: list[Computation] = []
-        bodies = []
+        computations: dict[Computation, bytes] = {}
         for request in requests:
             assert request.model is model, "a model call mixes generations"
+            counter = request.envelope.counter
             for computation in request.computations:
-                if computation.body and (has_backups or not computation.is_backup):
-                    self._computations.append(computation)
-                    bodies.append(computation.body)
-                    computation.body = b""
+                if computation.counter == counter and (has_backups or not computation.is_backup):
+                    computations[computation], computation.body = computation.body, b""
+        self._computations = sorted(computations, key=computations.__getitem__)  # Exact bodies sort first.
+        bodies = list(map(computations.__getitem__, self._computations))
         self._row_counts, decision_types, features = model.row_codec.decode_bodies(bodies)
         if decision_types.tobytes().translate(None, bytes(model.class_counts)):
             is_known = np.isin(decision_types, list(model.class_counts))

@@ -23,6 +23,8 @@ from cellcascade.protocol.client import FallbackReason
 from cellcascade.protocol.escalation import Response, decode_request, encode_payload
 
 _IDLE_TOWER_TIMEOUT_S = 10.0
+_QUOTA_PERIOD_S = 0.01
+"""A worker that exhausts its CPU quota stops for the rest of this period, which the systemd units set."""
 
 
 class RequestServer:
@@ -32,8 +34,11 @@ class RequestServer:
         self.controller = LoadController(core_share, now_s)
         self.responses: list[tuple[IncomingRequest, bytes]] = []
         """The caller seals, sends and removes them."""
+        self.has_backlog = False
+        """Whether the caller's last read left datagrams in the socket."""
         self.is_stopping = False
         self.answered_row_count = self.backup_row_count = self.shed_row_count = self.rejected_request_count = 0
+        self._throttling_s = (1 - core_share) * _QUOTA_PERIOD_S / 2
         self._is_contended = False
         self._models: Mapping[int, ServedModel] = {}
         self._towers: dict[HubSession, TowerState] = {}
@@ -51,9 +56,11 @@ class RequestServer:
             for session in [key for key, tower in towers.items() if tower.active_s < now_s - _IDLE_TOWER_TIMEOUT_S]:
                 del towers[session]
         # The head of a standing backlog is about to expire. Opening it only to refuse it would keep the worker behind.
-        has_backlog = controller.is_overloaded and arrivals and arrivals[0][2] < now_s - 1.5 * controller.max_call_s
-        min_deadline_s = now_s + controller.max_call_s if has_backlog else now_s - MAX_LATENESS_S
-        envelopes = self.sessions.open_requests(arrivals, min_deadline_s)
+        has_backlog = self.has_backlog and arrivals and arrivals[0][2] < now_s - controller.max_call_s
+        sample_count = 2 if has_backlog else len(arrivals)  # Their refusals carry the advice.
+        envelopes = self.sessions.open_requests(arrivals[:sample_count], now_s - MAX_LATENESS_S)
+        if has_backlog:
+            envelopes += self.sessions.open_requests(arrivals[sample_count:], now_s + controller.max_call_s)
         self.rejected_request_count += len(arrivals) - len(envelopes)
         controller.totals.datagram_count += len(arrivals)
         controller.totals.dropped_datagram_count += len(arrivals) - len(envelopes) if has_backlog else 0
@@ -85,7 +92,9 @@ class RequestServer:
     def take_call(self, now_s: float) -> ModelCall:
         """Return the next call, and refuse the requests that cannot wait. The scheduler's queue must not be empty."""
         controller = self.controller
-        call, refused = self.scheduler.take_call(now_s, controller.max_call_s, controller.advice.accepts_backups)
+        call, refused = self.scheduler.take_call(
+            now_s + self._throttling_s, controller.max_call_s, controller.advice.accepts_backups
+        )
         self._is_contended = self.scheduler.costs[call.model].row_s * call.row_count > controller.max_call_s / 2
         delay_s = slack_s = 0.0
         for request in call.requests + refused:
@@ -95,10 +104,11 @@ class RequestServer:
                 slack_s += request_slack_s if request_slack_s > HUB_CALL_S else HUB_CALL_S  # Less is the link's fault.
         for request in refused:
             self.shed_row_count += request.row_count
-            controller.totals.shed_row_count += request.row_count
+            controller.record_shed_rows(request.row_count, now_s)
             delay_s += max(request.deadline_s - now_s - controller.fixed_cost_s, 0) if request.row_count else 0
             for computation in request.computations:
-                computation.body, computation.answer = b"", computation.answer or b""
+                if computation.counter == request.envelope.counter:
+                    computation.body = computation.answer = b""
         controller.totals.queueing_delay_s += delay_s
         controller.totals.slack_s += slack_s
         if refused:
@@ -127,6 +137,6 @@ class RequestServer:
         for request in requests:
             answers = []
             for computation in request.computations:  # In Python 3.11, a comprehension costs a function call.
-                answers.append(computation.answer or b"")
+                answers.append(computation.answer)
             response = Response(request.model.generation, reason, advice, answers)
             self.responses.append((request.envelope, encode_payload(response)))

@@ -18,6 +18,8 @@ class Computation(msgspec.Struct, gc=False, eq=False):
 
     message_id: int
     is_backup: bool
+    counter: int
+    """Of the request that has brought it. Only a call with that request computes it."""
     body: bytes
     """Empty once a model call has taken it, or the worker has refused it."""
     answer: bytes | None = None
@@ -33,6 +35,10 @@ class QueuedRequest(msgspec.Struct, gc=False, eq=False):
     backup_row_count: int
     """Both count only the messages that no earlier request has brought."""
     deadline_s: float
+
+    def is_waiting_copy(self) -> bool:
+        """Return whether it has only copies, of which one still waits for a model call."""
+        return not self.row_count and any(item.body and not item.is_backup for item in self.computations)
 
 
 @dataclass(slots=True, eq=False)
@@ -68,7 +74,7 @@ class TowerState:
             message_id, kind = message.message_id, message.kind
             known = cache[message_id % _CACHED_MESSAGE_COUNT]
             if known is None or known.message_id != message_id or (known.is_backup and not known.answer):
-                known = Computation(message_id, kind == BACKUP, message.body)
+                known = Computation(message_id, kind == BACKUP, envelope.counter, message.body)
                 cache[message_id % _CACHED_MESSAGE_COUNT] = known
                 if kind == BACKUP:
                     backup_row_count += message.row_count

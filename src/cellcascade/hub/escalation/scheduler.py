@@ -41,7 +41,7 @@ class Scheduler:
                 if request.deadline_s < deadline_s:
                     deadline_s = request.deadline_s
         fixed_s, row_s = self._get_safe_cost(model)
-        end_s = now_s + fixed_s + row_count * row_s + len(queue) * self._response_s
+        end_s = now_s + fixed_s + row_count * row_s + self.predict_response_time_s()
         if end_s > max(deadline_s, now_s + max_call_s / 4):  # Dividing a shorter call costs more than it gains.
             return self._take_contended_call(now_s, max_call_s, has_idle_time)
         self.queue = []
@@ -63,6 +63,9 @@ class Scheduler:
         cost = self.costs[call.model] = ModelCost(fixed_s * (1 + fixed_step), row_s * (1 + step - fixed_step))
         return cost
 
+    def predict_response_time_s(self) -> float:
+        return len(self.queue) * self._response_s
+
     def record_responses(self, response_count: int, elapsed_s: float) -> None:
         gain = min(response_count * _DEVIATION_GAIN / 10, _COST_GAIN)
         self._response_s += gain * (elapsed_s / response_count - self._response_s)
@@ -80,18 +83,29 @@ class Scheduler:
         selected, end_s = self._fill_call(timely, costs, now_s, max_call_s)
         finish_s = self._predict_finish_s(_exclude_requests(timely, selected), costs, end_s, max_call_s)
         if finish_s == math.inf:
+            mean_costs = {model: self.costs[model] for model in costs}
+            selected, end_s = self._fill_call(timely, mean_costs, now_s, max_call_s)
+            finish_s = self._predict_finish_s(_exclude_requests(timely, selected), mean_costs, end_s, max_call_s)
+        if finish_s == math.inf:
             # Some row must be lost. The earliest deadline is then always near, so its calls would be inefficient.
-            candidates = [request for request in timely if request.deadline_s >= now_s + max_call_s]
-            candidates.sort(key=attrgetter("tower.rows_per_s"))
+            candidates = sorted(timely, key=attrgetter("tower.rows_per_s"))
+            quiet_rate = candidates[-1].tower.rows_per_s / 3
+            candidates = [
+                request
+                for request in candidates
+                if request.deadline_s >= now_s + max_call_s or request.tower.rows_per_s < quiet_rate
+            ]
             fair, fair_end_s = self._fill_call(candidates, costs, now_s, max_call_s)
-            if len(fair) < len(candidates):
+            if fair and fair_end_s - now_s >= 0.8 * (end_s - now_s):
                 selected, end_s = fair, fair_end_s
         max_row_count = None
         if not selected:  # The worker would be idle, and a call corrects a cost that is overestimated.
-            selected, cost = queue[-1:], costs[queue[-1].model]
-            max_row_count = max(cost.count_rows(queue[-1].deadline_s - now_s), 1)
-        call = ModelCall(selected, has_idle_time and finish_s < now_s + max_call_s / 2, max_row_count)
-        remaining = _exclude_requests(queue, selected)
+            last = max(queue, key=lambda request: (request.row_count > 0, request.deadline_s))
+            selected, max_row_count = [last], max(self.costs[last.model].count_rows(last.deadline_s - now_s), 1)
+        finish_s += sum([request.backup_row_count for request in selected]) * costs[selected[0].model].row_s
+        call = ModelCall(selected, has_idle_time and finish_s < now_s + max_call_s, max_row_count)
+        call.requests = [request for request in selected if not request.is_waiting_copy()]
+        remaining = _exclude_requests(queue, call.requests)
         self.queue = self._filter_timely(remaining, now_s + self.costs[call.model].predict_duration_s(call.row_count))
         return call, _exclude_requests(remaining, self.queue)
 

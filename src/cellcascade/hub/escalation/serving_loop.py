@@ -11,9 +11,10 @@ import numpy as np
 
 from cellcascade.hub.escalation.model_call import ModelCall
 from cellcascade.hub.escalation.request_server import RequestServer
-from cellcascade.link.sockets import RECEIVE_BATCH_SIZE, Arrival, receive_datagrams
+from cellcascade.link.sockets import Arrival, receive_datagrams
 from cellcascade.model.spec import Floats
 
+_READ_DATAGRAM_COUNT = 16
 _MIN_OVERLAPPED_CALL_S = 0.001
 """Passing a shorter call to another thread costs more than the overlap gains."""
 
@@ -28,7 +29,7 @@ class WorkerHost:
         return time.monotonic()
 
     def receive_datagrams(self) -> list[Arrival]:
-        return receive_datagrams(self.socket)
+        return receive_datagrams(self.socket, _READ_DATAGRAM_COUNT)
 
     def send_datagram(self, datagram: bytes, address: Any) -> None:
         self.socket.sendto(datagram, address)
@@ -75,7 +76,7 @@ class ServingLoop:
         """
         server, host, controller = self._server, self._host, self._server.controller
         start_s = self.busy_since_s = host.get_time_s()
-        has_backlog = self._receive_requests()
+        self._receive_requests()
         if server.scheduler.queue:
             self._run_call(server.take_call(host.get_time_s()))
         else:
@@ -83,7 +84,7 @@ class ServingLoop:
         elapsed_s = host.get_time_s() - start_s
         self._busy_s += elapsed_s
         controller.totals.busy_s += elapsed_s
-        if has_backlog or server.scheduler.queue or server.responses:
+        if server.has_backlog or server.scheduler.queue or server.responses:
             return None
         self.busy_since_s = math.inf
         return controller.poll_interval_s - elapsed_s
@@ -105,15 +106,16 @@ class ServingLoop:
             self._send_responses()
         self._model_time_s += self._call_s
 
-    def _receive_requests(self) -> bool:
-        """Read for at most half a call's time, and return whether datagrams may remain in the socket."""
-        host = self._host
-        end_s = host.get_time_s() + self._server.controller.max_call_s / 2
+    def _receive_requests(self) -> None:
+        """Read until the socket is empty, or until reading and answering would take as long as the longest call."""
+        host, server = self._host, self._server
+        end_s = host.get_time_s() + server.controller.max_call_s
         while True:
             arrivals, now_s = host.receive_datagrams(), host.get_time_s()
-            self._server.add_datagrams(arrivals, now_s)
-            if len(arrivals) < RECEIVE_BATCH_SIZE or now_s > end_s:
-                return len(arrivals) == RECEIVE_BATCH_SIZE
+            server.add_datagrams(arrivals, now_s)
+            if len(arrivals) < _READ_DATAGRAM_COUNT or now_s + server.scheduler.predict_response_time_s() > end_s:
+                server.has_backlog = len(arrivals) == _READ_DATAGRAM_COUNT
+                return
 
     def _send_responses(self) -> None:
         if responses := self._server.responses:

@@ -41,8 +41,9 @@ class InMemoryLink:
     def receive_datagrams(self) -> None:
         """There is no socket buffer."""
 
-    def send_frames(self, now_s: float, next_tick_s: float) -> None:
+    def send_frames(self, now_s: float, ahead_s: float) -> float:
         """Calls do not use this link."""
+        return math.inf
 
 
 class VirtualEscalationLink(InMemoryLink):

@@ -41,17 +41,24 @@ class CallScheduler:
     def __init__(self, scheduler: LinkScheduler, random: Random) -> None:
         self.calls: list[ScheduledCall] = []
         self.is_run_needed = False
-        """A response has made `send_frames` due before the time that it returned."""
+        """A response or a change of `calls` has made `send_frames` due before the time that it returned."""
         self._scheduler = scheduler
         self._random = random
+        self._transfer: tuple[ScheduledCall, OutgoingCall] | None = None
+        self._review_s = -math.inf
+        """Until then, only `_transfer` has frames to send, unless `is_run_needed` is set."""
 
     def send_frames(self, now_s: float, ahead_s: float = SEND_AHEAD_S) -> float:
         """Finish calls, retransmit and send. Return when to run again, unless a response arrives earlier.
 
         Data frames keep the link busy until `ahead_s` after `now_s`.
         """
-        next_run_s = math.inf
-        self.is_run_needed = False
+        if self._transfer and now_s < self._review_s and not self.is_run_needed:
+            send_s = self._send_queued_frames(*self._transfer, set(), now_s, ahead_s)
+            if send_s < math.inf:
+                return min(send_s, self._review_s)
+        next_run_s = transfer_s = math.inf
+        self.is_run_needed, self._transfer = False, None
         active = []
         for call in self.calls.copy():
             attempt = self._update_call(call, now_s)
@@ -64,10 +71,15 @@ class CallScheduler:
         blocked_classes: set[TrafficClass] = set()
         for call, attempt in active:
             if attempt.queued_offsets and call.traffic_class not in blocked_classes:
-                next_run_s = min(next_run_s, self._send_queued_frames(call, attempt, blocked_classes, now_s, ahead_s))
+                send_s = self._send_queued_frames(call, attempt, blocked_classes, now_s, ahead_s)
+                if call.traffic_class is TrafficClass.SYNC and attempt.is_transferring and send_s < math.inf:
+                    self._transfer, transfer_s = (call, attempt), send_s
+                else:
+                    next_run_s = min(next_run_s, send_s)
             for _, retransmit_s in attempt.in_flight.values():
                 next_run_s = min(next_run_s, retransmit_s, attempt.unanswered_since_s + call.timeout_s)
-        return next_run_s
+        self._review_s = min(next_run_s, now_s + MIN_RETRANSMIT_TIMEOUT_S)
+        return min(next_run_s, transfer_s)
 
     def _update_call(self, call: ScheduledCall, now_s: float) -> OutgoingCall | None:
         """Apply results, timeouts and session changes. Return the call's attempt if it can send."""
@@ -115,13 +127,14 @@ class CallScheduler:
         scheduler, machine, traffic_class = self._scheduler, call.machine, call.traffic_class
         # A stalled call probes with one frame, so a dead machine does not slow the other calls.
         while attempt.queued_offsets and not (attempt.is_stalled() and attempt.in_flight):
-            frame, response_bytes = attempt.encode_next_frame(scheduler.get_transfer_payload_bytes())
-            is_control = traffic_class is TrafficClass.CONTROL
-            if is_control and not scheduler.has_control_capacity(machine, len(frame) + response_bytes, now_s):
-                return now_s + EXPIRY_INTERVAL_S
             send_s = scheduler.get_transfer_time_s(now_s, ahead_s) if attempt.is_transferring else now_s
-            if budget_wait_s := max(0.0, scheduler.compute_wait_s(traffic_class, len(frame), response_bytes, now_s)):
-                send_s = max(send_s, now_s + max(budget_wait_s, SEND_AHEAD_S))
+            if send_s <= now_s:
+                frame, response_bytes = attempt.encode_next_frame(scheduler.get_transfer_payload_bytes())
+                is_control = traffic_class is TrafficClass.CONTROL
+                if is_control and not scheduler.has_control_capacity(machine, len(frame) + response_bytes, now_s):
+                    return now_s + EXPIRY_INTERVAL_S
+                if (budget_wait_s := scheduler.compute_wait_s(traffic_class, len(frame), response_bytes, now_s)) > 0:
+                    send_s = now_s + max(budget_wait_s, SEND_AHEAD_S / 2)
             if send_s > now_s:
                 blocked_classes.add(traffic_class)
                 return send_s

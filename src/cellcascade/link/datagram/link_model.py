@@ -8,6 +8,7 @@ Random loss and jitter are therefore no congestion (journal/link-scheduler.md). 
 import math
 from collections import deque
 
+from cellcascade.link.budget.buckets import TrafficClass
 from cellcascade.link.datagram.flow import Exchange, Flow
 
 RATE_TIME_CONSTANT_S = 0.1
@@ -55,6 +56,17 @@ class LinkModel:
     def get_drain_end_s(self, now_s: float) -> float:
         """Return the time before which traffic that saturates the link must not send."""
         return self.downlink_idle_s + self._get_pause_s() if now_s >= self.ping_due_s else -math.inf
+
+    def is_stalled(self, now_s: float) -> bool:
+        """Return whether two consecutive responses are overdue. After a fade, that precedes any correction."""
+        overdue_count = 0
+        for exchange in self._pending:
+            if exchange.traffic_class is not TrafficClass.CONTROL:
+                flow = exchange.flow
+                if now_s < exchange.finish_s + flow.min_round_trip_s + flow.delay.get_bound_s() + self.jitter_bound_s:
+                    break
+                overdue_count += 1
+        return overdue_count >= 2
 
     def start_ping(self, flow: Flow, now_s: float) -> bool:
         """Return whether a ping must precede the next request of `flow`. Traffic without a pause is not saturating."""
@@ -111,8 +123,11 @@ class LinkModel:
         residual_s = bound_s if error_s > bound_s else error_s if error_s > -bound_s / 4 else -bound_s / 4
         link_time_s, correction_s = exchange_bytes / rate, error_s - residual_s
         packet_time_s = max(exchange.request_bytes, response_bytes) / rate
-        self._growth_count = self._growth_count + 1 if excess_s > self._excess_s + bound_s / 2 else 0
-        if self._growth_count >= FADE_GROWTH_COUNT and correction_s > 0:
+        has_grown = excess_s > self._excess_s + bound_s / 2
+        is_small_follower = correction_s > 0 and link_time_s < self._link_time_s / 2
+        if has_grown or not is_small_follower:  # A small packet in the queue behind a large one adds no delay.
+            self._growth_count = self._growth_count + 1 if has_grown else 0
+        if has_grown and self._growth_count >= FADE_GROWTH_COUNT and correction_s > 0:
             factor = 1 / math.sqrt(1 + min(excess_s - self._excess_s, correction_s) / packet_time_s)
         else:
             factor = self._compute_rate_factor(residual_s, correction_s, link_time_s, packet_time_s)

@@ -86,11 +86,17 @@ class LinkScheduler:
     def get_transfer_time_s(self, now_s: float, ahead_s: float) -> float:
         """Return when the next fragment of a call may be sent: `ahead_s` before the link is idle."""
         idle_s = max(self.model.downlink_idle_s, self.losses.policed_until_s)
+        if idle_s - ahead_s <= now_s and self.model.is_stalled(now_s):
+            idle_s = now_s + 2 * ahead_s
         return max(min(idle_s - ahead_s, self.transfer_due_s), self.model.get_drain_end_s(now_s))
 
     def get_transfer_payload_bytes(self) -> int:
         size_bytes = self.fragment_time_s * self.model.rate_bytes_per_s - self.datagram_overhead_bytes
         return int(min(max(size_bytes, MIN_TRANSFER_PAYLOAD_BYTES), self.max_payload_bytes))
+
+    def get_transfer_ahead_s(self) -> float:
+        """Return how long a queue a transfer may build, in addition to one fragment."""
+        return self.fragment_time_s - self.mtu.size_bytes / self.model.rate_bytes_per_s
 
     def record_transfer(self, exchange: Exchange) -> None:
         size_bytes = max(exchange.request_bytes, exchange.response_bytes)

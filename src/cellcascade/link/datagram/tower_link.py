@@ -83,12 +83,13 @@ class TowerLink(Transport):
             self._free_slots[traffic_class].put_nowait(slot)
             if call in self._calls.calls:
                 self._calls.calls.remove(call)
+                self._calls.is_run_needed = True
         if isinstance(result, CallError):
             raise result
         return unwrap_result(*result)
 
     def set_polled(self, polls_sending: bool, polls_receiving: bool) -> None:
-        """The caller runs `send_frames` or `receive_datagrams` at every tick, which saves the link's own wake-ups."""
+        """The caller runs `send_frames` or `receive_datagrams` at every step, which saves the link's own wake-ups."""
         if polls_sending != self._polls_sending:
             self._polls_sending = polls_sending
             self._timer.set_time(math.inf if polls_sending else self._send_s)
@@ -109,11 +110,14 @@ class TowerLink(Transport):
             if self._calls.is_run_needed:
                 self._send_frames()
 
-    def send_frames(self, now_s: float, next_tick_s: float) -> None:
-        if next_tick_s > self._send_s:
-            self._send_s = self._calls.send_frames(now_s, next_tick_s - now_s)
+    def send_frames(self, now_s: float, ahead_s: float) -> float:
+        """Keep the link busy for `ahead_s`, and return when the next frame can be sent."""
+        if now_s >= self._send_s:
+            self._send_s = self._calls.send_frames(now_s, ahead_s)
+        return self._send_s
 
     def _send_frames(self) -> None:
+        self._calls.is_run_needed = True
         if self._polls_sending:
             self._send_s = -math.inf
         else:

@@ -8,7 +8,7 @@ start with their highest bit.
 """
 
 from collections.abc import Iterable, Sequence
-from itertools import compress
+from itertools import chain, compress, groupby
 from typing import Any
 
 import numpy as np
@@ -26,6 +26,7 @@ _EXPONENTS_PER_OCTAVE = 4
 _MAX_CENTER = np.iinfo(np.int16).max
 _RANGE_QUANTILES = (0.001, 0.999)
 _EXACT_HEADER = b"\0"
+_is_compact_body = b"\1".__le__
 
 
 class RowCodec:
@@ -78,19 +79,16 @@ class RowCodec:
         """Return the row count of each body, and the decision types and features of all rows, in order.
 
         A body of the wrong size has no rows. Escaped values that a body does not supply are NaN.
+        Each run of bodies with one encoding takes several NumPy calls.
         """
-        is_compact = [body >= b"\1" for body in bodies]
-        if not any(is_compact):
-            return self._decode_exact_bodies(bodies)
-        if all(is_compact):
-            return self._decode_compact_bodies(bodies)
-        body_mask = np.array(is_compact)
-        compact = self._decode_compact_bodies(list(compress(bodies, is_compact)))
-        exact = self._decode_exact_bodies(list(compress(bodies, (~body_mask).tolist())))
-        row_counts = _interleave_arrays(body_mask, np.array(compact[0]), np.array(exact[0]))
-        row_mask = body_mask.repeat(row_counts)
-        decision_types = _interleave_arrays(row_mask, compact[1], exact[1])
-        return row_counts.tolist(), decision_types, _interleave_arrays(row_mask, compact[2], exact[2])
+        runs = [
+            (self._decode_compact_bodies if is_compact else self._decode_exact_bodies)(list(run))
+            for is_compact, run in groupby(bodies, _is_compact_body)
+        ] or [self._decode_exact_bodies([])]
+        if len(runs) == 1:
+            return runs[0]
+        row_counts, decision_types, features = zip(*runs, strict=True)
+        return list(chain(*row_counts)), np.concatenate(decision_types), np.concatenate(features)
 
     def round_features(self, decision_types: NDArray[np.uint8], features: Floats) -> Floats:
         """Return what a hub decodes from the compact rows of `features`, bit for bit."""
@@ -180,9 +178,3 @@ def _split_table(decision_types: NDArray[np.uint8], columns: NDArray[np.uint8]) 
     table = np.concatenate((decision_types[:, np.newaxis], columns), 1)
     rows: list[bytes] = table.ravel().view((np.void, table.shape[1])).tolist()
     return rows
-
-
-def _interleave_arrays(mask: NDArray[np.bool_], selected: NDArray[Any], others: NDArray[Any]) -> NDArray[Any]:
-    result = np.empty((len(mask), *selected.shape[1:]), selected.dtype)
-    result[mask], result[~mask] = selected, others
-    return result

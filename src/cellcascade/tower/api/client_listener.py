@@ -23,8 +23,8 @@ MAX_STEP_ROWS = 128
 """After work that costs as much as this many request rows, a connection yields to the event loop."""
 _READ_BYTES = 64 << 10
 _ACCEPT_RETRY_S = 0.1
-_POLL_COUNT = 8
-"""A connection is polled until this many reads in sequence have found at most one frame."""
+_MAX_POLL_CREDIT = 16
+"""A read with several frames earns a connection credit for polls, and any other read spends some."""
 
 
 class ClientConnection:
@@ -37,7 +37,7 @@ class ClientConnection:
         self.socket = client_socket
         self.is_readable = True
         """False after the end of the client's stream, a protocol error or `close`."""
-        self.remaining_poll_count = 0
+        self.poll_credit = 0
         self.last_active_ns = get_time_ns()
         self.backlog: Iterator[int] | None = None
         """The unfinished work on the last read. Nothing more is read until it has finished."""
@@ -52,17 +52,17 @@ class ClientConnection:
         self._unsent = bytearray()
 
     def read_frames(self) -> Iterator[FrameRun]:
-        """Yield the frames that the available bytes complete, and update `remaining_poll_count`."""
+        """Yield the frames that the available bytes complete, and update `poll_credit`."""
         data, frame_count = self._read_bytes(), 0
         for run in self._decoder.decode_runs(data):
             frame_count += len(run[2]) if run[0] != FrameKind.CLIENT_SCHEMA else 0
             yield run
         if len(data) == _READ_BYTES or self._decoder.partial_frame:
-            self.remaining_poll_count = 0  # More bytes follow, and later requests wait behind them.
+            self.poll_credit = 0  # More bytes follow, and later requests wait behind them.
         elif frame_count > 1:
-            self.remaining_poll_count = _POLL_COUNT
-        elif self.remaining_poll_count:
-            self.remaining_poll_count -= 1
+            self.poll_credit = min(self.poll_credit + 4 * (frame_count - 1), _MAX_POLL_CREDIT)
+        elif self.poll_credit:
+            self.poll_credit = max(self.poll_credit + frame_count - 2, 0)
 
     def write_decisions(self, width: int, records: bytes) -> None:
         self.write_frame(FrameKind.DECISIONS, width, records)
@@ -201,7 +201,7 @@ class ClientListener:
         if connection.backlog:
             asyncio.get_running_loop().call_soon(self._handle_readable, connection)
             needs_reader = False
-        elif connection.remaining_poll_count:
+        elif connection.poll_credit:
             self._steps.polls.append(partial(self._poll_connection, connection))
             needs_reader = False
         if needs_reader and not connection.has_reader:

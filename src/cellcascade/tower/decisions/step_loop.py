@@ -1,13 +1,14 @@
 """Decides when a tower reads its clients and its link, runs its model and sends.
 
-A quiet tower does that at each event. A wake-up costs more than many rows, so while a client's requests overlap or a
-transfer is in progress, it does all of it on the tick of its schedule (journal/escalation-schedule.md).
+A quiet tower does that at each event. A wake-up costs more than many rows, so while a client's requests overlap, it
+does all of it on the tick of its schedule. A transfer shares the steps of either kind (journal/escalation-schedule.md).
 """
 
 import math
 from collections.abc import Callable
 from typing import Protocol
 
+from cellcascade.link.datagram.call_scheduler import SEND_AHEAD_S
 from cellcascade.link.datagram.link_scheduler import LinkScheduler
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.node.context import NodeContext
@@ -19,7 +20,8 @@ from cellcascade.tower.escalation.schedule import MAX_TICK_S
 
 _SLOW_MODEL_TICK_S = 0.004
 """A slow model shortens the tick down to this, because a row waits for the tick and then for the model."""
-_READ_TIME_S = 0.003
+_READ_TIME_S = 0.006
+"""A polled response is read at least this long before its deadline."""
 _BATCH_DELAY_SHARE = 0.3
 """After a batch with several callers, HTTP requests accumulate for this share of the tick."""
 
@@ -33,7 +35,7 @@ class EscalationLink(Protocol):
 
     def receive_datagrams(self) -> None: ...
 
-    def send_frames(self, now_s: float, next_tick_s: float) -> None: ...
+    def send_frames(self, now_s: float, ahead_s: float) -> float: ...
 
 
 class StepLoop:
@@ -54,6 +56,8 @@ class StepLoop:
         self._timer = Timer(self._handle_timer, lambda: get_time_ns() / 1e9)
         self._tick_s = math.inf
         """The time of the next tick, or infinity while the tower does not tick."""
+        self._transfer_s = math.inf
+        """When the link needs its next frame, or infinity while no transfer advances."""
         self._step_s = math.inf
         self._batch_s = -math.inf
         self._is_in_step = False
@@ -84,25 +88,38 @@ class StepLoop:
             now_s = self._get_time_ns() / 1e9
             is_concurrent = decider.batch_caller_count > 1 and not decider.queued_row_count
             self._batch_s = now_s + _BATCH_DELAY_SHARE * escalator.schedule.tick_s if is_concurrent else -math.inf
-        if is_due := max(now_s, due_s) + TIMER_RESOLUTION_S > self._step_s:
+        is_due = max(now_s, due_s) + TIMER_RESOLUTION_S > self._step_s
+        is_due = is_due or now_s + escalator.schedule.tick_s / 2 > self._transfer_s
+        if is_due:
             link.receive_datagrams()  # A batch whose response is in the socket needs no further attempt.
             now_s = self._get_time_ns() / 1e9
-        if is_tick or (self._tick_s == math.inf and (self.polls or now_s < link.scheduler.transfer_due_s)):
-            self._schedule_tick(start_s, now_s)
+        elif escalator.rows and min(self._tick_s, self._transfer_s) < math.inf:
+            link.receive_datagrams()  # Nor is its worker overdue.
+        if is_tick or (self.polls and self._tick_s == math.inf):
+            self._schedule_tick(start_s)
             is_due = True
-        if is_due or escalator.rows:
+        if is_due or escalator.rows or (now_s < link.scheduler.transfer_due_s and self._transfer_s == math.inf):
             escalator.run_step(now_s, self._tick_s)
-            if is_tick and self._tick_s < math.inf:
-                link.send_frames(now_s, self._tick_s)
+            self._send_frames(now_s)
             self._schedule_step()
         self._is_in_step = False
-        self._timer.set_time(self._batch_s if decider.queued_row_count else self._step_s)
+        step_s = -math.inf if self._tick_s < now_s else self._step_s
+        self._timer.set_time(self._batch_s if decider.queued_row_count else step_s)
 
     def _handle_timer(self) -> None:
         self.run_step(-math.inf if self._decider.queued_row_count else self._step_s)
 
-    def _schedule_tick(self, start_s: float, now_s: float) -> None:
-        if not self.polls and now_s >= self._link.scheduler.transfer_due_s:
+    def _send_frames(self, now_s: float) -> None:
+        self._transfer_s = math.inf
+        if self._tick_s < math.inf:
+            self._link.send_frames(now_s, self._tick_s - now_s)
+        elif now_s < self._link.scheduler.transfer_due_s:
+            ahead_s = max(min(self._link.scheduler.get_transfer_ahead_s(), MAX_TICK_S), SEND_AHEAD_S)
+            send_s = self._link.send_frames(now_s, ahead_s) + ahead_s - TIMER_RESOLUTION_S
+            self._transfer_s = min(send_s, now_s + 2 * MAX_TICK_S)
+
+    def _schedule_tick(self, start_s: float) -> None:
+        if not self.polls:
             self._tick_s = math.inf
             return
         model_interval_s = max(MAX_TICK_S - self._decider.call_time_s, _SLOW_MODEL_TICK_S)
@@ -111,10 +128,9 @@ class StepLoop:
         self._tick_s = self.escalator.align_tick(self._tick_s if is_on_time else start_s, interval_s)
 
     def _schedule_step(self) -> None:
-        """A response that the next tick would read too late wakes the tower."""
-        is_ticking = self._tick_s < math.inf
-        self._step_s = min(self.escalator.get_next_step_s(is_ticking), self._tick_s)
-        self._link.set_polled(is_ticking, is_ticking and self.escalator.get_deadline_s() > self._tick_s + _READ_TIME_S)
+        poll_s = min(self._tick_s, self._transfer_s)
+        self._step_s = min(self.escalator.get_next_step_s(self._tick_s < math.inf), poll_s)
+        self._link.set_polled(poll_s < math.inf, self.escalator.get_deadline_s() > poll_s + _READ_TIME_S)
 
     def _handle_response(self) -> None:
         if not self._is_in_step:

@@ -112,14 +112,18 @@ class BatchSender:
         """Return the workers that may get the next attempt of `batch`. At most two of them compute it."""
         scheduler, primary = self._scheduler, batch.workers[0]
         reserved_bytes = _RESERVED_CREDIT_S * scheduler.budget.rate_bytes_per_s + batch.request_bytes
-        if scheduler.get_escalation_credit_bytes(now_s) < reserved_bytes or not self._utilization.is_below(
-            LAST_COPY if is_last else EARLIER_COPY, now_s
+        if (
+            scheduler.get_escalation_credit_bytes(now_s) < reserved_bytes
+            or scheduler.model.uplink_idle_s > now_s + 2 * scheduler.fragment_time_s
+            or not self._utilization.is_below(LAST_COPY if is_last else EARLIER_COPY, now_s)
         ):
             return []
         if batch.refusal:
             usable = [worker for worker in usable if worker is not primary and len(batch.workers) == 1]
         if _needs_failover(batch, usable, now_s):
             return [worker for worker in usable if worker.has_credit(1, now_s)]
+        if primary in usable and primary.is_overdue(1, now_s) and scheduler.losses.is_lossless():
+            return []  # Every worker is overdue, so the link or the hub has stalled. An attempt would add to its queue.
         if len(batch.workers) > 1:
             return [worker for worker in batch.workers if worker is primary or worker in usable]
         backups = [
@@ -175,10 +179,11 @@ class BatchSender:
                     kind, batch.workers = BACKUP, [batch.workers[0], worker]
             messages.append(Message(batch.message_id, kind, len(batch.rows), batch.body))
         rows = batches[0].rows
-        deadline_s = (batches[0].expiry_s + max(map(get_deadline_s, rows))) / 2
-        if self._is_timely(datagram, now_s):
-            response_time_s = datagram.response_bytes / self._scheduler.model.rate_bytes_per_s
-            deadline_s = batches[0].expiry_s - response_time_s - HOST_TIME_S
+        link, deadline_s = self._scheduler.model, batches[0].expiry_s - HOST_TIME_S
+        arrival_s = link.predict_finish_s(datagram.request_bytes, datagram.response_bytes, now_s) + worker.round_trip_s
+        if arrival_s + 2 * worker.flow.delay.get_bound_s() > deadline_s and not worker.advice.rate_limit:
+            deadline_s = max(map(get_deadline_s, rows))  # A late oldest row must not make the hub refuse the others.
+        deadline_s -= datagram.response_bytes / link.rate_bytes_per_s
         if exchange := self._send_messages(worker, rows[0].model.generation, messages, batches, now_s, deadline_s):
             overdue_s = self._selector.record_request(worker, exchange, new_row_count)
             for batch in batches:
@@ -258,7 +263,7 @@ class BatchSender:
         self._delay.add_sample(min(delay_s, 2 * self._delay.get_bound_s() + HOST_TIME_S))
         is_changed = False
         for batch, answer in zip(batches, response.answers if has_generation else [b""] * len(batches), strict=False):
-            if batch.expiry_s < math.inf:
+            if batch.expiry_s < math.inf and answer is not None:
                 is_changed = True
                 if answer:
                     self._delivery.deliver_answer(batch, answer, exchange, now_s)

@@ -6,6 +6,7 @@ Rows wait here and not in the link's queue, so that a busy link gets large batch
 import math
 from collections.abc import Callable
 
+from cellcascade.link.datagram.flow import DelayEstimator
 from cellcascade.link.datagram.link_scheduler import LinkScheduler
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.node.context import NodeContext
@@ -55,6 +56,8 @@ class Escalator:
         """The exact and the compact one of `_model`."""
         self._refusal = FallbackReason.NONE
         """Why all rows fall back at once, if they do."""
+        self._tower_delay = DelayEstimator(1 / 32, 0.0)
+        """From the end of a row's planned wait until its first transmission."""
         self._round_trip_s = math.inf
         self._planned_s = self._plan_due_s = self._shedding_end_s = -math.inf
         self._interval_end_s = self._link_ready_s = -math.inf
@@ -68,8 +71,8 @@ class Escalator:
         return bool(self.rows or self._sender.batches)
 
     def get_deadline_s(self) -> float:
-        """Return the earliest deadline of the rows that have been sent."""
-        return min([batch.expiry_s for batch in self._sender.batches], default=math.inf)
+        """Return the deadline of the oldest batch in flight."""
+        return self._sender.batches[0].expiry_s if self._sender.batches else math.inf
 
     def get_next_step_s(self, is_ticking: bool) -> float:
         """While the tower `is_ticking`, only a full link, a retry and a deadline need a step between two ticks."""
@@ -128,8 +131,9 @@ class Escalator:
         path = PathState(
             ROW_LIFETIME_S - latency_s - HOST_TIME_S,
             scheduler.losses.get_loss_rate(),
-            max([worker.flow.delay.mean_s for worker in workers], default=0),
+            self._tower_delay.mean_s + max([worker.hold_s for worker in workers], default=0),
             max([worker.advice.send_interval_ms for worker in workers], default=0) / 1000,
+            any(worker.advice.rate_limit for worker in workers),
             math.inf if now_s < self._shedding_end_s else link_interval_s,
         )
         self.schedule = plan_schedule(path)
@@ -145,6 +149,7 @@ class Escalator:
         is_urgent = self._refusal == FallbackReason.HUB_UNREACHABLE
         self._planned_s, self._plan_due_s = now_s, now_s + (_URGENT_PLAN_INTERVAL_S if is_urgent else _PLAN_INTERVAL_S)
         answered_s = max([machine.answered_s for machine in scheduler.machines.values()], default=-math.inf)
+        self._delivery.has_high_jitter = scheduler.model.jitter_bound_s > max(path.slack_s / 2, MAX_TICK_S)
         self._delivery.explain_misses(self.schedule.send_interval_s, answered_s, now_s)
         self._context.metrics.update(escalation_copies_total=sender.copy_count, hedges_total=sender.retry_count)
 
@@ -157,7 +162,9 @@ class Escalator:
 
     def _send_rows(self, now_s: float, next_step_s: float) -> None:
         """Send batches while the uplink is about to be idle, and shed the rows for which the next one is too late."""
-        link, schedule = self._scheduler.model, self.schedule
+        link, schedule, row = self._scheduler.model, self.schedule, self.rows[-1]
+        delay_s = now_s - min(row.read_s, row.issued_s + schedule.tick_s)
+        self._tower_delay.add_sample(min(delay_s, MAX_TICK_S) if row.read_s > self._link_ready_s else 0.0)
         while self.rows:
             if now_s < self._shedding_end_s:
                 ready_s = max(link.uplink_idle_s - schedule.tick_s / 2, link.get_drain_end_s(now_s))

@@ -11,7 +11,7 @@ MAX_TICK_S = 0.007
 """A wake-up and a model call cost more than ten rows. The rest of the local deadline must absorb a stall."""
 HOST_TIME_S = 0.001
 """The least time that the tower and the hub need for a row."""
-_BATCHING_SHARE, _BUSY_LINK_BATCHING_SHARE, _FRAGMENT_SHARE = 1 / 6, 1 / 3, 1 / 3
+_BATCHING_SHARE, _MAX_BATCHING_SHARE, _FRAGMENT_SHARE = 1 / 6, 0.4, 1 / 3
 _RETRY_SLACK_S = 0.032
 """Enough for a retry on a short link. Batching may use all slack beyond it."""
 _MIN_FRAGMENT_TIME_S = 0.004
@@ -34,9 +34,11 @@ class Schedule(NamedTuple):
 class PathState(NamedTuple):
     slack_s: float
     loss_rate: float
-    hub_delay_s: float
+    host_delay_s: float
+    """What a row usually waits beyond this schedule: for both models, and behind other work of both hosts."""
     hub_interval_s: float
     """The time between datagrams that the hub asks for."""
+    is_rate_limited: bool
     link_interval_s: float
     """The time between datagrams that leaves enough of a busy link to their rows."""
 
@@ -45,11 +47,12 @@ def plan_schedule(path: PathState) -> Schedule:
     if path.slack_s <= 0:
         return Schedule(path.slack_s)
     # Less slack means more wake-ups. Without the bound, a delay from a busy CPU would reinforce itself.
-    slack_s = max(path.slack_s - path.hub_delay_s, 0.7 * path.slack_s)
+    slack_s = max(path.slack_s - path.host_delay_s, 0.7 * path.slack_s)
     batching_s = _compute_batching_time_s(slack_s)
-    link_interval_s = min(path.link_interval_s, _BUSY_LINK_BATCHING_SHARE * slack_s)
+    link_interval_s = min(path.link_interval_s, _MAX_BATCHING_SHARE * (path.slack_s - 2 * path.host_delay_s))
     tick_s = min(max(batching_s, link_interval_s), MAX_TICK_S)
-    send_interval_s = max(tick_s, link_interval_s, min(path.hub_interval_s, _compute_batching_time_s(path.slack_s)))
+    max_interval_s = max(_compute_batching_time_s(path.slack_s), path.is_rate_limited * _MAX_BATCHING_SHARE * slack_s)
+    send_interval_s = max(tick_s, link_interval_s, min(path.hub_interval_s, max_interval_s))
     attempt_count = min(math.ceil(math.log(_TARGET_MISS_RATE, min(path.loss_rate, 0.5))), _MAX_ATTEMPT_COUNT)
     fragment_time_s = max(_FRAGMENT_SHARE * slack_s, _MIN_FRAGMENT_TIME_S)
     return Schedule(path.slack_s, tick_s, send_interval_s, batching_s, fragment_time_s, attempt_count)

@@ -36,6 +36,7 @@ class HubWorker:
     round_trip_s: float = math.inf
     latency_s: float = math.inf
     """High only if both its latest response and its usual ones are slow."""
+    hold_s: float = 0.0
     is_ready: bool = False
     """Whether its latest response shows that it has the tower's generation, and is not stopping."""
     advice: Advice = field(default_factory=Advice)
@@ -153,6 +154,7 @@ class WorkerSelector:
         while unanswered and unanswered[0][0] <= exchange.sent_s:
             _, overdue_s = unanswered.popleft()
         exchange.record_delay()
+        worker.hold_s += (exchange.hold_s - worker.hold_s) / 8
         worker.round_trip_s, delay = worker.flow.min_round_trip_s, worker.flow.delay
         usual_latency_s = worker.round_trip_s + delay.mean_s + delay.deviation_s
         worker.latency_s = min(usual_latency_s, exchange.arrival_s - exchange.finish_s)

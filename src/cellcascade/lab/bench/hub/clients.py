@@ -97,5 +97,5 @@ async def connect_hub(links: list[TowerLink], machine_ids: list[str], requests: 
         udp_socket.close()
     for index, received_s, datagram in received:
         if response := open_response(ciphers[index], datagram):
-            answer = b"".join(decode_response(response[0]).answers)
+            answer = b"".join(filter(None, decode_response(response[0]).answers))
             requests.responses[request_ids[index, datagram[:EXCHANGE_ID_BYTES]]] = (received_s, answer)

@@ -4,7 +4,7 @@ import re
 
 import msgspec
 
-_MEMORY_ERROR = re.compile("out of memory|MemoryError|bad_alloc|(Failed to|Unable to|Cannot) allocate")
+_MEMORY_ERROR = re.compile("out of memory|MemoryError|bad_alloc|signal 9,|(Failed to|Unable to|Cannot) allocate")
 
 
 class LoadReport(msgspec.Struct, frozen=True, array_like=True):
@@ -19,5 +19,5 @@ class LoadReport(msgspec.Struct, frozen=True, array_like=True):
 
     @property
     def is_out_of_memory(self) -> bool:
-        """ONNX Runtime and PyTorch report this only in the text of their errors."""
+        """ONNX Runtime and PyTorch report this only in the text of their errors, and the kernel by SIGKILL."""
         return bool(_MEMORY_ERROR.search(self.error or ""))

@@ -47,7 +47,7 @@ def estimate_load_bytes(blobs: BlobStore, spec: ModelSpec) -> tuple[int, set[Blo
     """Return a worker's peak memory for loading all but the lookup tables, and those tables."""
     table_names = list_table_names(onnx.load_from_string(blobs.read_blob(spec.graph))) if spec.graph else set()
     dense_bytes = sum(tensor.blob.size_bytes for tensor in spec.tensors if tensor.name not in table_names)
-    copy_count = 1 if spec.device == "gpu" else 1.8 if spec.precision == "int8" else 2.6
+    copy_count = 1 if spec.device == "gpu" else 2 if spec.precision == "int8" else 3.25
     return int(copy_count * dense_bytes), {tensor.blob for tensor in spec.tensors if tensor.name in table_names}
 
 

@@ -169,9 +169,9 @@ class Replica:
         """Make `successor` durable in two locations, then commit and release it as the successor of `base`'s head."""
         manifest, snapshot, contents = await asyncio.to_thread(self._build_successor, base, successor)
         state = await self._replicate_blobs(snapshot, contents, (successor.pair.tower, successor.pair.hub))
-        self._log_generation("commit_started", manifest)
+        self._log_generation("commit_started", manifest, base)
         await self.commit_state(snapshot, state)
-        self._log_generation("generation_committed", manifest)
+        self._log_generation("generation_committed", manifest, base)
         self._context.metrics[f"generations_committed_total:{manifest.kind}"] += 1
         self._context.metrics["deltas_folded_total"] += len(successor.receipt.entries)
         self._log_release(manifest, state.release)
@@ -305,9 +305,14 @@ class Replica:
             snapshot = dataclasses.replace(snapshot, signed_release=sign_record(state.release, self._keyring))
         return snapshot
 
-    def _log_generation(self, event: str, manifest: Manifest) -> None:
-        log = self._context.log
-        log.emit_event(event, generation=manifest.number, content_hash=manifest.content_hash, kind=manifest.kind)
+    def _log_generation(self, event: str, manifest: Manifest, base: Snapshot) -> None:
+        self._context.log.emit_event(
+            event,
+            generation=manifest.number,
+            content_hash=manifest.content_hash,
+            kind=manifest.kind,
+            base_version=base.record.version,
+        )
 
     def _log_release(self, manifest: Manifest, release: Release) -> None:
         stages = {release.staged: "hubs", release.canary: "canary", release.released: "all"}

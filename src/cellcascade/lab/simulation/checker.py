@@ -31,7 +31,8 @@ class SimulationChecker:
         self._decision_generations: defaultdict[str, int] = defaultdict(int)
         self._served_hashes: dict[int, str] = {}
         self._learned_heads: set[int] = set()
-        self._was_learned_at_proposal: dict[tuple[str, int, str], bool] = {}
+        self._was_learned_at_proposal: dict[tuple[int, int], bool] = {}
+        """By generation and base version. Of concurrent attempts, a loser may start after hubs have seen the winner."""
         self._retained_at_proposal: dict[int, tuple[int, ...]] = {}
 
     def handle_event(self, event: dict[str, Any]) -> None:
@@ -43,13 +44,12 @@ class SimulationChecker:
             case "head_learned":
                 self._learned_heads.add(generation)
             case "commit_started":
-                self._was_learned_at_proposal[node_id, generation, event["content_hash"]] = (
-                    generation in self._learned_heads
-                )
+                attempt = generation, event["base_version"]
+                self._was_learned_at_proposal.setdefault(attempt, generation in self._learned_heads)
                 if (state := self.archive.read_state(self._history.fleet)) and state.next_generation == generation:
                     self._retained_at_proposal[generation] = state.retained
             case "generation_committed":
-                if self._was_learned_at_proposal[node_id, generation, event["content_hash"]]:
+                if self._was_learned_at_proposal[generation, event["base_version"]]:
                     self._add_violation("content_hash", f"generation {generation} was issued again")
             case "generation_activated" | "generation_loaded":
                 self._served_hashes[generation] = event["content_hash"]

@@ -1,4 +1,6 @@
+import asyncio
 from functools import partial
+from unittest import mock
 
 import msgspec
 import pytest
@@ -8,6 +10,7 @@ from cellcascade.config.fleet import Role
 from cellcascade.config.links import LinkSettings
 from cellcascade.config.telemetry import TelemetrySettings
 from cellcascade.core.fleet_status import FleetStatus
+from cellcascade.lab.simulation.loop import VirtualLoop
 from cellcascade.link.rpc import Peer, RejectedError, Router
 from cellcascade.telemetry.escalations import EscalationAccount, MissCause, sum_histogram_increments
 from cellcascade.telemetry.messages import COUNTER_NAMES, REPORT_HUB, REPORT_TOWER, HubReport, NodeReport
@@ -197,3 +200,19 @@ def test_reports_are_compatible_with_version_0_2_in_both_directions():
     report = build_report(1, {}, round_trip_ms=9, histograms=EscalationAccount().encode_histograms(), loss_ppm=1)
     forwarded = msgspec.msgpack.encode(msgspec.msgpack.decode(msgspec.msgpack.encode(report), type=old_type))
     assert msgspec.msgpack.decode(forwarded, type=NodeReport) == build_report(1, {}, round_trip_ms=9)
+
+
+def test_requests_share_one_summary_which_a_large_fleet_renews_in_advance():
+    async def request_summaries():
+        site, loop = CoreSite(build_fleet((3000,))), asyncio.get_running_loop()
+        report = HubReport(build_report(1, {}), dict.fromkeys(site.context.fleet.towers_by_id, build_report(1, {})))
+        await DirectTransport(Peer("hub-0-a", Role.HUB), {"core": site.router}).call_method("core", REPORT_HUB, report)
+        first, second = await asyncio.gather(site.status.get_summary(), site.status.get_summary())
+        assert first is second and first.towers.connected_count == 3000
+        refresh = loop.create_task(site.status.refresh_summary())
+        await asyncio.sleep(20)
+        with mock.patch.object(site.status, "create_summarizer", side_effect=AssertionError):
+            assert (await site.status.get_summary()).towers.connected_count == 0
+        refresh.cancel()
+
+    VirtualLoop(0).run_coroutine(request_summaries())

@@ -99,7 +99,7 @@ class TowerTelemetry:
             report,
             scores=self._get_scores(),
             previous_scores=last.previous_scores if last.generation == report.generation else last.scores,
-            round_trip_ms=max(round(1000 * round_trip_s), 1) if round_trip_s else 0,
+            round_trip_ms=0 if round_trip_s is None else max(round(1000 * round_trip_s), 1),
             loss_ppm=None if loss_ratio is None else round(1e6 * loss_ratio),
             mtu_bytes=int(mtu_bytes or 0),
             histograms=self._account.encode_histograms(),

@@ -70,8 +70,8 @@ export function renderReleases(core) {
   const generations = scored.map((record) => record.generation);
   const charts = [["Log loss", "log_loss", formatLoss], ["Accuracy", "accuracy", formatShare]].flatMap(([title, name, formatValue]) => {
     const listValues = (model) => scored.map((record) => record[model]?.[name] ?? null);
-    // Where the cascade has a score, the tower's line has the one on the same rows.
-    const towerValues = scored.map((record) => (record.tower_only_quality ?? record.tower_quality)?.[name] ?? null);
+    // Beside the cascade's line, the tower's line is scored on the same rows.
+    const towerValues = listValues(scored.some((record) => record.cascade_quality) ? "tower_only_quality" : "tower_quality");
     const series = { accent: towerValues, outdated: listValues("hub_quality"), released: listValues("cascade_quality") };
     return [createElement("h3", "", title), createChart(generations, series, [], (number) => `generation ${number}`, formatValue)];
   });

@@ -38,6 +38,7 @@ class Releaser:
         self._evaluator: TrialEvaluator | None = None
         self._evidence = Evidence("pending", "")
         self._passed_since_s = math.inf
+        self._start_s = asyncio.get_running_loop().time()
         self._saved_history = read_record(context.disk, TRIAL_FILE, TrialHistory)
 
     async def run(self) -> None:
@@ -108,11 +109,19 @@ class Releaser:
         base = self._replica.snapshot
         self._update_conditions(base.state)
         evaluator = self._evaluate_trial(base)
-        if evaluator is None or not self._leadership.can_commit():
+        uptime_s, interval_s = (
+            asyncio.get_running_loop().time() - self._start_s,
+            self._context.fleet.telemetry.report_interval_s,
+        )
+        if (
+            evaluator is None
+            or not self._leadership.can_commit()
+            or uptime_s < MIN_OBSERVED_INTERVAL_COUNT * interval_s
+        ):
             return
         trial, evidence = evaluator.trial, self._evidence
         if trial.stage != "fleet" and (wider_state := self._add_nodes(base.state)):
-            if self._get_age_s() >= MIN_OBSERVED_INTERVAL_COUNT * self._context.fleet.telemetry.report_interval_s:
+            if self._get_age_s() >= MIN_OBSERVED_INTERVAL_COUNT * interval_s:
                 await self._replica.commit_state(base, wider_state)
         elif evidence.result == "failed" and trial.is_enforced:
             await self._roll_back(base, evaluator, "rejected", evidence.description)

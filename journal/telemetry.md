@@ -56,3 +56,28 @@ NumPy subtracts for a whole hub at once. At one report in 2 s, that is 0.04% of 
 The cascade's live quality could be scored on towers, by matching each outcome to the hub's earlier answer. That needs a table
 on the decision path, and outcomes arrive without a request ID. The core already runs the hub model on each round's samples, so
 it scores the cascade there. The price is that the figure assumes every answer on time.
+
+## Summaries against the leader's heartbeat
+
+With `status`, the metrics and the dashboard each polled every 10 s, a healthy leader's 4 s lease had lapsed during folds. Each poll
+computed its own summary in a thread. That held the interpreter lock in 24% of the leader's samples, and the event loop had to win
+it back after every system call. Each poll also summed all towers' scores on the loop.
+
+| Step | Result |
+| --- | --- |
+| Sum each hub with NumPy, and the fleet from its hubs | One summary of 18,000 towers: 0.33 s to 0.20 s, now with histograms |
+| Compute it on the loop, one hub per iteration, for each request | Worse for `status`: 1.5 to 10.5 s. Sixty iterations of a busy loop probably outlasted the call's timeout |
+| Renew it in the background, every 0.5 ms per tower | Below. Requests no longer wait, and the figures are up to 4.5 s older at 9,000 towers |
+
+Runs of 140 s with a fold every 60 s, on four cores of a shared machine. The leader had one; the other core nodes, the command and 180
+simulated hub machines shared three. At 18,000 towers these were saturated, and submitted only a third of the deltas.
+
+| Towers | Version | Median `status` of each run, s | Slowest, s | Longest heartbeat gap, s |
+| --- | --- | --- | --- | --- |
+| 9,000 | 0.2.0 | 1.69, 2.69, 2.21 | 2.8, 3.6, 5.3 | 2.0, 2.1, 2.7 |
+| 9,000 | New | 1.03, 0.99, 1.44 | 1.5, 1.7, 3.8 | 1.2, 1.1, 1.6 |
+| 18,000 | 0.2.0 | 2.81 | 5.7 | 1.7 |
+| 18,000 | New | 1.44, 1.27, 1.48 | 1.8, 1.9, 1.9 | 2.3, 1.5, 1.7 |
+
+The lease lapsed in none of these runs, so they show a larger margin and not the fault itself. The new version also has the indexed
+ledger. About 0.8 s of each `status` is the command's own imports, and parsing 18,000 towers takes up to 0.5 s more.

@@ -180,3 +180,14 @@ async def test_stopped_worker_is_reported_and_replaced(hub):
     await wait_until(lambda: not hub.context.conditions, 20)
     assert len(hub.list_worker_pids()) == 3
     assert await hub.is_serving(0, 1) and await hub.is_serving(1, 1)
+
+
+async def test_each_worker_has_its_own_utilization_which_is_unknown_while_it_is_paused(hub):
+    metrics, keys = hub.context.metrics, [f"worker_utilization_ratio:{index}" for index in range(2)]
+    await hub.pool.set_generations([hub.save_generation(1)])
+    async with asyncio.timeout(30):
+        while not metrics.get(keys[0], 0) > 0.01 + metrics.get(keys[1], 1):
+            assert await hub.is_serving(0, 1)
+    for pid in hub.list_worker_pids():
+        os.kill(pid, signal.SIGSTOP)
+    await wait_until(lambda: metrics.keys().isdisjoint(keys))

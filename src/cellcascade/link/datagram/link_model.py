@@ -123,7 +123,7 @@ class LinkModel:
         residual_s = bound_s if error_s > bound_s else error_s if error_s > -bound_s / 4 else -bound_s / 4
         link_time_s, correction_s = exchange_bytes / rate, error_s - residual_s
         packet_time_s = max(exchange.request_bytes, response_bytes) / rate
-        has_grown = excess_s > self._excess_s + bound_s / 2
+        has_grown = excess_s > self._excess_s + bound_s / 2 + max(link_time_s - self._link_time_s, 0)
         is_small_follower = correction_s > 0 and link_time_s < self._link_time_s / 2
         if has_grown or not is_small_follower:  # A small packet in the queue behind a large one adds no delay.
             self._growth_count = self._growth_count + 1 if has_grown else 0

@@ -89,6 +89,8 @@ class LinkModel:
             self._ping_excesses_s = deque([excess_s - step_s for excess_s in excesses_s], PING_COUNT)
             for flow in flows if step_s > bound_s else [ping.flow]:
                 flow.min_round_trip_s += step_s
+            if step_s > bound_s:  # The errors of the old minimum have counted as jitter, which would hide a queue.
+                self.jitter_bound_s = max(bound_s / 2, MIN_JITTER_BOUND_S)
         elif excesses_s[-1] > bound_s:
             self.ping_due_s, self._late_flow = self._pinged_s + FAST_PING_INTERVAL_S, ping.flow
 

@@ -125,7 +125,7 @@ class StepLoop:
         model_interval_s = max(MAX_TICK_S - self._decider.call_time_s, _SLOW_MODEL_TICK_S)
         interval_s = min(self.escalator.schedule.tick_s, model_interval_s)
         is_on_time = abs(start_s - self._tick_s) < interval_s / 2
-        self._tick_s = self.escalator.align_tick(self._tick_s if is_on_time else start_s, interval_s)
+        self._tick_s = (self._tick_s if is_on_time else start_s) + interval_s
 
     def _schedule_step(self) -> None:
         poll_s = min(self._tick_s, self._transfer_s)

@@ -88,14 +88,6 @@ class Escalator:
                 step_s = min(step_s, batch.expiry_s, batch.next_attempt_s if batch.is_retried else math.inf)
         return step_s
 
-    def align_tick(self, start_s: float, interval_s: float) -> float:
-        """Return the time of the next tick: after about `interval_s`, and if possible when a last copy is due."""
-        earliest_s, tick_s = start_s + 0.75 * interval_s, start_s + min(1.3 * interval_s, MAX_TICK_S)
-        for batch in self._sender.batches:
-            if earliest_s <= batch.last_attempt_s <= tick_s and batch.remaining_attempt_count > 0:
-                return batch.last_attempt_s
-        return start_s + interval_s
-
     def run_step(self, now_s: float, next_tick_s: float = math.inf) -> None:
         """Send what is due, or would be overdue at `next_tick_s`."""
         gap_s = TIMER_RESOLUTION_S if next_tick_s == math.inf else max(next_tick_s - now_s, TIMER_RESOLUTION_S)

@@ -23,6 +23,8 @@ from cellcascade.tower.escalation.worker_selector import WorkerSelector
 from cellcascade.tower.row import ROW_LIFETIME_S, UncertainRow
 
 _PLAN_INTERVAL_S, _URGENT_PLAN_INTERVAL_S = 0.15, 0.03
+_IDLE_TIMEOUT_S = 30.0
+"""A tower that has escalated nothing for this long probes only at this interval."""
 _SHEDDING_MEMORY_S = 0.25
 _HEADER_SHARE = 0.17
 """The share of a busy link's budget that datagram headers may take."""
@@ -58,14 +60,14 @@ class Escalator:
         """Why all rows fall back at once, if they do."""
         self._tower_delay = DelayEstimator(1 / 32, 0.0)
         """From the end of a row's planned wait until its first transmission."""
-        self._round_trip_s = math.inf
-        self._planned_s = self._plan_due_s = self._shedding_end_s = -math.inf
+        self._round_trip_s = self._active_s = math.inf
+        self._idle_plan_due_s = self._plan_due_s = self._shedding_end_s = -math.inf
         self._interval_end_s = self._link_ready_s = -math.inf
 
     def set_model(self, model: ServedModel) -> None:
         """Plan for the rows of `model`, and use only workers that have its generation."""
         self._model, self._packers = model, self._create_packers(model)
-        self._planned_s = self._plan_due_s = -math.inf
+        self._idle_plan_due_s = self._plan_due_s = -math.inf
 
     def has_pending_rows(self) -> bool:
         return bool(self.rows or self._sender.batches)
@@ -76,7 +78,7 @@ class Escalator:
 
     def get_next_step_s(self, is_ticking: bool) -> float:
         """While the tower `is_ticking`, only a full link, a retry and a deadline need a step between two ticks."""
-        step_s = self._planned_s + PROBE_INTERVAL_S if self._model else math.inf
+        step_s = self._idle_plan_due_s if self._model else math.inf
         if self._delivery.unexplained_misses and not is_ticking:
             step_s = self._plan_due_s
         if self.rows and (self._link_ready_s > self._interval_end_s or not is_ticking):
@@ -93,7 +95,7 @@ class Escalator:
         gap_s = TIMER_RESOLUTION_S if next_tick_s == math.inf else max(next_tick_s - now_s, TIMER_RESOLUTION_S)
         next_step_s = now_s + gap_s - TIMER_RESOLUTION_S / 2
         is_active = self.rows or self._delivery.unexplained_misses
-        is_plan_due = next_step_s >= (self._plan_due_s if is_active else self._planned_s + PROBE_INTERVAL_S)
+        is_plan_due = next_step_s >= (self._plan_due_s if is_active else self._idle_plan_due_s)
         is_plan_due = is_plan_due or (not self._refusal and self._selector.is_hub_unreachable(now_s))
         if is_plan_due and self._model:
             self._update_plan(now_s)
@@ -139,7 +141,10 @@ class Escalator:
             self._refusal = FallbackReason.NONE if is_reachable else FallbackReason.HUB_UNREACHABLE
             self._context.conditions.pop(_CONDITION, None)
         is_urgent = self._refusal == FallbackReason.HUB_UNREACHABLE
-        self._planned_s, self._plan_due_s = now_s, now_s + (_URGENT_PLAN_INTERVAL_S if is_urgent else _PLAN_INTERVAL_S)
+        self._plan_due_s = now_s + (_URGENT_PLAN_INTERVAL_S if is_urgent else _PLAN_INTERVAL_S)
+        self._active_s = now_s if self.rows else min(self._active_s, now_s)
+        is_idle = now_s > self._active_s + _IDLE_TIMEOUT_S
+        self._idle_plan_due_s = now_s + (_IDLE_TIMEOUT_S if is_idle else PROBE_INTERVAL_S)
         answered_s = max([machine.answered_s for machine in scheduler.machines.values()], default=-math.inf)
         self._delivery.has_high_jitter = scheduler.model.jitter_bound_s > max(path.slack_s / 2, MAX_TICK_S)
         self._delivery.explain_misses(self.schedule.send_interval_s, answered_s, now_s)

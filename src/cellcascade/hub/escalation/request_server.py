@@ -100,12 +100,12 @@ class RequestServer:
         for request in call.requests + refused:
             arrival_s = request.envelope.arrival_s
             if request.row_count and (request_slack_s := request.deadline_s - arrival_s) > controller.fixed_cost_s:
-                delay_s += now_s - arrival_s
-                slack_s += request_slack_s if request_slack_s > HUB_CALL_S else HUB_CALL_S  # Less is the link's fault.
+                delay_s += request.row_count * (now_s - arrival_s)
+                slack_s += request.row_count * max(request_slack_s, HUB_CALL_S)  # Less slack is due to the link.
         for request in refused:
             self.shed_row_count += request.row_count
             controller.record_shed_rows(request.row_count, now_s)
-            delay_s += max(request.deadline_s - now_s - controller.fixed_cost_s, 0) if request.row_count else 0
+            delay_s += request.row_count * max(request.deadline_s - now_s - controller.fixed_cost_s, 0)
             for computation in request.computations:
                 if computation.counter == request.envelope.counter:
                     computation.body = computation.answer = b""

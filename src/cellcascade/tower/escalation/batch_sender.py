@@ -34,6 +34,8 @@ from cellcascade.tower.escalation.schedule import HOST_TIME_S
 from cellcascade.tower.escalation.worker_selector import HubWorker, WorkerSelector
 
 _PROBE_LIFETIME_S = 0.2
+_SPAN_SHARE = 0.9
+"""The longer copies are apart, the less a further millisecond gains against bursts, and the more against jitter."""
 _RESERVED_CREDIT_S = 0.04
 """This much of the budget's burst is left to first transmissions."""
 _REFUSALS = {
@@ -220,10 +222,11 @@ class BatchSender:
         if count <= 0:
             batch.overdue_s = batch.earliest_attempt_s = batch.next_attempt_s = math.inf
             return
-        link_time_s = (batch.request_bytes + batch.response_bytes) / self._scheduler.model.rate_bytes_per_s
-        latest_s = batch.expiry_s - batch.workers[0].round_trip_s - link_time_s - HOST_TIME_S
-        # A host that stalls often has a high bound. Back-to-back copies would then share its stalls and loss bursts.
-        batch.last_attempt_s = max(latest_s - self._delay.get_bound_s(), (now_s + latest_s) / 2)
+        if batch.last_attempt_s == math.inf:
+            link_time_s = (batch.request_bytes + batch.response_bytes) / self._scheduler.model.rate_bytes_per_s
+            slack_s = batch.expiry_s - now_s - batch.workers[0].round_trip_s - link_time_s
+            # A host that stalls often has a high bound. Back-to-back copies would share its stalls and loss bursts.
+            batch.last_attempt_s = now_s + max(_SPAN_SHARE * (slack_s - self._delay.get_bound_s()), slack_s / 2)
         batch.overdue_s = overdue_s
         retry_s = batch.last_attempt_s - (count - 1) * 2 * HOST_TIME_S
         if overdue_s - 3 * HOST_TIME_S <= retry_s:

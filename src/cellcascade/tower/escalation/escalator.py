@@ -17,7 +17,13 @@ from cellcascade.telemetry.escalations import EscalationAccount
 from cellcascade.tower.escalation.batch_packer import BatchPacker, get_confidence, get_deadline_s
 from cellcascade.tower.escalation.batch_sender import BatchSender
 from cellcascade.tower.escalation.delivery import Delivery
-from cellcascade.tower.escalation.link_utilization import BACKUP_DATAGRAM, EXACT_ROWS, LAST_COPY, LinkUtilization
+from cellcascade.tower.escalation.link_utilization import (
+    BACKUP_DATAGRAM,
+    EARLIER_COPY,
+    EXACT_ROWS,
+    LAST_COPY,
+    LinkUtilization,
+)
 from cellcascade.tower.escalation.schedule import HOST_TIME_S, MAX_TICK_S, PathState, Schedule, plan_schedule
 from cellcascade.tower.escalation.worker_selector import WorkerSelector
 from cellcascade.tower.row import ROW_LIFETIME_S, UncertainRow
@@ -121,13 +127,14 @@ class Escalator:
         self._round_trip_s = sum([worker.round_trip_s for worker in workers]) / max(len(workers), 1)
         latency_s = self._round_trip_s + sum(self._packers[1].compute_wire_bytes(1)) / scheduler.model.rate_bytes_per_s
         link_interval_s = 2 * scheduler.datagram_overhead_bytes / (_HEADER_SHARE * scheduler.budget.rate_bytes_per_s)
-        link_interval_s *= not self._utilization.is_below(EXACT_ROWS[:1] * 2, now_s)
+        link_interval_s *= not self._utilization.is_below(EARLIER_COPY, now_s)
         path = PathState(
             ROW_LIFETIME_S - latency_s - HOST_TIME_S,
             scheduler.losses.get_loss_rate(),
             self._tower_delay.mean_s + max([worker.hold_s for worker in workers], default=0),
             max([worker.advice.send_interval_ms for worker in workers], default=0) / 1000,
             any(worker.advice.rate_limit for worker in workers),
+            not self._utilization.is_below(EXACT_ROWS, now_s),
             math.inf if now_s < self._shedding_end_s else link_interval_s,
         )
         self.schedule = plan_schedule(path)
@@ -204,7 +211,8 @@ class Escalator:
         request_bytes, response_bytes = packer.compute_wire_bytes(len(rows))
         is_affordable = request_bytes + response_bytes <= credit_bytes
         queue_s = 0.0 if self._scheduler.sync_call_count else max(link.uplink_idle_s - now_s, 0.0)
-        is_short = queue_s + request_bytes / link.rate_bytes_per_s <= self.schedule.exact_time_s
+        extra_bytes = request_bytes - compact_packer.compute_wire_bytes(len(rows))[0]
+        is_short = queue_s + extra_bytes / link.rate_bytes_per_s <= self.schedule.exact_time_s
         is_whole = (
             request_bytes <= self._scheduler.mtu.size_bytes or self.schedule.send_interval_s == self.schedule.tick_s
         )

@@ -4,7 +4,7 @@ import math
 
 from cellcascade.link.datagram.link_scheduler import LinkScheduler
 
-EXACT_ROWS, EARLIER_COPY, BACKUP_DATAGRAM, LAST_COPY = (0.55, 0.35), (0.68, 0.45), (0.75, 0.75), (0.9, 0.9)
+EXACT_ROWS, EARLIER_COPY, BACKUP_DATAGRAM, LAST_COPY = (0.45, 0.25), (0.68, 0.6), (0.75, 0.75), (0.9, 0.9)
 """The utilization up to which each is sent: without a transfer, and during one."""
 
 _SMOOTHING_TIME_S = 0.1

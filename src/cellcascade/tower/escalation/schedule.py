@@ -25,7 +25,7 @@ class Schedule(NamedTuple):
     send_interval_s: float = MAX_TICK_S
     """The shortest time between the first transmissions of two batches, unless the first one is full."""
     exact_time_s: float = math.inf
-    """How long a batch of exact rows may occupy the link."""
+    """How much longer a batch of exact rows may occupy the link than a compact one."""
     fragment_time_s: float = math.inf
     """How long a fragment of a transfer may occupy the link."""
     attempt_count: int = 1
@@ -39,6 +39,7 @@ class PathState(NamedTuple):
     hub_interval_s: float
     """The time between datagrams that the hub asks for."""
     is_rate_limited: bool
+    is_link_busy: bool
     link_interval_s: float
     """The time between datagrams that leaves enough of a busy link to their rows."""
 
@@ -54,8 +55,11 @@ def plan_schedule(path: PathState) -> Schedule:
     max_interval_s = max(_compute_batching_time_s(path.slack_s), path.is_rate_limited * _MAX_BATCHING_SHARE * slack_s)
     send_interval_s = max(tick_s, link_interval_s, min(path.hub_interval_s, max_interval_s))
     attempt_count = min(math.ceil(math.log(_TARGET_MISS_RATE, min(path.loss_rate, 0.5))), _MAX_ATTEMPT_COUNT)
+    exact_time_s = max(slack_s - _RETRY_SLACK_S, batching_s / 2)
     fragment_time_s = max(_FRAGMENT_SHARE * slack_s, _MIN_FRAGMENT_TIME_S)
-    return Schedule(path.slack_s, tick_s, send_interval_s, batching_s, fragment_time_s, attempt_count)
+    if path.is_link_busy:  # A transfer is slow then anyway, and many rows wait behind each of its fragments.
+        fragment_time_s = min(batching_s, fragment_time_s)
+    return Schedule(path.slack_s, tick_s, send_interval_s, exact_time_s, fragment_time_s, attempt_count)
 
 
 def _compute_batching_time_s(slack_s: float) -> float:

@@ -6,7 +6,7 @@ The first model of hub CPU was 0.8 core plus the escalation rate over 60,000. It
 which used 2.7, and 51 for `fleet_9000`, which used 74. No run had checked memory or disk.
 `tools/compare_plan.py OUTPUT_DIRECTORY` now compares all of them for any lab run.
 
-## CPU
+## CPU of version 0.2
 
 The constant hid two costs. Control calls follow the tower count. Worker wake-ups follow the escalation rate until
 `hub_poll_ms` limits them, at about 1,200 a second for three workers; rows then join existing batches almost for free.
@@ -26,6 +26,43 @@ The three constants were fitted to these runs, so the table shows the fit and is
 
 The model omits transfers, merges and patches, which take a small share of a 15-minute period. It therefore underestimates
 runs that do little else: `rollout_storm` (0.88 against 1.78), and the demo with its 4 s period (0.12 against 0.41).
+
+## The whole serving path
+
+Version 0.2 sized workers by the model's rate in 18 ms calls, and towers by the model alone. It printed 5,800 to 10,000 rows/s for a
+worker that never exceeded 3,963, and 0.1% of a core for a tower that used 23%.
+
+Running [virtual time](virtual-time.md) inside `plan` was rejected: a search takes minutes for each hub. `admin/serving_path.py` is a formula
+instead. A call takes the rows that arrived during the previous one, so at a row load of `u` it lasts `fixed / (1 - u)`. Two calls and 3.1
+standard deviations must fit the slack of the longest link. On seven combinations of cost and link, that was within 15% of the limit that
+virtual time found.
+
+Daemons reached only 50 to 70% of that limit with a dense 100 MB model. A timing is the fastest of three calls, and on a shared host one
+file's cost per row ranged from 172 to 289 µs. Sizing now multiplies the cost by 1.4. Repeated runs of `plan` still differ by as much as their timings.
+
+The CPU constants were fitted to towers at 20 to 2,000 decisions/s on 8, 24 and 36 ms links, and to hubs with 3 to 300 towers.
+
+Each check below ran the highest demand for which `plan` recommends the hub, at 40% escalations with one machine dead, for 24 s.
+Cores are predicted / measured at 5% escalations. At 40%, all predictions were within 22%.
+
+| Hub model | Links, ms | On time | At twice the demand | Tower cores | Hub cores |
+| --- | --- | --- | --- | --- | --- |
+| Recurrent, 300 steps | 5, 18 | 98.4% (1.9% steal time) | 56% | 0.84 / 0.97 | 0.90 / 1.07 |
+| Dense 59 MB, int8 | 12, 22, 30 | 99.96% | 99.35% | 0.84 / 0.92 | 2.47 / 1.70 |
+| Dense 24 MB, with a dense tower model | 14, 27 | 99.97% (at 74% of the limit) | 96.7% | 1.91 / 1.56 | 2.07 / 1.36 |
+
+The margin of 1.4 does not belong in a mean, so it was removed from the hub's cores. Three new cases:
+
+| Hub model | Links, ms | On time | At twice the demand | Tower cores | Hub cores |
+| --- | --- | --- | --- | --- | --- |
+| Recurrent, 450 steps | 7, 20 | 99.87%; 99.81% at 4.2% steal time | 87.7% | 0.65 / 0.59 | 0.73 / 0.72 |
+| Dense 77 MB, int8 | 4, 16, 26 | 99.94% | 97.1% (4% steal time) | 0.72 / 0.77 | 1.59 / 1.50 |
+| Dense 31 MB, with a dense tower model | 10, 31 | 99.92% | 99.76% | 1.62 / 1.21 | 1.14 / 0.94 |
+
+Compute-bound hub models miss 99.9% at the very limit, nearly all as `hub_queue`. The cause was not traced. For 30 towers of `mixed_backhaul`, with
+four rows per request and five towers per process, the formula gives 3.9 tower cores against 2.0, and 1.4 hub cores against 1.0.
+
+A dense 40 MB tower that trained and patched peaked at 299 MB with its background process. The bound is 350 MB.
 
 ## Memory and disk
 

@@ -6,16 +6,26 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from cellcascade.admin.hardware import ModelProfile, create_profile
 from cellcascade.admin.plan import plan_fleet
 from cellcascade.cli.tables import format_table
 from cellcascade.config.capacity import CapacitySettings
-from cellcascade.config.fleet import load_fleet
 from cellcascade.generation.transfer_time import HubLinks
 from cellcascade.lab.checker.archive import Archive
 from cellcascade.lab.checker.violations import Violations
 from cellcascade.lab.history import ResourceSample
 from cellcascade.lab.report.fields import Report
+from cellcascade.lab.scenario.plan import load_plan
 from cellcascade.model.format.tensors import decode_spec
+from cellcascade.model.hardware import Selection
+from cellcascade.model.serving.cost import measure_cost
+from cellcascade.model.serving.runtime import load_runtime
+from cellcascade.model.spec import Model
+
+
+def measure_profile(model: Model, for_hub: bool) -> ModelProfile:
+    cost = measure_cost(load_runtime(model, for_hub).compute_logits, model.spec.feature_count)
+    return create_profile(Selection(model, cost, []))
 
 
 def compare_run(output_directory: Path) -> list[tuple[str, float, float | None]]:
@@ -28,14 +38,27 @@ def compare_run(output_directory: Path) -> list[tuple[str, float, float | None]]
     tower_mb, hub_mb = (sum(blob.size_bytes for blob in spec.list_blobs()) / 1e6 for spec in specs)
     capacity = CapacitySettings(tower_mb, hub_mb, 4e-6 * specs[1].parameter_count / hub_mb, head.feature_count)
     rates = {tower.tower_id: tower.decision_count / report.load_seconds for tower in report.towers}
-    fleet = load_fleet(history_directory / "fleet.toml")
+    run = load_plan(output_directory / "plan")
+    links = {tower_id: run.tower_links.get(tower_id, run.scenario.network.tower) for tower_id in rates}
     fleet = replace(
-        fleet,
+        run.fleet,
         capacity=capacity,
-        towers=tuple(replace(tower, peak_decisions_per_s=rates[tower.id]) for tower in fleet.towers),
-        learning=replace(fleet.learning, escalation_share=report.low_confidence_count / report.decision_count),
+        towers=tuple(
+            replace(
+                tower,
+                peak_decisions_per_s=rates[tower.id],
+                round_trip_ms=links[tower.id].round_trip_ms,
+                loss=links[tower.id].loss,
+            )
+            for tower in run.fleet.towers
+        ),
+        learning=replace(run.fleet.learning, escalation_share=report.low_confidence_count / report.decision_count),
     )
-    plan, sizes_bytes = plan_fleet(fleet), (capacity.tower_model_mb * 1e6, capacity.hub_model_mb * 1e6)
+    profiles = (
+        measure_profile(archive.load_model(head.tower.spec), False),
+        measure_profile(archive.load_model(head.hub.spec), True),
+    )
+    plan, sizes_bytes = plan_fleet(fleet, profiles), (capacity.tower_model_mb * 1e6, capacity.hub_model_mb * 1e6)
     import_s = max(HubLinks(fleet, hub, capacity).compute_rollout_s(*sizes_bytes) for hub in fleet.hubs)
     samples = [
         sample
@@ -50,6 +73,7 @@ def compare_run(output_directory: Path) -> list[tuple[str, float, float | None]]
         ("learned rollout, s", max(hub.rollout_s for hub in plan.hubs), report.max_rollout_seconds),
         ("imported rollout, s", import_s, report.max_rollout_seconds),
         ("recovery from empty disks, s", max(hub.recovery_s for hub in plan.hubs), report.ready_seconds),
+        ("tower cores", plan.tower_cpu_cores, report.tower_cpu_cores),
         ("hub cores", sum(hub.cpu_cores for hub in plan.hubs), report.hub_cpu_cores),
         ("hub memory, MB", max(hub.memory_mb for hub in plan.hubs), find_peak_mb("hub", "proportional_bytes")),
         ("hub disk, MB", max(hub.disk_mb for hub in plan.hubs), find_peak_mb("hub", "disk_bytes")),

@@ -1,15 +1,21 @@
+from itertools import cycle
+
 import pytest
 from msgspec.structs import replace
 
+from cellcascade.admin.hardware import ModelProfile
 from cellcascade.admin.plan import plan_fleet
 from cellcascade.config.capacity import CapacitySettings
 from cellcascade.config.links import LinkSettings
 from cellcascade.errors import InputError
 from cellcascade.generation.transfer_time import check_model_sizes, check_recovery_time
+from cellcascade.model.serving.cost import ModelCost
 from cellcascade.model.serving.mlp import create_mlp
 from cellcascade.model.spec import DecisionType, Head
 from cellcascade.storage.blob_ref import BlobRef
 from tests.telemetry.support import build_fleet
+
+SMALL_MODEL = ModelProfile("cpu", "float32", ModelCost(20e-6, 1e-6), 0.3, is_measured=True)
 
 
 def test_default_budgets_carry_a_hub_of_150_towers():
@@ -18,19 +24,46 @@ def test_default_budgets_carry_a_hub_of_150_towers():
     assert [hub.escalations_per_s for hub in plan.hubs] == [15_000, 0]
 
 
+def build_uniform_fleet(tower_count, **fields):
+    fleet = build_fleet([tower_count])
+    return replace(fleet, towers=tuple(replace(tower, **fields) for tower in fleet.towers))
+
+
+@pytest.mark.parametrize(("tower_count", "measured_cores"), [(60, 0.92), (150, 1.45), (300, 2.11)])
+def test_hub_cores_match_the_calibration_runs(tower_count, measured_cores):
+    fleet = build_uniform_fleet(tower_count, peak_decisions_per_s=405)
+    links = cycle([(6, 0)] * 5 + [(22, 0.005)] * 4 + [(38, 0.001)])
+    towers = [
+        replace(tower, round_trip_ms=link[0], loss=link[1]) for tower, link in zip(fleet.towers, links, strict=False)
+    ]
+    plan = plan_fleet(replace(fleet, towers=tuple(towers)), (SMALL_MODEL, SMALL_MODEL))
+    assert plan.hubs[0].cpu_cores == pytest.approx(measured_cores, rel=0.2)
+
+
 @pytest.mark.parametrize(
-    ("tower_count", "escalations_per_s", "measured_cores"),
+    ("cost", "rate", "round_trip_ms", "measured_cores"),
     [
-        pytest.param(137, 64, 0.38, id="fleet_1000"),
-        pytest.param(150, 3000, 1.23, id="fleet_9000"),
-        pytest.param(150, 19_400, 1.16, id="escalation_avalanche"),
+        (SMALL_MODEL.cost, 100, 24, 0.047),
+        (SMALL_MODEL.cost, 2000, 36, 0.256),
+        (ModelCost(930e-6, 100e-6), 2000, 8, 0.84),
     ],
 )
-def test_hub_cores_match_the_calibration_runs(tower_count, escalations_per_s, measured_cores):
-    fleet = build_fleet([tower_count])
-    decisions_per_s = escalations_per_s / tower_count / fleet.learning.escalation_share
-    fleet = replace(fleet, towers=tuple(replace(tower, peak_decisions_per_s=decisions_per_s) for tower in fleet.towers))
-    assert plan_fleet(fleet).hubs[0].cpu_cores == pytest.approx(measured_cores, rel=0.2)
+def test_tower_cores_match_the_calibration_runs(cost, rate, round_trip_ms, measured_cores):
+    fleet = build_uniform_fleet(1, peak_decisions_per_s=rate, round_trip_ms=round_trip_ms)
+    plan = plan_fleet(fleet, (replace(SMALL_MODEL, cost=cost), SMALL_MODEL))
+    assert plan.tower_cpu_cores == pytest.approx(measured_cores, rel=0.2)
+
+
+def test_longer_and_lossier_links_need_more_workers():
+    profiles = SMALL_MODEL, replace(SMALL_MODEL, cost=ModelCost(2800e-6, 190e-6))
+    short, long, lossy, distant = (
+        plan_fleet(build_uniform_fleet(20, round_trip_ms=round_trip_ms, loss=loss), profiles)
+        for round_trip_ms, loss in ((8, 0), (24, 0), (24, 0.01), (45, 0))
+    )
+    worker_counts = [plan.hubs[0].required_worker_count for plan in (short, long, lossy)]
+    assert worker_counts == sorted(set(worker_counts))
+    assert short.roles[1].total_cores == 3 * (worker_counts[0] + 1)
+    assert distant.hubs[0].required_worker_count is None and "too slow for every link" in distant.warnings[-1]
 
 
 def test_core_disk_includes_one_spooled_batch_per_hub():
@@ -81,3 +114,4 @@ def test_warnings_name_distant_towers_and_undersized_hubs():
 def test_dense_hub_model_determines_the_hardware(hub_model_mb, expected_device, minimum_worker_count):
     plan = plan_fleet(build_fleet([150], capacity=CapacitySettings(hub_model_mb=hub_model_mb)))
     assert plan.worker.device == expected_device and plan.hubs[0].required_worker_count >= minimum_worker_count
+    assert "never measured" in str(plan.worker)

@@ -5,13 +5,13 @@ from typing import NamedTuple
 
 import msgspec
 
+from cellcascade.admin.serving_path import predict_tower_cores, predict_worker_rows_per_s, sum_demand
 from cellcascade.config.capacity import CapacitySettings
 from cellcascade.config.fleet import Fleet, Hub
 from cellcascade.model.hardware import (
     TOWER_UTILIZATION,
     Requirement,
     Selection,
-    compute_core_rows_per_s,
     select_hardware,
 )
 from cellcascade.model.serving.cost import ModelCost
@@ -19,31 +19,39 @@ from cellcascade.model.spec import Device, LabelledRows, ModelPair, Precision
 
 AVALANCHE_ESCALATION_SHARE = 0.4
 MAX_WORKER_UTILIZATION = 0.7
-WORKER_OVERHEAD_S_PER_ROW = 4e-6
-"""Receiving, decrypting and answering a row."""
+"""For the selection of a precision."""
 
-# The cost of a dense model per MB of float32 weights (journal/serving-precision.md).
-_CPU_INT8_COST_PER_MB = ModelCost(13e-6, 1.3e-6)
+_CPU_INT8_COST_PER_MB = ModelCost(28e-6, 1.9e-6)
+"""Of a dense model, per MB of float32 weights, on a 2.8 GHz Xeon with VNNI."""
 # Computed for an H200 with a margin, and not measured.
 _GPU_COSTS_PER_MB = {"float16": ModelCost(0.5e-6, 1.0e-9), "float32": ModelCost(1e-6, 10e-9)}
 _SIZE_RATIOS = {"float32": 1.0, "float16": 0.5, "int8": 0.25}
 
 
-class WorkerProfile(msgspec.Struct, frozen=True):
-    """One hub worker, which has one core and, if `device` says so, one GPU."""
+class ModelProfile(msgspec.Struct, frozen=True):
+    """A model on one core and, if `device` says so, one GPU."""
 
     device: Device
     precision: Precision
-    rows_per_s: float
+    cost: ModelCost
     weights_mb: float
     """The memory of one loaded generation on the device."""
+    is_measured: bool
 
     def __str__(self) -> str:
-        device = "a data-centre GPU" if self.device == "gpu" else "a CPU core"
+        source = "measured on this machine" if self.is_measured else "estimated, never measured"
         return (
-            f"{self.precision} on {device} for each worker, at about {self.rows_per_s:,.0f} rows/s, "
-            f"with {self.weights_mb:,.1f} MB for each loaded generation"
+            f"{self.precision} on {'a data-centre GPU' if self.device == 'gpu' else 'a CPU core'}: "
+            f"{1e3 * self.cost.fixed_s:.3g} ms per call and {1e6 * self.cost.row_s:,.1f} µs per row ({source}), "
+            f"and {self.weights_mb:,.1f} MB for each loaded generation"
         )
+
+
+class WorkerSizing(NamedTuple):
+    rows_per_s: float
+    """What one worker answers 99.9% on time."""
+    worker_count: int | None
+    """Per machine. None if the model is too slow for every link."""
 
 
 class PairHardware(NamedTuple):
@@ -61,8 +69,7 @@ class ServingReport(msgspec.Struct, frozen=True):
     notes: list[str]
 
     def __str__(self) -> str:
-        cost = f"one core of this machine takes {self.call_ms:.3g} ms per call and {1000 * self.row_ms:,.1f} µs per row"
-        return "\n  ".join([self.hardware, cost, *self.notes])
+        return "\n  ".join([self.hardware, *self.notes])
 
 
 def select_pair_hardware(
@@ -84,46 +91,55 @@ def select_pair_hardware(
 
 
 def describe_hardware(fleet: Fleet, hardware: PairHardware) -> dict[str, ServingReport]:
-    def create_report(selection: Selection, text: str) -> ServingReport:
-        spec, cost = selection.model.spec, selection.cost
-        return ServingReport(spec.precision, spec.device, 1000 * cost.fixed_s, 1000 * cost.row_s, text, selection.notes)
+    def create_report(selection: Selection, demand: str) -> ServingReport:
+        spec, (call_s, row_s), text = selection.model.spec, selection.cost, str(create_profile(selection))
+        return ServingReport(spec.precision, spec.device, 1000 * call_s, 1000 * row_s, text, [demand, *selection.notes])
 
-    peak, core_rows_per_s = _get_peak_decisions_per_s(fleet), compute_core_rows_per_s(hardware.tower.cost, False)
-    load = f"{peak / core_rows_per_s:.1%} of a core at {peak:,.0f} decisions/s" if core_rows_per_s else "a faster core"
-    worker = create_worker_profile(hardware.hub)
-    worker_count = max(count_required_workers(fleet, hub, worker.rows_per_s) for hub in fleet.hubs)
-    hub_text = f"{worker}; an avalanche with one machine down needs worker_count = {worker_count}"
-    if worker.device == "cpu" and not hardware.hub.cost.compute_hub_rows_per_s():
-        hub_text = f"{worker.precision}, and needs faster cores or several per worker to meet the deadline"
+    share = fleet.learning.escalation_share
+    cores = max((predict_tower_cores(tower, hardware.tower.cost, share) for tower in fleet.towers), default=0)
+    sizings = [size_workers(fleet, hub, create_profile(hardware.hub).cost) for hub in fleet.hubs]
+    rows_per_s, worker_count = max(sizings, key=lambda sizing: (sizing.worker_count or math.inf, sizing.rows_per_s))
+    hub_text = "it needs faster cores, or several per worker, to meet the deadline"
+    if worker_count:
+        hub_text = (
+            f"a worker answers about {rows_per_s:,.0f} rows/s on time; "
+            f"an avalanche with one machine down needs worker_count = {worker_count}"
+        )
     return {
-        "tower": create_report(hardware.tower, f"{hardware.tower.model.spec.precision}, and needs {load}"),
+        "tower": create_report(hardware.tower, f"the busiest tower needs {cores:.0%} of a core at its peak rate"),
         "hub": create_report(hardware.hub, hub_text),
     }
 
 
-def create_worker_profile(hub: Selection) -> WorkerProfile:
-    spec = hub.model.spec
-    return _create_profile(spec.device, spec.precision, hub.cost, spec.size_bytes / 1e6)
+def create_profile(selection: Selection) -> ModelProfile:
+    spec = selection.model.spec
+    estimate = _estimate_profile(spec.device, spec.precision, spec.size_bytes / 1e6)
+    return (
+        estimate if spec.device == "gpu" else msgspec.structs.replace(estimate, cost=selection.cost, is_measured=True)
+    )
 
 
-def estimate_worker_profile(capacity: CapacitySettings) -> WorkerProfile:
-    size_mb = capacity.hub_model_mb
-    if capacity.escalations_per_hub_cpu_second:
-        return WorkerProfile("cpu", "float32", capacity.escalations_per_hub_cpu_second, size_mb)
-    cost = _scale_cost(_CPU_INT8_COST_PER_MB, size_mb)
-    if cost.compute_hub_rows_per_s():
-        return _create_profile("cpu", "int8", cost, size_mb)
-    return _create_profile("gpu", "float16", cost, size_mb)
+def estimate_profiles(capacity: CapacitySettings) -> tuple[ModelProfile, ModelProfile]:
+    """Return those of dense tower and hub models."""
+    hub = _estimate_profile("cpu", "int8", capacity.hub_model_mb)
+    if rate := capacity.escalations_per_hub_cpu_second:
+        hub = ModelProfile("cpu", "float32", ModelCost(0, 1 / rate), capacity.hub_model_mb, is_measured=False)
+    elif not hub.cost.compute_hub_rows_per_s():
+        hub = _estimate_profile("gpu", "float16", capacity.hub_model_mb)
+    return _estimate_profile("cpu", "int8", capacity.tower_model_mb), hub
 
 
-def count_required_workers(fleet: Fleet, hub: Hub, worker_rows_per_s: float) -> int:
-    return max(1, math.ceil(_compute_machine_demand(fleet, hub) / worker_rows_per_s))
+def size_workers(fleet: Fleet, hub: Hub, cost: ModelCost) -> WorkerSizing:
+    """Size `hub` for an avalanche while one of its machines is down."""
+    demand = sum_demand(fleet.towers_by_hub_id[hub.id], AVALANCHE_ESCALATION_SHARE, cost)
+    if not (rows_per_s := predict_worker_rows_per_s(demand, cost)):
+        return WorkerSizing(0, None if demand.rows_per_s else 1)
+    return WorkerSizing(rows_per_s, math.ceil(demand.rows_per_s / rows_per_s / (len(hub.machines) - 1)))
 
 
-def _create_profile(device: Device, precision: Precision, cpu_cost: ModelCost, size_mb: float) -> WorkerProfile:
-    cost = _scale_cost(_GPU_COSTS_PER_MB[precision], size_mb) if device == "gpu" else cpu_cost
-    row_s = 1 / rate if (rate := cost.compute_hub_rows_per_s()) else cost.predict_duration_s(1)
-    return WorkerProfile(device, precision, 1 / (row_s + WORKER_OVERHEAD_S_PER_ROW), size_mb * _SIZE_RATIOS[precision])
+def _estimate_profile(device: Device, precision: Precision, size_mb: float) -> ModelProfile:
+    cost = _scale_cost(_GPU_COSTS_PER_MB[precision] if device == "gpu" else _CPU_INT8_COST_PER_MB, size_mb)
+    return ModelProfile(device, precision, cost, size_mb * _SIZE_RATIOS[precision], is_measured=False)
 
 
 def _scale_cost(cost_per_mb: ModelCost, size_mb: float) -> ModelCost:

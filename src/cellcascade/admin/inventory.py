@@ -20,7 +20,7 @@ DEFAULT_WATERMARK_DIRECTORY = "/var/cache/cellcascade"
 NODE_TYPES: dict[str, type[Node]] = {"tower": Tower, "hub": HubMachine, "core": CoreNode, "witness": CoreNode}
 HUB_COLUMNS = ("access_budget_mbps", "core_budget_mbps")
 """Properties of a hub, given in the rows of its machines."""
-SMALL_DECIMAL_COLUMNS = ("budget_mbps", "round_trip_ms")
+SMALL_DECIMAL_COLUMNS = ("budget_mbps", "round_trip_ms", "loss")
 DECIMAL_COLUMNS = {*SMALL_DECIMAL_COLUMNS, "peak_decisions_per_s", *HUB_COLUMNS}
 NODE_COLUMNS = {name for node_type in NODE_TYPES.values() for name in node_type.__struct_fields__} - {
     "routes",

@@ -1,16 +1,12 @@
 """Capacity planning: what each hub and the core need for a fleet file and its [capacity] table."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 import msgspec
 
-from cellcascade.admin.hardware import (
-    AVALANCHE_ESCALATION_SHARE,
-    WorkerProfile,
-    count_required_workers,
-    estimate_worker_profile,
-)
+from cellcascade.admin.hardware import AVALANCHE_ESCALATION_SHARE, ModelProfile, estimate_profiles, size_workers
+from cellcascade.admin.serving_path import can_escalate, predict_hub_cores, predict_tower_cores, sum_demand
 from cellcascade.config.capacity import CapacitySettings
 from cellcascade.config.fleet import Fleet, Hub
 from cellcascade.delta.codec import compute_update_bytes
@@ -20,18 +16,18 @@ from cellcascade.link.budget.tower_budget import ESCALATION_SHARE
 from cellcascade.model.format.rows import compute_encoded_rows_bytes
 from cellcascade.protocol.client import ESCALATED_DEADLINE_NS
 
-HUB_BASE_CPU_CORES = 0.06
-CPU_CORES_PER_TOWER = 0.002
-"""What a hub spends on one tower's polls, probes, reports and deltas."""
-MIN_ESCALATION_OVERHEAD_MS = 10
-"""The delivery margin, the shortest polls and the transmission of one row."""
-WORKER_POLL_INTERVAL_S = 0.0025
-WORKER_WAKE_UP_CPU_S = 0.0008
-"""One batch of a lightly loaded worker, whose caches are cold. journal/capacity-plan.md has the calibration."""
 PATCH_APPLICATION_MB_PER_S = 10
 """Rate at which a tower patches, writes and loads its model, paced so that decisions continue."""
 HUB_PROCESS_MB = 100
 """Resident size of a hub's control process, or of one worker, without models."""
+LOADING_COPY_COUNT = 2.25
+"""Further float32 copies of the hub model while a worker loads it."""
+TOWER_PROCESS_MB = 150
+"""Resident size of a tower and its background process, without models."""
+TOWER_MODEL_COPY_COUNT = 5
+"""float32 copies while a tower trains, or patches and loads the next generation."""
+CORE_CPU_COUNT = 4
+"""A leading site used 1.2 cores for 9,000 towers (journal/core-load.md). More cores shorten a commit."""
 CORE_BASE_MEMORY_MB = 400
 CORE_MEMORY_MB_PER_HUB = 5
 CORE_MODEL_COPY_COUNT = 8
@@ -59,16 +55,32 @@ class HubPlan(msgspec.Struct, frozen=True):
     recovery_s: float
     cpu_cores: float
     """At the normal escalation share, on all machines together."""
-    required_worker_count: int
-    """Per machine, for an avalanche while one machine is down."""
+    worker_rows_per_s: float
+    required_worker_count: int | None
+    """Per machine, for an avalanche while one machine is down. None if no number of workers meets the deadline."""
     memory_mb: float
     disk_mb: float
 
 
+class RolePlan(msgspec.Struct, frozen=True):
+    """What the largest node of a role needs in an avalanche, and the sums over its nodes."""
+
+    role: str
+    node_count: int
+    cores: float
+    memory_mb: float
+    total_cores: float
+    total_memory_mb: float
+
+
 class FleetPlan(msgspec.Struct, frozen=True):
     capacity: CapacitySettings
-    worker: WorkerProfile
+    tower: ModelProfile
+    worker: ModelProfile
     hubs: list[HubPlan]
+    roles: list[RolePlan]
+    tower_cpu_cores: float
+    """At the normal escalation share, on all towers together."""
     core_memory_mb: float
     core_disk_mb: float
     warnings: list[str]
@@ -76,25 +88,59 @@ class FleetPlan(msgspec.Struct, frozen=True):
     """Causes for which the daemons reject the fleet file."""
 
 
-def plan_fleet(fleet: Fleet, worker: WorkerProfile | None = None) -> FleetPlan:
-    """Without a measured `worker`, the hub model is assumed to be dense."""
+def plan_fleet(fleet: Fleet, profiles: tuple[ModelProfile, ModelProfile] | None = None) -> FleetPlan:
+    """Without the `profiles` of the tower model and the hub model, both are assumed to be dense."""
     capacity = fleet.capacity or CapacitySettings()
-    worker = worker or estimate_worker_profile(capacity)
+    tower, worker = profiles or estimate_profiles(capacity)
     hubs = [_plan_hub(fleet, hub, capacity, worker) for hub in fleet.hubs]
     errors = [
         f"{hub.id}: recovery takes {hub.recovery_s / 60:.1f} minutes; the limit is {MAX_RECOVERY_S // 60}"
         for hub in hubs
         if hub.recovery_s > MAX_RECOVERY_S
     ]
-    warnings = [*_list_round_trip_warnings(fleet), *(text for hub in hubs for text in _list_hub_warnings(fleet, hub))]
+    warnings = [
+        *_list_round_trip_warnings(fleet, worker),
+        *(text for hub in hubs for text in _list_hub_warnings(fleet, hub)),
+    ]
     models_mb = _compute_storage_mb(capacity, CORE_MODEL_COPY_COUNT)
     memory_mb = CORE_BASE_MEMORY_MB + len(hubs) * CORE_MEMORY_MB_PER_HUB + models_mb
-    return FleetPlan(capacity, worker, hubs, memory_mb, _compute_core_disk_mb(fleet, capacity), warnings, errors)
+    tower_mb = TOWER_PROCESS_MB + TOWER_MODEL_COPY_COUNT * capacity.tower_model_mb
+    serving_cores = [predict_tower_cores(node, tower.cost, AVALANCHE_ESCALATION_SHARE) for node in fleet.towers]
+    if saturated_count := sum(cores >= 1 for cores in serving_cores):
+        warnings.append(f"{saturated_count} towers need a faster core for the tower model at their peak rate")
+    machines = [
+        (1 + (plan.required_worker_count or machine.worker_count), plan.memory_mb)
+        for plan in hubs
+        for machine in fleet.hubs_by_id[plan.id].machines
+    ]
+    return FleetPlan(
+        capacity=capacity,
+        tower=tower,
+        worker=worker,
+        hubs=hubs,
+        roles=[
+            _plan_role("tower", [(cores + fleet.learning.training_cpu_share, tower_mb) for cores in serving_cores]),
+            _plan_role("hub machine", machines),
+            _plan_role("core site", [(CORE_CPU_COUNT, memory_mb)] * len(fleet.site_ids)),
+        ],
+        tower_cpu_cores=sum(
+            predict_tower_cores(node, tower.cost, fleet.learning.escalation_share) for node in fleet.towers
+        ),
+        core_memory_mb=memory_mb,
+        core_disk_mb=_compute_core_disk_mb(fleet, capacity),
+        warnings=warnings,
+        errors=errors,
+    )
+
+
+def _plan_role(role: str, nodes: Sequence[tuple[float, float]]) -> RolePlan:
+    cores, memories_mb = zip((0, 0), *nodes, strict=True)
+    return RolePlan(role, len(nodes), max(cores), max(memories_mb), sum(cores), sum(memories_mb))
 
 
 def _compute_core_disk_mb(fleet: Fleet, capacity: CapacitySettings) -> float:
-    """Besides the recent generations, a site holds the released one, its rollback target and a candidate."""
-    generation_count = fleet.release.retained_generations + 3
+    """Besides those retained, a site holds the released one, its rollback target and a candidate."""
+    generation_count = fleet.release.retained_generations + fleet.release.retained_branches + 3
     delta_count = len(fleet.towers) * fleet.release.generation_period_s / fleet.learning.delta_period_s
     patch_bytes = _compute_patch_bytes(capacity.tower_model_mb + capacity.trainable_hub_mb)
     records_mb = generation_count * (patch_bytes + delta_count * RECEIPT_ENTRY_BYTES) / 1e6
@@ -102,7 +148,7 @@ def _compute_core_disk_mb(fleet: Fleet, capacity: CapacitySettings) -> float:
     return CORE_BASE_DISK_MB + _compute_storage_mb(capacity, generation_count) + records_mb + batches_mb
 
 
-def _plan_hub(fleet: Fleet, hub: Hub, capacity: CapacitySettings, worker: WorkerProfile) -> HubPlan:
+def _plan_hub(fleet: Fleet, hub: Hub, capacity: CapacitySettings, worker: ModelProfile) -> HubPlan:
     links, towers = HubLinks(fleet, hub, capacity), fleet.towers_by_hub_id[hub.id]
     period_s = fleet.release.generation_period_s
     tower_patch_bytes = _compute_patch_bytes(capacity.tower_model_mb)
@@ -125,11 +171,14 @@ def _plan_hub(fleet: Fleet, hub: Hub, capacity: CapacitySettings, worker: Worker
         return max(tower_ratios, default=0), sum(loads_mbps.values()) / fleet.get_access_budget_mbps(hub.id)
 
     tower_link_ratio, access_link_ratio = compute_link_ratios(fleet.learning.escalation_share, sync_bytes_per_s)
-    decisions_per_s = sum(tower.peak_decisions_per_s for tower in towers)
-    escalations_per_s = decisions_per_s * fleet.learning.escalation_share
+    demand = sum_demand(towers, fleet.learning.escalation_share, worker.cost)
+    sizing = size_workers(fleet, hub, worker.cost)
     generation_count = fleet.distribution.resident_generation_limit + 1  # Eviction follows the next generation's load.
     models_mb = _compute_storage_mb(capacity, generation_count)
     worker_mb = HUB_PROCESS_MB + generation_count * worker.weights_mb * (worker.device == "cpu")
+    worker_count = max(sizing.worker_count or 1, *(machine.worker_count for machine in hub.machines))
+    stored_mb = _compute_storage_mb(capacity, generation_count + fleet.release.retained_branches)
+    worker_mb += LOADING_COPY_COUNT * capacity.hub_model_mb
     control_mb = HUB_PROCESS_MB + MERGE_MEMORY_FACTOR * capacity.tower_model_mb + capacity.trainable_hub_mb
     patches_bytes = fleet.distribution.retained_patch_count * tower_patch_bytes + generation_count * hub_patch_bytes
     backlog_bytes = len(towers) * fleet.deltas.max_unfolded_per_tower * delta_bytes
@@ -137,27 +186,19 @@ def _plan_hub(fleet: Fleet, hub: Hub, capacity: CapacitySettings, worker: Worker
     return HubPlan(
         id=hub.id,
         tower_count=len(towers),
-        escalations_per_s=escalations_per_s,
+        escalations_per_s=demand.rows_per_s,
         tower_link_ratio=tower_link_ratio,
         access_link_ratio=access_link_ratio,
         core_link_ratio=links.compute_core_transfer_s(core_bytes) / period_s,
         avalanche_link_ratio=max(compute_link_ratios(AVALANCHE_ESCALATION_SHARE, 0, is_compact=True)),
         rollout_s=links.compute_rollout_s(tower_patch_bytes, hub_patch_bytes) + patching_s,
         recovery_s=links.compute_recovery_s(),
-        cpu_cores=_compute_hub_cores(fleet, hub, worker, escalations_per_s),
-        required_worker_count=count_required_workers(fleet, hub, worker.rows_per_s),
-        memory_mb=models_mb + control_mb + worker_mb * max(machine.worker_count for machine in hub.machines),
-        disk_mb=models_mb + (backlog_bytes + patches_bytes) / 1e6,
+        cpu_cores=predict_hub_cores(demand, worker.cost, [machine.worker_count for machine in hub.machines]),
+        worker_rows_per_s=sizing.rows_per_s,
+        required_worker_count=sizing.worker_count,
+        memory_mb=models_mb + control_mb + worker_mb * worker_count,
+        disk_mb=stored_mb + (backlog_bytes + patches_bytes) / 1e6,
     )
-
-
-def _compute_hub_cores(fleet: Fleet, hub: Hub, worker: WorkerProfile, escalations_per_s: float) -> float:
-    """Wake-ups dominate the workers' cost until batches are large. The poll interval limits their rate."""
-    worker_count = sum(machine.worker_count for machine in hub.machines)
-    rows_per_wake_up = 1 + escalations_per_s / worker_count * WORKER_POLL_INTERVAL_S
-    row_cpu_s = max(WORKER_WAKE_UP_CPU_S / rows_per_wake_up, 1 / worker.rows_per_s)
-    tower_count = len(fleet.towers_by_hub_id[hub.id])
-    return HUB_BASE_CPU_CORES + tower_count * CPU_CORES_PER_TOWER + escalations_per_s * row_cpu_s
 
 
 def _compute_patch_bytes(trainable_mb: float) -> int:
@@ -169,13 +210,12 @@ def _compute_storage_mb(capacity: CapacitySettings, generation_count: int) -> fl
     return frozen_mb + generation_count * (capacity.trainable_hub_mb + capacity.tower_model_mb)
 
 
-def _list_round_trip_warnings(fleet: Fleet) -> Iterator[str]:
-    deadline_ms = ESCALATED_DEADLINE_NS / 1e6
+def _list_round_trip_warnings(fleet: Fleet, worker: ModelProfile) -> Iterator[str]:
     for tower in fleet.towers:
-        if tower.round_trip_ms > (limit_ms := deadline_ms - MIN_ESCALATION_OVERHEAD_MS):
+        if not can_escalate(tower, worker.cost):
             yield (
-                f"{tower.id}: escalations will miss the {deadline_ms:g} ms deadline; "
-                f"round_trip_ms is {tower.round_trip_ms:g}, and at most {max(limit_ms, 0):.0f} fits"
+                f"{tower.id}: escalations will miss the {ESCALATED_DEADLINE_NS / 1e6:g} ms deadline; round_trip_ms is "
+                f"{tower.round_trip_ms:g}, which leaves too little time for the hub model"
             )
 
 
@@ -185,7 +225,9 @@ def _list_hub_warnings(fleet: Fleet, plan: HubPlan) -> Iterator[str]:
     elif plan.avalanche_link_ratio > ESCALATION_SHARE:
         yield f"{plan.id}: an avalanche needs {plan.avalanche_link_ratio:.0%} of a link's budget, so towers will shed"
     worker_count = min(machine.worker_count for machine in fleet.hubs_by_id[plan.id].machines)
-    if worker_count < plan.required_worker_count:
+    if plan.required_worker_count is None:
+        yield f"{plan.id}: the hub model is too slow for every link; it needs faster cores or a GPU"
+    elif worker_count < plan.required_worker_count:
         yield f"{plan.id}: an avalanche with one machine down needs worker_count = {plan.required_worker_count}"
     if plan.rollout_s > fleet.release.generation_period_s:
         yield f"{plan.id}: a rollout takes {plan.rollout_s:.0f} s, which is longer than generation_period_s"

@@ -13,7 +13,7 @@ from cellcascade.config.fleet import load_fleet
 from cellcascade.errors import InputError
 
 if TYPE_CHECKING:
-    from cellcascade.admin.plan import HubPlan
+    from cellcascade.admin.plan import HubPlan, RolePlan
 
 _MODEL_HELP = "A model to measure instead of using [capacity], given as for `publish`."
 
@@ -25,7 +25,7 @@ def show_plan(
     schema: SchemaOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Predict link load, rollout and recovery time, and hub resources. Exit 1 if recovery exceeds 30 minutes."""
+    """Predict link load, rollout and recovery time, and hardware. Exit 1 if recovery exceeds 30 minutes."""
     from cellcascade.admin import hardware
     from cellcascade.admin.plan import plan_fleet
     from cellcascade.generation.transfer_time import describe_capacity
@@ -40,18 +40,19 @@ def show_plan(
         pair = prepare_model_pair(*read_model_pair(tower, hub, schema_file=read_schema_file(schema)), settings.learning)
         selected = hardware.select_pair_hardware(settings, pair)
         settings = msgspec.structs.replace(settings, capacity=describe_capacity(pair.tower.spec, pair.hub.spec))
-        plan = plan_fleet(settings, hardware.create_worker_profile(selected.hub))
+        plan = plan_fleet(settings, (hardware.create_profile(selected.tower), hardware.create_profile(selected.hub)))
         serving = hardware.describe_hardware(settings, selected)
         hardware_text = f"Tower model: {serving['tower']}\nHub model: {serving['hub']}"
     else:
         plan = plan_fleet(settings)
-        hardware_text = f"Hub model: {plan.worker}. This is an estimate; --tower and --hub measure your models."
+        hardware_text = f"Tower model: {plan.tower}\nHub model: {plan.worker}\n--tower and --hub measure your models."
     lines = [
         f"For a {plan.capacity.tower_model_mb:.4g} MB tower model and a {plan.capacity.hub_model_mb:.5g} MB hub model, "
         "with every tower at its peak rate:\n",
         format_table(list(map(_describe_hub, plan.hubs))),
-        "\nWorkers, memory and disk are per machine. A core site needs "
-        f"{plan.core_memory_mb / 1000:.1f} GB of memory and {plan.core_disk_mb / 1000:.1f} GB of disk.",
+        "\nWorkers, memory and disk are per machine. For an avalanche, the largest node and the fleet need:\n",
+        format_table(list(map(_describe_role, plan.roles))),
+        f"\nA core site needs {plan.core_disk_mb / 1000:.1f} GB of disk. Memory and disk are computed bounds.",
         hardware_text,
         *(f"warning: {text}" for text in plan.warnings),
         *(f"error: {text}" for text in plan.errors),
@@ -59,6 +60,17 @@ def show_plan(
     print_result(as_json, plan, "\n".join(lines))
     if plan.errors:
         raise typer.Exit(1)
+
+
+def _describe_role(role: "RolePlan") -> dict[str, object]:
+    return {
+        "role": role.role,
+        "nodes": f"{role.node_count:,}",
+        "cores": f"{role.cores:.3g}",
+        "memory": f"{role.memory_mb / 1000:.1f} GB",
+        "total cores": f"{role.total_cores:,.1f}",
+        "total memory": f"{role.total_memory_mb / 1000:,.1f} GB",
+    }
 
 
 def _describe_hub(hub: "HubPlan") -> dict[str, object]:
@@ -72,6 +84,7 @@ def _describe_hub(hub: "HubPlan") -> dict[str, object]:
         "rollout": f"{hub.rollout_s:.1f} s",
         "recovery": f"{hub.recovery_s / 60:.1f} min",
         "cores": f"{hub.cpu_cores:.2f}",
+        "rows/s per worker": f"{hub.worker_rows_per_s:,.0f}",
         "workers": hub.required_worker_count,
         "memory": f"{hub.memory_mb / 1000:.1f} GB",
         "disk": f"{hub.disk_mb / 1000:.1f} GB",

@@ -23,7 +23,7 @@ class CapacitySettings(Section, frozen=True, omit_defaults=False):
     class_count: Width = 4
     """Classes of the decision type that has the most."""
     escalations_per_hub_cpu_second: NonNegative = 0.0
-    """Throughput of one fully loaded worker. With 0, `plan` estimates it for a dense model of `hub_model_mb`."""
+    """Rows per second of the hub model alone. With 0, `plan` estimates it for a dense model of `hub_model_mb`."""
 
     @property
     def trainable_hub_mb(self) -> float:

@@ -17,7 +17,7 @@ from cellcascade.config.learning import LearningSettings
 from cellcascade.config.links import LinkSettings
 from cellcascade.config.migration import Table, find_obsolete_settings
 from cellcascade.config.release import ReleaseSettings
-from cellcascade.config.section import NonNegative, Positive, Section, load_toml
+from cellcascade.config.section import NonNegative, Positive, Section, Share, load_toml
 from cellcascade.config.telemetry import TelemetrySettings
 from cellcascade.config.workers import WorkerSettings
 from cellcascade.errors import InputError
@@ -68,6 +68,8 @@ class Tower(Node, frozen=True, kw_only=True):
     """Overrides `links.tower_budget_mbps`."""
     round_trip_ms: NonNegative = 10.0
     """Expected round trip to the hub, for capacity planning."""
+    loss: Share = 0.0
+    """Expected share of lost packets in each direction, for capacity planning."""
     peak_decisions_per_s: Positive = 2000.0
     """Expected request rate in the busy hour, for capacity planning."""
     rehome_count: Annotated[int, msgspec.Meta(ge=0)] = 0

@@ -1,0 +1,138 @@
+"""Predicts the CPU use of towers and hubs, and the rate that a worker answers on time, from a model's cost.
+
+The constants are fitted to daemons on a 2.8 GHz Xeon virtual machine (journal/capacity-plan.md).
+"""
+
+import math
+from collections.abc import Sequence
+from itertools import compress
+from typing import NamedTuple
+
+from cellcascade.config.fleet import Tower
+from cellcascade.model.serving.cost import HUB_CALL_S, ModelCost
+from cellcascade.protocol.labelling import FALLBACK_AGE_NS
+
+_TRANSMISSION_S = 0.002
+"""A short request and its response on a 2 Mbps link."""
+_TICK_SLACK_SHARE, _MIN_TICK_S, _MAX_TICK_S = 1 / 6, 0.001, 0.007
+_SLOW_MODEL_TICK_S = 0.004
+_MAX_LOAD_WITH_BACKUPS = 0.7
+_POLL_SLACK_SHARE = 0.12
+_MIN_RETRY_SLACK_RATIO = 2
+"""With less slack than this many round trips, a tower sends each batch to a backup before the answer can return."""
+_MAX_LOSS_WITHOUT_COPIES = 0.0002
+_COPY_SLACK_SHARE = 0.25
+_TAIL_DEVIATIONS = 3.1
+"""The 99.9th percentile of a normal distribution."""
+
+_COLD_CALL_FACTOR = 2.2
+"""After a sleep, the weights have left the caches in which a timing loop keeps them."""
+_SLOW_CALL_FACTOR = 1.4
+"""A timing is the fastest of several calls. A worker shares caches and memory, and its slow calls cause the misses."""
+_TOWER_BASE_CORES = 0.004
+_TOWER_STEP_COST = ModelCost(410e-6, 12e-6)
+_TOWER_BATCH_COST = ModelCost(580e-6, 20e-6)
+_WORKER_ITERATION_COST = ModelCost(500e-6, 4e-6)
+_WORKER_DATAGRAM_S = 25e-6
+_CONTROL_BASE_CORES, _CONTROL_CORES_PER_TOWER = 0.020, 0.0020
+
+
+class Demand(NamedTuple):
+    """The escalations of some towers."""
+
+    tower_count: int
+    rows_per_s: float
+    batches_per_s: float
+    datagrams_per_s: float
+    hub_slack_s: float
+    """How long the hub may take for a row of the tower with the least slack."""
+
+
+def compute_slack_s(tower: Tower) -> float:
+    """Return how long a row can wait, in the tower and in the hub together."""
+    return FALLBACK_AGE_NS / 1e9 - tower.round_trip_ms / 1000 - _TRANSMISSION_S
+
+
+def can_escalate(tower: Tower, hub_cost: ModelCost) -> bool:
+    """Return whether a row has time for the call in progress and for its own."""
+    return _compute_hub_slack_s(tower) >= 2.5 * (_compute_fixed_s(_add_margin(hub_cost)) + 2 * hub_cost.row_s)
+
+
+def sum_demand(towers: Sequence[Tower], escalation_share: float, hub_cost: ModelCost) -> Demand:
+    """Every tower runs at its peak rate."""
+    rates = [tower.peak_decisions_per_s * escalation_share for tower in towers]
+    slacks_s = [_compute_hub_slack_s(tower) for tower in towers if can_escalate(tower, hub_cost)]
+    batch_rates = list(map(_compute_batch_rate, rates, map(_compute_tick_s, towers)))
+    has_backup = [compute_slack_s(tower) < _MIN_RETRY_SLACK_RATIO * tower.round_trip_ms / 1000 for tower in towers]
+    datagrams_per_s = sum(batch_rates) + sum(compress(batch_rates, has_backup))
+    return Demand(len(towers), sum(rates), sum(batch_rates), datagrams_per_s, min(slacks_s, default=0))
+
+
+def predict_tower_cores(tower: Tower, cost: ModelCost, escalation_share: float) -> float:
+    """Return the mean at the tower's peak rate, without training. Above 1, the tower cannot keep up."""
+    rate, call_s = tower.peak_decisions_per_s, _COLD_CALL_FACTOR * cost.fixed_s
+    tick_s = min(_compute_tick_s(tower), max(_MAX_TICK_S - call_s, _SLOW_MODEL_TICK_S))
+    row_cores = rate * (cost.row_s + _TOWER_STEP_COST.row_s + escalation_share * _TOWER_BATCH_COST.row_s)
+    fixed_cores = _compute_batch_rate(rate, tick_s) * (call_s + _TOWER_STEP_COST.fixed_s)
+    fixed_cores += _compute_batch_rate(rate * escalation_share, tick_s) * _TOWER_BATCH_COST.fixed_s
+    return _TOWER_BASE_CORES + max(row_cores, min(row_cores + fixed_cores, 1))
+
+
+def predict_worker_rows_per_s(demand: Demand, cost: ModelCost) -> float:
+    """Return the rate of this mix of rows that one worker answers 99.9% on time, or 0 if there is none.
+
+    A call takes the rows that arrived during the previous one, so a row waits for up to two calls.
+    """
+    if not demand.rows_per_s:
+        return 0.0
+    cost = _add_margin(cost)
+    fixed_s, row_s = _compute_fixed_s(cost), _compute_row_s(demand, cost)
+    batch_s = row_s * demand.rows_per_s / demand.batches_per_s
+    for percent in range(90, 0, -1):
+        load = percent / 100
+        call_s = fixed_s / (1 - load)
+        deviation_s = math.sqrt(2 * call_s * load * batch_s / (1 - load))
+        if call_s <= HUB_CALL_S and 2 * call_s + _TAIL_DEVIATIONS * deviation_s <= demand.hub_slack_s:
+            return load / row_s
+    return 0.0
+
+
+def predict_hub_cores(demand: Demand, cost: ModelCost, worker_counts: Sequence[int]) -> float:
+    """Return the mean of all machines together. The fixed cost of calls fills the time that rows leave."""
+    cores = _CONTROL_BASE_CORES * len(worker_counts) + _CONTROL_CORES_PER_TOWER * demand.tower_count
+    if not demand.rows_per_s:
+        return cores
+    worker_count, fixed_s = sum(worker_counts), _compute_fixed_s(cost)
+    load = min(demand.rows_per_s / worker_count * _compute_row_s(demand, cost), 0.99)
+    load = max(load, min(load + demand.rows_per_s / worker_count * cost.row_s, _MAX_LOAD_WITH_BACKUPS))
+    interval_s = max(_POLL_SLACK_SHARE * demand.hub_slack_s, _MIN_TICK_S, fixed_s / (1 - load))
+    return cores + worker_count * (
+        load + fixed_s * _compute_batch_rate(demand.datagrams_per_s / worker_count, interval_s)
+    )
+
+
+def _add_margin(cost: ModelCost) -> ModelCost:
+    return ModelCost(_SLOW_CALL_FACTOR * cost.fixed_s, _SLOW_CALL_FACTOR * cost.row_s)
+
+
+def _compute_fixed_s(cost: ModelCost) -> float:
+    return cost.fixed_s + _WORKER_ITERATION_COST.fixed_s
+
+
+def _compute_row_s(demand: Demand, cost: ModelCost) -> float:
+    datagram_s = _WORKER_DATAGRAM_S * demand.datagrams_per_s / demand.rows_per_s
+    return cost.row_s + _WORKER_ITERATION_COST.row_s + datagram_s
+
+
+def _compute_tick_s(tower: Tower) -> float:
+    return min(max(_TICK_SLACK_SHARE * compute_slack_s(tower), _MIN_TICK_S), _MAX_TICK_S)
+
+
+def _compute_hub_slack_s(tower: Tower) -> float:
+    copy_share = _COPY_SLACK_SHARE if tower.loss > _MAX_LOSS_WITHOUT_COPIES else 0
+    return compute_slack_s(tower) * (1 - copy_share) - _compute_tick_s(tower)
+
+
+def _compute_batch_rate(items_per_s: float, interval_s: float) -> float:
+    """Batches of Poisson arrivals are `interval_s` apart. After an empty interval, the next item leaves at once."""
+    return items_per_s / (items_per_s * interval_s + math.exp(-items_per_s * interval_s))

@@ -78,3 +78,12 @@ relays subtract. Before, the real network's delay came on top of the scenario's.
 
 `poll_idle_cpus` tripled the 99th percentile of the round trip between virtual machines, so a run on several ignores it. The
 cause was not traced.
+
+A rehearsal with 600 towers on 18 machines had 98.6% on time at 6.5% steal time, and folded all 5,024 deltas. One machine with 17% steal time had
+89.4%, and the other eleven 99.4 to 99.98%. In a second run, idle polling alternated in windows of 10 s during an avalanche, without a clear gain:
+
+| Polled CPUs | On time in each window, % |
+| --- | --- |
+| None | 98.60, 99.88, 99.91, 99.89 |
+| Five of eight | 99.11, 99.70, 99.93, 99.95 |
+| All | 99.42, 99.70, 99.77 |

@@ -38,6 +38,9 @@ The daemon figures of the last three rows are from the experiments that found th
 The first costs were taken from a faster machine, and were too low by a factor of 1.8 here. With them, `hub_io_overload` had 100% at
 0.15 core. A case near saturation therefore depends on the costs, and has to be confirmed on daemons.
 
+The costs were fitted again for the redesigned path. One set cannot fit both layouts: costs that were 10 to 20% too low for busy towers with a
+process each were 26% too high with five towers per process, whose caches stay warm. The defaults lie between the two.
+
 Herding: with 150 even towers, four rows a request and the costs of `busy_workers`, up to 86 towers used one of three workers,
 and 96.9% were on time. With each tower tied to one worker, 100% were.
 

@@ -1,7 +1,6 @@
 """A tower's exchanges with one UDP port of a hub machine, and their delay. This module performs no I/O."""
 
 import math
-from collections.abc import Callable
 from dataclasses import dataclass, field
 
 import msgspec
@@ -42,7 +41,7 @@ class Flow:
     """The consecutive exchanges that were lost. The time before the first response counts as an outage."""
 
 
-class Exchange(msgspec.Struct, eq=False):
+class Exchange(msgspec.Struct, eq=False, gc=False):
     """A request and its response, if any."""
 
     flow: Flow
@@ -52,8 +51,6 @@ class Exchange(msgspec.Struct, eq=False):
     response_bytes: int
     """The wire sizes of the request and of its largest response."""
     deadline_s: float
-    on_response: Callable[[bytes, "Exchange", float], None]
-    """Receives the response's payload, this exchange and the current time."""
     finish_s: float = 0.0
     """When the response arrives according to the link model, less the flow's round trip and the time at the hub."""
     is_pending: bool = True

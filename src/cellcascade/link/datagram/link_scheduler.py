@@ -34,6 +34,9 @@ MIN_TRANSFER_PAYLOAD_BYTES = 400
 
 _CONTROL = TrafficClass.CONTROL
 
+ResponseCallback = Callable[[bytes, Exchange, float], None]
+"""Receives the response's payload, its exchange and the current time."""
+
 
 class LinkScheduler:
     def __init__(
@@ -60,7 +63,7 @@ class LinkScheduler:
         self._max_control_bytes = compute_control_bytes_per_machine(settings)
         self._send_datagram = send_datagram
         self._metrics = metrics
-        self._exchanges: dict[bytes, tuple[Exchange, MachineState, AESGCM]] = {}
+        self._exchanges: dict[bytes, tuple[Exchange, MachineState, AESGCM, ResponseCallback]] = {}
         self._next_expiry_s = now_s
         self.datagram_overhead_bytes = 0
         self.require_header_bytes(IP_UDP_HEADER_BYTES)
@@ -110,7 +113,7 @@ class LinkScheduler:
         traffic_class: TrafficClass,
         payload: bytes,
         response_payload_bytes: int,
-        on_response: Callable[[bytes, Exchange, float], None],
+        on_response: ResponseCallback,
         now_s: float,
         deadline_s: float,
     ) -> Exchange | None:
@@ -125,8 +128,8 @@ class LinkScheduler:
             self.send_request(machine, channel, _CONTROL, b"", 0, self._handle_ping, now_s, deadline_s)
         datagram, response_cipher = session.seal_request(channel, payload, deadline_s)
         self._send_datagram(machine, datagram, (session.host, session.port + channel))
-        exchange = Exchange(flow, traffic_class, now_s, request_bytes, response_bytes, deadline_s, on_response)
-        self._exchanges[datagram[:EXCHANGE_ID_BYTES]] = exchange, machine, response_cipher
+        exchange = Exchange(flow, traffic_class, now_s, request_bytes, response_bytes, deadline_s)
+        self._exchanges[datagram[:EXCHANGE_ID_BYTES]] = exchange, machine, response_cipher, on_response
         model.record_request(exchange)
         if traffic_class is _CONTROL:
             machine.outstanding_control_bytes += request_bytes + response_bytes
@@ -157,7 +160,7 @@ class LinkScheduler:
         exchange_id = datagram[:EXCHANGE_ID_BYTES]
         if (entry := self._exchanges.get(exchange_id)) is None:
             return
-        exchange, machine, cipher = entry
+        exchange, machine, cipher, on_response = entry
         if (response := open_response(cipher, datagram)) is None:
             if datagram == exchange_id and machine.session and exchange.sent_s >= machine.session.created_s:
                 machine.is_reset = True
@@ -171,14 +174,14 @@ class LinkScheduler:
         self.mtu.record_delivery(exchange.request_bytes, wire_bytes)
         if exchange.hold_s < MAX_HOLD_TIME_S:
             self.model.record_response(exchange, wire_bytes)
-        exchange.on_response(payload, exchange, now_s)
+        on_response(payload, exchange, now_s)
 
     def expire_exchanges(self, now_s: float) -> None:
         """Forget unanswered requests. Nothing is refunded, because the response may have been sent and lost."""
         if now_s >= self._next_expiry_s:
             self._next_expiry_s = now_s + EXPIRY_INTERVAL_S
             self.losses.settle_exchanges(now_s)
-            for exchange_id, (exchange, machine, _) in list(self._exchanges.items()):
+            for exchange_id, (exchange, machine, _, _) in list(self._exchanges.items()):
                 if now_s > exchange.deadline_s + RESPONSE_GRACE_S:
                     self._release_exchange(exchange_id, 0, now_s)
                     if machine.answered_s > exchange.deadline_s - EXPIRY_INTERVAL_S:
@@ -189,7 +192,7 @@ class LinkScheduler:
         self.model.record_ping(exchange, flows)
 
     def _release_exchange(self, exchange_id: bytes, refund_bytes: int, now_s: float) -> None:
-        exchange, machine, _ = self._exchanges.pop(exchange_id)
+        exchange, machine, _, _ = self._exchanges.pop(exchange_id)
         request_bytes, response_bytes = exchange.request_bytes, exchange.response_bytes
         self.budget.release_bytes(exchange.traffic_class, request_bytes, response_bytes, refund_bytes, now_s)
         if exchange.traffic_class is _CONTROL:

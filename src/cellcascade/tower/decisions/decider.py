@@ -23,6 +23,7 @@ from cellcascade.protocol.client import (
     get_request_struct,
 )
 from cellcascade.tower.decisions.model_health import ModelHealth
+from cellcascade.tower.decisions.recent_rows import RecentRows
 from cellcascade.tower.row import ROW_LIFETIME_S, DecisionSink, UncertainRow
 
 MAX_QUEUED_ROWS = 8192
@@ -31,7 +32,7 @@ _MAX_BATCH_ROWS = 128
 _LOCAL_LABEL = int(Source.LOCAL), int(FallbackReason.NONE), 0
 _LATE_LABEL = int(Source.LOCAL_FALLBACK), int(FallbackReason.LOCAL_DEADLINE), 0
 _PROVISIONAL_LABEL = int(Source.LOCAL_FALLBACK), int(FallbackReason.TIMEOUT), int(DecisionFlag.PROVISIONAL)
-_get_decision_type, _get_features = itemgetter(2), itemgetter(3)
+_get_decision_type, _get_features, _get_low_confidence_flag = itemgetter(2), itemgetter(3), itemgetter(3)
 
 Request = tuple[int, int, int, bytes]
 """The ID, the issue time, the decision type and the features of a row."""
@@ -43,7 +44,7 @@ class Decider:
     def __init__(
         self,
         metrics: defaultdict[str, float],
-        recent_rows: deque[tuple[Request, TowerAnswer]],
+        recent_rows: RecentRows,
         get_time_ns: Callable[[], int],
     ) -> None:
         """The rows that the active generation answers are appended to `recent_rows`."""
@@ -98,13 +99,13 @@ class Decider:
             requests = requests + chunks[-1][3]
         self.queued_row_count -= len(requests)
         self.batch_caller_count = len(chunks)
-        decision_types = list(map(_get_decision_type, requests))
+        decision_types = bytes(map(_get_decision_type, requests))
         if not model.class_counts.keys() >= set(decision_types):
             requests = [request for chunk in chunks for request in self._remove_unknown_types(chunk)]
-            if not (decision_types := list(map(_get_decision_type, requests))):
+            if not (decision_types := bytes(map(_get_decision_type, requests))):
                 return
-        shape = len(requests), model.feature_count
-        features: Floats = np.ndarray(shape, np.float32, b"".join(map(_get_features, requests)))
+        data = b"".join(map(_get_features, requests))
+        features: Floats = np.ndarray((len(requests), model.feature_count), np.float32, data)
         start_ns = self._get_time_ns()
         logits = model.compute_logits(features)
         call_time_s = (self._get_time_ns() - start_ns) / 1e9
@@ -120,7 +121,7 @@ class Decider:
         if model is self.active:
             metrics["generation_decisions"] += decision_count
             metrics["generation_low_confidence"] += uncertain_count
-            self._recent_rows.extend(zip(requests, answers, strict=True))
+            self._recent_rows.add_batch(decision_types, data, bytes(map(_get_low_confidence_flag, answers)))
 
     def _deliver_answers(self, chunk: _Chunk, answers: list[TowerAnswer], uncertain_rows: list[UncertainRow]) -> int:
         """Send the final and the provisional records of `chunk` in one write, and return their number."""

@@ -74,7 +74,6 @@ class Delivery:
             self._account.record_times(*local_times_s, remote_s - exchange.hold_s, exchange.hold_s, len(rows))
         if len(rows) == len(batch.rows):
             batch.expiry_s = math.inf
-            batch.attempts = []  # The exchanges refer to the batch, and the garbage collector need not find that cycle.
         else:
             self.deliver_fallbacks(failed_rows, FallbackReason.HUB_ERROR)
             _update_expiry(batch)

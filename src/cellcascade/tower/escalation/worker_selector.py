@@ -153,6 +153,8 @@ class WorkerSelector:
         overdue_s = math.inf
         while unanswered and unanswered[0][0] <= exchange.sent_s:
             _, overdue_s = unanswered.popleft()
+        if worker.flow.min_round_trip_s == math.inf:  # The hub has held the request for an unknown time.
+            return
         exchange.record_delay()
         worker.hold_s += (exchange.hold_s - worker.hold_s) / 8
         worker.round_trip_s, delay = worker.flow.min_round_trip_s, worker.flow.delay

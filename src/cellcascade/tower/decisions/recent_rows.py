@@ -1,0 +1,37 @@
+"""The last rows that the active generation has answered. This module performs no I/O."""
+
+from collections import deque
+from typing import NamedTuple
+
+_MAX_ROW_COUNT = 256
+
+
+class AnsweredRow(NamedTuple):
+    decision_type: int
+    features: bytes
+    is_low_confidence: bool
+
+
+class RecentRows:
+    """Stores each batch as bytes. The garbage collector would take milliseconds to traverse one object per row."""
+
+    def __init__(self) -> None:
+        self._batches: deque[tuple[bytes, bytes, bytes]] = deque()
+        self._row_count = 0
+
+    def add_batch(self, decision_types: bytes, features: bytes, low_confidence_flags: bytes) -> None:
+        self._batches.append((decision_types, features, low_confidence_flags))
+        self._row_count += len(decision_types)
+        while self._row_count - len(self._batches[0][0]) >= _MAX_ROW_COUNT:
+            self._row_count -= len(self._batches.popleft()[0])
+
+    def take_rows(self) -> list[AnsweredRow]:
+        rows = []
+        while self._batches:
+            decision_types, features, flags = self._batches.popleft()
+            size_bytes = len(features) // len(flags)
+            for index, decision_type in enumerate(decision_types):
+                start = index * size_bytes
+                rows.append(AnsweredRow(decision_type, features[start : start + size_bytes], bool(flags[index])))
+        self._row_count = 0
+        return rows[-_MAX_ROW_COUNT:]

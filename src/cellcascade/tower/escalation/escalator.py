@@ -64,7 +64,7 @@ class Escalator:
         """The exact and the compact one of `_model`."""
         self._refusal = FallbackReason.NONE
         """Why all rows fall back at once, if they do."""
-        self._tower_delay = DelayEstimator(1 / 32, 0.0)
+        self._tower_delay = DelayEstimator(1 / 64, 0.0, 0.0)
         """From the end of a row's planned wait until its first transmission."""
         self._round_trip_s = self._active_s = math.inf
         self._idle_plan_due_s = self._plan_due_s = self._shedding_end_s = -math.inf
@@ -131,7 +131,7 @@ class Escalator:
         path = PathState(
             ROW_LIFETIME_S - latency_s - HOST_TIME_S,
             scheduler.losses.get_loss_rate(),
-            self._tower_delay.mean_s + max([worker.hold_s for worker in workers], default=0),
+            self._tower_delay.get_bound_s() + max([worker.hold_s for worker in workers], default=0),
             max([worker.advice.send_interval_ms for worker in workers], default=0) / 1000,
             any(worker.advice.rate_limit for worker in workers),
             not self._utilization.is_below(EXACT_ROWS, now_s),
@@ -166,8 +166,8 @@ class Escalator:
 
     def _send_rows(self, now_s: float, next_step_s: float) -> None:
         """Send batches while the uplink is about to be idle, and shed the rows for which the next one is too late."""
-        link, schedule, row = self._scheduler.model, self.schedule, self.rows[-1]
-        delay_s = now_s - min(row.read_s, row.issued_s + schedule.tick_s)
+        link, schedule, row = self._scheduler.model, self.schedule, self.rows[0]
+        delay_s = now_s - self.rows[-1].read_s + max(row.read_s - row.issued_s - schedule.tick_s, 0.0)
         self._tower_delay.add_sample(min(delay_s, MAX_TICK_S) if row.read_s > self._link_ready_s else 0.0)
         while self.rows:
             if now_s < self._shedding_end_s:

@@ -1,7 +1,7 @@
 """Chooses the requests of a worker's next model call, from deadlines and measured costs. It performs no I/O."""
 
 import math
-from operator import attrgetter
+from operator import attrgetter, itemgetter
 from weakref import WeakKeyDictionary
 
 from cellcascade.hub.escalation.model_call import ModelCall
@@ -77,8 +77,8 @@ class Scheduler:
     def _take_contended_call(
         self, now_s: float, max_call_s: float, has_idle_time: bool
     ) -> tuple[ModelCall, list[QueuedRequest]]:
-        costs = {model: self._get_safe_cost(model) for model in {request.model for request in self.queue}}
         queue = sorted(self.queue, key=attrgetter("deadline_s"))
+        costs = {model: self._get_safe_cost(model) for model in dict.fromkeys(map(attrgetter("model"), queue))}
         timely = self._filter_timely(queue, now_s)
         selected, end_s = self._fill_call(timely, costs, now_s, max_call_s)
         finish_s = self._predict_finish_s(_exclude_requests(timely, selected), costs, end_s, max_call_s)
@@ -95,7 +95,9 @@ class Scheduler:
                 for request in candidates
                 if request.deadline_s >= now_s + max_call_s or request.tower.rows_per_s < quiet_rate
             ]
-            fair, fair_end_s = self._fill_call(candidates, costs, now_s, max_call_s)
+            groups = [[request for request in candidates if request.model is model] for model in costs]
+            calls = [self._fill_call(group, costs, now_s, max_call_s) for group in groups]
+            fair, fair_end_s = max(calls, key=itemgetter(1))
             if fair and fair_end_s - now_s >= 0.8 * (end_s - now_s):
                 selected, end_s = fair, fair_end_s
         max_row_count = None

@@ -221,7 +221,8 @@ class Escalator:
         max_count = packer.count_rows(credit_bytes)
         if len(rows) > 1 and (now_s < self._shedding_end_s or not is_affordable):
             # A short queue is indistinguishable from jitter. The upper bound keeps the batches efficient.
-            bound_s = max([worker.flow.delay.get_bound_s() for worker in self._selector.list_usable_workers(now_s)])
+            workers = self._selector.list_usable_workers(now_s)
+            bound_s = max([worker.flow.delay.get_bound_s() for worker in workers], default=0)
             delay_s = self._round_trip_s + min(bound_s + link.jitter_bound_s / 2, 0.6 * self.schedule.slack_s)
             if selected := packer.select_rows(rows, max_count, delay_s, get_confidence, now_s):
                 return packer, selected

@@ -1,5 +1,7 @@
 """Many production towers against the workers' scheduling and overload control, in virtual time."""
 
+from unittest import mock
+
 import numpy as np
 import pytest
 
@@ -60,7 +62,7 @@ def test_load_near_capacity_loses_nothing_with_two_generations():
 def test_overload_keeps_goodput_and_fair_shares_and_ends_within_a_second(demand_ratio):
     with create_hub((6, demand_ratio * MODEL_ROWS_PER_S), (2, 0.6 * MODEL_ROWS_PER_S)) as fleet:
         overload = fleet.measure_interval(0, 6)
-        assert overload.on_time_count / 6 > 0.9 * ModelCost(0.00102, 0.00025).compute_hub_rows_per_s()
+        assert overload.on_time_count / 6 > 0.9 * MODEL_ROWS_PER_S
         assert fleet.measure_interval(1, 6).fallback_counts.get("timeout", 0) < 0.005 * overload.on_time_count
         assert compute_fair_share_ratios(fleet, 1, 6).min() > 0.85
         assert 0 < get_server(fleet).shed_row_count < 0.4 * overload.on_time_count, "towers shed most"
@@ -68,12 +70,14 @@ def test_overload_keeps_goodput_and_fair_shares_and_ends_within_a_second(demand_
         assert get_server(fleet).controller.advice.rate_limit == 0
 
 
-def test_light_tower_on_a_long_link_is_unaffected_by_an_overloaded_worker():
-    phases = [{"duration_s": 6, "rate_factor": 12, "groups": {"far": {"rate_factor": 1.5}}}]
+@pytest.mark.parametrize(("rate_factor", "min_ratio"), [(1.5, 0.99), (12, 0.85)])
+def test_tower_on_a_long_link_gets_its_fair_share_of_an_overloaded_worker(rate_factor, min_ratio):
+    phases = [{"duration_s": 6, "rate_factor": 12, "groups": {"far": {"rate_factor": rate_factor}}}]
     groups = {"far": {"count": 2, "link": {"round_trip_ms": 38}}}
     load = {"decisions_per_s": 62, "busiest_share": 0.05, "burst_factor": 1, "rows_per_request": 2, "outcomes_per_s": 0}
     with create_hub(phases=phases, groups=groups, load=load) as fleet:
-        assert fleet.measure_interval(1, 6, "far").on_time_share > 0.99
+        ratios = dict(zip(fleet.towers, compute_fair_share_ratios(fleet, 1, 6), strict=True))
+        assert min(ratios[tower_id] for tower_id in fleet.groups["far"]) > min_ratio
 
 
 def test_request_that_is_too_large_for_its_deadline_gets_its_leading_rows():
@@ -116,6 +120,7 @@ def test_model_with_a_high_cost_per_call_keeps_efficient_calls_with_two_generati
     with create_hub((2, 20_000), costs=COSTS | {"hub_call_us": 4500, "hub_row_us": 100}) as fleet:
         split_generations(fleet)
         assert fleet.measure_interval().on_time_count / 2 > 5000
+        assert compute_fair_share_ratios(fleet, 0, 2).min() > 0.75
 
 
 def test_overestimated_cost_is_corrected_although_no_row_seems_to_fit():
@@ -133,3 +138,11 @@ def test_uneven_towers_load_three_busy_workers_evenly():
         assert fleet.measure_interval(1).on_time_share >= 0.9999
         counts = [machine.workers[0].server.answered_row_count for machine in fleet.machines.values()]
     assert max(counts) < 1.03 * min(counts)
+
+
+def test_requests_of_a_poll_interval_share_one_call():
+    with create_hub((2, 4000), costs=COSTS | {"hub_call_us": 20, "hub_row_us": 2}) as fleet:
+        server = get_server(fleet)
+        with mock.patch.object(server.scheduler, "record_call", wraps=server.scheduler.record_call) as record_call:
+            assert fleet.measure_interval().on_time_share == 1
+        assert 0 < record_call.call_count < 2 / 0.003

@@ -17,7 +17,16 @@ from cellcascade.link.datagram.tower_session import TowerSession
 from cellcascade.link.sockets import bind_socket
 from cellcascade.model.serving.cost import ModelCost
 from cellcascade.protocol.client import FallbackReason
-from cellcascade.protocol.escalation import BACKUP, COPY, FIRST, Advice, Message, decode_response, encode_requests
+from cellcascade.protocol.escalation import (
+    BACKUP,
+    COPY,
+    FIRST,
+    Advice,
+    Message,
+    decode_response,
+    encode_payload,
+    encode_requests,
+)
 from tests.cascade import compute_expected, create_message, create_pair, decode_answer, draw_features, load_served_model
 
 FEATURES = draw_features(10)
@@ -142,3 +151,15 @@ def test_expired_request_is_dropped_and_displaced_request_is_refused(worker):
     assert (refused.reason, refused.answers) == (FallbackReason.HUB_OVERLOADED, [b""])
     server = worker.server
     assert (server.answered_row_count, server.shed_row_count, server.rejected_request_count) == (3, 3, 1)
+
+
+def test_response_that_cannot_be_sent_does_not_affect_the_others(worker, monkeypatch):
+    oversized_payloads = [bytes(70_000)]
+    monkeypatch.setattr(
+        "cellcascade.hub.escalation.request_server.encode_payload",
+        lambda response: oversized_payloads.pop() if oversized_payloads else encode_payload(response),
+    )
+    for index in range(2):
+        worker.send_messages(1, create_message(index, FEATURES[:2]))
+    check_answer(*worker.receive_responses(1)[0].answers, 1, FEATURES[:2])
+    assert not oversized_payloads

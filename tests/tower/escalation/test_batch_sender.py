@@ -2,10 +2,12 @@
 
 import msgspec
 import pytest
+from hypothesis import HealthCheck, given, settings
+from hypothesis import strategies as st
 
 from cellcascade.hub.escalation import request_server
 from cellcascade.protocol.client import FallbackReason
-from cellcascade.protocol.escalation import encode_payload
+from cellcascade.protocol.escalation import Advice, Response, encode_payload
 from tests.link.virtual_link import VirtualLink
 
 
@@ -71,6 +73,28 @@ def test_variable_hub_delay_causes_few_repeated_computations():
     assert link.count_computed_rows().total() < 1.05 * link.row_count
 
 
+def test_rows_are_not_retried_while_every_worker_limits_the_rate():
+    link = VirtualLink()
+    for machine_id in link.machines:
+        link.fix_advice(machine_id, accepts_backups=False, rate_limit=20)
+    link.apply_load(500, 5)
+    assert link.count_reasons()[FallbackReason.HUB_OVERLOADED] > 0.8 * link.row_count
+    assert link.context.metrics["hedges_total"] == 0
+
+
+@pytest.mark.parametrize("seed", range(4, 8))
+def test_copies_are_sent_although_the_first_responses_measured_no_round_trip(seed):
+    link = VirtualLink(round_trip_ms=35, loss=0.02, seed=seed)
+    link.tower.restart()
+    for machine in link.machines.values():
+        machine.workers[0].process.pauses.append((link.now_s, link.now_s + 0.3 + 0.1 * seed))
+    link.advance_time(0.05)
+    link.apply_load(200, 3)
+    indices = link.apply_load(200, 3)
+    link.advance_time(0.1)
+    assert (link.tower.client.list_outcomes()["reason"][indices] == FallbackReason.NONE).mean() > 0.995
+
+
 @pytest.mark.parametrize("refusing_machines", ["a", "abc"])
 def test_refused_generation_is_retried_on_another_machine(refusing_machines):
     link = VirtualLink()
@@ -106,3 +130,25 @@ def test_malformed_response_gives_each_row_one_fallback(monkeypatch, changes, ex
         request_server, "encode_payload", lambda item: encode_payload(msgspec.structs.replace(item, **changes))
     )
     assert link.count_reasons(link.add_rows(2)) == {expected: 2}
+
+
+def test_arbitrary_response_gives_each_row_one_timely_decision(monkeypatch):
+    link = VirtualLink()
+    answers = st.lists(st.none() | st.binary(max_size=40) | st.binary(min_size=32, max_size=32), max_size=3)
+    responses = st.builds(Response, st.just(1), st.integers(0, 300), st.sampled_from([None, Advice()]), answers)
+
+    @settings(max_examples=60, suppress_health_check=list(HealthCheck))
+    @given(st.binary(max_size=60) | responses.map(encode_payload))
+    def check_response(payload):
+        with monkeypatch.context() as patch:
+            patch.setattr(request_server, "encode_payload", lambda _: payload)
+            indices = link.add_rows(2)
+            link.advance_time(0.06)
+        outcomes = link.tower.client.list_outcomes()[indices]
+        assert outcomes["source"].all() and (outcomes["generation"] == 1).all()
+        link.advance_time(1)
+
+    check_response()
+    indices = link.add_rows(2)
+    link.advance_time(0.06)
+    assert not link.tower.client.list_outcomes()["reason"][indices].any()

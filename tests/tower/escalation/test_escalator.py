@@ -5,7 +5,6 @@ import pytest
 
 from cellcascade.link.budget.buckets import TrafficClass
 from cellcascade.protocol.client import FallbackReason
-from cellcascade.tower.escalation.schedule import MAX_TICK_S
 from tests.link.virtual_link import VirtualLink
 
 
@@ -17,6 +16,17 @@ def test_every_row_gets_one_timely_answer_from_its_own_generation_on_a_faulty_li
         link.add_rows(1, random.choice([0, 0, 0.005, 0.05]))
         link.advance_time(random.uniform(0, 0.004))
     assert {FallbackReason.NONE, FallbackReason.TIMEOUT, FallbackReason.LOCAL_DEADLINE} <= set(link.count_reasons())
+
+
+def test_row_in_flight_keeps_the_generation_that_was_active_on_arrival():
+    link = VirtualLink(round_trip_ms=40)
+    link.add_rows(1)
+    link.advance_time(0.002)
+    link.tower.activate_generation(2)
+    link.advance_time(0.03)
+    link.add_rows(1)
+    assert link.measure_on_time_share() == 1
+    assert link.tower.client.list_outcomes()["generation"].tolist() == [1, 2]
 
 
 @pytest.mark.parametrize(("rows_per_s", "is_reduced"), [(100, False), (800, True)])
@@ -87,7 +97,7 @@ def test_link_that_cannot_meet_the_deadline_falls_back_at_once_until_it_recovers
     link.apply_load(100, 3)
     indices = link.apply_load(100, 1)
     assert link.count_reasons(indices) == {FallbackReason.LINK_LATENCY: len(indices)}
-    assert link.get_latencies_s(indices).max() < MAX_TICK_S + 0.002
+    assert link.get_latencies_s(indices).max() < 0.006
     assert "link_latency" in link.context.conditions
     link.change_link(round_trip_ms=20, rate_mbps=2)
     link.apply_load(100, 3)

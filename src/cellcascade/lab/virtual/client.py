@@ -21,7 +21,7 @@ OUTCOME_DTYPE = np.dtype(
         *[(name, "u1") for name in ("generation", "source", "reason", "flags", "is_wrong")],
     ]
 )
-"""A row's final record, as the tower sent it. `is_wrong` marks a hub answer that the hub model does not give."""
+"""A row's final record, as the tower sent it. `is_wrong` marks an answer that its source's model does not give."""
 
 
 class ClientStream(VirtualSocket):
@@ -99,11 +99,16 @@ class VirtualClient:
         for name in ("request_id", "generation", "source", "reason", "flags"):
             outcomes[name] = records[name]
         outcomes["latency_ns"] = times_ns[is_final]
-        is_exact = (records["source"] == Source.ESCALATED.value) & (records["flags"] == 0)
-        for number in set(records["generation"][is_exact].tolist()):
-            expected = create_generation(number, self._feature_count).hub_probabilities
-            errors = np.abs(records["probabilities"] - expected[records["request_id"] % POOL_ROW_COUNT]).max(axis=1)
-            outcomes["is_wrong"] |= is_exact & (records["generation"] == number) & ~(errors < 1e-4)
+        is_escalated = records["source"] == Source.ESCALATED.value
+        is_reduced = records["flags"] & DecisionFlag.REDUCED_PRECISION.value > 0
+        indices, tolerances = records["request_id"] % POOL_ROW_COUNT, np.where(is_reduced, 0.05, 1e-4)
+        for number in set(records["generation"].tolist()):
+            generation = create_generation(number, self._feature_count)
+            expected = np.where(
+                is_escalated[:, None], generation.hub_probabilities[indices], generation.tower_probabilities[indices]
+            )
+            errors = np.abs(records["probabilities"] - expected).max(axis=1)
+            outcomes["is_wrong"] |= (records["generation"] == number) & ~(errors < tolerances)
         self._outcomes.append(outcomes)
 
     def list_outcomes(self) -> NDArray[np.void]:

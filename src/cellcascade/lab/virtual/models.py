@@ -44,10 +44,10 @@ class VirtualGeneration:
             gates=gates,
             receipt=compute_blob_ref(b""),
         )
-        logits = MlpRuntime(self.hub).compute_logits(requests["features"])
-        self.hub_probabilities: Floats = ConfidenceGate(heads, gates).compute_hub_probabilities(
-            logits, requests["decision_type"]
-        )
+        gate, features, decision_types = ConfidenceGate(heads, gates), requests["features"], requests["decision_type"]
+        tower_logits, hub_logits = (MlpRuntime(model).compute_logits(features) for model in (self.tower, self.hub))
+        self.tower_probabilities: Floats = gate.evaluate_tower(tower_logits, decision_types, features)[0]
+        self.hub_probabilities: Floats = gate.compute_hub_probabilities(hub_logits, decision_types)
 
 
 create_generation = cache(VirtualGeneration)

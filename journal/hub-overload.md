@@ -210,3 +210,25 @@ its machines, but it was not timed there. The runs show no regression beyond the
 
 Giving the rows at least as much time as the fixed cost gave 852 and 792 rows/s, against 479 and 875 in alternating runs, with two to three
 times the timeouts. It was not kept.
+
+## Fourth design: queueing delay
+
+The third design derived its limit from the model's cost. When I/O or a CPU quota was the limit, refusals took the worker's time:
+one that served 77,000 rows/s delivered 2,633. The worker now measures the share of their slack for which requests wait, which is
+independent of the cause. As load grows, it asks for fewer datagrams, then for no backups, and last for one rate limit on all towers.
+
+In virtual time, with a model that computes 4,000 rows/s, goodput is 3,602 at three times that demand and 3,608 at eight times.
+With I/O as the limit and 0.15 core, an early version gave 12,100, 11,400 and 9,800 rows/s at 1.5, 3 and 8 times the capacity.
+
+A quota still costs more than its share. A model-bound worker reaches 70% of its capacity on a CPU of a quarter of the speed, and
+57% under a quota of 0.25 core, which stops it for most of each period.
+
+### What failed
+
+| Attempt | Observation | Change |
+| --- | --- | --- |
+| Adjust the limit from the delay alone | It wound up while unused, and collapsed after a stall | Control towards the measured goodput, and act only after two overloaded intervals |
+| Average the delay over requests | Probes and copies leave at once, and hid the overload | Weigh by rows |
+| Ask for longer intervals from the total I/O time | That includes each iteration's fixed cost, which fills any idle time | Use the time of the sends |
+| With two generations, serve the quietest tower's next | Calls of 12 to 40 rows with a fixed cost of 4.5 ms: 4,988 to 5,649 rows/s in four seeds | Serve the generation with the longest call: 5,704 to 5,818 |
+| For that case, a higher target delay or a longer memory of the capacity | 5,105 to 5,702, and 5,085 to 5,649 | Not kept |

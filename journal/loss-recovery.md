@@ -58,3 +58,6 @@ variation, which lengthens the timeout.
 With all of these changes, `avalanche_on_lossy_links` got 99.79 and 99.88% on 32 quiet cores, which misses its target of 99.95%.
 That allows about 215 misses. In the better run, the machine's death cost 140 rows, and a spike near the end of a learning period
 cost 270. The cause of that spike was not found. With 32 to 35% steal time, the same commit got 66 and 75%.
+
+Towers no longer stay with one worker: see [rotation and backups](worker-rotation.md), and [the schedule](escalation-schedule.md)
+for the spacing of copies.

@@ -1,0 +1,70 @@
+# One schedule per tower
+
+## Problem
+
+Version 0.2.0 had separate adaptive rules for polling, batching, precision, copies and transfers. Each spent the same slack
+without knowing of the others. On long links they chose short timers, so towers woke for every datagram and hubs got small
+ones: `hub_peak` fell from 90,000 to 44,000 rows per hub CPU-second.
+
+## Decision
+
+`plan_schedule` is a pure function from the path's state to five values: the tick, the send interval, the extra time for exact rows,
+the time of a transfer's fragment, and the number of attempts. A busy tower does all its I/O in one step per tick. An idle one
+wakes for each request. Only a retry, a deadline and a full link cause a step between ticks.
+
+One run each on a 32-core machine, at an intermediate commit. `lab-baseline` is the old product in the new lab.
+
+| | `lab-baseline` | One schedule |
+| --- | --- | --- |
+| `hub_peak`: on time | 99.28% | 99.992% |
+| Rows per hub CPU-second | 90,336 | 110,245 |
+| Local p99.9 | 19.9 ms | 14.5 ms |
+| 50 s of `mixed_backhaul`: on time | 99.91% | 99.73 to 99.94% in six runs, with 1 to 3% steal time |
+| Its tower cores | 12.7 | 10.4 to 12.0 |
+
+The last two rows were a disappointment. On a good host, the cheaper lab alone had removed most of that scenario's misses.
+
+## Dividing the slack
+
+The remaining misses are loss bursts that cover every attempt of a batch. They fall only if the first and the last attempt are
+further apart. Virtual time, 16 towers on microwave links with bursts, 230,000 rows, each change alone:
+
+| Change | Misses |
+| --- | --- |
+| None | 330 |
+| A shorter tick | 246 |
+| Less extra link time for exact rows | 243 |
+| Smaller fragments on a busy link | 218 |
+| A later last copy | 202 |
+| Compact rows from a lower utilization, and copies up to a higher one | 187 |
+| The adopted combination | 168 |
+
+## Tower CPU
+
+The profile is flat, and every step runs with cold caches. On 20 towers, three changes together took a tower from 52 to 46 ms/s,
+and from 74 to 60 ms/s during a download: a limit on wake-ups between ticks, fragments sent in the tick's own step, and a
+short path for calls without work. They were not measured apart.
+
+A hub iteration of 208 rows takes 1.8 ms: the model 0.53, decoding 0.3, sending 0.27, receiving 0.18 and decryption 0.12.
+Both ctypes bindings are gone.
+
+## What failed
+
+| Attempt | Observation | Change |
+| --- | --- | --- |
+| At least 1 ms between timer steps | Towers with a dense model had 84 to 90% on time at 36 ms, against 96.5% before | No minimum gap; 97% |
+| Align a tick with the next due copy | 99.953% with it, and 99.960% without | Removed |
+| Leave Python's collector at its defaults | 375 pauses of 3 to 22 ms in one run, from the young generation | Keep that generation small; about 25 |
+| Trust a worker's first response | One with a saturated hold time measures no round trip. The infinity became NaN in an estimator, and the tower sent no more copies: 96.5% at 35 ms and 2% loss | The independent review found it, and it has a test |
+
+## Paths that differ or die
+
+| Fault | Cause | Change | Virtual time |
+| --- | --- | --- | --- |
+| Calls take 10 ms and escalations 35 | One base round trip for the link made the difference look like a queue | Each flow has its own | 22% before, 100% |
+| A policer at 0.5 Mbps | Loss raised the redundancy, which raised the loss | Loss that follows the load limits the rate | 80% before, 99.98% |
+| Large packets vanish | Small ones kept the session alive | The tower finds the path's MTU from its own losses | 100% |
+| A NAT router keeps a dead mapping | The source port never changed | A silent machine gets a new socket, address and key | Tested on sockets |
+
+The "before" figures are from daemons. Calls and escalations still have separate fragmentation: a call's fragments are
+acknowledged and resent singly, whereas the parts of a row's copies are interchangeable and never resent.

@@ -235,3 +235,19 @@ async def test_hub_uploads_nothing_while_a_pause_keeps_the_round_full(core, monk
     await core.client.set_paused(False)
     await wait_until(lambda: not has_deltas(core))
     assert core.list_folded_sequences() == [0, 1, 2] and len(core.list_events("batch_submitted")) == 2
+
+
+@run_on_core(run_simulated_hub, retained_branches=3)
+async def test_oldest_branch_expires_first_after_a_core_loss(core):
+    tips = []
+    for sequence in range(5):
+        if sequence == 4:
+            restore_disks(core)
+            await asyncio.sleep(6 * PERIOD_S)
+            assert sorted(core.get_snapshot().state.release.branch_tips) == tips
+        lineage = await core.client.publish_models(build_pair(1 + sequence), True, True)
+        await asyncio.sleep(5)
+        await upload_delta(core, delta := build_delta(sequence, lineage))
+        tips.append(await find_generation(core, delta))
+        await asyncio.sleep(2 * PERIOD_S)
+    assert list(core.get_snapshot().state.release.branch_tips) == tips[1:]

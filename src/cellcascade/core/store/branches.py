@@ -11,11 +11,16 @@ from cellcascade.generation.model_fetch import list_superseded_generations
 
 
 def add_branch_tip(tips: Sequence[int], number: int, manifests: Mapping[int, Manifest]) -> tuple[int, ...]:
-    """Return `tips`, changed so that the last one contains the deltas of generation `number`, if it has any."""
+    """Return `tips`, changed so that one contains the deltas of generation `number`, if it has any.
+
+    They stay in order of their last use. Hubs return lost generations in any order, so `number` may precede some.
+    """
     manifest, history = manifests[number], manifests.values()
     if manifest.kind == "import" or manifest.ledger == EMPTY_LEDGER:
         return tuple(tips)
     descendants = (tip for tip in reversed(tips) if number in list_superseded_generations(manifests[tip], history))
     newest = next(descendants, number)
     replaced = {newest, *list_superseded_generations(manifests[newest], history)}
-    return (*(tip for tip in tips if tip not in replaced), newest)
+    start = max([index + 1 for index, tip in enumerate(tips) if tip in replaced], default=0)
+    end = next((index for index in range(start, len(tips)) if tips[index] > number), len(tips))
+    return (*(tip for tip in tips[:end] if tip not in replaced), newest, *tips[end:])

@@ -1,8 +1,7 @@
 """Checks of the deltas. Each yields one message per violation."""
 
 import hashlib
-import itertools
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 import msgspec
@@ -39,28 +38,32 @@ def check_copies(history: History) -> Iterator[str]:
             yield f"{delta_id} was acknowledged at {acknowledgement['time_s']:.2f} s with copies on {nodes}"
 
 
+def count_deltas_in_weights(history: History) -> dict[int, Counter[str]]:
+    """Return how often each generation's tower model contains each delta. `check_weights` verifies every step."""
+    by_model, by_number = defaultdict(Counter), {}
+    for number, generation in history.generations.items():
+        if entries := generation.receipt["entries"]:
+            added = Counter(map(format_delta_id, entries))
+            by_model[generation.tower.sha256] = by_model[generation.tower.base_sha256] + added
+        by_number[number] = by_model[generation.tower.sha256]
+    return by_number
+
+
 def check_receipts(history: History) -> Iterator[str]:
-    """A delta is in a generation that the core has kept or got back. Only a skip of numbers permits a refold."""
-    folds, generations = list_folds(history), history.generations
-    bases = {item.tower.sha256: item.tower.base_sha256 for item in generations.values() if item.receipt["entries"]}
-
-    def list_ancestors(number: int) -> set[str]:
-        hashes, sha256 = set(), generations[number].tower.sha256
-        while sha256 in bases and sha256 not in hashes:
-            hashes.add(sha256)
-            sha256 = bases[sha256]
-        return hashes
-
-    kept = {*history.list_final_chain(), *history.group_events("generation_adopted", "generation")} & generations.keys()
-    kept_hashes = set().union(*map(list_ancestors, kept))
+    """One generation folds each delta, and the core can export weights with it at the end. No fault is exempt."""
+    folds, counts = list_folds(history), count_deltas_in_weights(history)
+    exported = [number for number in history.export_directories["final"] if history.has_equal_export("final", number)]
+    restorable_ids = set().union(*(counts[number] for number in exported))
     for delta_id in sorted(folds.keys() | history.group_events("delta_acknowledged", "delta_id").keys()):
-        is_repeated = any(
-            all(map(generations.__contains__, range(first, last)))
-            or generations[first].tower.sha256 in list_ancestors(last) - {generations[last].tower.sha256}
-            for first, last in itertools.combinations(folds[delta_id], 2)
-        )
-        if is_repeated or not any(generations[number].tower.sha256 in kept_hashes for number in folds[delta_id]):
+        if len(folds[delta_id]) != 1:
             yield f"{delta_id} is folded into the generations {folds[delta_id]}"
+        if folds[delta_id] and delta_id not in restorable_ids:
+            yield f"{delta_id} of the generations {folds[delta_id]} is in no final export"
+    for number, generation in history.generations.items():
+        if repeated_count := sum(count > 1 for count in counts[number].values()):
+            yield f"the weights of generation {number} contain {repeated_count} deltas more than once"
+        if superseded := generation.receipt["superseded"]:
+            yield f"generation {number} lists {len(superseded)} deltas that it did not apply"
 
 
 def check_lineages(history: History) -> Iterator[str]:
@@ -94,9 +97,13 @@ def check_weights(history: History) -> Iterator[str]:
         hadamard = np.kron(hadamard, [[1, 1], [1, -1]])
     flip_bytes = np.frombuffer(hashlib.shake_128(b"cellcascade update 1").digest(4096), "u1")
     flips = 1.0 - 2 * np.unpackbits(flip_bytes, bitorder="little")
-    models = {generation.tower.sha256: generation.tower for generation in history.generations.values()}
+    models = {}
     for number, generation in history.generations.items():
-        if not (entries := generation.receipt["entries"]):
+        entries = generation.receipt["entries"]
+        if not (entries or generation.kind == "import" or generation.tower.sha256 in models):
+            yield f"generation {number} has new weights and no delta"
+        models[generation.tower.sha256] = generation.tower
+        if not entries:
             continue
         actual = generation.tower.get_vector() - models[generation.tower.base_sha256].get_vector()
         mean = compute_mean_coefficients(history, entries) * generation.receipt["step"]

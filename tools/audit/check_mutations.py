@@ -24,6 +24,8 @@ MUTATIONS = {
         "supersede_delta",
         "fold_into_other_import",
         "skip_fold",
+        "lose_unserved_weights",
+        "change_weights_without_delta",
     ],
     "staleness": ["admit_stale_delta", "refuse_folded_delta"],
     "monotonic_generation": ["retag_decision"],
@@ -93,6 +95,10 @@ def apply_mutation(history: History, name: str) -> None:
         case "skip_fold":
             generation = next(item for item in history.generations.values() if item.receipt["entries"])
             generation.tower.tensors, generation.receipt["step"] = first.tower.tensors, 0
+        case "lose_unserved_weights":
+            history.export_directories["final"] = {last.number: history.export_directories["final"][last.number]}
+        case "change_weights_without_delta":
+            first.kind = "learned"
         case "admit_stale_delta":
             admission = events["delta_admitted"][-1]
             events["head_learned"].append(admission | {"time_s": 0, "generation": admission["base_generation"] + 4})

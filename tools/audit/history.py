@@ -55,7 +55,7 @@ class History:
         self.generations = {generation.number: generation for generation in generations}
         self.export_directories = {
             name: {int(path.parent.name): path.parent for path in directory.glob(f"*/{name}/*/hub.safetensors")}
-            for name in ("exports", "restored")
+            for name in ("exports", "restored", "final")
         }
 
     def has_equal_export(self, directory_name: str, number: int) -> bool:

@@ -1,7 +1,11 @@
-"""Send open-loop load to the towers of this machine, and append every request and response to files."""
+"""Send open-loop load to the towers of this machine, and append every request and response to files.
+
+SIGTERM ends the record after `--settle-s`.
+"""
 
 import argparse
 import select
+import signal
 import socket
 import struct
 import time
@@ -108,6 +112,12 @@ def main() -> None:
     recorders = [TowerRecorder(Path(path), float(rate), options.output) for path, rate in pairs]
     start_ns = time.monotonic_ns()
     end_ns = start_ns + options.duration_s * 1e9
+
+    def start_settling(*_: object) -> None:
+        nonlocal end_ns
+        end_ns = min(end_ns, time.monotonic_ns() + options.settle_s * 1e9)
+
+    signal.signal(signal.SIGTERM, start_settling)
     for recorder in recorders:
         recorder.next_request_ns = start_ns
     while (now_ns := time.monotonic_ns()) < end_ns + 1e9:

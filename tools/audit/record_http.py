@@ -3,6 +3,8 @@
 import argparse
 import http.client
 import json
+import signal
+import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -54,7 +56,9 @@ def record_calls(options: argparse.Namespace, client: str, request_rows: Request
     sent_file, received_file = open_record_files(options.output, options.tower_id, client)
     pool, random = build_row_pool(options.tower_id), np.random.default_rng()
     next_id, end_s = create_first_id(client), time.monotonic() + options.duration_s
-    while time.monotonic() < end_s:
+    terminated = threading.Event()
+    signal.signal(signal.SIGTERM, lambda *_: terminated.set())
+    while time.monotonic() < end_s and not terminated.is_set():
         time.sleep(random.exponential(options.mean_interval_s))
         ids = next_id + np.arange(random.geometric(1 / (2 * MEAN_CALL_ROW_COUNT - 1)))
         next_id += len(ids)

@@ -7,6 +7,89 @@ assumption would pass. A model that had written neither the product nor the lab 
 The client protocols and the deployment came from the docs. The stored layouts, the log events, and the arithmetic of the gate,
 the compact rows and the fold had to be read from the source.
 
+## The checks of 0.3.0
+
+The promises and their evidence are those of [0.2.0](#the-checks-of-020), with a stricter `exactly_once`. The earlier check accepted a
+delta if a manifest of the final chain or a log event named its generation, although nobody might hold those weights. It now
+counts each delta along the recomputed weights. Exactly one generation must fold it, no weights may contain it twice, and the
+core must export weights with it at the end. No fault is exempt, so the check also fails on two documented limits.
+
+### Method
+
+Eleven virtual machines (42 cores) ran the topology, periods and three clients of 0.2.0, with an MTU of 1,500 bytes. Their speeds
+differ, and their tunnels use their own CPUs. Tower machines had up to 14% steal time over a run. Tower links lost 1% in each direction.
+Two busy towers had a round trip of 30 ms, 13 towers 39 ms, and 12 towers 12 ms with 2% more uplink loss, duplication and reordering.
+
+| Time, s | Upgrade schedule |
+| --- | --- |
+| 0 to 140 | `b20853d` learns, and is upgraded in the documented order, except that a canary stayed open |
+| 140 to 225 | A push, `backup`, both rotations, `retire-keys` |
+| 225 to 320 | Power loss of everything: six disks return from before the upgrade, two empty and two corrupt. An import, the loss of all core disks and watermarks, `restore`, `rollback --to 1`. |
+
+| Time, s | Fault schedule |
+| --- | --- |
+| 40 to 90 | Pauses of 10 to 90 ms, and of 7 s. Kills of background processes and a worker. Old, empty and corrupt disks. |
+| 90 to 140 | An import with 40% escalations: validated, on canaries, and forced while each hub loses a machine. `backup`, `rollback`. |
+| 140 to 220 | Four partitions, two of them one-way. Power loss of the hubs and the core, while one hub machine and the witness stay down. |
+| 225 to 275 | An import. 7 s later, power loss of everything and the loss of all core disks and watermarks; eight other nodes have a bad disk. `restore`. |
+| 275 to 340 | An import that only one hub receives. That hub is cut off, the core is wiped, and the hub is excluded. |
+| 340 to 400 | The hub returns. `pause`, `rollback`, all core disks restored from 40 s, `resume`. |
+
+Not covered, besides the list of 0.2.0: full disks, clock steps, revocation, re-homing, a reverted push, and a link above 0.64 of its budget.
+
+### Results
+
+| | Upgrade, `da4667a` | Faults, `8b5ff96` | Faults, `d170346` |
+| --- | --- | --- | --- |
+| Decisions, all recomputed | 1,268,721 | 1,677,175 | 1,685,543 |
+| Wrong, repeated or missing decisions; crashes | 0 | 0 | 0 |
+| Deltas acknowledged, all folded | 1,523 | 1,922 | 1,928 |
+| In any weights twice | 0 | 0 | 0 |
+| Folded again, into other weights, after a core loss | **25** | **14** | **28** |
+| In no generation that the core exports at the end | 0 | **492** | **467** |
+| False labels: Python; HTTP | 0; **72** | 0; **47** | 0; **25** |
+| First answers after 60 ms; of those, near a recorded CPU stall | **546**; 541 | **37**; 33 | **46**; 35 |
+| On time at the start; at the end | 99.05% (0.2.0); 99.46% | 99.59%; 99.44% | 99.91%; **94.98%** |
+| On time while hubs and towers; the core; the keys change | **92.1%**; **98.5%**; 99.06% | | |
+| On time in the avalanche with a machine loss | | 99.91% | 99.36% |
+| Highest budget ratio | 0.40 | 0.64 | 0.64 |
+| Slowest rollback | 1.8 s | 2.4 s | 2.1 s |
+
+**The last run failed `exactly_once`, `true_label`, `deadline` and `on_time_share`.** Fifteen checks passed, and `revocation` had
+nothing to judge. `check_mutations.py` reported all 42 violations that it inserted into the second record.
+
+Of the last interval's 392 misses, 390 were on the busy towers' machine, and they follow its stalls of over 8 ms. Every 2 s with
+more than ten stalls had 23 to 66 misses, and those without a stall had none. The upgrade's two intervals also contain long stalls, up to
+102 ms, but that record was not analysed further.
+
+`tools.upgrade.check` ran five times from `b20853d`, without a lost delta, changed answer or failed request. Two runs passed. The others had a
+phase at 93.3%, 98.1% and 98.5%; the first shared its CPUs with model training. Every miss had the reason `local_deadline`, which
+that tool also counts for confident rows. Its limit was not changed.
+
+### Findings
+
+| Finding | Evidence | Outcome |
+| --- | --- | --- |
+| If a worker held its first request for over 127 ms, the tower's delay estimate became NaN, and it sent no timed copies until a restart | Found by reading. In virtual time, 96.5% on time instead of 100%. | Fixed, with a test |
+| After a core loss, the newest branches expired first, because hubs return them newest first | The 492 above | Fixed in `d170346`. The last run expired the oldest. |
+| Acknowledged deltas expire with their branch, beyond `release.retained_branches` | The 467 above. The schedule leaves 11 unserved branches, and the limit is 8. | Open, and documented |
+| A delta is folded again if the core lost its generation before a reachable hub stored it | Above. After an `exclude`, both generations can be restorable. | Documented |
+| The upgrade's first step never ended if `pause` caught a canary | `status` awaited `resume` | The step is rewritten |
+
+Random faults in virtual time gave no crash, missing or repeated decision, wrong exact hub answer or budget overrun in 349 seeds. Another 51 ended
+early, because the script exceeded the client's frame limit.
+
+These rewritten tests were easier than those of `b20853d`:
+
+| Test | What had changed | With the old parameters | Outcome |
+| --- | --- | --- | --- |
+| Goodput in an overload | 3,350 rows/s instead of 3,600 | 3,599 | Restored |
+| Fair share on a long link; immediate fallback on a slow one | A light tower; 9 ms instead of 6 | Passed | Restored |
+| Answers on a faulty link | Fallbacks, compact rows and the pinned generation were unchecked | | Restored, but compact rows within 0.05 instead of 0.00001 |
+| Download from a busy hub | 20 s instead of 10 | 196,608 bytes/s; the limit is 205,000 | Open |
+| Variable hub delay | 31 ms instead of 36, and backups are not counted | 99.4% on time instead of all. 1.72 computations per row; the limit is 1.05. | Open |
+| A worker with a quarter of its CPU | Only the I/O-bound case, with 50% instead of 70% | 57%. Model-bound: 57% under a quota, 71% on a slow CPU. | Open |
+
 ## The checks of 0.2.0
 
 ### Promises and evidence

@@ -216,3 +216,12 @@ def test_requests_share_one_summary_which_a_large_fleet_renews_in_advance():
         refresh.cancel()
 
     VirtualLoop(0).run_coroutine(request_summaries())
+
+
+async def test_request_does_not_wait_for_the_renewal_of_a_summary_that_has_just_expired():
+    status = CoreSite(build_fleet()).status
+    for age_s, is_reused in [(150, True), (250, False)]:
+        previous = await status.get_summary(100)
+        status._summary_time_s -= age_s
+        renewed, concurrent = await asyncio.gather(status.get_summary(100), status.get_summary(100))
+        assert renewed is not previous and concurrent is (previous if is_reused else renewed)

@@ -149,6 +149,8 @@ class FleetStatus:
         loop, max_age_s = asyncio.get_running_loop(), max_age_s or self._get_max_summary_age_s()
         while self._summary is None or loop.time() >= self._summary_time_s + max_age_s:
             previous = self._summary
+            if previous and self._summary_lock.locked() and loop.time() < self._summary_time_s + 2 * max_age_s:
+                return previous  # On a saturated site, the renewal takes longer than a request's timeout.
             async with self._summary_lock:
                 if self._summary is previous:
                     summarizer = self.create_summarizer()

@@ -30,6 +30,7 @@ class SimulationChecker:
         self._add_violation = self.violations.add_violation
         self._decision_generations: defaultdict[str, int] = defaultdict(int)
         self._served_hashes: dict[int, str] = {}
+        self._base_generations: dict[str, int] = {}
         self._learned_heads: set[int] = set()
         self._was_learned_at_proposal: dict[tuple[int, int], bool] = {}
         """By generation and base version. Of concurrent attempts, a loser may start after hubs have seen the winner."""
@@ -56,6 +57,7 @@ class SimulationChecker:
                 self.served_generations[node_id] = max(self.served_generations.get(node_id, 0), generation)
             case "delta_acknowledged":
                 self.acknowledged_ids.add(event["delta_id"])
+                self._base_generations[event["delta_id"]] = event["base_generation"]
             case "delta_refused":
                 self.refused_ids.add(event["delta_id"])
 
@@ -79,6 +81,10 @@ class SimulationChecker:
         if len(self._list_delta_ids(served)) < sum(len(archive.receipts[number].entries) for number in served):
             self._add_violation("exactly_once", "the head contains a delta twice")  # This ends the run early.
         return head
+
+    def count_unfolded_lineages(self) -> int:
+        bases = {self._base_generations[delta_id] for delta_id in self.acknowledged_ids - self.folded_ids}
+        return len({manifest.lineage for number, manifest in self.archive.manifests.items() if number in bases})
 
     def count_expired_deltas(self) -> int:
         """Return the number of deltas that are only in branches beyond `release.retained_branches`."""

@@ -108,7 +108,9 @@ class Simulation:
         remaining_s = self._plan.fault_duration_s + CONVERGENCE_LIMIT_S - self._loop.time()
         if await self._wait_until_empty(self._list_outdated_nodes, remaining_s):
             self._convergence_s = self._loop.time() - self._plan.fault_duration_s
-            await self._wait_until_empty(self._list_unfinished_work, CONVERGENCE_LIMIT_S + 3 * self._plan.period_s)
+            period_count = 2 + max(self._checker.count_unfolded_lineages(), 1)  # A period folds one replaced lineage.
+            timeout_s = CONVERGENCE_LIMIT_S + period_count * self._plan.period_s
+            await self._wait_until_empty(self._list_unfinished_work, timeout_s)
         self._checker.check_final_state()
 
     async def _wait_until_empty(self, list_problems: Callable[[], list[str]], timeout_s: float) -> bool:

@@ -87,3 +87,17 @@ A rehearsal with 600 towers on 18 machines had 98.6% on time at 6.5% steal time,
 | None | 98.60, 99.88, 99.91, 99.89 |
 | Five of eight | 99.11, 99.70, 99.93, 99.95 |
 | All | 99.42, 99.70, 99.77 |
+
+## The full load on 219 machines
+
+`fleet_9000` ran once at `74a9140`: 99.47% on time at 6.5% steal time, no wrong label, and all 74,806 deltas folded.
+[The results](../docs/results.md#scale) have the share by steal time.
+
+The surprise was the core. A probe on one machine had shown no lapse of the lease, and `status` in about 1 s. Here a follower alone
+took 0.5 to 0.7 core, and the leader 1.0 to 1.3 after each failover. The leader's heartbeat timed out three times without a fault;
+it renewed its lease within 2 s each time. Its metrics took up to 7.3 s, and 13 of 24 `status` calls exceeded 10 s. They began with
+the first failover, and the command needed 3.4 s even before it.
+
+One probable cause is that a renewal of the summary outlasted both the cache and the client's 3 s per call. Requests now get the
+previous summary meanwhile. That has a unit test, but has not run at this size, and it does not unload the event loop.
+Reports, folding, the heartbeat and etcd's tunnel share one interpreter. Telemetry needs its own process.

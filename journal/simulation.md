@@ -41,3 +41,10 @@ The first 2,300 seeds had three failures.
 
 It missed two faults that `delta-replication.md` describes. One needs the loss of a single-site core's disk, which it never
 applies. The other refused deltas needlessly, which breaks none of the promises that it checks.
+
+## Seed 9699
+
+It was the only failure among 10,000 seeds at `74a9140`. A hub held deltas of seven lineages when the faults ended. The core folds
+one replaced lineage per period, and the run waited a fixed five periods, so it ended while the core was still folding. No delta
+was lost. Folding them all at once would make the towers' current deltas stale, so the product is unchanged. The run now waits one
+period per pending lineage. The seed then folds all 275 deltas; the other seeds were not repeated, because the wait only grew.

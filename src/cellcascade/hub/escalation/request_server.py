@@ -20,7 +20,7 @@ from cellcascade.model.serving.cost import HUB_CALL_S, ModelCost
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import Floats
 from cellcascade.protocol.client import FallbackReason
-from cellcascade.protocol.escalation import Response, decode_request, encode_payload
+from cellcascade.protocol.escalation import Advice, Response, decode_request, encode_payload
 
 _IDLE_TOWER_TIMEOUT_S = 10.0
 _QUOTA_PERIOD_S = 0.01
@@ -78,8 +78,8 @@ class RequestServer:
                 tower.join_parts(request)
             if (model := models.get(request.generation)) is None or tower is None:
                 reason = FallbackReason.NONE if model else FallbackReason.GENERATION_UNAVAILABLE
-                advice = None if self.is_stopping else controller.advice
-                self.responses.append((envelope, encode_payload(Response(request.generation, reason, advice, []))))
+                response = Response(request.generation, reason, self._get_advice(), [])
+                self.responses.append((envelope, encode_payload(response)))
                 continue
             queued = tower.add_request(envelope, request, model)
             if queued.row_count or None in [computation.answer for computation in queued.computations]:
@@ -129,10 +129,12 @@ class RequestServer:
             totals.row_s += row_count * cost.row_s
             totals.backup_s += (call.row_count - row_count) * cost.row_s
 
+    def _get_advice(self) -> Advice | None:
+        return None if self.is_stopping else self.controller.advice
+
     def _add_responses(self, requests: list[QueuedRequest]) -> None:
-        controller = self.controller
-        advice = None if self.is_stopping else controller.advice
-        is_busy = self._is_contended or not controller.advice.accepts_backups
+        advice = self._get_advice()
+        is_busy = self._is_contended or not self.controller.advice.accepts_backups
         reason = int(FallbackReason.HUB_OVERLOADED if is_busy else FallbackReason.TIMEOUT)
         for request in requests:
             answers = []

@@ -10,12 +10,13 @@ from cellcascade.admin.hardware import ModelProfile, create_profile
 from cellcascade.admin.plan import plan_fleet
 from cellcascade.cli.tables import format_table
 from cellcascade.config.capacity import CapacitySettings
+from cellcascade.config.fleet import Fleet
 from cellcascade.generation.transfer_time import HubLinks
 from cellcascade.lab.checker.archive import Archive
 from cellcascade.lab.checker.violations import Violations
 from cellcascade.lab.history import ResourceSample
 from cellcascade.lab.report.fields import Report
-from cellcascade.lab.scenario.plan import load_plan
+from cellcascade.lab.scenario.plan import Plan, load_plan
 from cellcascade.model.format.tensors import decode_spec
 from cellcascade.model.hardware import Selection
 from cellcascade.model.serving.cost import measure_cost
@@ -26,6 +27,26 @@ from cellcascade.model.spec import Model
 def measure_profile(model: Model, for_hub: bool) -> ModelProfile:
     cost = measure_cost(load_runtime(model, for_hub).compute_logits, model.spec.feature_count)
     return create_profile(Selection(model, cost, []))
+
+
+def describe_fleet(run: Plan, rates: dict[str, float]) -> Fleet:
+    """Return the fleet file of an operator who knows the links of `run`, and the decisions per second of its towers."""
+    links = {tower_id: run.tower_links.get(tower_id, run.scenario.network.tower) for tower_id in rates}
+    towers = tuple(
+        replace(
+            tower,
+            peak_decisions_per_s=rates[tower.id],
+            round_trip_ms=links[tower.id].round_trip_ms,
+            loss=links[tower.id].loss,
+        )
+        for tower in run.fleet.towers
+    )
+    return replace(run.fleet, towers=towers)
+
+
+def read_samples(output_directory: Path) -> list[ResourceSample]:
+    decoder, paths = msgspec.json.Decoder(ResourceSample), output_directory.glob("history/hosts/*/resources.jsonl")
+    return [sample for path in paths for sample in decoder.decode_lines(path.read_bytes())]
 
 
 def compare_run(output_directory: Path) -> list[tuple[str, float, float | None]]:
@@ -39,19 +60,9 @@ def compare_run(output_directory: Path) -> list[tuple[str, float, float | None]]
     capacity = CapacitySettings(tower_mb, hub_mb, 4e-6 * specs[1].parameter_count / hub_mb, head.feature_count)
     rates = {tower.tower_id: tower.decision_count / report.load_seconds for tower in report.towers}
     run = load_plan(output_directory / "plan")
-    links = {tower_id: run.tower_links.get(tower_id, run.scenario.network.tower) for tower_id in rates}
     fleet = replace(
-        run.fleet,
+        describe_fleet(run, rates),
         capacity=capacity,
-        towers=tuple(
-            replace(
-                tower,
-                peak_decisions_per_s=rates[tower.id],
-                round_trip_ms=links[tower.id].round_trip_ms,
-                loss=links[tower.id].loss,
-            )
-            for tower in run.fleet.towers
-        ),
         learning=replace(run.fleet.learning, escalation_share=report.low_confidence_count / report.decision_count),
     )
     profiles = (
@@ -60,11 +71,7 @@ def compare_run(output_directory: Path) -> list[tuple[str, float, float | None]]
     )
     plan, sizes_bytes = plan_fleet(fleet, profiles), (capacity.tower_model_mb * 1e6, capacity.hub_model_mb * 1e6)
     import_s = max(HubLinks(fleet, hub, capacity).compute_rollout_s(*sizes_bytes) for hub in fleet.hubs)
-    samples = [
-        sample
-        for path in history_directory.glob("hosts/*/resources.jsonl")
-        for sample in msgspec.json.Decoder(ResourceSample).decode_lines(path.read_bytes())
-    ]
+    samples = read_samples(output_directory)
 
     def find_peak_mb(role: str, field: str) -> float:
         return float(max(getattr(sample, field) for sample in samples if sample.role == role)) / 1e6

@@ -197,13 +197,11 @@ class ClientListener:
         """Serve `connection` again in the next loop iteration, at the next tick, or when it has data."""
         if not connection.is_readable:
             return
-        needs_reader = True
         if connection.backlog:
             asyncio.get_running_loop().call_soon(self._handle_readable, connection)
-            needs_reader = False
         elif connection.poll_credit:
             self._steps.polls.append(partial(self._poll_connection, connection))
-            needs_reader = False
+        needs_reader = not (connection.backlog or connection.poll_credit)
         if needs_reader and not connection.has_reader:
             asyncio.get_running_loop().add_reader(connection.socket.fileno(), self._handle_readable, connection)
         elif connection.has_reader and not needs_reader:

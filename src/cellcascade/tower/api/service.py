@@ -146,8 +146,6 @@ class DecisionService:
 
     async def _monitor_model(self) -> None:
         while True:
-            if self.active and (failures := self._decider.health.describe_failures(self._get_time_ns())):
-                self._context.conditions["model_failing"] = "; ".join(failures.values())
-            else:
-                self._context.conditions.pop("model_failing", None)
+            failures = self._decider.health.describe_failures(self._get_time_ns()) if self.active else {}
+            self._context.set_condition("model_failing", "; ".join(failures.values()) or None)
             await asyncio.sleep(_CONDITION_INTERVAL_S)

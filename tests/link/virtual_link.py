@@ -20,6 +20,20 @@ open_fleets = []
 """A fixture closes them after each test."""
 
 
+def delay_reads(virtual_socket, get_delay_s):
+    add_message, read_message = virtual_socket.add_message, virtual_socket.recvfrom
+
+    def add_delayed_message(arrival_s, data, sender):
+        add_message(arrival_s + get_delay_s(arrival_s), data, (arrival_s, sender))
+
+    def read_with_arrival_time(size_bytes):
+        data, (virtual_socket.arrival_s, sender) = read_message(size_bytes)
+        return data, sender
+
+    virtual_socket.messages.clear()
+    virtual_socket.add_message, virtual_socket.recvfrom = add_delayed_message, read_with_arrival_time
+
+
 class VirtualLink:
     """The hub's machines are `a`, `b` and `c`, and serve generations 1 and 2."""
 
@@ -89,6 +103,12 @@ class VirtualLink:
         for machine_id in machine_ids:
             for start_s in np.arange(0, 20, delay_s + 0.005):
                 self.machines[machine_id].pause(delay_s, start_s)
+
+    def hold_requests(self, get_delay_s):
+        """Let each request wait in its hub machine's socket for `get_delay_s` of its arrival time."""
+        for (node_id, _), hub_socket in self.fleet.network._sockets.items():
+            if node_id != TOWER_ID:
+                delay_reads(hub_socket, get_delay_s)
 
     def stall_uplink(self, duration_s):
         queue, _ = self.fleet.network.links.get_queues(self.fleet.network.links.get_channel(TOWER_ID, "hub-0-a").route)

@@ -36,3 +36,7 @@ class ReleaseSettings(Section, frozen=True):
                 f"leader_timeout_s is {self.leader_timeout_s}; "
                 f"it must be at least twice heartbeat_interval_s, which is {self.heartbeat_interval_s}"
             )
+
+    @property
+    def trial_duration_s(self) -> float:
+        return min(self.canary_duration_s, self.generation_period_s / 4)

@@ -83,8 +83,7 @@ class ModelFetcher:
         """
         plans = list_plans(spec_ref, history)
         await download_blob(self._blobs, source, spec_ref)
-        plan, missing_bytes = await run_job(_select_cheapest_plan, self._blobs, plans)
-        await run_job(_check_free_space, self._blobs, plan, spec_ref)
+        plan, missing_bytes = await run_job(_plan_download, self._blobs, plans, spec_ref)
         if missing_bytes:
             self._context.log.emit_event("transfer_started", size_bytes=missing_bytes, patch_count=len(plan.patches))
         self._reset_progress(missing_bytes)
@@ -139,12 +138,14 @@ def _select_cheapest_plan(blobs: BlobStore, plans: list[DownloadPlan]) -> tuple[
     return min(missing_bytes.items(), key=lambda item: item[1], default=(plans[0], 0))
 
 
-def _check_free_space(blobs: BlobStore, plan: DownloadPlan, spec_ref: BlobRef) -> None:
-    """A download that cannot finish would occupy the link, and fill the disk that deltas also need."""
+def _plan_download(blobs: BlobStore, plans: list[DownloadPlan], spec_ref: BlobRef) -> tuple[DownloadPlan, int]:
+    """Select a plan, and raise OSError if it would fill the disk, which deltas also need, before it ends."""
+    plan, missing_bytes = _select_cheapest_plan(blobs, plans)
     refs = {*list_model_blobs(blobs, plan.base), *plan.patches, *list_model_blobs(blobs, spec_ref)}
     required_bytes = sum(map(blobs.count_missing_bytes, refs))
     if required_bytes > max(free_bytes := blobs.get_free_bytes(), 0):
         raise OSError(errno.ENOSPC, f"the model needs {required_bytes:,} more bytes; the disk has {free_bytes:,} free")
+    return plan, missing_bytes
 
 
 def _list_missing_blobs(blobs: BlobStore, spec_ref: BlobRef) -> list[BlobRef]:

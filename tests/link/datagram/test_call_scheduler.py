@@ -33,6 +33,14 @@ def test_loss_and_jitter_do_not_slow_a_download_or_make_escalations_late():
 
 def test_busy_hub_is_not_mistaken_for_a_slow_link():
     link = VirtualLink()
+    link.hold_requests(lambda arrival_s: 0.04 - arrival_s % 0.004)
+    link.start_download()
+    link.advance_time(10)
+    assert link.synced_bytes / 10 > 205_000
+
+
+def test_hub_that_runs_for_5_ms_in_43_is_not_mistaken_for_a_slow_link():
+    link = VirtualLink()
     link.delay_machines(0.038)
     link.start_download()
     link.advance_time(20)

@@ -1,4 +1,5 @@
 import asyncio
+from unittest import mock
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
@@ -88,6 +89,53 @@ async def test_only_canary_towers_activate_a_canary_and_the_others_prefetch_it(c
     assert cluster.active == {canary_id: 2, other_id: 1}
     cluster.core.release_generation(2)
     await cluster.wait_for_towers(2, 3)
+
+
+@use_cluster
+async def test_prefetches_start_at_random_times_and_a_release_ends_the_delay(cluster):
+    delays_s = {False: [], True: []}
+    for number in range(2, 18):
+        is_released = number % 2 == 1
+        other_id = max(TOWER_IDS, key=lambda tower_id: compute_canary_rank(tower_id, number))
+        cluster.downloaded_bytes.clear()
+        cluster.core.publish_import(canary_rank_limit=compute_canary_rank(other_id, number))
+        await cluster.wait_until(lambda: any(map(cluster.downloaded_bytes.get, TOWER_IDS)), 60)
+        start_s = asyncio.get_running_loop().time()
+        if is_released:
+            cluster.core.release_generation(number)
+        await cluster.wait_until(lambda: all(map(cluster.downloaded_bytes.get, TOWER_IDS)), 12)
+        delays_s[is_released].append(asyncio.get_running_loop().time() - start_s)
+        cluster.core.release_generation(number)
+        await cluster.wait_for_towers(number, 60)
+    assert max(delays_s[False]) - min(delays_s[False]) > 4
+    assert max(delays_s[True]) < 2.5
+
+
+@use_cluster
+async def test_a_promoted_canary_does_not_end_long_polls_but_a_rollback_does(cluster):
+    durations_s = {"promotion": [], "rollback": []}
+    for number in range(2, 18, 2):
+        rank_limit = max(compute_canary_rank(tower_id, number) for tower_id in TOWER_IDS)
+        cluster.core.publish_import(canary_rank_limit=rank_limit)
+        for kind, durations in durations_s.items():
+            await asyncio.sleep(60)
+            start_s = cluster.loop.time()
+            if kind == "promotion":
+                cluster.core.release_generation(number)
+            else:
+                cluster.core.roll_back(number - 1)
+            await cluster.wait_for_towers(cluster.core.release.released, 2)
+            durations.append(cluster.loop.time() - start_s)
+    assert max(durations_s["promotion"]) - min(durations_s["promotion"]) > 0.25
+    assert max(durations_s["rollback"]) < max(durations_s["promotion"]) - 0.5
+
+
+@use_cluster
+async def test_a_rollback_to_the_previous_model_needs_no_background_job(cluster):
+    await cluster.advance_generations(2)
+    await asyncio.sleep(1)
+    with mock.patch("cellcascade.tower.generations.sync.run_job", lambda *_: asyncio.sleep(60)):
+        await cluster.wait_for_towers(cluster.core.roll_back(2), 5)
 
 
 @use_cluster

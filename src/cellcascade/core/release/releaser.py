@@ -165,14 +165,10 @@ class Releaser:
         """A download over a slow link doubles the timeout."""
         return self._get_age_s() >= self._context.fleet.release.canary_timeout_s * (1 + self._evidence.is_transferring)
 
-    def _get_duration_s(self) -> float:
-        settings = self._context.fleet.release
-        return min(settings.canary_duration_s, settings.generation_period_s / 4)
-
     def _has_passed(self, evaluator: TrialEvaluator) -> bool:
         return self._evidence.result == "passed" and (
             evaluator.trial.stage == "hubs"
-            or asyncio.get_running_loop().time() >= self._passed_since_s + self._get_duration_s()
+            or asyncio.get_running_loop().time() >= self._passed_since_s + self._context.fleet.release.trial_duration_s
             # A learned generation is a small validated step, so fewer decisions suffice. An import can be anything.
             or (evaluator.manifest.kind == "learned" and (self._is_overdue() or self._has_timed_out()))
         )
@@ -192,7 +188,7 @@ class Releaser:
         lacks_decisions = (
             evidence.result == "passed"
             and evidence.decision_count < fleet.release.canary_min_decisions
-            and self._get_age_s() >= self._get_duration_s()
+            and self._get_age_s() >= self._context.fleet.release.trial_duration_s
         )
         lacks_towers = evidence.node_count < min(2, selection.count_canaries(fleet))
         if evidence.can_add_tower and (evidence.result == "split" or is_stalled or lacks_decisions or lacks_towers):

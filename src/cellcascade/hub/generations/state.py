@@ -55,6 +55,15 @@ class HubGenerationState:
         self._polled_peer_ids.add(peer_id)
         self.handle_core_contact(poll_time - status.core_contact_age_s)
 
+    def is_release_urgent(self, tower_id: str, poll: HubPoll) -> bool:
+        """Return whether the tower has a new target that is a rollback, or that it cannot have prefetched.
+
+        Any other release waits for the end of the long poll, so that the towers do not all act on it at one instant.
+        """
+        if self.release is None or (target := self.release.get_target(tower_id)) in poll.generations:
+            return False
+        return target not in self.available or self._chain.find_newest_rollback() > poll.active
+
     def handle_tower_poll(self, tower_id: str, poll: HubPoll, now: float) -> HubStatus:
         self._tower_polls[tower_id] = (now, poll)
         is_newer = self.release and (poll.release_sequence is None or self.release.sequence > poll.release_sequence)

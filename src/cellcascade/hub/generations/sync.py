@@ -99,15 +99,18 @@ class HubGenerationSync:
         if poll.active:
             self._register.update_record(peer.node_id, Activation(poll.active, poll.rehome_count), is_from_tower=True)
 
+        def has_newer_release() -> bool:
+            return state.release is not None and state.release.sequence > (poll.release_sequence or 0)
+
         def has_status_changed() -> bool:
-            if state.release and state.release.sequence > (poll.release_sequence or 0):
+            if has_newer_release() and state.is_release_urgent(peer.node_id, poll):
                 return True
             if not (poll.awaited_available or poll.awaited_ready):
                 return False
             status = state.handle_tower_poll(peer.node_id, poll, loop.time())
             return poll.awaited_available in status.available or poll.awaited_ready in status.ready
 
-        if hold_s := poll.hold_ms / 1000:
+        if (hold_s := poll.hold_ms / 1000) and not has_newer_release():
             await self._tracker.state_changed.wait_until(
                 has_status_changed, hold_s + -(loop.time() + hold_s) % HOLD_STEP_S
             )

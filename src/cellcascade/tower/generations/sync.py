@@ -36,6 +36,7 @@ ACTIVATION_FILE = "activation"
 """On the watermark and on the data disk: the signed manifest of the last generation that the tower activated."""
 MAX_HOLD_S = 1.0
 RECORD_TIMEOUT_S = 5.0
+MAX_PREFETCH_DELAY_S = 10.0
 
 
 class TowerGenerationSync:
@@ -63,6 +64,7 @@ class TowerGenerationSync:
         self._status_received = asyncio.Event()
         self._download_scope = CancelScope()
         self._download_number = 0
+        self._prefetch_number, self._prefetch_time = 0, 0.0
         self._failed_number = 0
         """The last generation that could not be activated. It does not interrupt a download."""
         self._recent_models: dict[BlobRef, Model] = {}
@@ -180,6 +182,9 @@ class TowerGenerationSync:
                     record_failure(number, error)
             self._context.set_condition("awaiting_generation", self._state.explain_wait())
             if number := self._state.select_download():
+                if not self._state.is_target(number) and (delay_s := self._schedule_prefetch(number)) > 0:
+                    await consume_event(self._status_received, delay_s)
+                    continue
                 try:
                     await self._download_generation(self._store.manifests[number])
                     continue
@@ -187,9 +192,20 @@ class TowerGenerationSync:
                     record_failure(number, error)
             await consume_event(self._status_received)
 
+    def _schedule_prefetch(self, number: int) -> float:
+        """Return the seconds until the prefetch of `number`. Its trial hides the delay, which spreads the towers."""
+        now = asyncio.get_running_loop().time()
+        if number != self._prefetch_number:
+            max_delay_s = min(self._context.fleet.release.trial_duration_s, MAX_PREFETCH_DELAY_S)
+            self._prefetch_number, self._prefetch_time = number, now + self._context.random.uniform(0, max_delay_s)
+        return self._prefetch_time - now
+
     async def _download_generation(self, manifest: Manifest) -> None:
         self._download_number = manifest.number
         self._state.handle_download_start(manifest.number)
+        if manifest.tower.spec in self._recent_models:  # A rollback does not wait for the background process.
+            self._state.handle_download_finish(manifest.number)
+            return
         await self._collect_garbage(unfinished=manifest)
         machine_ids = self._list_machine_ids()
         self._context.random.shuffle(machine_ids)

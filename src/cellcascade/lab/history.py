@@ -103,7 +103,7 @@ class ResourceSample(msgspec.Struct, kw_only=True):
     resident_bytes: int
     peak_resident_bytes: int
     proportional_bytes: int
-    """Resident memory in which a shared page counts once across its users. Measured for hub machines only."""
+    """Resident memory in which a shared page counts once across its users. See `sample_resources`."""
     descriptor_count: int
     disk_bytes: int
 

@@ -1,7 +1,7 @@
 import subprocess
 import sys
 
-from cellcascade.lab.cluster.resources import ResourceMeter, sum_cpu_seconds
+from cellcascade.lab.cluster.resources import ResourceMeter, sample_resources, sum_cpu_seconds
 
 PROGRAM = """
 import os, sys, time
@@ -15,6 +15,15 @@ for is_exiting in (True, False):
         os._exit(0)
     os.wait()
 """
+
+
+def test_pages_that_a_tower_shares_with_its_child_count_once():
+    program = "import os, sys\ndata = b'1' * 100_000_000\nos.fork() or print(flush=True)\nsys.stdin.read()"
+    pipe = subprocess.PIPE
+    with subprocess.Popen([sys.executable, "-S", "-c", program], stdin=pipe, stdout=pipe, process_group=0) as process:
+        process.stdout.readline()
+        (sample,) = sample_resources([ResourceMeter("tower", "tower", group_id=process.pid)])
+        assert 100e6 < sample.resident_bytes <= sample.peak_resident_bytes < 130e6
 
 
 def test_cpu_time_includes_running_and_exited_children():

@@ -1,36 +1,15 @@
-"""Reads the towers' own accounts of their escalations. They explain misses; no check depends on them."""
+"""Counts the towers' own accounts of their escalations. They explain misses; no check depends on them."""
 
-from collections import defaultdict
-from pathlib import Path
-
-import msgspec
 import numpy as np
 
 from cellcascade.lab.checker.decisions import Counts
-from cellcascade.lab.checker.events import read_log_lines
+from cellcascade.lab.checker.events import Event
 from cellcascade.telemetry.escalations import BUCKET_BOUNDS_MS, MISS_CAUSES, STAGES
 
 _EMPTY_HISTOGRAM = [0] * (len(BUCKET_BOUNDS_MS) + 1)
 
 
-class Account(msgspec.Struct):
-    """The increments since the tower's previous `escalation_account` event."""
-
-    node: str
-    monotonic_ns: int
-    misses: dict[str, int]
-    times: dict[str, list[int]]
-
-
-def read_accounts(host_directory: Path) -> defaultdict[str, list[Account]]:
-    accounts = defaultdict(list)
-    for line in read_log_lines(host_directory, {"escalation_account"}):
-        account = msgspec.json.decode(line, type=Account)
-        accounts[account.node].append(account)
-    return accounts
-
-
-def count_accounts(accounts: list[Account], client_counts: Counts, start_ns: int) -> Counts:
+def count_accounts(accounts: list[Event], client_counts: Counts, start_ns: int) -> Counts:
     """Spread each account over its seconds, in proportion to the misses or the answers that the client saw in them."""
     on_time = client_counts["on_time"]
     causes = np.zeros((len(on_time), len(MISS_CAUSES)), np.int64)

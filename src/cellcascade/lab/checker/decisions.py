@@ -153,15 +153,15 @@ class TowerHistory:
             "low_confidence": self._is_low_confidence,
             "on_time": self._is_on_time,
             "reduced_precision": self._is_on_time & (self._responses["reason"] == REASON_REDUCED_PRECISION),
-            "fallback": self._is_decided & (self._sources == Source.LOCAL_FALLBACK),
             "wrong_label": self._has_wrong_label,
             "late_fallback": self._is_late_fallback,
             "connected_low_confidence": self._is_low_confidence & is_connected,
             "connected_on_time": self._is_on_time & is_connected,
         }
         counts = {name: np.bincount(seconds[mask], minlength=second_count) for name, mask in masks.items()}
-        reasons = self._responses["reason"][masks["fallback"]] % len(FallbackReason)
-        counts["fallbacks"] = count_by_second(seconds[masks["fallback"]], reasons, second_count, len(FallbackReason))
+        is_fallback = self._is_decided & (self._sources == Source.LOCAL_FALLBACK)
+        reasons = self._responses["reason"][is_fallback] % len(FallbackReason)
+        counts["fallbacks"] = count_by_second(seconds[is_fallback], reasons, second_count, len(FallbackReason))
         # A slow local answer is labelled as a fallback, so the source would leave the slowest rows out.
         selections = {"local_latency": ~self._is_low_confidence, "escalated_latency": self._sources == Source.ESCALATED}
         for name, is_selected in selections.items():

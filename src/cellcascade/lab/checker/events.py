@@ -18,6 +18,7 @@ PROCESS_FAULTS = DISK_FAULTS | {"kill", "reboot", "pause", "throttle"}
 DISCONNECTING_FAULTS = PROCESS_FAULTS | {"partition"}
 DELAYING_FAULTS = DISCONNECTING_FAULTS | {"fill_disk"}
 
+ACCOUNT_EVENT = "escalation_account"
 CHECKED_EVENTS = frozenset(
     {
         "node_started",
@@ -33,6 +34,7 @@ CHECKED_EVENTS = frozenset(
         "generation_committed",
         "generation_released",
         "generation_adopted",
+        ACCOUNT_EVENT,
     }
 )
 
@@ -56,30 +58,27 @@ class Event(msgspec.Struct, omit_defaults=True):
     spec_sha256: str = ""
     gates: tuple[Gate, ...] = ()
     stage: str = ""
+    misses: dict[str, int] = {}
+    times: dict[str, list[int]] = {}
+    """Both hold the increments since the tower's previous ACCOUNT_EVENT."""
 
 
 def read_json_lines(path: Path, record_type: type[RecordT]) -> list[RecordT]:
     return msgspec.json.Decoder(record_type).decode_lines(path.read_bytes()) if path.exists() else []
 
 
-def read_log_lines(host_directory: Path, event_names: Collection[str]) -> Iterator[bytes]:
-    for path in sorted((host_directory / "logs").glob("*.jsonl")):
-        with path.open("rb") as lines:
-            for line in lines:
-                try:
-                    name = msgspec.json.decode(line, type=_EventName).event
-                except msgspec.DecodeError:
-                    continue  # Standard error also carries tracebacks and library warnings.
-                if name in event_names:
-                    yield line
-
-
 def read_events(host_directory: Path, start_ns: int) -> Iterator[Event]:
-    for line in read_log_lines(host_directory, CHECKED_EVENTS):
-        event = msgspec.json.decode(line, type=Event)
-        event.time_s = (event.monotonic_ns - start_ns) / 1e9
-        event.host_index = int(host_directory.name)
-        yield event
+    for path in sorted((host_directory / "logs").glob("*.jsonl")):
+        for line in path.read_bytes().splitlines():
+            try:
+                name = msgspec.json.decode(line, type=_EventName).event
+            except msgspec.DecodeError:
+                continue  # Standard error also carries tracebacks and library warnings.
+            if name in CHECKED_EVENTS:
+                event = msgspec.json.decode(line, type=Event)
+                event.time_s = (event.monotonic_ns - start_ns) / 1e9
+                event.host_index = int(host_directory.name)
+                yield event
 
 
 def read_faults(host_directory: Path, start_ns: int) -> list[FaultRow]:

@@ -3,23 +3,20 @@
 import math
 from collections.abc import Collection
 
-from cellcascade.lab.checker.figures import DECISION_FIGURES
+from cellcascade.lab.checker.figures import DECISION_FIGURES, DecisionFigures
 from cellcascade.lab.checker.generations import GenerationChecker, find_longest_rollout_s
 from cellcascade.lab.checker.history import History
-from cellcascade.lab.checker.host_summary import merge_figures
 from cellcascade.lab.report.fields import ExpectationRow
 from cellcascade.lab.scenario.expectation import Figure, ResolvedExpectation
 
 
 def check_expectations(
-    history: History, generations: GenerationChecker, folded_ids: Collection[str]
+    history: History, figures: dict[str, DecisionFigures], generations: GenerationChecker, folded_ids: Collection[str]
 ) -> list[ExpectationRow]:
     rows = []
     for item in history.expectations:
         if item.expectation.figure in DECISION_FIGURES:
-            rows.append(
-                merge_figures(history.summaries, item.expectation.selection).check_expectation(item.expectation)
-            )
+            rows.append(figures[item.expectation.selection].check_expectation(item.expectation))
             continue
         value = _compute_figures(history, generations, folded_ids, item)[item.expectation.figure]
         rows.append(ExpectationRow(str(item.expectation), value, item.expectation.is_met_by(value)))

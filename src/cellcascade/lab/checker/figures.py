@@ -104,7 +104,7 @@ class DecisionFigures:
             decision_count=self._counts["decided"].tolist(),
             low_confidence_count=self._counts["low_confidence"].tolist(),
             on_time_count=self._counts["on_time"].tolist(),
-            fallback_count=self._counts.get("fallback", np.zeros(0, np.int64)).tolist(),
+            fallback_count=self._get_table("fallbacks").sum(axis=1).tolist(),
             unavailable_count=self._counts["unavailable"].tolist(),
             accuracy=self.compute_series("correct", "decided"),
             local_p999_ms=list(map(_compute_p999_ms, self._get_table("local_latency"))),

@@ -9,14 +9,15 @@ import numpy as np
 import zstandard
 
 from cellcascade.config.fleet import Fleet, load_fleet
-from cellcascade.lab.checker.accounts import count_accounts, read_accounts
+from cellcascade.lab.checker.accounts import count_accounts
 from cellcascade.lab.checker.decisions import Counts, Sample, TowerHistory, add_counts, read_records
-from cellcascade.lab.checker.events import Event, EventIndex, read_events, read_faults, read_json_lines
+from cellcascade.lab.checker.events import ACCOUNT_EVENT, Event, EventIndex, read_events, read_faults, read_json_lines
 from cellcascade.lab.checker.figures import DecisionFigures
 from cellcascade.lab.checker.host_usage import count_steal_time, measure_host_usage
 from cellcascade.lab.checker.links import LinkChecker
 from cellcascade.lab.checker.observer import Observation
 from cellcascade.lab.checker.violations import Violations
+from cellcascade.lab.cluster.steal_time import STEAL_TIME_NAME, StealSample
 from cellcascade.lab.history import TRAFFIC_DTYPE, HostInfo, RunInfo
 from cellcascade.lab.report.fields import FaultRow, HostRow, HostUsage, TowerRow
 from cellcascade.lab.scenario.expectation import ALL_TOWERS, EXPECTATIONS_NAME, ResolvedExpectation
@@ -56,25 +57,29 @@ class HostSummary(msgspec.Struct):
         return row
 
 
-def merge_figures(summaries: list[HostSummary], selection: str = ALL_TOWERS) -> DecisionFigures:
-    total = Counts()
+def merge_figures(summaries: list[HostSummary]) -> dict[str, DecisionFigures]:
+    """Return the figures of all hosts, by selection."""
+    totals = defaultdict[str, Counts](dict)
     for summary in summaries:
-        add_counts(total, summary.get_counts(selection))
-    return DecisionFigures(total)
+        for selection in summary.counts:
+            add_counts(totals[selection], summary.get_counts(selection))
+    return {selection: DecisionFigures(counts) for selection, counts in totals.items()}
 
 
 def summarize_host(history_directory: Path, host_index: int) -> HostSummary:
     """Check what can be checked on one host, and write the summary into the host's directory."""
     directory = history_directory / "hosts" / str(host_index)
     host = msgspec.json.decode((directory / "host.json").read_bytes(), type=HostInfo)
+    events = list(read_events(directory, host.start_ns))
+    steal_samples = read_json_lines(directory / STEAL_TIME_NAME, StealSample)
     summary = HostSummary(
         host,
-        [event for event in read_events(directory, host.start_ns) if event.monotonic_ns <= host.end_ns],
+        [event for event in events if event.event != ACCOUNT_EVENT and event.monotonic_ns <= host.end_ns],
         read_faults(directory, host.start_ns),
         read_json_lines(directory / "observations.jsonl", Observation),
-        usage=measure_host_usage(directory, host),
+        usage=measure_host_usage(directory, host, steal_samples),
     )
-    _add_decisions(summary, directory, load_run_info(history_directory), load_expectations(history_directory))
+    _add_decisions(summary, directory, load_run_info(history_directory), EventIndex(events, ()), steal_samples)
     _add_traffic(summary, directory, load_fleet(history_directory / "fleet.toml"))
     (directory / SUMMARY_NAME).write_bytes(zstandard.compress(msgspec.msgpack.encode(summary)))
     return summary
@@ -97,13 +102,13 @@ def load_expectations(history_directory: Path) -> list[ResolvedExpectation]:
 
 
 def _add_decisions(
-    summary: HostSummary, directory: Path, run: RunInfo, expectations: list[ResolvedExpectation]
+    summary: HostSummary, directory: Path, run: RunInfo, all_events: EventIndex, steal_samples: list[StealSample]
 ) -> None:
     index = EventIndex(summary.events, summary.faults)
     second_count = math.ceil(round((summary.host.load_end_ns - summary.host.start_ns) / 1e9, 3))
     selections = {name: frozenset(tower_ids) for name, tower_ids in run.groups.items()}
-    selections |= {item.expectation.selection: item.tower_ids for item in expectations}
-    accounts, steal_counts = read_accounts(directory), count_steal_time(directory, second_count)
+    selections |= {item.expectation.selection: item.tower_ids for item in load_expectations(directory.parents[1])}
+    steal_counts = count_steal_time(steal_samples, second_count)
     totals: defaultdict[str, Counts] = defaultdict(dict)
     for path in sorted((directory / "requests").glob("*.bin")):
         tower = TowerHistory(directory, path.stem, summary.host, index)
@@ -116,8 +121,8 @@ def _add_decisions(
         summary.samples += tower.read_samples()
         summary.max_send_lag_ms = max(summary.max_send_lag_ms, tower.get_max_send_lag_ms())
         keys = {ALL_TOWERS, *(key for key, tower_ids in selections.items() if path.stem in tower_ids)}
-        counts = tower.count_decisions(second_count)
-        counts |= count_accounts(accounts[path.stem], counts, summary.host.start_ns) | steal_counts
+        counts = tower.count_decisions(second_count) | steal_counts
+        counts |= count_accounts(all_events.get_events(ACCOUNT_EVENT, path.stem), counts, summary.host.start_ns)
         for key in keys:
             add_counts(totals[key], counts)
     for key, total in totals.items():

@@ -7,7 +7,7 @@ import numpy as np
 
 from cellcascade.lab.checker.decisions import Counts
 from cellcascade.lab.checker.events import read_json_lines
-from cellcascade.lab.cluster.steal_time import SAMPLE_INTERVAL_S, STEAL_TIME_NAME, StealSample
+from cellcascade.lab.cluster.steal_time import SAMPLE_INTERVAL_S, StealSample
 from cellcascade.lab.history import HostInfo, ResourceSample
 from cellcascade.lab.report.fields import HostUsage
 
@@ -16,9 +16,8 @@ MIN_STALL_MS = 20
 MAX_LISTED_STALLS = 50
 
 
-def count_steal_time(directory: Path, second_count: int) -> Counts:
+def count_steal_time(samples: list[StealSample], second_count: int) -> Counts:
     """Return the sampled and the stolen microseconds of a mean CPU in each second."""
-    samples = read_json_lines(directory / STEAL_TIME_NAME, StealSample)
     times_s = np.array([item.time_s for item in samples])
     seconds = np.minimum(times_s - SAMPLE_INTERVAL_S / 2, second_count - 1).astype(np.int64)
     weights = {
@@ -28,9 +27,9 @@ def count_steal_time(directory: Path, second_count: int) -> Counts:
     return {name: np.bincount(seconds, values, second_count).astype(np.int64) for name, values in weights.items()}
 
 
-def measure_host_usage(directory: Path, host: HostInfo) -> HostUsage | None:
+def measure_host_usage(directory: Path, host: HostInfo, steal_samples: list[StealSample]) -> HostUsage | None:
     """Return None for a history without steal time samples."""
-    if not (steal_samples := read_json_lines(directory / STEAL_TIME_NAME, StealSample)):
+    if not steal_samples:
         return None
     cpu_seconds_by_process = defaultdict(list)
     for sample in read_json_lines(directory / "resources.jsonl", ResourceSample):

@@ -41,8 +41,8 @@ def build_report(history: History) -> Report:
     scores = recompute_decisions(history)
     link_ratios = _check_shared_links(history)
 
-    group_names = [ALL_TOWERS, *(name for name, tower_ids in history.run.groups.items() if tower_ids)]
-    groups = {name: merge_figures(history.summaries, name) for name in group_names}
+    selections = merge_figures(history.summaries)
+    groups = {name: selections[name] for name in (ALL_TOWERS, *history.run.groups) if name in selections}
     figures, edges_s = groups[ALL_TOWERS], history.run.interval_edges_s
     generation_seconds = [item for summary in history.summaries for item in summary.generation_seconds]
     hosts = [summary.host for summary in history.summaries]
@@ -59,7 +59,7 @@ def build_report(history: History) -> Report:
         overrides=history.run.overrides,
         violations=history.violations.counts,
         violation_examples=history.violations.examples,
-        expectations=check_expectations(history, generations, deltas.folds),
+        expectations=check_expectations(history, selections, generations, deltas.folds),
         errors=[error for host in hosts for error in host.errors],
         tower_count=len(history.fleet.towers),
         process_count=sum(host.process_count for host in hosts),

@@ -14,7 +14,7 @@ import psutil
 from cellcascade.config.fleet import Role
 from cellcascade.lab.history import ResourceSample
 
-_MEMORY_FIELD = re.compile(r"^(VmRSS|VmHWM|Pss):\s+(\d+) kB", re.MULTILINE)
+_MEMORY_FIELD = re.compile(r"^(VmRSS|VmHWM|RssFile|Pss|Pss_File):\s+(\d+) kB", re.MULTILINE)
 
 
 def list_process_groups() -> defaultdict[int, list[int]]:
@@ -42,7 +42,7 @@ class ResourceMeter:
         self.group_id = group_id
         """The current process group, or None while the process is stopped."""
         self._name = name
-        self._role = role
+        self.role = role
         self._directories = directories
         self._cpu_seconds_by_group: dict[int, float] = {}
         self._lock = threading.Lock()
@@ -62,31 +62,38 @@ class ResourceMeter:
                 self._cpu_seconds_by_group[group_id] = max(total, self._cpu_seconds_by_group.get(group_id, 0))
             return sum(self._cpu_seconds_by_group.values())
 
-    def take_sample(self, pids: Sequence[int]) -> ResourceSample:
-        memory_bytes: Counter[str] = Counter()
+    def take_sample(self, pids: Sequence[int], reads_page_tables: bool) -> ResourceSample:
+        """Only with `reads_page_tables`, which takes milliseconds, does a page that `pids` share count once."""
+        sizes_bytes = defaultdict[str, list[int]](list)
         descriptor_count = 0
         for pid in pids:
             with contextlib.suppress(OSError):
                 descriptor_count += len(os.listdir(f"/proc/{pid}/fd"))
-                for name in ("status", "smaps_rollup") if self._role == Role.HUB else ("status",):
+                for name in ("status", "smaps_rollup") if reads_page_tables else ("status",):
                     for field, size_kib in _MEMORY_FIELD.findall(Path(f"/proc/{pid}/{name}").read_text()):
-                        memory_bytes[field] += int(size_kib) << 10
+                        sizes_bytes[field].append(int(size_kib) << 10)
+        totals = Counter({field: sum(sizes) for field, sizes in sizes_bytes.items()})
+        resident_bytes = totals["VmRSS"]
+        if totals["Pss_File"]:  # Other nodes of the host map the same libraries, which reduces that field.
+            resident_bytes = totals["Pss"] - totals["Pss_File"] + max(sizes_bytes["RssFile"])
         return ResourceSample(
             time_ns=time.monotonic_ns(),
             process=self._name,
-            role=self._role,
+            role=self.role,
             cpu_seconds=self.update_cpu_seconds(pids),
-            resident_bytes=memory_bytes["VmRSS"],
-            peak_resident_bytes=memory_bytes["VmHWM"],
-            proportional_bytes=memory_bytes["Pss"],
+            resident_bytes=resident_bytes,
+            peak_resident_bytes=resident_bytes + totals["VmHWM"] - totals["VmRSS"],
+            proportional_bytes=totals["Pss"],
             descriptor_count=descriptor_count,
             disk_bytes=sum(map(_measure_directory_bytes, self._directories)),
         )
 
 
-def sample_resources(meters: Iterable[ResourceMeter]) -> list[ResourceSample]:
+def sample_resources(meters: Sequence[ResourceMeter]) -> list[ResourceSample]:
+    """Read the page tables of hub machines, and of a host's only tower process."""
     groups = list_process_groups()
-    return [meter.take_sample(pids) for meter in meters if (pids := meter.select_pids(groups))]
+    roles = [Role.HUB, Role.TOWER] if sum(meter.role == Role.TOWER for meter in meters) == 1 else [Role.HUB]
+    return [meter.take_sample(pids, meter.role in roles) for meter in meters if (pids := meter.select_pids(groups))]
 
 
 def sum_cpu_seconds(meters: Iterable[ResourceMeter]) -> float:

@@ -96,33 +96,22 @@ def _render_histograms(report: Report) -> str:
 
 
 def _render_hosts(report: Report) -> str:
-    columns = (
-        "host",
-        "towers",
-        "on time, %",
-        "deadline violations",
-        "peak CPU, %",
-        "steal time, %",
-        "miss causes",
-        "network p50/p99, ms",
-        "stalls",
-    )
     rows = [
-        (
-            index,
-            host.tower_count,
-            100 * host.on_time_count / host.low_confidence_count if host.low_confidence_count else None,
-            host.deadline_violation_count,
-            round(100 * usage.peak_busy_share),
-            100 * usage.steal_share,
-            format_counts(host.miss_causes),
-            "/".join(f"{value:.1f}" for value in host.network_round_trip_ms or ()),
-            [f"{stall_ms:g} ms at {time_s:.1f} s" for time_s, stall_ms in usage.stalls],
-        )
+        {
+            "host": index,
+            "towers": host.tower_count,
+            "on time, %": 100 * host.on_time_count / host.low_confidence_count if host.low_confidence_count else None,
+            "deadline violations": host.deadline_violation_count,
+            "peak CPU, %": round(100 * usage.peak_busy_share),
+            "steal time, %": 100 * usage.steal_share,
+            "miss causes": format_counts(host.miss_causes),
+            "network p50/p99, ms": "/".join(f"{value:.1f}" for value in host.network_round_trip_ms or ()),
+            "stalls": [f"{stall_ms:g} ms at {time_s:.1f} s" for time_s, stall_ms in usage.stalls],
+        }
         for index, host in enumerate(report.hosts)
         if (usage := host.usage)
     ]
-    return _render_table(columns, rows)
+    return _render_rows(rows)
 
 
 def _convert_to_percent(shares: Series) -> Series:

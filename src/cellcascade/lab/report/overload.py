@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from cellcascade.errors import InputError
 from cellcascade.lab.checker.decisions import TowerHistory
+from cellcascade.lab.checker.events import read_json_lines
 from cellcascade.lab.checker.history import History
 from cellcascade.lab.history import MODEL_TIMINGS_NAME, ModelTiming
 from cellcascade.lab.scenario.expectation import ALL_TOWERS
@@ -128,7 +129,7 @@ def _compute_capacities(
         for machine in history.fleet.hubs[0].machines
     }
     idle_capacities, concurrent_capacities = [], []
-    for timing in msgspec.json.Decoder(ModelTiming).decode_lines(path.read_bytes()):
+    for timing in read_json_lines(path, ModelTiming):
         capacity = sum(core_counts[machine_id] * rate for machine_id, rate in timing.rows_per_cpu_second.items())
         if timing.concurrent_ns is None:
             idle_capacities.append(capacity)

@@ -19,8 +19,6 @@ from cellcascade.model.spec import Floats
 
 _BATCH_ROW_COUNTS = (48, 96, 240)
 """The matrix kernels are fastest at multiples of 12 rows. The runtime splits a batch of more than 240."""
-
-
 _CONCURRENT_TIMING_S = 0.5
 
 
@@ -39,9 +37,7 @@ async def record_concurrent_timings(host: Host) -> None:
         return
     runtime, features = await asyncio.to_thread(_load_hub_model, host)
     while True:
-        stopped_ids = {daemon.plan.node_ids[0] for daemon in host.daemons if daemon.is_stopped()}.intersection(
-            machine_ids
-        )
+        stopped_ids = {daemon.plan.name for daemon in host.daemons if daemon.is_stopped()} & set(machine_ids)
         if cpus := {node_id: host.reserved_cpus[node_id] for node_id in stopped_ids & host.reserved_cpus.keys()}:
             rates = await asyncio.to_thread(_time_model, runtime, features, cpus, _CONCURRENT_TIMING_S)
             _append_timing(host, ModelTiming(dict.fromkeys(machine_ids, max(rates.values())), time.monotonic_ns()))

@@ -42,7 +42,8 @@ class Scheduler:
                     deadline_s = request.deadline_s
         fixed_s, row_s = self._get_safe_cost(model)
         end_s = now_s + fixed_s + row_count * row_s + self.predict_response_time_s()
-        if end_s > max(deadline_s, now_s + max_call_s / 4):  # Dividing a shorter call costs more than it gains.
+        deadline_s = max(deadline_s, now_s + max_call_s / 4)  # Dividing a shorter call costs more than it gains.
+        if end_s > deadline_s:
             return self._take_contended_call(now_s, max_call_s, has_idle_time)
         self.queue = []
         has_backups = has_idle_time and end_s + backup_row_count * row_s <= deadline_s

@@ -39,6 +39,33 @@ further apart. Virtual time, 16 towers on microwave links with bursts, 230,000 r
 | Compact rows from a lower utilization, and copies up to a higher one | 187 |
 | The adopted combination | 168 |
 
+### A second pass
+
+The last copy seemed to leave about 6 ms too early, and each millisecond should remove 18% of the misses. That guess was wrong:
+all ten variants with a later copy or a weaker check of its timeliness were worse, by 14 to 97%. The copy waits behind fragments and shares large datagrams,
+so a later one is often late, and the batch then has a single attempt. The time had to come from batching.
+Virtual time, 20 towers in an avalanche with a download and 1% loss, 1.8 million rows:
+
+| Change | Misses |
+| --- | --- |
+| None | 1,765 |
+| A later last copy; an earlier one | 1,842; 2,390 |
+| Fewer middle copies | 1,977 |
+| Smaller fragments and fewer exact rows | 1,714 |
+| The last copy has its own timer, instead of leaving on the tick before | 1,556 |
+| Headers may take 27% of a busy link instead of 17% | 1,556 |
+| That, and two thirds of the tick | 1,287 |
+
+The last three rows also compute backups in any short call, which can account for about 1% of the misses.
+
+A short run on daemons has too few bursts to compare variants. So each row was scored with the probability that a burst covers its first
+and its last timely attempt. In 30 s of the full `mixed_backhaul`, the sum was 140 before (134 actual misses from loss), and 94 (84) with
+a header share of 24%, the shorter tick, and the timer on links with spare capacity. Tower CPU did not change: 11.8 and 11.7 cores.
+A timer on busy links too, or smaller fragments, gave 94 and 91, both with a slightly later copy.
+
+The first version took the loss rate from the estimate that chooses the number of attempts, which starts high and includes a policer's
+drops. Five tests failed, among them the download behind a policer. Only measured random loss now shortens the tick.
+
 ## Tower CPU
 
 The profile is flat, and every step runs with cold caches. On 20 towers, three changes together took a tower from 52 to 46 ms/s,

@@ -36,6 +36,9 @@ class LossMonitor:
     def is_lossless(self) -> bool:
         return self._lost_count < 0.1 and self._exchange_count > _WINDOW_SAMPLE_COUNT
 
+    def has_random_loss(self) -> bool:
+        return self._lost_count > 1 and self.policed_bytes_per_s == math.inf
+
     def record_request(self, exchange: Exchange) -> None:
         self._unsettled.append(exchange)
         if self.policed_bytes_per_s < math.inf:

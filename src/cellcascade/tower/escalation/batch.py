@@ -34,8 +34,8 @@ class Batch(msgspec.Struct, eq=False):
     earliest_attempt_s: float = math.inf
     next_attempt_s: float = math.inf
     """The next attempt may join another datagram from the first of these times, and needs its own at the second."""
-    is_retried: bool = False
-    """Whether a response should arrive before the next attempt, which then does not follow the tower's tick."""
+    is_timed: bool = False
+    """Whether the next attempt waits for `next_attempt_s`. Otherwise it leaves on the tower's last tick before then."""
     refusal: FallbackReason = FallbackReason.NONE
 
 

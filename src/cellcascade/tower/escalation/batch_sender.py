@@ -96,7 +96,7 @@ class BatchSender:
         for batch in self.batches.copy():
             if now_s >= batch.expiry_s:
                 self._expire_rows(batch, now_s)
-            end_s = now_s + HOST_TIME_S if batch.is_retried else next_step_s
+            end_s = now_s + HOST_TIME_S if batch.is_timed else next_step_s
             is_due = batch.next_attempt_s < end_s or batch.overdue_s <= now_s
             is_eligible = is_due or (datagrams and batch.earliest_attempt_s <= now_s)
             if is_eligible and batch.expiry_s < math.inf and batch.attempts[-1][1].sent_s < now_s:
@@ -230,10 +230,12 @@ class BatchSender:
         batch.overdue_s = overdue_s
         retry_s = batch.last_attempt_s - (count - 1) * 2 * HOST_TIME_S
         if overdue_s - 3 * HOST_TIME_S <= retry_s:
-            batch.is_retried = True
+            batch.is_timed = True
             batch.next_attempt_s = batch.earliest_attempt_s = max(retry_s, now_s + HOST_TIME_S)
         else:
             interval_s = max((batch.last_attempt_s - now_s) / count, HOST_TIME_S)
+            if count == 1 and self._scheduler.losses.has_random_loss():  # A busy link saves the datagram's headers.
+                batch.is_timed |= self._utilization.is_below(EARLIER_COPY, now_s)
             batch.next_attempt_s = now_s + interval_s
             batch.earliest_attempt_s = now_s + interval_s * (1 if count == 1 else 0.6)
 

@@ -32,7 +32,7 @@ _PLAN_INTERVAL_S, _URGENT_PLAN_INTERVAL_S = 0.15, 0.03
 _IDLE_TIMEOUT_S = 30.0
 """A tower that has escalated nothing for this long probes only at this interval."""
 _SHEDDING_MEMORY_S = 0.25
-_HEADER_SHARE = 0.17
+_HEADER_SHARE = 0.24
 """The share of a busy link's budget that datagram headers may take."""
 _CONDITION = "link_latency"
 
@@ -83,7 +83,7 @@ class Escalator:
         return self._sender.batches[0].expiry_s if self._sender.batches else math.inf
 
     def get_next_step_s(self, is_ticking: bool) -> float:
-        """While the tower `is_ticking`, only a full link, a retry and a deadline need a step between two ticks."""
+        """While the tower `is_ticking`, only a full link, a timed attempt and a deadline need a step between ticks."""
         step_s = self._idle_plan_due_s if self._model else math.inf
         if self._delivery.unexplained_misses and not is_ticking:
             step_s = self._plan_due_s
@@ -93,7 +93,7 @@ class Escalator:
             if not is_ticking:
                 step_s = min(step_s, batch.expiry_s, batch.next_attempt_s, batch.overdue_s)
             else:
-                step_s = min(step_s, batch.expiry_s, batch.next_attempt_s if batch.is_retried else math.inf)
+                step_s = min(step_s, batch.expiry_s, batch.next_attempt_s if batch.is_timed else math.inf)
         return step_s
 
     def run_step(self, now_s: float, next_tick_s: float = math.inf) -> None:
@@ -126,11 +126,13 @@ class Escalator:
         workers = selector.list_usable_workers(now_s)
         self._round_trip_s = sum([worker.round_trip_s for worker in workers]) / max(len(workers), 1)
         latency_s = self._round_trip_s + sum(self._packers[1].compute_wire_bytes(1)) / scheduler.model.rate_bytes_per_s
-        link_interval_s = 2 * scheduler.datagram_overhead_bytes / (_HEADER_SHARE * scheduler.budget.rate_bytes_per_s)
+        rate_bytes_per_s = min(scheduler.budget.rate_bytes_per_s, 2 * scheduler.losses.policed_bytes_per_s)
+        link_interval_s = 2 * scheduler.datagram_overhead_bytes / (_HEADER_SHARE * rate_bytes_per_s)
         link_interval_s *= not self._utilization.is_below(EARLIER_COPY, now_s)
         path = PathState(
             ROW_LIFETIME_S - latency_s - HOST_TIME_S,
             scheduler.losses.get_loss_rate(),
+            scheduler.losses.has_random_loss(),
             self._tower_delay.get_bound_s() + max([worker.hold_s for worker in workers], default=0),
             max([worker.advice.send_interval_ms for worker in workers], default=0) / 1000,
             any(worker.advice.rate_limit for worker in workers),

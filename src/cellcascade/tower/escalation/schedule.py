@@ -12,6 +12,8 @@ MAX_TICK_S = 0.007
 HOST_TIME_S = 0.001
 """The least time that the tower and the hub need for a row."""
 _BATCHING_SHARE, _MAX_BATCHING_SHARE, _FRAGMENT_SHARE = 1 / 6, 0.4, 1 / 3
+_LOSSY_TICK_SHARE = 2 / 3
+"""A shorter tick leaves more time between the first and the last attempt, so that fewer bursts cover both."""
 _RETRY_SLACK_S = 0.032
 """Enough for a retry on a short link. Batching may use all slack beyond it."""
 _MIN_FRAGMENT_TIME_S = 0.004
@@ -34,6 +36,7 @@ class Schedule(NamedTuple):
 class PathState(NamedTuple):
     slack_s: float
     loss_rate: float
+    has_random_loss: bool
     host_delay_s: float
     """What a row usually waits beyond this schedule: for both models, and behind other work of both hosts."""
     hub_interval_s: float
@@ -51,10 +54,12 @@ def plan_schedule(path: PathState) -> Schedule:
     slack_s = max(path.slack_s - path.host_delay_s, 0.7 * path.slack_s)
     batching_s = _compute_batching_time_s(slack_s)
     link_interval_s = min(path.link_interval_s, _MAX_BATCHING_SHARE * (path.slack_s - 2 * path.host_delay_s))
-    tick_s = min(max(batching_s, link_interval_s), MAX_TICK_S)
+    attempt_count = min(math.ceil(math.log(_TARGET_MISS_RATE, min(path.loss_rate, 0.5))), _MAX_ATTEMPT_COUNT)
+    is_lossy = path.has_random_loss and attempt_count > 2
+    min_tick_s = max(_LOSSY_TICK_SHARE * batching_s, HOST_TIME_S) if is_lossy else batching_s
+    tick_s = min(max(min_tick_s, link_interval_s), MAX_TICK_S)
     max_interval_s = max(_compute_batching_time_s(path.slack_s), path.is_rate_limited * _MAX_BATCHING_SHARE * slack_s)
     send_interval_s = max(tick_s, link_interval_s, min(path.hub_interval_s, max_interval_s))
-    attempt_count = min(math.ceil(math.log(_TARGET_MISS_RATE, min(path.loss_rate, 0.5))), _MAX_ATTEMPT_COUNT)
     exact_time_s = max(slack_s - _RETRY_SLACK_S, batching_s / 2)
     fragment_time_s = max(_FRAGMENT_SHARE * slack_s, _MIN_FRAGMENT_TIME_S)
     if path.is_link_busy:  # A transfer is slow then anyway, and many rows wait behind each of its fragments.

@@ -2,17 +2,23 @@
 
 Each hub machine runs the production generation sync, delta service and telemetry, and calls the core over mutual TLS
 within its link budget. Its disk and its LAN are in memory. Towers are replaced by their reports and their deltas.
+An operator runs `cellcascade status`, and reads the metrics and the dashboard, every 10 s.
 """
 
 import argparse
 import asyncio
 import contextlib
+import functools
 import gc
 import itertools
 import multiprocessing
+import os
 import signal
+import subprocess
+import sys
 import tempfile
 import time
+import urllib.request
 from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -25,6 +31,7 @@ import psutil
 import uvloop
 from msgspec.structs import replace
 
+from cellcascade import __version__
 from cellcascade.admin.core_client import connect_core
 from cellcascade.admin.training_data.radio import RadioSimulator
 from cellcascade.cli.tables import format_table
@@ -33,29 +40,41 @@ from cellcascade.config.fleet import Hub, Role, Tower
 from cellcascade.config.release import ReleaseSettings
 from cellcascade.delta.content import build_delta_content
 from cellcascade.delta.records import Delta, DeltaContent, DeltaId
+from cellcascade.delta.sample import Sample, SampleOrigin, encode_sample
 from cellcascade.generation.load_report import LoadReport
 from cellcascade.generation.manifest import Manifest
 from cellcascade.hub.deltas.service import DeltaService
 from cellcascade.hub.deltas.verdicts import DeltaState, VerdictEntry, VerdictTable
 from cellcascade.hub.generations.sync import HubGenerationSync
 from cellcascade.lab.bench.core import build_fleet, read_peak_bytes
-from cellcascade.lab.bench.core_processes import CoreProcesses
+from cellcascade.lab.bench.core_processes import OPERATOR_ID, CoreProcesses
 from cellcascade.lab.scenario.topology import reserve_address_block
 from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.link.http.transport import HttpTransport
 from cellcascade.link.rpc import CallError, Peer, Priority, Router
+from cellcascade.model.format.rows import select_rows
 from cellcascade.model.spec import ModelPair
 from cellcascade.model.training.pair import train_model_pair
+from cellcascade.model.training.scores import HeadScore
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import EventLog
 from cellcascade.node.process import run_components
 from cellcascade.storage.blob_ref import compute_blob_ref
 from cellcascade.storage.file_disk import FileDisk
-from cellcascade.telemetry.messages import COUNTER_NAMES, REPORT_TOWER, NodeReport
+from cellcascade.telemetry.escalations import EscalationAccount
+from cellcascade.telemetry.messages import COUNTER_NAMES, LINK_COUNTERS, REPORT_TOWER, NodeReport
 from cellcascade.telemetry.reporting import HubTelemetry
 
 PHASES = (("start", 25), ("before", 20), ("outage", 40), ("after", 20))
 HUB_LOG_NAME = "hubs.log"
+HTTP_PORT = 6400
+POLL_INTERVAL_S = 10
+WORKLOAD = RadioSimulator(64)
+SAMPLE_ROW_COUNT = 32
+SAMPLE_POOL = WORKLOAD.draw_evaluation_rows(20_000, 1)
+SCORES = tuple(
+    HeadScore(head.decision_type, 40.0, (25,) * head.class_count, (20,) * head.class_count) for head in WORKLOAD.heads
+)
 
 
 class InlineExecutor(ThreadPoolExecutor):
@@ -94,23 +113,55 @@ class Machine(HttpTransport):
         return await super().send_request(peer_id, name, body, priority, timeout_s)
 
 
+@functools.lru_cache(4096)
+def encode_report(uptime_ms: int, generation: int) -> bytes:
+    """Return the report of a tower with 400 decisions/s, of which it escalates 5%."""
+    decision_count, escalated_count, account = uptime_ms * 2 // 5, uptime_ms // 50, EscalationAccount()
+    account.record_times(0.001, 0.002, 0.02, 0.003, escalated_count)
+    counters = dict.fromkeys(COUNTER_NAMES, 0) | dict.fromkeys(LINK_COUNTERS, 200 * escalated_count)
+    counters |= dict.fromkeys(("low_confidence_total", "escalated_total"), escalated_count)
+    report = NodeReport(
+        boot_id=1,
+        uptime_ms=uptime_ms,
+        counters=tuple((counters | {"decisions_total": decision_count}).values()),
+        generation=generation,
+        generation_decisions=decision_count,
+        generation_low_confidence=escalated_count,
+        certificate_expiry_timestamp_seconds=2**31,
+        software_version=__version__,
+        scores=SCORES,
+        round_trip_ms=20,
+        loss_ppm=1000,
+        mtu_bytes=1500,
+        histograms=account.encode_histograms(),
+        previous_scores=SCORES,
+    )
+    return msgspec.msgpack.encode(report)
+
+
+def build_delta(delta_id: DeltaId, content: DeltaContent, generation: int, row_index: int) -> Delta:
+    rows = select_rows(SAMPLE_POOL, slice(row_index, row_index + SAMPLE_ROW_COUNT))
+    sample = encode_sample(Sample(SampleOrigin(delta_id.tower_id, 300, generation), rows), None)
+    return Delta(delta_id, replace(content, base_generation=generation, sample=sample))
+
+
 async def run_tower(tower_id: str, machines: list[Machine], content: DeltaContent) -> None:
     """Report at the fleet's interval, and store one accepted delta per period on every machine."""
     context = machines[0].context
     interval_s, machine_index = context.fleet.telemetry.report_interval_s, context.random.randrange(len(machines))
     await asyncio.sleep(context.random.random() * interval_s)
     for report_index in itertools.count(context.random.randrange(1000)):
-        machine, count = machines[machine_index % len(machines)], 800 * report_index
-        head, uptime_ms = machine.sync.get_head(), int(1000 * interval_s * report_index)
-        counters = tuple(0 if ":" in name or "failures" in name else count for name in COUNTER_NAMES)
-        report = msgspec.msgpack.encode(NodeReport(1, uptime_ms, counters, head, count, count // 20))
+        machine = machines[machine_index % len(machines)]
+        head = machine.sync.get_head()
+        report = encode_report(int(1000 * interval_s * report_index), head)
         try:
             await machine.router.dispatch_request(Peer(tower_id, Role.TOWER), REPORT_TOWER.name, report)
         except CallError:
             machine_index += 1
         sequence, phase = divmod(report_index, int(context.fleet.release.generation_period_s / interval_s))
         if head and phase == 0:
-            delta = Delta(DeltaId(tower_id, "0" * 16, sequence), replace(content, base_generation=head))
+            row_index = context.random.randrange(len(SAMPLE_POOL.labels) - SAMPLE_ROW_COUNT)
+            delta = build_delta(DeltaId(tower_id, "0" * 16, sequence), content, head, row_index)
             payload = compute_blob_ref(data := msgspec.msgpack.encode(delta))
             for store in (machine.deltas.store for machine in machines):
                 await store.write_copy(delta.id, payload, data)
@@ -152,10 +203,40 @@ def read_totals(core: CoreProcesses, site_id: str) -> Counter[str]:
         etcd_cpu_ms=round(1000 * sum(sum(child.cpu_times()[:2]) for child in daemon.children())),
         hubs_cpu_ms=round(1000 * sum(sum(process.cpu_times()[:2]) for process in hub_processes)),
         generations=len(core.list_events(site_id, "generation_committed")),
+        elections=len(core.list_events(site_id, "leadership_acquired")),
         accepted_deltas=sum(event["delta_count"] for event in batches if not event["overlap_count"]),
         batches=len(batches),
         overlapping_batches=sum(event["overlap_count"] > 0 for event in batches),
     )
+
+
+def monitor_site(core: CoreProcesses, site_id: str, duration_s: int) -> dict[str, str]:
+    """Poll for `duration_s`, and return the seconds that each poll took."""
+    url = f"http://{core.fleet.cores_by_id[site_id].host}:{HTTP_PORT}"
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    command = [sys.executable, "-m", "cellcascade", "status", "--credentials", f"credentials/{OPERATOR_ID}"]
+    polls: dict[str, Callable[[], object]] = {
+        "status_s": lambda: subprocess.run(command, cwd=core.directory, capture_output=True, check=True),
+        "metrics_s": lambda: opener.open(f"{url}/metrics", timeout=30).read(),
+        "dashboard_s": lambda: opener.open(f"{url}/api/v1/status", timeout=30).read(),
+    }
+
+    def time_poll(poll: Callable[[], object], delay_s: float) -> str:
+        time.sleep(delay_s)
+        start_s = time.monotonic()
+        try:
+            poll()
+        except (OSError, subprocess.CalledProcessError):
+            return "failed"
+        return f"{time.monotonic() - start_s:.2f}"
+
+    with ThreadPoolExecutor(duration_s) as executor:
+        futures = {
+            name: [executor.submit(time_poll, poll, delay_s) for delay_s in range(start_s, duration_s, POLL_INTERVAL_S)]
+            for start_s, (name, poll) in zip((7, 1, 4), polls.items(), strict=True)
+        }
+        time.sleep(duration_s)
+    return {name: ",".join(future.result() for future in group) for name, group in futures.items()}
 
 
 def measure_phases(core: CoreProcesses, first_leader_id: str) -> list[dict[str, object]]:
@@ -165,33 +246,49 @@ def measure_phases(core: CoreProcesses, first_leader_id: str) -> list[dict[str, 
         core.signal_node(first_leader_id, signal.SIGSTOP if phase == "outage" else signal.SIGCONT)
         if phase == "outage":
             (leader_id,) = set(core.fleet.site_ids) - {first_leader_id}
-        start_totals = read_totals(core, leader_id)
-        time.sleep(duration_s)
-        totals = read_totals(core, leader_id)
+        start_totals, start_s = read_totals(core, leader_id), time.monotonic()
+        poll_times = monitor_site(core, leader_id, duration_s)
+        totals, elapsed_s = read_totals(core, leader_id), time.monotonic() - start_s
         totals.subtract(start_totals)
         row: dict[str, object] = {"phase": phase, "site": leader_id}
         for name in ("daemon", "etcd", "hubs"):
-            row[f"{name}_cores"] = round(totals.pop(f"{name}_cpu_ms") / 1000 / duration_s, 2)
-        rows.append({**row, "daemon_peak_mb": read_peak_bytes(core.processes[leader_id].pid) // 10**6, **totals})
+            row[f"{name}_cores"] = round(totals.pop(f"{name}_cpu_ms") / 1000 / elapsed_s, 2)
+        row["daemon_peak_mb"] = read_peak_bytes(core.processes[leader_id].pid) // 10**6
+        rows.append({**row, **totals, **poll_times})
     return rows
 
 
-def measure_failover(hub_count: int, towers_per_hub: int, period_s: int, process_count: int) -> list[dict[str, object]]:
-    workload = RadioSimulator()
-    rows = workload.draw_training_rows(1000, seed=0)
-    pair = train_model_pair(rows, workload.heads, workload.tower_feature_count, step_count=0)
+def start_core(core: CoreProcesses, stack: contextlib.ExitStack, competitor_count: int) -> None:
+    """Confine each site to one CPU, which it shares with its etcd member and `competitor_count` busy processes."""
+    cpus = sorted(os.sched_getaffinity(0))
+    stack.callback(lambda: core.kill_nodes(*core.processes))
+    for site_id in core.fleet.site_ids:
+        os.sched_setaffinity(0, [cpus.pop(0)])
+        core.start_nodes(site_id)
+        for _ in range(competitor_count):
+            stack.callback(subprocess.Popen([sys.executable, "-c", "while True: pass"]).kill)
+    os.sched_setaffinity(0, cpus)
+    core.start_nodes("witness")
+
+
+def measure_failover(
+    hub_count: int, towers_per_hub: int, period_s: int, process_count: int, competitor_count: int
+) -> list[dict[str, object]]:
+    rows = WORKLOAD.draw_training_rows(1000, seed=0)
+    pair = train_model_pair(rows, WORKLOAD.heads, WORKLOAD.tower_feature_count, step_count=0)
     update = np.random.default_rng(0).standard_normal(pair.tower.spec.parameter_count, np.float32) / 1000
-    content = build_delta_content(1, 1, update, 100, workload.draw_evaluation_rows(4, 0))
+    content = build_delta_content(1, 1, update, 100, WORKLOAD.draw_evaluation_rows(4, 0))
     with reserve_address_block() as block, contextlib.ExitStack() as stack:
         fleet = build_fleet(hub_count, block)
         core = CoreProcesses(Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="cellcascade-"))), fleet)
         towers = [Tower(id=f"{hub.id}-t{index}", hub=hub.id) for hub in fleet.hubs for index in range(towers_per_hub)]
         fleet = replace(fleet, towers=tuple(towers), release=ReleaseSettings(generation_period_s=period_s))
         fleet = replace(fleet, deltas=DeltaSettings(repair_interval_s=4))  # Only lowers the hubs' own CPU use.
+        cores = [replace(node, http_host=node.host, http_port=HTTP_PORT) for node in fleet.cores]
+        fleet = replace(fleet, cores=tuple(cores))
         core.fleet = fleet  # The towers are added afterwards, because they need no credentials.
         (core.directory / "fleet.toml").write_bytes(msgspec.toml.encode(fleet))
-        stack.callback(lambda: core.kill_nodes(*core.processes))
-        core.start_nodes(*fleet.cores_by_id)
+        start_core(core, stack, competitor_count)
         leader_id = asyncio.run(publish_models(core, pair))
         (core.directory / HUB_LOG_NAME).touch()
         for index in range(process_count):
@@ -199,15 +296,16 @@ def measure_failover(hub_count: int, towers_per_hub: int, period_s: int, process
                 target=lambda hubs: uvloop.run(run_hubs(core, hubs, content)), args=[fleet.hubs[index::process_count]]
             )
             process.start()
+            psutil.Process(process.pid).nice(10)  # The operator's command does not share a CPU with real hubs.
             stack.callback(process.kill)
         return measure_phases(core, leader_id)
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--hubs", type=int, default=60)
+    parser.add_argument("--hub-count", type=int, default=60)
     parser.add_argument("--towers-per-hub", type=int, default=150)
-    parser.add_argument("--period-s", type=int, default=20, help="period of deltas and generations")
-    parser.add_argument("--processes", type=int, default=3, help="processes that share the hub machines")
-    options = parser.parse_args()
-    print(format_table(measure_failover(options.hubs, options.towers_per_hub, options.period_s, options.processes)))
+    parser.add_argument("--period-s", type=int, default=30, help="period of deltas and generations")
+    parser.add_argument("--process-count", type=int, default=5, help="processes that share the hub machines")
+    parser.add_argument("--competitor-count", type=int, default=0, help="busy processes on each site's CPU")
+    print(format_table(measure_failover(**vars(parser.parse_args()))))

@@ -18,9 +18,19 @@ from cellcascade.generation.model_store import list_model_blobs, load_model, loa
 from cellcascade.generation.recovery_messages import CONFIRM_REQUEST, DECLARE_NEW_FLEET, Confirmation
 from cellcascade.generation.transfer import PeerSource, download_blob
 from cellcascade.generation.upload import compute_disk_timeout_s, upload_blob
+from cellcascade.generation.waiting import cancel_tasks
 from cellcascade.link.http.transport import HttpTransport
 from cellcascade.link.identity.credentials import Credentials
-from cellcascade.link.rpc import Empty, Method, RequestT, ResponseT, RetryLaterError, Transport, UnreachableError
+from cellcascade.link.rpc import (
+    CallError,
+    Empty,
+    Method,
+    RequestT,
+    ResponseT,
+    RetryLaterError,
+    Transport,
+    UnreachableError,
+)
 from cellcascade.model.format.tensors import collect_blobs, compute_spec_ref
 from cellcascade.model.schema import Schema, decode_schema
 from cellcascade.model.spec import Model, ModelPair
@@ -53,7 +63,23 @@ class CoreClient:
         return await self.run_on_leader(lambda site_id: self.transport.call_method(site_id, method, request, timeout_s))
 
     async def get_status(self) -> messages.CoreStatus:
-        return await self.call_leader(messages.GET_STATUS, Empty())
+        """Ask all sites at once, so that a dead one causes no delay. Later calls start at the site that answered."""
+        return await self.run_on_leader(lambda _: self._request_any_status())
+
+    async def _request_any_status(self) -> messages.CoreStatus:
+        async def request_status(site_id: str) -> tuple[str, messages.CoreStatus]:
+            return site_id, await self.transport.call_method(site_id, messages.GET_STATUS, Empty(), CALL_TIMEOUT_S)
+
+        calls = [asyncio.create_task(request_status(site_id)) for site_id in self._site_ids]
+        try:
+            for call in asyncio.as_completed(calls):
+                with contextlib.suppress(CallError):
+                    site_id, status = await call
+                    self._site_ids.rotate(-self._site_ids.index(site_id))
+                    return status
+            return calls[0].result()[1]  # Raises the error of the site that `run_on_leader` is trying.
+        finally:
+            await cancel_tasks(calls)
 
     async def list_generations(self, limit: int = 20) -> list[messages.GenerationInfo]:
         """Return the newest generations, newest first."""

@@ -20,6 +20,7 @@ import msgspec
 import tomlkit
 from cryptography import x509
 
+from cellcascade.admin import CREDENTIALS_DIRECTORY, DEFAULT_OPERATOR_ID
 from cellcascade.admin.authority import DEFAULT_VALIDITY_DAYS, Authority, KeyKind, create_authority, read_json_file
 from cellcascade.admin.inventory import check_addresses
 from cellcascade.admin.monitoring import render_prometheus_files
@@ -35,11 +36,9 @@ from cellcascade.storage.file_disk import FileDisk
 FLEET_FILE = "fleet.toml"
 HUBS_DIRECTORY = "hubs"
 AUTHORITY_DIRECTORY = "authority"
-CREDENTIALS_DIRECTORY = "credentials"
 UNPUBLISHED_FILE = "unpublished"
 """Exists until the first `publish`, which alone may create generation 1 without asking the hubs."""
 ISSUED_FILE = f"{AUTHORITY_DIRECTORY}/issued.v1.json"
-DEFAULT_OPERATOR_ID = "operator"
 HUB_FILE_HEADER = b"# Generated. Edit the deployment's fleet.toml, and run `cellcascade fleet split`.\n"
 
 StateT = TypeVar("StateT")

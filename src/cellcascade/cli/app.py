@@ -1,25 +1,46 @@
 """The command tree."""
 
+from pkgutil import resolve_name
 from typing import Annotated
 
 import typer
 
 from cellcascade import __version__
-from cellcascade.cli import (
-    bench,
-    bench_core,
-    bench_learning,
-    deployment,
-    evaluation,
-    lab,
-    models,
-    plan,
-    recovery,
-    releases,
-    simulate,
-    status,
-    validation,
-)
+
+_COMMANDS = {
+    "demo": ("Lab", "lab:run_demo"),
+    "init": ("Deployment", "deployment:initialize_deployment"),
+    "plan": ("Deployment", "plan:show_plan"),
+    "train": ("Models", "models:train_models"),
+    "publish": ("Models", "models:publish_models"),
+    "evaluate": ("Models", "evaluation:evaluate_models"),
+    "export": ("Models", "models:export_models"),
+    "status": ("Operation", "status:show_status"),
+    "generations": ("Operation", "releases:list_generations"),
+    "rollback": ("Operation", "releases:roll_back_generation"),
+    "pause": ("Operation", "releases:pause_releases"),
+    "resume": ("Operation", "releases:resume_releases"),
+    "pin": ("Operation", "releases:pin_generation"),
+    "unpin": ("Operation", "releases:unpin_generation"),
+    "backup": ("Recovery", "recovery:back_up_core"),
+    "restore": ("Recovery", "recovery:restore_core"),
+    "exclude": ("Recovery", "recovery:exclude_hubs"),
+    "lab": ("Lab", "lab:lab_app"),
+    "bench": ("Lab", "bench:bench_app"),
+    "fleet": ("Deployment", "deployment:fleet_app"),
+    "validation": ("Models", "validation:validation_app"),
+    "delta": ("Operation", "releases:delta_app"),
+}
+"""The help panel of each command, and its function or group as `module:attribute`."""
+_SUBCOMMANDS = {
+    "lab": {"simulate": "simulate:simulate"},
+    "bench": {
+        "sync": "bench_learning:run_sync_bench",
+        "quality": "bench_learning:run_quality_bench",
+        "merge": "bench_learning:run_merge_bench",
+        "core": "bench_core:run_core_benchmark",
+    },
+}
 
 
 def _print_version(is_requested: bool) -> None:
@@ -36,7 +57,8 @@ def _declare_options(
     pass
 
 
-def create_app(daemon_help: dict[str, str]) -> typer.Typer:
+def create_app(daemon_help: dict[str, str], command_name: str = "") -> typer.Typer:
+    """Import only the command `command_name`, or all commands if none has that name."""
     app = typer.Typer(
         help="Cascade inference and model generation sync for mobile networks.",
         no_args_is_help=True,
@@ -47,31 +69,12 @@ def create_app(daemon_help: dict[str, str]) -> typer.Typer:
     for name, text in daemon_help.items():
         # Listed for the help page only: `main` dispatches these commands before Typer is imported.
         app.add_typer(typer.Typer(), name=name, help=text, rich_help_panel="Daemons")
-    app.command("demo", rich_help_panel="Lab")(lab.run_demo)
-    lab.lab_app.command("simulate")(simulate.simulate)
-    app.add_typer(lab.lab_app, name="lab", rich_help_panel="Lab")
-    bench.bench_app.command("sync")(bench_learning.run_sync_bench)
-    bench.bench_app.command("quality")(bench_learning.run_quality_bench)
-    bench.bench_app.command("merge")(bench_learning.run_merge_bench)
-    bench.bench_app.command("core")(bench_core.run_core_benchmark)
-    app.add_typer(bench.bench_app, name="bench", rich_help_panel="Lab")
-    app.command("init", rich_help_panel="Deployment")(deployment.initialize_deployment)
-    app.command("plan", rich_help_panel="Deployment")(plan.show_plan)
-    app.add_typer(deployment.fleet_app, name="fleet", rich_help_panel="Deployment")
-    app.command("train", rich_help_panel="Models")(models.train_models)
-    app.command("publish", rich_help_panel="Models")(models.publish_models)
-    app.command("evaluate", rich_help_panel="Models")(evaluation.evaluate_models)
-    app.command("export", rich_help_panel="Models")(models.export_models)
-    app.command("status", rich_help_panel="Operation")(status.show_status)
-    app.command("generations", rich_help_panel="Operation")(releases.list_generations)
-    app.command("rollback", rich_help_panel="Operation")(releases.roll_back_generation)
-    app.command("pause", rich_help_panel="Operation")(releases.pause_releases)
-    app.command("resume", rich_help_panel="Operation")(releases.resume_releases)
-    app.command("pin", rich_help_panel="Operation")(releases.pin_generation)
-    app.command("unpin", rich_help_panel="Operation")(releases.unpin_generation)
-    app.add_typer(validation.validation_app, name="validation", rich_help_panel="Models")
-    app.add_typer(releases.delta_app, name="delta", rich_help_panel="Operation")
-    app.command("backup", rich_help_panel="Recovery")(recovery.back_up_core)
-    app.command("restore", rich_help_panel="Recovery")(recovery.restore_core)
-    app.command("exclude", rich_help_panel="Recovery")(recovery.exclude_hubs)
+    for name in [command_name] if command_name in _COMMANDS else _COMMANDS:
+        panel, path = _COMMANDS[name]
+        if isinstance(command := resolve_name(f"{__package__}.{path}"), typer.Typer):
+            for subcommand_name, path in _SUBCOMMANDS.get(name, {}).items():
+                command.command(subcommand_name)(resolve_name(f"{__package__}.{path}"))
+            app.add_typer(command, name=name, rich_help_panel=panel)
+        else:
+            app.command(name, rich_help_panel=panel)(command)
     return app

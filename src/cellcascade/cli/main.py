@@ -28,7 +28,7 @@ def main() -> None:
         else:
             from cellcascade.cli.app import create_app
 
-            create_app(DAEMON_HELP)(prog_name="cellcascade")
+            create_app(DAEMON_HELP, *sys.argv[1:2])(prog_name="cellcascade")
     except (InputError, CallError, OSError) as error:
         print(f"error: {error}", file=sys.stderr)
         sys.exit(2)

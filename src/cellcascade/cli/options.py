@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated, TypeVar
 import msgspec
 import typer
 
-from cellcascade.admin.deployment import CREDENTIALS_DIRECTORY, DEFAULT_OPERATOR_ID
+from cellcascade.admin import CREDENTIALS_DIRECTORY, DEFAULT_OPERATOR_ID
 from cellcascade.link.identity.credentials import Credentials, load_credentials
 
 if TYPE_CHECKING:

@@ -100,30 +100,40 @@ class Replica:
         self._context = context
         self._store = store
         self._keyring, self._followed_keyring = keyring, copy.copy(keyring)
-        self._read_lock = asyncio.Lock()
+        self._pending_read: asyncio.Event | None = None
         self._started_read_count = 0
         self._next_read_s = 0.0
         self._finished_read: tuple[int, Exception | None] = (0, None)
         router.add_handler(PIN_PROPOSAL, self._handle_proposal)
 
     async def read_snapshot(self) -> Snapshot:
-        """Return a snapshot with every commit that preceded the call. Callers that wait together share one read."""
+        """Return a snapshot with every commit that preceded the call.
+
+        Callers that wait together share one read, and resume together. A lock would resume one per loop iteration.
+        """
         earlier_read_count = self._started_read_count
-        async with self._read_lock:
-            if self._finished_read[0] <= earlier_read_count:
-                loop = asyncio.get_running_loop()
-                await asyncio.sleep(self._next_read_s - loop.time())
-                self._next_read_s = loop.time() + MIN_READ_INTERVAL_S
-                self._started_read_count += 1
-                try:
-                    await self._load_record(await self._store.read_record("state"))
-                except Exception as error:
-                    self._finished_read = (self._started_read_count, error)
-                    raise
-                self._finished_read = (self._started_read_count, None)
-            elif shared_error := self._finished_read[1]:
-                raise RetryLaterError(str(shared_error))
+        while self._pending_read and self._finished_read[0] <= earlier_read_count:
+            await self._pending_read.wait()
+        if self._finished_read[0] <= earlier_read_count:
+            await self._read_state()
+        elif shared_error := self._finished_read[1]:
+            raise RetryLaterError(str(shared_error))
         return self.snapshot
+
+    async def _read_state(self) -> None:
+        loop, self._pending_read = asyncio.get_running_loop(), asyncio.Event()
+        try:
+            await asyncio.sleep(self._next_read_s - loop.time())
+            self._next_read_s = loop.time() + MIN_READ_INTERVAL_S
+            self._started_read_count += 1
+            await self._load_record(await self._store.read_record("state"))
+            self._finished_read = (self._started_read_count, None)
+        except Exception as error:
+            self._finished_read = (self._started_read_count, error)
+            raise
+        finally:
+            self._pending_read.set()
+            self._pending_read = None
 
     async def read_samples(self, base: Snapshot) -> bytes | None:
         """Return the recent labelled rows, or None if this node lacks them. New deltas replace them."""

@@ -154,7 +154,7 @@ class CoreClient:
                 await upload_blob(self.transport, site_id, ref, memoryview(data or b""))
             return not response.missing
 
-        await self.get_status()  # The short timeout of this call skips a dead site quickly.
+        await self.get_status()  # This selects the leading site.
         while not await self.run_on_leader(advance_upload):
             pass
         await self.call_leader(CONFIRM_REQUEST, Confirmation(request.request_id))

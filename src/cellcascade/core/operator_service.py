@@ -102,10 +102,8 @@ class OperatorService:
             if number not in base.state.retained:
                 target = await load_archived_generation(self._context, base, number)
             self._context.log.emit_event("operator_command", operator=peer.node_id, command="rollback", to=number)
-            base, cause = (
-                base.replace_state(self._releaser.add_current_scores(base.state)),
-                f"rollback by {peer.node_id}",
-            )
+            base = base.replace_state(self._releaser.add_current_scores(base.state))
+            cause = f"rollback by {peer.node_id}"
             with self._leadership.resign_on_disk_error():
                 manifest = await commit_rollback(self._replica, base, target, cause, request_id=request.request_id)
             generation = manifest.number

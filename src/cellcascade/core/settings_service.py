@@ -84,7 +84,7 @@ class CoreSettingsService(SettingsSync):
 
     async def _get_progress(self, peer: Peer, request: Empty) -> dict[str, NodeProgress]:
         progress = {}
-        for node_id, state in self._fleet_status.create_summarizer().states.items():
-            problems = filter(None, map(state.report.conditions.get, PROBLEM_CONDITIONS))
-            progress[node_id] = NodeProgress(state.report.settings_version, next(problems, None))
+        for node_id, reports in self._fleet_status.get_connected_nodes().items():
+            problems = filter(None, map(reports.newest.conditions.get, PROBLEM_CONDITIONS))
+            progress[node_id] = NodeProgress(reports.newest.settings_version, next(problems, None))
         return progress

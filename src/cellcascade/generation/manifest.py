@@ -42,6 +42,10 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     """False up to release 0.2, whose ledgers list the deltas of all lineages, and whose core kept only the newest."""
 
     @property
+    def exact_ledger(self) -> BlobRef | None:
+        return self.ledger if self.has_exact_ledger else None
+
+    @property
     def content_hash(self) -> str:
         """Covers everything that determines a decision: both models and the gates."""
         gates = [gate.list_hashed_fields() for gate in self.gates]

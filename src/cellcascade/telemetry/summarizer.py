@@ -86,10 +86,9 @@ class FleetSummarizer:
 
     def summarize_next_hub(self) -> bool:
         """Do one step of `summarize_fleet` in advance. Return False if no hub is left."""
-        for hub in self.fleet.hubs[len(self._hub_results) :]:
-            self._hub_results.append(self._summarize_hub(hub))
-            return True
-        return False
+        if (index := len(self._hub_results)) < len(self.fleet.hubs):
+            self._hub_results.append(self._summarize_hub(self.fleet.hubs[index]))
+        return index < len(self.fleet.hubs)
 
     def summarize_fleet(self) -> FleetSummary:
         while self.summarize_next_hub():

@@ -13,7 +13,7 @@ from cellcascade.core.fleet_status import NodeReports
 from cellcascade.generation.load_report import LoadReport
 from cellcascade.model.serving.cost import HUB_CALL_S
 from cellcascade.model.training.scores import Scores
-from cellcascade.protocol.client import DELIVERY_MARGIN_NS, ESCALATED_DEADLINE_NS
+from cellcascade.protocol.labelling import FALLBACK_AGE_NS
 from cellcascade.telemetry.messages import FALLBACK_REASONS, NodeReport
 
 MIN_SAMPLE_SIZE = 20
@@ -204,7 +204,7 @@ def find_slack_problem(
     """Return why towers with `round_trips_ms` would get late answers with `load` and not with `baseline`, if so."""
     required_ms = _predict_response_ms(load, escalations_per_s)
     baseline_ms = _predict_response_ms(baseline, escalations_per_s) if baseline and not baseline.error else 0
-    deadline_ms = (ESCALATED_DEADLINE_NS - DELIVERY_MARGIN_NS) / 1e6
+    deadline_ms = FALLBACK_AGE_NS / 1e6
     all_slacks_ms = (HUB_SLACK_SHARE * (deadline_ms - round_trip_ms) for round_trip_ms in round_trips_ms)
     slacks_ms = [slack_ms for slack_ms in all_slacks_ms if baseline_ms < slack_ms < required_ms]
     if len(slacks_ms) <= MAX_LATE_TOWER_SHARE * len(round_trips_ms) or len(slacks_ms) < min(2, len(round_trips_ms)):

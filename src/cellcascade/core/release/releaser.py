@@ -109,10 +109,8 @@ class Releaser:
         base = self._replica.snapshot
         self._update_conditions(base.state)
         evaluator = self._evaluate_trial(base)
-        uptime_s, interval_s = (
-            asyncio.get_running_loop().time() - self._start_s,
-            self._context.fleet.telemetry.report_interval_s,
-        )
+        uptime_s = asyncio.get_running_loop().time() - self._start_s
+        interval_s = self._context.fleet.telemetry.report_interval_s
         if (
             evaluator is None
             or not self._leadership.can_commit()
@@ -138,10 +136,7 @@ class Releaser:
         trial, fleet, now_s = base.state.get_trial(), self._context.fleet, asyncio.get_running_loop().time()
         if trial is None:
             return None
-        if self._evaluator is None or (self._evaluator.trial, self._evaluator.tower_count) != (
-            trial,
-            len(fleet.towers),
-        ):
+        if not self._evaluator or self._evaluator.trial != trial or self._evaluator.tower_count != len(fleet.towers):
             saved = self._saved_history
             history = copy.deepcopy(saved) if saved and saved.trial == trial else TrialHistory(trial)
             self._evaluator, self._passed_since_s = TrialEvaluator(history, base, fleet, now_s), math.inf

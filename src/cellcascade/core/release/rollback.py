@@ -101,10 +101,7 @@ async def load_archived_generation(context: NodeContext, base: Snapshot, number:
             raise InputError(f"manifests/{names[0]} does not have the hash in its name")
         manifest, blobs = msgspec.msgpack.decode(signed.body, type=Manifest), BlobStore(archive)
         tower, hub = load_model(blobs, manifest.tower.spec), load_model(blobs, manifest.hub.spec)
-        if manifest.ledger and manifest.has_exact_ledger:
-            ledger = decode_ledger(blobs.read_blob(manifest.ledger), number)
-        else:
-            ledger = base.ledger
+        ledger = decode_ledger(blobs.read_blob(manifest.exact_ledger), number) if manifest.exact_ledger else base.ledger
         return StoredGeneration(manifest, ModelPair(tower, hub, manifest.gates), ledger)
 
     try:

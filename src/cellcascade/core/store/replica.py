@@ -146,8 +146,8 @@ class Replica:
 
     async def read_ledger(self, base: Snapshot, manifest: Manifest) -> Ledger:
         """Return the deltas in the retained generation `manifest`, or a superset if its ledger is not exact."""
-        if manifest.ledger and manifest.has_exact_ledger and manifest.ledger != base.state.ledger:
-            return await self.load_ledger(manifest.ledger, manifest.number)
+        if manifest.exact_ledger and manifest.exact_ledger != base.state.ledger:
+            return await self.load_ledger(manifest.exact_ledger, manifest.number)
         return base.ledger
 
     async def load_ledger(self, ref: BlobRef, generation: int) -> Ledger:

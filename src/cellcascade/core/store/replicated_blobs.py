@@ -49,7 +49,7 @@ def list_peer_ids(context: NodeContext) -> list[str]:
 
 def list_essential_blobs(blobs: BlobStore, manifest: Manifest) -> list[BlobRef]:
     """Return the exact ledger, the two specs and, if `blobs` holds them, the tensors. This blocks."""
-    ledgers = [manifest.ledger] if manifest.ledger and manifest.has_exact_ledger else []
+    ledgers = [manifest.exact_ledger] if manifest.exact_ledger else []
     return ledgers + list_model_blobs(blobs, manifest.tower.spec) + list_model_blobs(blobs, manifest.hub.spec)
 
 

@@ -245,10 +245,8 @@ class Snapshot:
 
     def retain_branch(self, number: int, settings: ReleaseSettings) -> "Snapshot":
         """Return a base whose branch tips contain the deltas of generation `number`. The oldest tip may expire."""
-        tips, start = (
-            add_branch_tip(self.state.release.branch_tips, number, self.manifests),
-            -1 - settings.retained_branches,
-        )
+        tips = add_branch_tip(self.state.release.branch_tips, number, self.manifests)
+        start = -1 - settings.retained_branches
         state = replace(self.state, release=replace(self.state.release, branch_tips=tips[start:]))
         return dataclasses.replace(self, state=state, expired_tips=self.expired_tips + tips[:start])
 

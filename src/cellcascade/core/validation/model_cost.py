@@ -1,6 +1,7 @@
 """Limits the core's work on a model by the model's size."""
 
 from cellcascade.model.onnx.graph import parse_graph
+from cellcascade.model.onnx.session import list_table_names
 from cellcascade.model.spec import Model
 
 _MAX_ROWS_TIMES_WEIGHTS = 10**10  # About a quarter of a second of inference.
@@ -14,6 +15,5 @@ def compute_row_limit(*models: Model) -> int:
 
 def count_dense_weights(model: Model) -> int:
     """A row reads only a few entries of an embedding table."""
-    nodes = parse_graph(model).graph.node if model.graph else []
-    table_names = {node.input[0] for node in nodes if node.op_type == "Gather"}
+    table_names = list_table_names(parse_graph(model)) if model.graph else set()
     return max(sum(array.size for name, array in model.tensors.items() if name not in table_names), 1)

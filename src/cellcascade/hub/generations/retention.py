@@ -114,10 +114,8 @@ class GenerationRetention:
         bases, pending = {lineages[number]: number for number in ranked}, self.list_pending_lineages()
         needed = {number for lineage, number in bases.items() if pending is None or lineage in pending}
         # An import adds no deltas, so it is offered only if the core may have lost it.
-        first, manifests = (
-            self._state.release.min_generation if self._state.release else math.inf,
-            self._store.manifests,
-        )
+        first = self._state.release.min_generation if self._state.release else math.inf
+        manifests = self._store.manifests
         imports = {number for number in manifests if number >= first and manifests[number].kind == "import"}
         imports.difference_update(self._list_release_generations())
         return lineages.keys() & (self._superseded | self._known | imports) - needed

@@ -71,3 +71,31 @@ Tried on the largest ledger (7.3 s, 940 MB): disabling the garbage collector dur
 boot's ranges as `msgspec.Raw` gives 1.9 s and 380 MB with the same stored bytes. The second was not adopted, because hubs share the class
 and would no longer validate a peer's ranges on receipt. Dropping old boots is unsafe, because a hub that was cut off may resubmit
 a delta of any age. Reusing a boot ID after a restart is unsafe, because a tower with an old disk would repeat a delta ID.
+
+## A saturated site
+
+In the full fleet run, the leader's lease lapsed three times and 13 of 24 `status` calls exceeded 10 s. The tool had shown neither:
+its reports lacked scores and histograms, its samples had 4 rows, and nobody polled. With those added, and each site on one CPU,
+`status` failed there too. The lease did not lapse.
+
+The first guess was that telemetry needs its own process. The profile again had no single cause: threads, mostly folding, 24%;
+decoding and encoding calls 13%; summaries 6%; storing reports 5%; TLS handshakes 4%. Reading the code showed what turns load into delay:
+
+| Cause | Change |
+| --- | --- |
+| Callers that shared a quorum read passed a lock, one per loop iteration. Hubs poll 180 times a second, so the queue grows once an iteration takes 5 ms, and `status` waits in it | They resume together |
+| One iteration ran every hub call that had arrived. A heartbeat passes etcd's tunnel, and needs many iterations | A site starts one hub call per iteration, and skips those whose caller has disconnected |
+| `status` waited 3 s for a dead first site | It asks both sites at once |
+| The command imported all other commands | It imports one |
+
+One run each, with a fold every 30 s. The changes were not timed separately. The run before them had no bytecode cache for this package,
+which explains some of its time.
+
+| Towers | Version | Each `status`, s | Slowest metrics, s | Lapses |
+| --- | --- | --- | --- | --- |
+| 9,000 | Before | 1.84, 1.93, 3.13, 1.69, 4.73, 4.53, failed, 4.67, 1.55, failed | 7.16 | 0 |
+| 9,000 | After | 1.03, 1.15, 1.03, 1.13, 0.70, 1.13, 0.92, 0.94, 1.23, 2.08 | 1.92 | 0 |
+| 18,000 | After | 1.67, 1.52, 1.52, 1.52, 1.06, 1.67, 1.19, 1.57, 1.51, 1.40 | 0.93 | 0 |
+
+At 18,000 towers the simulated hubs saturated their five CPUs and submitted no batch after the failover, so that row understates the load.
+The site's work still follows the tower count, and the command still parses the whole fleet file with `tomllib`.

@@ -133,9 +133,10 @@ async def test_returning_hub_adds_no_delta_to_the_restored_generation_that_conta
     assert await count_folds(core, delta, build_pair(1)) == 1
 
 
+@pytest.mark.parametrize("seed", range(4))  # Either recovery can draw the larger skip.
 @pytest.mark.parametrize("boot_time_s", [0, 1_800_000_000])
 @run_on_core(run_simulated_hub, hub_ids=TWO_HUBS)
-async def test_clock_that_repeats_at_each_boot_issues_no_number_twice(core, boot_time_s):
+async def test_clock_that_repeats_at_each_boot_issues_no_number_twice(core, boot_time_s, seed):
     await asyncio.sleep(5)
     disks = copy_disks(core)
     for seed, hub_id, machine_ids in ((1, "other", OTHER_MACHINE_IDS), (2, "hub", MACHINE_IDS)):

@@ -112,7 +112,8 @@ class HubRecovery:
         Nothing takes the place of the weights to which an operator rolled back.
         """
         for number, manifest in sorted(self._chain.manifests.items(), reverse=True):
-            if number <= newest.released and not self._chain.is_rolled_back(number):
+            # The rollback of another recovery, with a larger random skip, can span the released generation.
+            if number == newest.released or (number < newest.released and not self._chain.is_rolled_back(number)):
                 if await self._fetcher.fetch_generation(manifest):
                     return number
                 if manifest.kind == "rollback" and manifest.lineage == number:

@@ -23,10 +23,6 @@ _STARVATION_DELAY_S = 0.1
 _RAISED_PRIORITY_S = 5.0
 
 
-def compute_pause_s(used_cpu_s: float, cpu_share: float) -> float:
-    return used_cpu_s * max(1 / cpu_share - 1, 0)
-
-
 def lower_priority() -> None:
     """Leave the calling thread a tenth of a saturated CPU. Under SCHED_BATCH, it preempts nothing when it wakes."""
     with contextlib.suppress(OSError):
@@ -59,7 +55,9 @@ class Pacer:
         self._parent_clock = ~os.getppid() << 3 | 2  # What clock_getcpuclockid(3) returns on Linux.
         self._parent_sample = time.monotonic(), time.clock_gettime(self._parent_clock)
         self._cpu_share = _SPARE_CPU_SHARE * core_count
-        self._unpaced_cpu_s = self._last_cpu_s = 0.0
+        self._last_cpu_s = 0.0
+        self._pause_end_s = 0.0
+        """The time at which the CPU time so far is within the share."""
         self._is_active = False
         self._resume_s = 0.0
         self._raised_until_s = 0.0 if _can_leave_idle_policy() else math.inf
@@ -74,22 +72,25 @@ class Pacer:
         finally:
             self._is_active = False
             signal.setitimer(signal.ITIMER_REAL, 0)
-            self._unpaced_cpu_s += time.thread_time() - self._last_cpu_s
+            self._charge_cpu_time()
+
+    def _charge_cpu_time(self) -> None:
+        """Time for which the parent has preempted this process counts as a pause."""
+        start_cpu_s, self._last_cpu_s = self._last_cpu_s, time.thread_time()
+        duration_s = (self._last_cpu_s - start_cpu_s) / self._cpu_share
+        self._pause_end_s = max(self._pause_end_s, self._resume_s - _SLICE_S) + duration_s
 
     def _handle_alarm(self, *_: object) -> None:
         if not self._is_active:
             return
-        self._unpaced_cpu_s += time.thread_time() - self._last_cpu_s
-        self._last_cpu_s = time.thread_time()
+        self._update_share()
+        self._charge_cpu_time()
         if (now_s := time.monotonic()) > self._resume_s + _STARVATION_DELAY_S:
             self._raised_until_s = max(self._raised_until_s, now_s + _RAISED_PRIORITY_S)
         _set_policy(os.SCHED_BATCH if now_s < self._raised_until_s else os.SCHED_IDLE)
-        self._resume_s = now_s
-        if self._unpaced_cpu_s >= _SLICE_S / 2:
-            self._update_share()
-            pause_s, self._unpaced_cpu_s = compute_pause_s(self._unpaced_cpu_s, self._cpu_share), 0
-            self._resume_s += pause_s
-            select.select([], [], [], pause_s)  # `time.sleep` fails under libfaketime.
+        self._resume_s = max(now_s, self._pause_end_s)
+        if self._resume_s > now_s:
+            select.select([], [], [], self._resume_s - now_s)  # `time.sleep` fails under libfaketime.
         signal.setitimer(signal.ITIMER_REAL, _SLICE_S)
 
     def _update_share(self) -> None:

@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any, NamedTuple, NoReturn
 
 from cellcascade.background.channel import Call, Channel
-from cellcascade.background.pacing import Pacer, compute_pause_s, lower_priority
+from cellcascade.background.pacing import Pacer, lower_priority
 from cellcascade.background.shared_memory import is_sharing_enabled
 from cellcascade.errors import InputError
 
@@ -63,7 +63,7 @@ class _Worker:
         except Exception as error:
             self._send_result(job.id, *_describe_error(error))
         else:
-            resume_s = start_s + used_cpu_s + compute_pause_s(used_cpu_s, job.cpu_share)
+            resume_s = start_s + used_cpu_s / min(job.cpu_share, 1)
             heapq.heappush(self._jobs, job._replace(resume_s=resume_s))
 
     def _send_result(self, job_id: int, value: object, error_class: str | None) -> None:

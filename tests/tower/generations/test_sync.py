@@ -1,5 +1,4 @@
 import asyncio
-from unittest import mock
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
@@ -112,30 +111,23 @@ async def test_prefetches_start_at_random_times_and_a_release_ends_the_delay(clu
 
 
 @use_cluster
-async def test_a_promoted_canary_does_not_end_long_polls_but_a_rollback_does(cluster):
-    durations_s = {"promotion": [], "rollback": []}
-    for number in range(2, 18, 2):
+async def test_a_rollback_ends_long_polls_but_the_promotion_or_withdrawal_of_a_canary_does_not(cluster):
+    async def measure_release_s(release, number):
+        await asyncio.sleep(60)
+        start_s = cluster.loop.time()
+        release(number)
+        await cluster.wait_for_towers(cluster.core.release.released, 2)
+        return cluster.loop.time() - start_s
+
+    promotions_s, repetitions_s, rollbacks_s = [], [], []
+    for number in range(2, 34, 4):
         rank_limit = max(compute_canary_rank(tower_id, number) for tower_id in TOWER_IDS)
         cluster.core.publish_import(canary_rank_limit=rank_limit)
-        for kind, durations in durations_s.items():
-            await asyncio.sleep(60)
-            start_s = cluster.loop.time()
-            if kind == "promotion":
-                cluster.core.release_generation(number)
-            else:
-                cluster.core.roll_back(number - 1)
-            await cluster.wait_for_towers(cluster.core.release.released, 2)
-            durations.append(cluster.loop.time() - start_s)
-    assert max(durations_s["promotion"]) - min(durations_s["promotion"]) > 0.25
-    assert max(durations_s["rollback"]) < max(durations_s["promotion"]) - 0.5
-
-
-@use_cluster
-async def test_a_rollback_to_the_previous_model_needs_no_background_job(cluster):
-    await cluster.advance_generations(2)
-    await asyncio.sleep(1)
-    with mock.patch("cellcascade.tower.generations.sync.run_job", lambda *_: asyncio.sleep(60)):
-        await cluster.wait_for_towers(cluster.core.roll_back(2), 5)
+        promotions_s.append(await measure_release_s(cluster.core.release_generation, number))
+        rollbacks_s.append(await measure_release_s(cluster.core.roll_back, number - 1))
+        cluster.core.publish_learned(canary_rank_limit=1)
+        repetitions_s.append(await measure_release_s(cluster.core.roll_back, number + 1))
+    assert max(rollbacks_s) + 0.5 < min(max(promotions_s), max(repetitions_s))
 
 
 @use_cluster

@@ -56,12 +56,17 @@ class HubGenerationState:
         self.handle_core_contact(poll_time - status.core_contact_age_s)
 
     def is_release_urgent(self, tower_id: str, poll: HubPoll) -> bool:
-        """Return whether the tower has a new target that is a rollback, or that it cannot have prefetched.
+        """Return whether the tower must roll back, or needs models that it cannot have prefetched.
 
         Any other release waits for the end of the long poll, so that the towers do not all act on it at one instant.
         """
         if self.release is None or (target := self.release.get_target(tower_id)) in poll.generations:
             return False
+        manifests = self._chain.manifests
+        if manifests.keys() >= {target - 1, target, *poll.generations} and manifests[target - 1].kind == "learned":
+            content_hashes = {manifests[number].content_hash for number in poll.generations}
+            if content_hashes == {manifests[target].content_hash}:  # It withdraws a round that the tower never ran.
+                return False
         return target not in self.available or self._chain.find_newest_rollback() > poll.active
 
     def handle_tower_poll(self, tower_id: str, poll: HubPoll, now: float) -> HubStatus:

@@ -61,3 +61,9 @@ cost 270. The cause of that spike was not found. With 32 to 35% steal time, the 
 
 Towers no longer stay with one worker: see [rotation and backups](worker-rotation.md), and [the schedule](escalation-schedule.md)
 for the spacing of copies.
+
+## A hub's pacing of fragments
+
+A hub paces a download's fragments by their payload alone, so after its stall the backlog can move to the link. That may explain about 300 misses
+from link delay on the 38 ms links of `mixed_backhaul`. Commit 2e176ba also counted the headers. It slowed the download from a
+starved hub to 203 kB/s, below its test's 205, and was reverted before its gain had been measured.

@@ -83,7 +83,6 @@ class CallServer:
         self._running_count = 0
         self._link_idle_s = 0.0
         self.link_rate_bytes_per_s = math.inf
-        self.datagram_overhead_bytes = 0
 
     def handle_frame(self, frame: bytes, send_response: SendResponse, now_s: float) -> None:
         """Call `send_response` at most once, now or within the frame's hold time. A malformed frame is dropped."""
@@ -113,8 +112,7 @@ class CallServer:
     def _send_paced(self, response: bytes, send_response: SendResponse, now_s: float) -> None:
         """The tower spaces its requests, but after a stall of this process their responses would leave together."""
         wait_s = self._link_idle_s - MAX_BURST_S - now_s
-        wire_bytes = len(response) + self.datagram_overhead_bytes
-        self._link_idle_s = max(self._link_idle_s, now_s) + wire_bytes / self.link_rate_bytes_per_s
+        self._link_idle_s = max(self._link_idle_s, now_s) + len(response) / self.link_rate_bytes_per_s
         if wait_s > 0:
             asyncio.get_running_loop().call_later(wait_s, send_response, response)
         else:

@@ -22,7 +22,6 @@ from cellcascade.link.datagram.envelope import (
     ENVELOPE_BYTES,
     EXCHANGE_ID_BYTES,
     FORMAT_VERSION,
-    IPV6_UDP_HEADER_BYTES,
     MAX_LATENESS_S,
     IncomingRequest,
     SessionTable,
@@ -122,12 +121,10 @@ class HubLink:
             if fleet is not self._planned_fleet and self._hub_id in fleet.hubs_by_id:
                 self._credit.plan = plan_access_link(fleet, fleet.hubs_by_id[self._hub_id])
                 self._planned_fleet = fleet
-            overhead_bytes = IPV6_UDP_HEADER_BYTES + ENVELOPE_BYTES + fleet.links.tunnel_overhead_bytes
             for session in list(self._sessions.values()):
                 session.calls.discard_idle_calls(now_s)
                 link_rates = self._credit.plan.link_rates
                 session.calls.link_rate_bytes_per_s = link_rates.get(session.update.tower_id, math.inf)
-                session.calls.datagram_overhead_bytes = overhead_bytes
                 try:
                     self._check_tower(session.certificate)
                 except RejectedError as error:

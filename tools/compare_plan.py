@@ -13,6 +13,7 @@ from cellcascade.config.capacity import CapacitySettings
 from cellcascade.config.fleet import Fleet
 from cellcascade.generation.transfer_time import HubLinks
 from cellcascade.lab.checker.archive import Archive
+from cellcascade.lab.checker.events import read_json_lines
 from cellcascade.lab.checker.violations import Violations
 from cellcascade.lab.history import ResourceSample
 from cellcascade.lab.report.fields import Report
@@ -45,8 +46,8 @@ def describe_fleet(run: Plan, rates: dict[str, float]) -> Fleet:
 
 
 def read_samples(output_directory: Path) -> list[ResourceSample]:
-    decoder, paths = msgspec.json.Decoder(ResourceSample), output_directory.glob("history/hosts/*/resources.jsonl")
-    return [sample for path in paths for sample in decoder.decode_lines(path.read_bytes())]
+    paths = output_directory.glob("history/hosts/*/resources.jsonl")
+    return [sample for path in paths for sample in read_json_lines(path, ResourceSample)]
 
 
 def compare_run(output_directory: Path) -> list[tuple[str, float, float | None]]:

@@ -72,8 +72,8 @@ def create_app(daemon_help: dict[str, str], command_name: str = "") -> typer.Typ
     for name in [command_name] if command_name in _COMMANDS else _COMMANDS:
         panel, path = _COMMANDS[name]
         if isinstance(command := resolve_name(f"{__package__}.{path}"), typer.Typer):
-            for subcommand_name, path in _SUBCOMMANDS.get(name, {}).items():
-                command.command(subcommand_name)(resolve_name(f"{__package__}.{path}"))
+            for subcommand_name, subcommand_path in _SUBCOMMANDS.get(name, {}).items():
+                command.command(subcommand_name)(resolve_name(f"{__package__}.{subcommand_path}"))
             app.add_typer(command, name=name, rich_help_panel=panel)
         else:
             app.command(name, rich_help_panel=panel)(command)

@@ -139,13 +139,13 @@ async def test_returning_hub_adds_no_delta_to_the_restored_generation_that_conta
 async def test_clock_that_repeats_at_each_boot_issues_no_number_twice(core, boot_time_s, seed):
     await asyncio.sleep(5)
     disks = copy_disks(core)
-    for seed, hub_id, machine_ids in ((1, "other", OTHER_MACHINE_IDS), (2, "hub", MACHINE_IDS)):
+    for model_seed, hub_id, machine_ids in ((1, "other", OTHER_MACHINE_IDS), (2, "hub", MACHINE_IDS)):
         disconnect_machines(core, machine_ids)
         for node in map(core.nodes.get, CORE_IDS):
             node.clock_error_s += boot_time_s - node.get_unix_time_s()
         restore_disks(core, disks)
         await exclude_hub(core, hub_id)
-        await core.client.publish_models(build_pair(seed), True, True)
+        await core.client.publish_models(build_pair(model_seed), True, True)
         await asyncio.sleep(10)
     disconnect_machines(core, [])
     await asyncio.sleep(60)

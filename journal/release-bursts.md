@@ -32,6 +32,9 @@ With 48 towers per CPU, that saturates the machine for 1 to 2 s. Towers with the
 The run with 99.23% had 100 of its 105 misses at the rollback generation that follows a round of a replaced lineage. That changes no model,
 so it now also waits for the poll. The cost is that a promoted canary reaches the last tower after 1.1 to 1.7 s instead of 1.0 to 1.5 s, and once after 2.9 s with 5% steal time.
 
+The last three rows used a broader draft of that rule. The slices had a shortened settling time, and reported `exactly_once` violations.
+The whole scenario with its own settling time had none, and 99.85% on time with 8% steal time.
+
 | Rejected without a run | Reason |
 | --- | --- |
 | Load the canary's runtime during the prefetch | A model that crashes the runtime would reach every tower before its trial ends |

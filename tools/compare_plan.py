@@ -19,15 +19,12 @@ from cellcascade.lab.history import ResourceSample
 from cellcascade.lab.report.fields import Report
 from cellcascade.lab.scenario.plan import Plan, load_plan
 from cellcascade.model.format.tensors import decode_spec
-from cellcascade.model.hardware import Selection
-from cellcascade.model.serving.cost import measure_cost
-from cellcascade.model.serving.runtime import load_runtime
+from cellcascade.model.hardware import measure_model
 from cellcascade.model.spec import Model
 
 
 def measure_profile(model: Model, for_hub: bool) -> ModelProfile:
-    cost = measure_cost(load_runtime(model, for_hub).compute_logits, model.spec.feature_count)
-    return create_profile(Selection(model, cost, []))
+    return create_profile(measure_model(model, for_hub))
 
 
 def describe_fleet(run: Plan, rates: dict[str, float]) -> Fleet:
@@ -38,6 +35,7 @@ def describe_fleet(run: Plan, rates: dict[str, float]) -> Fleet:
             tower,
             peak_decisions_per_s=rates[tower.id],
             round_trip_ms=links[tower.id].round_trip_ms,
+            rows_per_request=run.scenario.load.rows_per_request,
             loss=links[tower.id].loss,
         )
         for tower in run.fleet.towers

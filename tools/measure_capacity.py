@@ -11,7 +11,9 @@ import json
 import os
 import sys
 import tempfile
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
@@ -21,6 +23,7 @@ from compare_plan import describe_fleet, measure_profile, read_samples
 
 from cellcascade.admin.plan import FleetPlan, plan_fleet
 from cellcascade.lab.checker.run import check_run
+from cellcascade.lab.cluster.placement import sort_cpus
 from cellcascade.lab.history import REQUEST_DTYPE
 from cellcascade.lab.report.fields import Report
 from cellcascade.lab.runner import run_scenario
@@ -33,26 +36,35 @@ from cellcascade.model.serving.runtime import load_runtime
 from cellcascade.model.spec import Model, ModelPair
 
 SCENARIO_PATH = Path(__file__).with_name("capacity.toml")
-BATCH_ROWS, TIMING_S = 32, 4
-# In the first phase, clients learn which rows have low confidence.
-MODEL_RATE_PHASES = "phases=[{duration_s=6, low_confidence_share=0.05}, {duration_s=24, low_confidence_share=0.4}]"
-PLAN_PHASES = (
-    "phases=[{duration_s=4, low_confidence_share=0.05}, {duration_s=10, low_confidence_share=0.05}, "
-    "{duration_s=2, low_confidence_share=0.05}, {duration_s=20, low_confidence_share=0.4}, "
-    "{duration_s=6, low_confidence_share=0.8}]"
-)
+BATCH_ROWS = 32
+CALIBRATION_DECISIONS_PER_S = 600
+WARMUP_S = 4
+"""Clients first learn which rows have low confidence."""
+PLAN_PHASES = (WARMUP_S, 0.05), (10, 0.05), (2, 0.05), (20, 0.4), (6, 0.8)
 PLAN_FAULTS = 'faults=[{kind="kill", targets=["hub-0-a"], at_s=14, duration_s=28}]'
 NORMAL_S, AVALANCHE_S, DOUBLED_S = (4, 14), (16, 36), (36, 42)
 
 
-def measure_model_rate(model: Model) -> float:
-    """Return the mean rows per CPU-second."""
-    runtime = load_runtime(model, for_hub=True)
+def time_model_calls(model: Model, stop: threading.Event) -> list[tuple[int, float]]:
+    """Return the end time in ns and the CPU seconds of each call, on a CPU that the lab does not reserve."""
+    os.sched_setaffinity(0, sort_cpus(os.sched_getaffinity(0))[:1])
+    runtime, calls = load_runtime(model, for_hub=True), []
     rows = np.random.default_rng(0).standard_normal((BATCH_ROWS, model.spec.feature_count), np.float32)
-    start_s, row_count = time.thread_time(), 0
-    while (elapsed_s := time.thread_time() - start_s) < TIMING_S:
-        row_count += len(runtime.compute_logits(rows))
-    return row_count / elapsed_s
+    while not stop.is_set():
+        start_s = time.thread_time()
+        runtime.compute_logits(rows)
+        calls.append((time.monotonic_ns(), time.thread_time() - start_s))
+    return calls
+
+
+def read_start_ns(output_directory: Path) -> int:
+    request_paths = output_directory.glob("history/hosts/0/requests/*.bin")
+    return min(int(np.fromfile(path, REQUEST_DTYPE, 1)["scheduled_ns"][0]) for path in request_paths)
+
+
+def format_phases(*phases: tuple[int, float]) -> str:
+    tables = (f"{{duration_s={duration_s}, low_confidence_share={share}}}" for duration_s, share in phases)
+    return f"phases=[{', '.join(tables)}]"
 
 
 def run_load(scenario: Scenario, overrides: list[str], output_directory: Path) -> Report:
@@ -68,8 +80,7 @@ def describe_interval(report: Report, times_s: tuple[int, int]) -> dict[str, obj
 
 
 def measure_cores(output_directory: Path, role: str, times_s: tuple[int, int]) -> float:
-    request_paths = output_directory.glob("history/hosts/0/requests/*.bin")
-    start_ns = min(int(np.fromfile(path, REQUEST_DTYPE, 1)["scheduled_ns"][0]) for path in request_paths)
+    start_ns = read_start_ns(output_directory)
     series: dict[str, list[tuple[float, float]]] = {}
     for sample in read_samples(output_directory):
         if sample.role == role and times_s[0] < (time_s := (sample.time_ns - start_ns) / 1e9) < times_s[1]:
@@ -78,12 +89,25 @@ def measure_cores(output_directory: Path, role: str, times_s: tuple[int, int]) -
 
 
 def check_model_rate(run: Plan, pair: ModelPair, share: float, output_directory: Path) -> dict[str, object]:
-    model_rate = measure_model_rate(pair.hub)
+    """Busy cores are slower than those of an idle host, so the model is timed beside the load of a first run too."""
     worker_count = sum(machine.worker_count for machine in run.fleet.machines_by_id.values())
-    decisions_per_s = share * model_rate * worker_count / len(run.fleet.towers) / 0.4
-    report = run_load(run.scenario, [f"load.decisions_per_s={decisions_per_s}", MODEL_RATE_PHASES], output_directory)
-    model_rates = [round(model_rate), round(measure_model_rate(pair.hub))]
-    return {"model_rows_per_s_before_and_after": model_rates} | describe_interval(report, (6, 30))
+
+    def run_timed_load(decisions_per_s: float, duration_s: int) -> tuple[Report, float]:
+        phases = format_phases((WARMUP_S, 0.05), (duration_s, 0.4))
+        with ThreadPoolExecutor(1) as executor:
+            calls = executor.submit(time_model_calls, pair.hub, stop := threading.Event())
+            try:
+                report = run_load(run.scenario, [f"load.decisions_per_s={decisions_per_s}", phases], output_directory)
+            finally:
+                stop.set()
+        start_ns = read_start_ns(output_directory) + WARMUP_S * 1e9
+        durations_s = [call_s for time_ns, call_s in calls.result() if 0 < time_ns - start_ns < duration_s * 1e9]
+        return report, BATCH_ROWS * len(durations_s) / sum(durations_s)
+
+    _, first_rate = run_timed_load(CALIBRATION_DECISIONS_PER_S, 4)
+    report, model_rate = run_timed_load(share * first_rate * worker_count / len(run.fleet.towers) / 0.4, 24)
+    result = {"model_rows_per_s": round(model_rate), "share": round(share * first_rate / model_rate, 3)}
+    return result | describe_interval(report, (WARMUP_S, WARMUP_S + 24))
 
 
 def check_plan(run: Plan, pair: ModelPair, output_directory: Path) -> dict[str, object]:
@@ -97,7 +121,8 @@ def check_plan(run: Plan, pair: ModelPair, output_directory: Path) -> dict[str, 
         run.scenario.topology.worker_count,
         key=lambda rate: plan_rate(rate).hubs[0].required_worker_count or sys.maxsize,
     )
-    report = run_load(run.scenario, [f"load.decisions_per_s={rate}", PLAN_PHASES, PLAN_FAULTS], output_directory)
+    overrides = [f"load.decisions_per_s={rate}", format_phases(*PLAN_PHASES), PLAN_FAULTS]
+    report = run_load(run.scenario, overrides, output_directory)
     plan = plan_rate(rate)
     return {
         "decisions_per_s": rate,

@@ -41,15 +41,19 @@ def test_hub_cores_match_the_calibration_runs(tower_count, measured_cores):
 
 
 @pytest.mark.parametrize(
-    ("cost", "rate", "round_trip_ms", "measured_cores"),
+    ("cost", "rate", "rows_per_request", "round_trip_ms", "measured_cores"),
     [
-        (SMALL_MODEL.cost, 100, 24, 0.047),
-        (SMALL_MODEL.cost, 2000, 36, 0.256),
-        (ModelCost(930e-6, 100e-6), 2000, 8, 0.84),
+        (SMALL_MODEL.cost, 100, 1, 24, 0.047),
+        (SMALL_MODEL.cost, 2000, 1, 36, 0.256),
+        (SMALL_MODEL.cost, 324, 4, 38, 0.045),
+        (SMALL_MODEL.cost, 426, 16, 6, 0.023),
+        (ModelCost(930e-6, 100e-6), 2000, 1, 8, 0.84),
     ],
 )
-def test_tower_cores_match_the_calibration_runs(cost, rate, round_trip_ms, measured_cores):
-    fleet = build_uniform_fleet(1, peak_decisions_per_s=rate, round_trip_ms=round_trip_ms)
+def test_tower_cores_match_the_calibration_runs(cost, rate, rows_per_request, round_trip_ms, measured_cores):
+    fleet = build_uniform_fleet(
+        1, peak_decisions_per_s=rate, rows_per_request=rows_per_request, round_trip_ms=round_trip_ms
+    )
     plan = plan_fleet(fleet, (replace(SMALL_MODEL, cost=cost), SMALL_MODEL))
     assert plan.tower_cpu_cores == pytest.approx(measured_cores, rel=0.2)
 

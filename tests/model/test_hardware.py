@@ -32,7 +32,7 @@ def import_pair(directory, outlier_scale=1.0):
 
 def set_costs(monkeypatch, *costs):
     remaining_costs = iter(costs)
-    monkeypatch.setattr(hardware, "measure_cost", lambda *_: next(remaining_costs))
+    monkeypatch.setattr(hardware, "measure_cost", lambda *_, **__: next(remaining_costs))
 
 
 @pytest.mark.parametrize(

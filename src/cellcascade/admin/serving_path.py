@@ -27,11 +27,11 @@ _TAIL_DEVIATIONS = 3.1
 
 _COLD_CALL_FACTOR = 2.2
 """After a sleep, the weights have left the caches in which a timing loop keeps them."""
-_SLOW_CALL_FACTOR = 1.4
-"""A timing is the fastest of several calls. A worker shares caches and memory, and its slow calls cause the misses."""
+_SLOW_CALL_FACTOR = 1.7
+"""A timing is that of an uncontended core. A worker shares caches and memory, and its slow calls cause the misses."""
 _TOWER_BASE_CORES = 0.004
-_TOWER_STEP_COST = ModelCost(410e-6, 12e-6)
-_TOWER_BATCH_COST = ModelCost(580e-6, 20e-6)
+_TOWER_STEP_COST = ModelCost(325e-6, 20e-6)
+_TOWER_BATCH_COST = ModelCost(380e-6, 60e-6)
 _WORKER_ITERATION_COST = ModelCost(500e-6, 4e-6)
 _WORKER_DATAGRAM_S = 25e-6
 _CONTROL_BASE_CORES, _CONTROL_CORES_PER_TOWER = 0.020, 0.0020
@@ -60,12 +60,12 @@ def can_escalate(tower: Tower, hub_cost: ModelCost) -> bool:
 
 def sum_demand(towers: Sequence[Tower], escalation_share: float, hub_cost: ModelCost) -> Demand:
     """Every tower runs at its peak rate."""
-    rates = [tower.peak_decisions_per_s * escalation_share for tower in towers]
+    rows_per_s = escalation_share * sum(tower.peak_decisions_per_s for tower in towers)
     slacks_s = [_compute_hub_slack_s(tower) for tower in towers if can_escalate(tower, hub_cost)]
-    batch_rates = list(map(_compute_batch_rate, rates, map(_compute_tick_s, towers)))
+    batch_rates = [_compute_step_rate(tower, escalation_share, _compute_tick_s(tower)) for tower in towers]
     has_backup = [compute_slack_s(tower) < _MIN_RETRY_SLACK_RATIO * tower.round_trip_ms / 1000 for tower in towers]
     datagrams_per_s = sum(batch_rates) + sum(compress(batch_rates, has_backup))
-    return Demand(len(towers), sum(rates), sum(batch_rates), datagrams_per_s, min(slacks_s, default=0))
+    return Demand(len(towers), rows_per_s, sum(batch_rates), datagrams_per_s, min(slacks_s, default=0))
 
 
 def predict_tower_cores(tower: Tower, cost: ModelCost, escalation_share: float) -> float:
@@ -73,8 +73,8 @@ def predict_tower_cores(tower: Tower, cost: ModelCost, escalation_share: float) 
     rate, call_s = tower.peak_decisions_per_s, _COLD_CALL_FACTOR * cost.fixed_s
     tick_s = min(_compute_tick_s(tower), max(_MAX_TICK_S - call_s, _SLOW_MODEL_TICK_S))
     row_cores = rate * (cost.row_s + _TOWER_STEP_COST.row_s + escalation_share * _TOWER_BATCH_COST.row_s)
-    fixed_cores = _compute_batch_rate(rate, tick_s) * (call_s + _TOWER_STEP_COST.fixed_s)
-    fixed_cores += _compute_batch_rate(rate * escalation_share, tick_s) * _TOWER_BATCH_COST.fixed_s
+    fixed_cores = _compute_step_rate(tower, 1, tick_s) * (call_s + _TOWER_STEP_COST.fixed_s)
+    fixed_cores += _compute_step_rate(tower, escalation_share, tick_s) * _TOWER_BATCH_COST.fixed_s
     return _TOWER_BASE_CORES + max(row_cores, min(row_cores + fixed_cores, 1))
 
 
@@ -131,6 +131,12 @@ def _compute_tick_s(tower: Tower) -> float:
 def _compute_hub_slack_s(tower: Tower) -> float:
     copy_share = _COPY_SLACK_SHARE if tower.loss > _MAX_LOSS_WITHOUT_COPIES else 0
     return compute_slack_s(tower) * (1 - copy_share) - _compute_tick_s(tower)
+
+
+def _compute_step_rate(tower: Tower, row_share: float, tick_s: float) -> float:
+    """Return the steps per second that include a row of a random subset with `row_share` of the tower's rows."""
+    requests_per_s = tower.peak_decisions_per_s / tower.rows_per_request
+    return _compute_batch_rate(requests_per_s * (1 - (1 - row_share) ** tower.rows_per_request), tick_s)
 
 
 def _compute_batch_rate(items_per_s: float, interval_s: float) -> float:

@@ -72,6 +72,8 @@ class Tower(Node, frozen=True, kw_only=True):
     """Expected share of lost packets in each direction, for capacity planning."""
     peak_decisions_per_s: Positive = 2000.0
     """Expected request rate in the busy hour, for capacity planning."""
+    rows_per_request: Annotated[int, msgspec.Meta(ge=1)] = 1
+    """Expected number of decisions that a client requests together, for capacity planning."""
     rehome_count: Annotated[int, msgspec.Meta(ge=0)] = 0
     """How often the tower has changed its hub. `fleet rehome-tower` increments it."""
 

@@ -1,6 +1,5 @@
 """Selects the precision and the device of a pair's models from their measured cost and accuracy."""
 
-import dataclasses
 from typing import NamedTuple
 
 import numpy as np
@@ -8,9 +7,10 @@ import numpy as np
 from cellcascade.errors import InputError
 from cellcascade.model.format.tensors import replace_spec
 from cellcascade.model.onnx.quantization import find_quantizable_layers
-from cellcascade.model.serving.cost import HUB_CALL_S, ModelCost, measure_cost
+from cellcascade.model.serving.cost import HUB_CALL_S, ModelCost, measure_cost, rotate_cpus
 from cellcascade.model.serving.runtime import RuntimeOptions, build_graph, load_runtime
 from cellcascade.model.spec import Device, LabelledRows, Model, ModelPair, Precision
+from cellcascade.model.training.pair import draw_probe_features
 from cellcascade.model.training.precision import LIMITS_TEXT, PrecisionLoss, ReferenceAnswers
 
 TOWER_CALL_S = 0.005
@@ -65,6 +65,12 @@ def select_hardware(pair: ModelPair, for_hub: bool, requirement: Requirement, ro
     return selection
 
 
+def measure_model(model: Model, for_hub: bool) -> Selection:
+    """Measure the cost on an uncontended core, which is repeatable on a shared machine (journal/capacity-plan.md)."""
+    compute_logits = load_runtime(model, for_hub).compute_logits
+    return Selection(model, measure_cost(compute_logits, model.spec.feature_count, repetitions=rotate_cpus()), [])
+
+
 def measure_precision_loss(pair: ModelPair, for_hub: bool, rows: LabelledRows) -> PrecisionLoss:
     """Compare one model of `pair`, in its serving precision, with float32. A GPU's rounding is emulated."""
     model = pair.hub if for_hub else pair.tower
@@ -81,7 +87,7 @@ class _Selector:
         self._model = _reset_hardware(pair.hub if for_hub else pair.tower)
 
     def select_cpu(self) -> Selection:
-        exact, (rows_per_s, precision, device) = self._measure_model(self._model), self._requirement
+        exact, (rows_per_s, precision, device) = measure_model(self._model, self._for_hub), self._requirement
         exact_rows_per_s = compute_core_rows_per_s(exact.cost, self._for_hub)
         if device == "gpu" or precision == "float32" or (precision is None and exact_rows_per_s > rows_per_s):
             return exact
@@ -98,7 +104,7 @@ class _Selector:
                     "int8 applies only to large Gemm and MatMul layers after the first; the model has none"
                 )
             return exact
-        quantized = self._measure_model(replace_spec(model, precision="int8"))
+        quantized = measure_model(replace_spec(model, precision="int8"), self._for_hub)
         if precision is None and exact.cost.row_s < _MIN_QUANTIZATION_SPEEDUP * quantized.cost.row_s:
             return exact
         weight_count = sum(tensors[name].size for name in weight_names)
@@ -114,16 +120,9 @@ class _Selector:
             return Selection(exact, cpu.cost, notes)
         return Selection(reduced if self._check_accuracy(reduced, "float16", notes) else exact, cpu.cost, notes)
 
-    def _measure_model(self, model: Model) -> Selection:
-        compute_logits = load_runtime(model, self._for_hub).compute_logits
-        return Selection(model, measure_cost(compute_logits, model.spec.feature_count), [])
-
     def _check_accuracy(self, model: Model, description: str, notes: list[str]) -> bool:
-        pair = (
-            dataclasses.replace(self._pair, hub=model)
-            if self._for_hub
-            else dataclasses.replace(self._pair, tower=model)
-        )
+        models = (self._pair.tower, model) if self._for_hub else (model, self._pair.hub)
+        pair = ModelPair(*models, self._pair.gates)
         loss = measure_precision_loss(pair, self._for_hub, self._rows or _draw_synthetic_rows(pair))
         note = f"{description} {loss}, on {'the calibration' if self._rows else 'synthetic'} rows"
         if loss.limit_ratio <= 1:
@@ -135,12 +134,10 @@ class _Selector:
         return loss.limit_ratio <= 1
 
 
+def _draw_synthetic_rows(pair: ModelPair) -> LabelledRows:
+    decision_types = np.resize(np.array([gate.decision_type for gate in pair.gates], np.uint8), _SYNTHETIC_ROW_COUNT)
+    return LabelledRows(decision_types, draw_probe_features(pair, _SYNTHETIC_ROW_COUNT), np.zeros_like(decision_types))
+
+
 def _reset_hardware(model: Model) -> Model:
     return replace_spec(model, precision="float32", device="cpu")
-
-
-def _draw_synthetic_rows(pair: ModelPair) -> LabelledRows:
-    features = np.random.default_rng(0).standard_normal((_SYNTHETIC_ROW_COUNT, pair.schema.column_count), np.float32)
-    features[:, pair.schema.is_integer_column] = 0
-    decision_types = np.resize(np.array([gate.decision_type for gate in pair.gates], np.uint8), len(features))
-    return LabelledRows(decision_types, features, np.zeros_like(decision_types))

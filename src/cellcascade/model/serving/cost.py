@@ -1,7 +1,9 @@
 """The measured duration of a model call, as a function of its row count."""
 
+import os
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
+from itertools import cycle, islice
 from typing import NamedTuple
 
 import numpy as np
@@ -15,6 +17,7 @@ its 60 ms remain for both after a round trip of 10 ms."""
 _MAX_MEASURED_ROWS = 768
 _TIMED_CALL_COUNT = 3
 _MIN_ROW_S = 1e-8
+_MAX_ROTATION_COUNT, _MAX_ROTATION_S = 100, 4.0
 
 
 class ModelCost(NamedTuple):
@@ -35,9 +38,12 @@ class ModelCost(NamedTuple):
 
 
 def measure_cost(
-    compute_logits: Callable[[Floats], Floats], feature_count: int, get_time_s: Callable[[], float] = time.thread_time
+    compute_logits: Callable[[Floats], Floats],
+    feature_count: int,
+    get_time_s: Callable[[], float] = time.thread_time,
+    repetitions: Iterable[object] = (),
 ) -> ModelCost:
-    """Fit a line through the durations of one row and of a large call.
+    """Fit a line through the shortest durations of one row and of a large call, over all `repetitions`.
 
     The default clock excludes the time of other processes. A GPU or a thread pool needs `time.perf_counter`.
     """
@@ -54,5 +60,20 @@ def measure_cost(
     single_s, row_count = time_call(1), 12
     while (batch_s := time_call(row_count)) < single_s + HUB_CALL_S / 4 and row_count < _MAX_MEASURED_ROWS:
         row_count *= 4
+    for _ in repetitions:
+        single_s, batch_s = min(single_s, time_call(1)), min(batch_s, time_call(row_count))
     row_s = max((batch_s - single_s) / (row_count - 1), _MIN_ROW_S)
     return ModelCost(max(single_s - row_s, single_s / 2), row_s)
+
+
+def rotate_cpus() -> Iterator[int]:
+    """Move the calling thread over its CPUs for a few seconds. Other load on a core slows it for longer than that."""
+    cpus, end_s = os.sched_getaffinity(0), time.monotonic() + _MAX_ROTATION_S
+    try:
+        for cpu in islice(cycle(cpus), _MAX_ROTATION_COUNT):
+            if time.monotonic() > end_s:
+                return
+            os.sched_setaffinity(0, [cpu])
+            yield cpu
+    finally:
+        os.sched_setaffinity(0, cpus)

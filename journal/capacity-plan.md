@@ -64,6 +64,30 @@ four rows per request and five towers per process, the formula gives 3.9 tower c
 
 A dense 40 MB tower that trained and patched peaked at 299 MB with its background process. The bound is 350 MB.
 
+## Request size and repeatable timings
+
+That factor of two had two causes. Eight towers for which the formula gave 0.77 core used 0.61 with one row per request, 0.49 with four,
+and 0.35 when four towers also shared a process, which only the lab does. Bursts changed about 10%. The formula now counts requests, from
+`rows_per_request`, and its tower constants were fitted again to 80 measurements. Predicted over measured, for one tower:
+
+| Rows per request | Counting requests | Also fitted again |
+| --- | --- | --- |
+| 1 | 1.03 to 1.51 | 0.80 to 1.21 |
+| 4 | 0.75 to 1.41 | 0.63 to 1.33 |
+| 16 | 0.58 to 1.29 | 0.60 to 1.23 |
+
+A shared core stays about 1.4 times slower for seconds at a time. These are 14 timings of 48 rows of the dense 100 MB model:
+
+| Statistic | Milliseconds |
+| --- | --- |
+| Fastest of three calls (before) | 11.4 to 17.2 |
+| Median in 4 s, on one CPU or rotating over six | 11.7 to 17.5; 12.6 to 17.4 |
+| Fastest in 4 s, without rotating | 11.1 to 16.1 |
+| Fastest in 4 s, rotating over six CPUs (chosen) | 11.4 to 12.6 |
+
+The margin rose from 1.4 to 1.7, which is the old margin times the mean excess of the old timing. The checks above predate both changes
+and were not repeated. One more run before them, with the 100 MB model at 20 ms, had 99.83% on time at 1.1% steal time.
+
 ## Memory and disk
 
 The first bounds omitted the generation that loads before an eviction, the copy of the trainable weights that a patch

@@ -117,6 +117,24 @@ folded. The earlier code did not run on that machine, so a part of `SCHED_IDLE` 
 Another machine of the same pool proved to be an EPYC without VNNI, where the model alone computes 2,200 rows/s. Signed weights
 are 17% faster there, but would need 7-bit activations to avoid saturation. That doubles their error and would not reach the target.
 
+ONNX Runtime reads CPUID itself and has no option to ignore VNNI. `tools/copy_runtime_without_vnni.py` clears three feature tests in a copy.
+On a Xeon, 32 rows of the 100 MB model then take 21.0 ms instead of 9.5. With that copy on an EPYC, 31 s of half of `dense_models` had 99.76, 98.21,
+99.77, 99.77 and 99.83% on time, and 97.42% with 1.5% steal time. These runs include the avalanche and the dead machine, but no rollout.
+
+### A hub at 70% of the model's rate
+
+On that EPYC, the model computed about 2,150 rows/s in batches of 32 before the load. At 70% of that, daemons had 96.4, 92.7 and 93.4% on time
+at 8 ms, and 80.0, 80.5 and 84.9% at 24 ms with 1% loss, nearly all missed as `hub_queue`. The model was up to 25% slower after the load than
+before, so the true share was probably higher. `tools/measure_capacity.py model-rate` now times it beside the load, but has not run at 70% since.
+
+| Virtual time | 8 ms | 24 ms, 1% loss |
+| --- | --- | --- |
+| 3.4 ms per call and 190 µs per row | 100% | 99.82% |
+| 2 ms and 403 µs | 99.99% | 99.44% |
+| The same load with a 20% slower model | 99.64% | 90.9% |
+
+The longer link therefore misses 99.9% even at a constant speed.
+
 ### A learned generation of the 2 GB model
 
 With core and hubs on three cores, the core trained all layers and committed in 202 and 209 s. The patch had 70.9 MB, and the three hub

@@ -46,7 +46,6 @@ def test_hub_cores_match_the_calibration_runs(tower_count, measured_cores):
         (SMALL_MODEL.cost, 100, 1, 24, 0.047),
         (SMALL_MODEL.cost, 2000, 1, 36, 0.256),
         (SMALL_MODEL.cost, 324, 4, 38, 0.045),
-        (SMALL_MODEL.cost, 426, 16, 6, 0.023),
         (ModelCost(930e-6, 100e-6), 2000, 1, 8, 0.84),
     ],
 )

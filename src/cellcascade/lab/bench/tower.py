@@ -36,6 +36,7 @@ class TowerRun(msgspec.Struct):
     on_time_escalation_share: float | None
     activation_count: int
     deltas_folded: int
+    steal_share: float | None
     violation_count: int
     errors: list[str]
 
@@ -77,6 +78,7 @@ def measure_run(overrides: tuple[str, ...]) -> TowerRun:
         on_time_escalation_share=report.on_time_escalation_share,
         activation_count=len(np.unique(decisions["generation"])) - 1,
         deltas_folded=report.deltas_folded,
+        steal_share=report.steal_share,
         violation_count=report.violation_count,
         errors=report.errors,
     )

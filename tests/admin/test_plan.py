@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from cellcascade.admin.hardware import ModelProfile
 from cellcascade.admin.plan import plan_fleet
+from cellcascade.admin.serving_path import compute_slack_s, compute_tick_s
 from cellcascade.config.capacity import CapacitySettings
 from cellcascade.config.links import LinkSettings
 from cellcascade.errors import InputError
@@ -13,6 +14,7 @@ from cellcascade.model.serving.cost import ModelCost
 from cellcascade.model.serving.mlp import create_mlp
 from cellcascade.model.spec import DecisionType, Head
 from cellcascade.storage.blob_ref import BlobRef
+from cellcascade.tower.escalation.schedule import PathState, plan_schedule
 from tests.telemetry.support import build_fleet
 
 SMALL_MODEL = ModelProfile("cpu", "float32", ModelCost(20e-6, 1e-6), 0.3, is_measured=True)
@@ -55,6 +57,19 @@ def test_tower_cores_match_the_calibration_runs(cost, rate, rows_per_request, ro
     )
     plan = plan_fleet(fleet, (replace(SMALL_MODEL, cost=cost), SMALL_MODEL))
     assert plan.tower_cpu_cores == pytest.approx(measured_cores, rel=0.2)
+
+
+def test_tower_cores_for_requests_of_16_rows_are_within_30_percent():
+    fleet = build_uniform_fleet(1, peak_decisions_per_s=426, rows_per_request=16, round_trip_ms=6)
+    assert plan_fleet(fleet, (SMALL_MODEL, SMALL_MODEL)).tower_cpu_cores == pytest.approx(0.023, rel=0.3)
+
+
+@pytest.mark.parametrize("loss", [1e-6, 0.002, 0.003, 0.05])
+def test_predicted_tick_is_that_of_the_towers_schedule(loss):
+    for round_trip_ms in range(55):
+        (tower,) = build_uniform_fleet(1, round_trip_ms=round_trip_ms, loss=loss).towers
+        path = PathState(compute_slack_s(tower), 1 - (1 - loss) ** 2, True, 0, 0, False, False, 0)
+        assert compute_tick_s(tower) == pytest.approx(plan_schedule(path).tick_s)
 
 
 def test_longer_and_lossier_links_need_more_workers():

@@ -54,6 +54,19 @@ async def test_concurrent_calls_run_once_despite_loss_duplication_and_reordering
     assert max(map(len, relay.requests + relay.responses)) == 1500 - 28
 
 
+@pytest.mark.parametrize("request_bytes", [100, 1300, 5000])
+@pytest.mark.parametrize("direction", ["send_to_hub", "send_to_tower"])
+async def test_call_runs_once_although_the_mtu_falls_during_it(network, direction, request_bytes):
+    relay = await network.start_relay()
+    send = getattr(relay, direction)
+    setattr(relay, direction, lambda datagram: len(datagram) < 1200 and send(datagram))
+    await network.start_hub_machine()
+    tower = await network.start_tower()
+    data = Random(0).randbytes(request_bytes)
+    assert (await tower.call_method("a0", BULK_ECHO, EchoRequest(data, 30), 20)).data == 30 * data
+    assert len(network.handled_requests) == 1
+
+
 @pytest.mark.parametrize(
     ("raised", "expected"),
     [("RejectedError", RejectedError), ("RetryLaterError", RetryLaterError), ("KeyError", RetryLaterError)],

@@ -93,12 +93,14 @@ class CallScheduler:
             return None
         call.disconnected_since_s = math.inf
         max_payload_bytes = self._scheduler.max_payload_bytes
-        exceeds_mtu = attempt is not None and attempt.max_payload_bytes > max_payload_bytes and attempt.is_stalled()
-        if attempt is None or call.session is not machine.session or exceeds_mtu:
+        if attempt is None or call.session is not machine.session:
             call.session = machine.session
-            call.session.call_count += 1
-            call_id = call.session.call_count * SLOT_COUNT + call.slot
-            attempt = call.attempt = OutgoingCall(call_id, call.message, max_payload_bytes, call.is_long_poll)
+            attempt = _start_attempt(call, _allocate_call_id(machine.session, call.slot), max_payload_bytes)
+        elif attempt.exceeds_payload_limit(max_payload_bytes):
+            # The hub runs an ID once. Only an incomplete request needs a new one, because its fragments would overlap.
+            is_incomplete = attempt.kind is RequestKind.PUSH
+            call_id = _allocate_call_id(machine.session, call.slot) if is_incomplete else attempt.call_id
+            attempt = _start_attempt(call, call_id, max_payload_bytes)
         if attempt.in_flight and self._check_timeout(call, attempt.unanswered_since_s, "did not respond", now_s):
             return None
         attempt.requeue_lost_frames(now_s)
@@ -164,6 +166,16 @@ class CallScheduler:
         self.is_run_needed |= attempt.result is not None or attempt.kind is not kind
         if kind in (RequestKind.PUSH, RequestKind.PULL):
             exchange.record_delay()
+
+
+def _allocate_call_id(session: TowerSession, slot: int) -> int:
+    session.call_count += 1
+    return session.call_count * SLOT_COUNT + slot
+
+
+def _start_attempt(call: ScheduledCall, call_id: int, max_payload_bytes: int) -> OutgoingCall:
+    call.attempt = OutgoingCall(call_id, call.message, max_payload_bytes, call.is_long_poll)
+    return call.attempt
 
 
 def _compute_retransmit_timeout_s(flow: Flow) -> float:

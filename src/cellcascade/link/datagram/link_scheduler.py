@@ -184,7 +184,7 @@ class LinkScheduler:
             for exchange_id, (exchange, machine, _, _) in list(self._exchanges.items()):
                 if now_s > exchange.deadline_s + RESPONSE_GRACE_S:
                     self._release_exchange(exchange_id, 0, now_s)
-                    if machine.answered_s > exchange.deadline_s - EXPIRY_INTERVAL_S:
+                    if machine.answered_s > exchange.sent_s + EXPIRY_INTERVAL_S:
                         self.mtu.record_loss(max(exchange.request_bytes, exchange.response_bytes))
 
     def _handle_ping(self, payload: bytes, exchange: Exchange, now_s: float) -> None:

@@ -93,6 +93,10 @@ class PathMtu:
         self.max_bytes = self.size_bytes = max_bytes
         self._lost_sizes: list[int] = []
 
+    def is_suspect(self) -> bool:
+        """Return whether a probe should confirm `size_bytes`. A single call alone loses packets too slowly for that."""
+        return len(self._lost_sizes) > 1
+
     def record_loss(self, packet_bytes: int) -> None:
         """An exchange with a machine that answers other requests has been lost."""
         if self.min_bytes < packet_bytes <= self.size_bytes:

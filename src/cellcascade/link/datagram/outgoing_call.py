@@ -26,8 +26,8 @@ class OutgoingCall:
         self.unanswered_since_s = math.inf
         """When the first frame after the last progress was sent, plus the time since then with no frame in flight."""
         self._idle_since_s = math.inf
-        self.max_payload_bytes = max_payload_bytes
-        self._call_id = call_id
+        self._max_payload_bytes = max_payload_bytes
+        self.call_id = call_id
         self._message = message
         self._is_inline = REQUEST_HEADER.size + len(message) <= max_payload_bytes
         self._invoke_kind = RequestKind.LONG_INVOKE if is_long_poll else RequestKind.INVOKE
@@ -54,20 +54,25 @@ class OutgoingCall:
 
         `max_payload_bytes` limits a new fragment. A retransmitted one keeps its size.
         """
-        offset, max_payload_bytes = self.queued_offsets[0], min(max_payload_bytes, self.max_payload_bytes)
+        offset, max_payload_bytes = self.queued_offsets[0], min(max_payload_bytes, self._max_payload_bytes)
         if self.kind is RequestKind.PULL:
             length = self._split_range(offset, max_payload_bytes - len(DATA_HEADER))
-            return REQUEST_HEADER.pack(self.kind, self._call_id, offset, length), len(DATA_HEADER) + length
+            return REQUEST_HEADER.pack(self.kind, self.call_id, offset, length), len(DATA_HEADER) + length
         if self.kind is RequestKind.PUSH:
             data = self._message[offset : offset + self._split_range(offset, max_payload_bytes - REQUEST_HEADER.size)]
-            return REQUEST_HEADER.pack(self.kind, self._call_id, offset, 0) + data, len(DATA_HEADER)
+            return REQUEST_HEADER.pack(self.kind, self.call_id, offset, 0) + data, len(DATA_HEADER)
         data = self._message if self._is_inline and self.kind is not RequestKind.POLL else b""
-        header = REQUEST_HEADER.pack(self.kind, self._call_id, len(self._message) - len(data), INLINE_RESPONSE_BYTES)
+        header = REQUEST_HEADER.pack(self.kind, self.call_id, len(self._message) - len(data), INLINE_RESPONSE_BYTES)
         return header + data, RESULT_HEADER.size + INLINE_RESPONSE_BYTES
 
     def is_stalled(self) -> bool:
         """Return whether two retransmission timeouts have passed without a response."""
         return self._backoff > 2
+
+    def exceeds_payload_limit(self, max_payload_bytes: int) -> bool:
+        """Return whether the call is stalled by frames that may be larger than `max_payload_bytes`."""
+        has_large_frames = self.is_transferring or (self._is_inline and self.kind is not RequestKind.POLL)
+        return has_large_frames and self._max_payload_bytes > max_payload_bytes and self.is_stalled()
 
     def compute_frame_timeout_s(self, base_timeout_s: float) -> float:
         return min(base_timeout_s * self._backoff, MAX_RETRANSMIT_TIMEOUT_S) + HOLD_TIMES_S.get(self.kind, 0)

@@ -47,6 +47,8 @@ def print_figures(history: History) -> None:
     print("generations:", dict(Counter(generation.kind for generation in history.generations.values())))
     print("deltas acknowledged:", len(history.group_events("delta_acknowledged", "delta_id")))
     print("deltas in receipts:", len(check_deltas.list_folds(history)))
+    print("deltas folded again:", sum(len(numbers) > 1 for numbers in check_deltas.list_folds(history).values()))
+    print("deltas by final state:", dict(Counter(check_deltas.classify_deltas(history).values())))
     print("deltas in the newest weights:", len(check_deltas.count_deltas_in_weights(history)[max(history.generations)]))
     for name in ("refused", "discarded"):
         print(f"deltas {name}:", dict(Counter(event["reason"] for event in history.events[f"delta_{name}"])))

@@ -10,6 +10,7 @@ from history import CLOCK_TOLERANCE_S, History
 
 BLOCK_SIZE = 128
 MAX_STALENESS = 3
+DEFAULT_RETAINED_BRANCHES = 8
 
 
 def format_delta_id(receipt_entry: list) -> str:
@@ -49,16 +50,34 @@ def count_deltas_in_weights(history: History) -> dict[int, Counter[str]]:
     return by_number
 
 
+def classify_deltas(history: History) -> dict[str, str]:
+    """Return the final state of each acknowledged or folded delta: `restorable`, `expired` or `lost`.
+
+    A delta has expired only if the core exports `release.retained_branches` unserved branches newer than its own.
+    """
+    contents = {number: frozenset(counts) for number, counts in count_deltas_in_weights(history).items()}
+    exported = [number for number in history.export_directories["final"] if history.has_equal_export("final", number)]
+    restorable_ids = set().union(*(contents[number] for number in exported))
+    # A rollback repeats a branch's deltas under a higher number, so the newest generation dates the branch.
+    newest = {ids: number for number, ids in contents.items()}
+    tips = {ids for ids in newest if not any(ids < other for other in newest)}
+    retained = [newest[ids] for ids in tips & {contents[number] for number in exported} - {contents[max(contents)]}]
+    limit = history.fleet.get("release", {}).get("retained_branches", DEFAULT_RETAINED_BRANCHES)
+    unexpired_ids = set().union(*(ids for ids in tips if sum(number > newest[ids] for number in retained) < limit))
+    states = dict.fromkeys(history.group_events("delta_acknowledged", "delta_id"), "lost")
+    states |= dict.fromkeys(set().union(*tips), "expired") | dict.fromkeys(unexpired_ids, "lost")
+    return states | dict.fromkeys(restorable_ids, "restorable")
+
+
 def check_receipts(history: History) -> Iterator[str]:
     """One generation folds each delta, and the core can export weights with it at the end. No fault is exempt."""
     folds, counts = list_folds(history), count_deltas_in_weights(history)
-    exported = [number for number in history.export_directories["final"] if history.has_equal_export("final", number)]
-    restorable_ids = set().union(*(counts[number] for number in exported))
-    for delta_id in sorted(folds.keys() | history.group_events("delta_acknowledged", "delta_id").keys()):
-        if len(folds[delta_id]) != 1:
-            yield f"{delta_id} is folded into the generations {folds[delta_id]}"
-        if folds[delta_id] and delta_id not in restorable_ids:
-            yield f"{delta_id} of the generations {folds[delta_id]} is in no final export"
+    groups = defaultdict(list)
+    for delta_id, state in sorted(classify_deltas(history).items()):
+        if len(folds[delta_id]) != 1 or state != "restorable":
+            groups[state, tuple(folds[delta_id])].append(delta_id)
+    for (state, numbers), ids in groups.items():
+        yield f"{len(ids)} {state} deltas, such as {ids[0]}, are folded into the generations {list(numbers)}"
     for number, generation in history.generations.items():
         if repeated_count := sum(count > 1 for count in counts[number].values()):
             yield f"the weights of generation {number} contain {repeated_count} deltas more than once"

@@ -21,7 +21,7 @@ def main() -> None:
             for path in set(data_directory.glob("*/deltas/*")) - hashed_paths:
                 event = {"event": "copy_observed", "monotonic_ns": time.monotonic_ns(), "node": path.parts[-3]}
                 digest = hashlib.sha256(path.read_bytes()).hexdigest()
-                print(json.dumps(event | {"delta_id": path.name, "sha256": digest}), flush=True)
+                print(json.dumps(event | {"delta_id": path.name, "sha256": digest}) + "\n", end="", flush=True)
                 hashed_paths.add(path)
 
 

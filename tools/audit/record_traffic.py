@@ -32,7 +32,7 @@ def main() -> None:
         _, drop_count = struct.unpack("II", capture.getsockopt(SOL_PACKET, PACKET_STATISTICS, 8))
         if sent_bytes or drop_count:
             event = {"event": "traffic", "monotonic_ns": time.monotonic_ns(), "bytes": sent_bytes, "drops": drop_count}
-            print(json.dumps(event), flush=True)
+            print(json.dumps(event) + "\n", end="", flush=True)  # One write, so that a kill cannot omit the newline.
 
 
 if __name__ == "__main__":

@@ -37,7 +37,7 @@ from cellcascade.model.spec import Model, ModelPair
 
 SCENARIO_PATH = Path(__file__).with_name("capacity.toml")
 BATCH_ROWS = 32
-CALIBRATION_DECISIONS_PER_S = 600
+CALIBRATION_DECISIONS_PER_S = 1000
 WARMUP_S = 4
 """Clients first learn which rows have low confidence."""
 PLAN_PHASES = (WARMUP_S, 0.05), (10, 0.05), (2, 0.05), (20, 0.4), (6, 0.8)
@@ -92,7 +92,8 @@ def check_model_rate(run: Plan, pair: ModelPair, share: float, output_directory:
     """Busy cores are slower than those of an idle host, so the model is timed beside the load of a first run too."""
     worker_count = sum(machine.worker_count for machine in run.fleet.machines_by_id.values())
 
-    def run_timed_load(decisions_per_s: float, duration_s: int) -> tuple[Report, float]:
+    def run_timed_load(decisions_per_s: float, duration_s: int) -> tuple[Report, list[float]]:
+        """Also return the model's rate in each second after the warm-up."""
         phases = format_phases((WARMUP_S, 0.05), (duration_s, 0.4))
         with ThreadPoolExecutor(1) as executor:
             calls = executor.submit(time_model_calls, pair.hub, stop := threading.Event())
@@ -100,13 +101,18 @@ def check_model_rate(run: Plan, pair: ModelPair, share: float, output_directory:
                 report = run_load(run.scenario, [f"load.decisions_per_s={decisions_per_s}", phases], output_directory)
             finally:
                 stop.set()
-        start_ns = read_start_ns(output_directory) + WARMUP_S * 1e9
-        durations_s = [call_s for time_ns, call_s in calls.result() if 0 < time_ns - start_ns < duration_s * 1e9]
-        return report, BATCH_ROWS * len(durations_s) / sum(durations_s)
+        times_ns, durations_s = np.transpose(calls.result())
+        seconds = (times_ns - read_start_ns(output_directory)) // 1e9 - WARMUP_S
+        return report, [BATCH_ROWS / durations_s[seconds == second].mean() for second in range(duration_s)]
 
-    _, first_rate = run_timed_load(CALIBRATION_DECISIONS_PER_S, 4)
-    report, model_rate = run_timed_load(share * first_rate * worker_count / len(run.fleet.towers) / 0.4, 24)
-    result = {"model_rows_per_s": round(model_rate), "share": round(share * first_rate / model_rate, 3)}
+    worker_rate = share * np.mean(run_timed_load(CALIBRATION_DECISIONS_PER_S, 6)[1])
+    report, model_rates = run_timed_load(worker_rate * worker_count / len(run.fleet.towers) / 0.4, 24)
+    shares, on_time_shares = worker_rate / np.array(model_rates), report.timeline.on_time_share["tower-*"][WARMUP_S:]
+    result = {
+        "model_rows_per_s": round(np.mean(model_rates)),
+        "share": round(shares.mean(), 3),
+        "share_and_on_time_share_by_second": list(zip(shares.round(2), on_time_shares, strict=False)),
+    }
     return result | describe_interval(report, (WARMUP_S, WARMUP_S + 24))
 
 

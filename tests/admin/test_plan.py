@@ -5,7 +5,6 @@ from msgspec.structs import replace
 
 from cellcascade.admin.hardware import ModelProfile
 from cellcascade.admin.plan import plan_fleet
-from cellcascade.admin.serving_path import compute_slack_s, compute_tick_s
 from cellcascade.config.capacity import CapacitySettings
 from cellcascade.config.links import LinkSettings
 from cellcascade.errors import InputError
@@ -14,7 +13,6 @@ from cellcascade.model.serving.cost import ModelCost
 from cellcascade.model.serving.mlp import create_mlp
 from cellcascade.model.spec import DecisionType, Head
 from cellcascade.storage.blob_ref import BlobRef
-from cellcascade.tower.escalation.schedule import PathState, plan_schedule
 from tests.telemetry.support import build_fleet
 
 SMALL_MODEL = ModelProfile("cpu", "float32", ModelCost(20e-6, 1e-6), 0.3, is_measured=True)
@@ -64,12 +62,10 @@ def test_tower_cores_for_requests_of_16_rows_are_within_30_percent():
     assert plan_fleet(fleet, (SMALL_MODEL, SMALL_MODEL)).tower_cpu_cores == pytest.approx(0.023, rel=0.3)
 
 
-@pytest.mark.parametrize("loss", [1e-6, 0.002, 0.003, 0.05])
-def test_predicted_tick_is_that_of_the_towers_schedule(loss):
-    for round_trip_ms in range(55):
-        (tower,) = build_uniform_fleet(1, round_trip_ms=round_trip_ms, loss=loss).towers
-        path = PathState(compute_slack_s(tower), 1 - (1 - loss) ** 2, True, 0, 0, False, False, 0)
-        assert compute_tick_s(tower) == pytest.approx(plan_schedule(path).tick_s)
+def test_shorter_tick_of_a_lossy_link_needs_more_tower_cores():
+    fleets = (build_uniform_fleet(1, round_trip_ms=24, loss=loss) for loss in (0, 0.01))
+    lossless, lossy = (plan_fleet(fleet, (SMALL_MODEL, SMALL_MODEL)) for fleet in fleets)
+    assert lossy.tower_cpu_cores > 1.1 * lossless.tower_cpu_cores
 
 
 def test_longer_and_lossier_links_need_more_workers():

@@ -9,16 +9,15 @@ from itertools import compress
 from typing import NamedTuple
 
 from cellcascade.config.fleet import Tower
+from cellcascade.link.datagram.schedule import MAX_TICK_S, PathState, plan_schedule
 from cellcascade.model.serving.cost import HUB_CALL_S, ModelCost
 from cellcascade.protocol.labelling import FALLBACK_AGE_NS
 
 _TRANSMISSION_S = 0.002
 """A short request and its response on a 2 Mbps link."""
-_TICK_SLACK_SHARE, _MIN_TICK_S, _MAX_TICK_S = 1 / 6, 0.001, 0.007
-_LOSSY_TICK_SHARE, _MIN_LOSSY_LINK_LOSS, _RETRY_SLACK_S = 2 / 3, 0.00224, 0.032
 _SLOW_MODEL_TICK_S = 0.004
 _MAX_LOAD_WITH_BACKUPS = 0.7
-_POLL_SLACK_SHARE = 0.12
+_POLL_SLACK_SHARE, _MIN_POLL_INTERVAL_S = 0.12, 0.001
 _MIN_RETRY_SLACK_RATIO = 2
 """With less slack than this many round trips, a tower sends each batch to a backup before the answer can return."""
 _MAX_LOSS_WITHOUT_COPIES = 0.0002
@@ -49,7 +48,7 @@ class Demand(NamedTuple):
     """How long the hub may take for a row of the tower with the least slack."""
 
 
-def compute_slack_s(tower: Tower) -> float:
+def _compute_slack_s(tower: Tower) -> float:
     """Return how long a row can wait, in the tower and in the hub together."""
     return FALLBACK_AGE_NS / 1e9 - tower.round_trip_ms / 1000 - _TRANSMISSION_S
 
@@ -63,8 +62,8 @@ def sum_demand(towers: Sequence[Tower], escalation_share: float, hub_cost: Model
     """Every tower runs at its peak rate."""
     rows_per_s = escalation_share * sum(tower.peak_decisions_per_s for tower in towers)
     slacks_s = [_compute_hub_slack_s(tower) for tower in towers if can_escalate(tower, hub_cost)]
-    batch_rates = [_compute_step_rate(tower, escalation_share, compute_tick_s(tower)) for tower in towers]
-    has_backup = [compute_slack_s(tower) < _MIN_RETRY_SLACK_RATIO * tower.round_trip_ms / 1000 for tower in towers]
+    batch_rates = [_compute_step_rate(tower, escalation_share, _compute_tick_s(tower)) for tower in towers]
+    has_backup = [_compute_slack_s(tower) < _MIN_RETRY_SLACK_RATIO * tower.round_trip_ms / 1000 for tower in towers]
     datagrams_per_s = sum(batch_rates) + sum(compress(batch_rates, has_backup))
     return Demand(len(towers), rows_per_s, sum(batch_rates), datagrams_per_s, min(slacks_s, default=0))
 
@@ -72,7 +71,7 @@ def sum_demand(towers: Sequence[Tower], escalation_share: float, hub_cost: Model
 def predict_tower_cores(tower: Tower, cost: ModelCost, escalation_share: float) -> float:
     """Return the mean at the tower's peak rate, without training. Above 1, the tower cannot keep up."""
     rate, call_s = tower.peak_decisions_per_s, _COLD_CALL_FACTOR * cost.fixed_s
-    tick_s = min(compute_tick_s(tower), max(_MAX_TICK_S - call_s, _SLOW_MODEL_TICK_S))
+    tick_s = min(_compute_tick_s(tower), max(MAX_TICK_S - call_s, _SLOW_MODEL_TICK_S))
     row_cores = rate * (cost.row_s + _TOWER_STEP_COST.row_s + escalation_share * _TOWER_BATCH_COST.row_s)
     fixed_cores = _compute_step_rate(tower, 1, tick_s) * (call_s + _TOWER_STEP_COST.fixed_s)
     fixed_cores += _compute_step_rate(tower, escalation_share, tick_s) * _TOWER_BATCH_COST.fixed_s
@@ -106,7 +105,7 @@ def predict_hub_cores(demand: Demand, cost: ModelCost, worker_counts: Sequence[i
     worker_count, fixed_s = sum(worker_counts), _compute_fixed_s(cost)
     load = min(demand.rows_per_s / worker_count * _compute_row_s(demand, cost), 0.99)
     load = max(load, min(load + demand.rows_per_s / worker_count * cost.row_s, _MAX_LOAD_WITH_BACKUPS))
-    interval_s = max(_POLL_SLACK_SHARE * demand.hub_slack_s, _MIN_TICK_S, fixed_s / (1 - load))
+    interval_s = max(_POLL_SLACK_SHARE * demand.hub_slack_s, _MIN_POLL_INTERVAL_S, fixed_s / (1 - load))
     return cores + worker_count * (
         load + fixed_s * _compute_batch_rate(demand.datagrams_per_s / worker_count, interval_s)
     )
@@ -125,15 +124,15 @@ def _compute_row_s(demand: Demand, cost: ModelCost) -> float:
     return cost.row_s + _WORKER_ITERATION_COST.row_s + datagram_s
 
 
-def compute_tick_s(tower: Tower) -> float:
-    """Return the tick of the tower's `plan_schedule` on an idle path. A test compares the two."""
-    slack_s, share = compute_slack_s(tower), _LOSSY_TICK_SHARE if tower.loss > _MIN_LOSSY_LINK_LOSS else 1
-    return min(max(share * max(_TICK_SLACK_SHARE * slack_s, slack_s - _RETRY_SLACK_S), _MIN_TICK_S), _MAX_TICK_S)
+def _compute_tick_s(tower: Tower) -> float:
+    """Return the tick on an idle path. A tower's estimate of the share of lost exchanges is never 0."""
+    loss_rate = max(1 - (1 - tower.loss) ** 2, _MAX_LOSS_WITHOUT_COPIES)
+    return plan_schedule(PathState(_compute_slack_s(tower), loss_rate, tower.loss > 0, 0, 0, False, False, 0)).tick_s
 
 
 def _compute_hub_slack_s(tower: Tower) -> float:
     copy_share = _COPY_SLACK_SHARE if tower.loss > _MAX_LOSS_WITHOUT_COPIES else 0
-    return compute_slack_s(tower) * (1 - copy_share) - compute_tick_s(tower)
+    return _compute_slack_s(tower) * (1 - copy_share) - _compute_tick_s(tower)
 
 
 def _compute_step_rate(tower: Tower, row_share: float, tick_s: float) -> float:

@@ -17,10 +17,10 @@ from cellcascade.client import (
     session,
     sync_client,
 )
+from cellcascade.link.datagram.schedule import Schedule
 from cellcascade.model.format.rows import check_rows
 from cellcascade.telemetry.escalations import EscalationAccount
 from cellcascade.tower.api.service import DecisionService
-from cellcascade.tower.escalation.schedule import Schedule
 from tests.cascade import (
     MemoryLink,
     create_context,

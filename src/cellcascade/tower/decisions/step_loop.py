@@ -10,13 +10,13 @@ from typing import Protocol
 
 from cellcascade.link.datagram.call_scheduler import SEND_AHEAD_S
 from cellcascade.link.datagram.link_scheduler import LinkScheduler
+from cellcascade.link.datagram.schedule import MAX_TICK_S
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.node.context import NodeContext
 from cellcascade.node.timer import TIMER_RESOLUTION_S, Timer
 from cellcascade.telemetry.escalations import EscalationAccount
 from cellcascade.tower.decisions.decider import Decider
 from cellcascade.tower.escalation.escalator import Escalator
-from cellcascade.tower.escalation.schedule import MAX_TICK_S
 
 _SLOW_MODEL_TICK_S = 0.004
 """A slow model shortens the tick down to this, because a row waits for the tick and then for the model."""

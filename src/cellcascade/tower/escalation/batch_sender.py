@@ -14,6 +14,7 @@ import msgspec
 from cellcascade.link.budget.buckets import TrafficClass
 from cellcascade.link.datagram.flow import DelayEstimator, Exchange
 from cellcascade.link.datagram.link_scheduler import LinkScheduler
+from cellcascade.link.datagram.schedule import HOST_TIME_S
 from cellcascade.protocol.client import FallbackReason
 from cellcascade.protocol.escalation import (
     ANSWER_OVERHEAD_BYTES,
@@ -30,7 +31,6 @@ from cellcascade.tower.escalation.batch import Batch
 from cellcascade.tower.escalation.batch_packer import get_deadline_s
 from cellcascade.tower.escalation.delivery import Delivery
 from cellcascade.tower.escalation.link_utilization import BACKUP_DATAGRAM, EARLIER_COPY, LAST_COPY, LinkUtilization
-from cellcascade.tower.escalation.schedule import HOST_TIME_S
 from cellcascade.tower.escalation.worker_selector import HubWorker, WorkerSelector
 
 _PROBE_LIFETIME_S = 0.2

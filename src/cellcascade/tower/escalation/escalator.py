@@ -8,6 +8,7 @@ from collections.abc import Callable
 
 from cellcascade.link.datagram.flow import DelayEstimator
 from cellcascade.link.datagram.link_scheduler import LinkScheduler
+from cellcascade.link.datagram.schedule import HOST_TIME_S, MAX_TICK_S, PathState, Schedule, plan_schedule
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.node.context import NodeContext
 from cellcascade.node.timer import TIMER_RESOLUTION_S
@@ -24,7 +25,6 @@ from cellcascade.tower.escalation.link_utilization import (
     LAST_COPY,
     LinkUtilization,
 )
-from cellcascade.tower.escalation.schedule import HOST_TIME_S, MAX_TICK_S, PathState, Schedule, plan_schedule
 from cellcascade.tower.escalation.worker_selector import WorkerSelector
 from cellcascade.tower.row import ROW_LIFETIME_S, UncertainRow
 

@@ -39,8 +39,10 @@ class Batch(msgspec.Struct, eq=False):
     refusal: FallbackReason = FallbackReason.NONE
 
 
-def find_miss_cause(batch: Batch, row: UncertainRow, tick_s: float, hub_answered_s: float) -> MissCause:
-    """Return why `row` had no answer, once late responses have had time to arrive.
+def find_miss_cause(
+    batch: Batch, row: UncertainRow, fallback_s: float, tick_s: float, hub_answered_s: float
+) -> MissCause:
+    """Return why `row` had no answer at `fallback_s`, once late responses have had time to arrive.
 
     `hub_answered_s` is the time of the latest response from any of the hub's machines.
     """
@@ -48,7 +50,7 @@ def find_miss_cause(batch: Batch, row: UncertainRow, tick_s: float, hub_answered
     if batch.refusal == FallbackReason.GENERATION_UNAVAILABLE:
         return MissCause.GENERATION_UNAVAILABLE
     if first.arrival_s < math.inf:
-        read_delay_s = math.inf if first.arrival_s < row.deadline_s and not batch.refusal else 0
+        read_delay_s = fallback_s - first.arrival_s if first.arrival_s < row.deadline_s and not batch.refusal else 0
         delays_s = {
             MissCause.TOWER_STALL: first.sent_s - row.issued_s - tick_s + read_delay_s,
             MissCause.LINK_DELAY: first.get_round_trip_s() - worker.round_trip_s,

@@ -6,13 +6,17 @@ from collections import defaultdict, deque
 
 from cellcascade.link.datagram.flow import Exchange
 from cellcascade.protocol.client import DecisionFlag, FallbackReason, Source
+from cellcascade.protocol.escalation import PROBE_INTERVAL_S
 from cellcascade.telemetry.escalations import EscalationAccount, MissCause
 from cellcascade.tower.escalation.batch import Batch, find_miss_cause
+from cellcascade.tower.escalation.schedule import MAX_TICK_S
 from cellcascade.tower.row import UncertainRow, deliver_decisions
 
 _EVIDENCE_DELAY_S = 0.5
 """A timeout gets its cause this long after its deadline, when late responses and probes have returned."""
 _ESCALATED, _REDUCED_PRECISION = int(Source.ESCALATED), int(DecisionFlag.REDUCED_PRECISION)
+_PREDICTED_CAUSES = MissCause.LINK_CAPACITY, MissCause.LINK_DELAY, MissCause.TOWER_STALL
+"""These follow from a predicted arrival time, which both a late read and jitter delay."""
 _CAUSES = {
     FallbackReason.LINK_BUDGET: MissCause.LINK_CAPACITY,
     FallbackReason.LINK_LATENCY: MissCause.LINK_DELAY,
@@ -25,28 +29,29 @@ _CAUSES = {
 
 class Delivery:
     def __init__(self, metrics: defaultdict[str, float], account: EscalationAccount) -> None:
-        self.unexplained_misses: deque[tuple[Batch, list[UncertainRow]]] = deque()
+        self.unexplained_misses: deque[tuple[Batch, list[UncertainRow], float]] = deque()
+        """Each has the time of its fallback."""
         self.has_high_jitter = False
-        """Jitter that takes much of the slack lowers the estimate of the link's rate."""
+        """Jitter that takes much of the slack raises the estimate of the round trip, and lowers that of the rate."""
         self._metrics = metrics
         self._account = account
 
-    def deliver_fallbacks(self, rows: list[UncertainRow], reason: FallbackReason, batch: Batch | None = None) -> None:
-        """If `rows` were sent, the attempts of their `batch` show the cause."""
+    def deliver_fallbacks(self, rows: list[UncertainRow], reason: FallbackReason) -> None:
+        """Let `rows` fall back for a cause that needs no evidence from their attempts."""
         if rows:
-            deliver_decisions(rows, Source.LOCAL_FALLBACK, reason, 0)
-            self._metrics[f"fallbacks_total:{reason.name.lower()}"] += len(rows)
-            if batch:
-                self.unexplained_misses.append((batch, rows))
-            elif reason == FallbackReason.LINK_BUDGET and self.has_high_jitter:
-                self._account.record_miss(MissCause.LINK_DELAY, len(rows))
-            else:
-                self._account.record_miss(_CAUSES[reason], len(rows))
+            self._send_fallbacks(rows, reason)
+            cause = _CAUSES[reason]
+            if cause in _PREDICTED_CAUSES and rows[0].read_s - rows[0].issued_s > 2 * MAX_TICK_S:
+                cause = MissCause.TOWER_STALL
+            elif cause in _PREDICTED_CAUSES and self.has_high_jitter:
+                cause = MissCause.LINK_DELAY
+            self._account.record_miss(cause, len(rows))
 
     def expire_rows(self, batch: Batch, now_s: float) -> None:
         """Let the open rows of `batch` whose deadline is at most `now_s` fall back."""
-        rows = [row for row in batch.rows if not row.is_delivered and row.deadline_s <= now_s]
-        self.deliver_fallbacks(rows, batch.refusal or FallbackReason.TIMEOUT, batch)
+        if rows := [row for row in batch.rows if not row.is_delivered and row.deadline_s <= now_s]:
+            self._send_fallbacks(rows, batch.refusal or FallbackReason.TIMEOUT)
+            self.unexplained_misses.append((batch, rows, now_s))
         _update_expiry(batch)
 
     def deliver_answer(self, batch: Batch, answer: bytes, exchange: Exchange, now_s: float) -> None:
@@ -79,9 +84,18 @@ class Delivery:
             _update_expiry(batch)
 
     def explain_misses(self, tick_s: float, hub_answered_s: float, now_s: float) -> None:
-        while self.unexplained_misses and now_s > self.unexplained_misses[0][1][0].deadline_s + _EVIDENCE_DELAY_S:
-            batch, rows = self.unexplained_misses.popleft()
-            self._account.record_miss(find_miss_cause(batch, rows[0], tick_s, hub_answered_s), len(rows))
+        while self.unexplained_misses:
+            batch, rows, fallback_s = self.unexplained_misses[0]
+            cause = find_miss_cause(batch, rows[0], fallback_s, tick_s, hub_answered_s)
+            probe_delay_s = PROBE_INTERVAL_S * (cause == MissCause.HUB_UNREACHABLE)  # Until every machine is probed.
+            if now_s <= rows[0].deadline_s + _EVIDENCE_DELAY_S + probe_delay_s:
+                return
+            self.unexplained_misses.popleft()
+            self._account.record_miss(cause, len(rows))
+
+    def _send_fallbacks(self, rows: list[UncertainRow], reason: FallbackReason) -> None:
+        deliver_decisions(rows, Source.LOCAL_FALLBACK, reason, 0)
+        self._metrics[f"fallbacks_total:{reason.name.lower()}"] += len(rows)
 
 
 def _update_expiry(batch: Batch) -> None:

@@ -60,6 +60,6 @@ def test_quiet_tower_distinguishes_dead_machines_from_a_dead_hub(dead_ids, cause
         for machine_id in dead_ids:
             link.machines[machine_id].kill()
         link.add_rows(1)
-        link.advance_time(2)
+        link.advance_time(2.5)
         counts += Counter(dict(zip(MissCause, link.tower.account.miss_counts, strict=True)))
     assert counts[cause] == counts.total() >= 5

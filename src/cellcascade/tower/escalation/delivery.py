@@ -5,11 +5,11 @@ import struct
 from collections import defaultdict, deque
 
 from cellcascade.link.datagram.flow import Exchange
+from cellcascade.link.datagram.schedule import MAX_TICK_S
 from cellcascade.protocol.client import DecisionFlag, FallbackReason, Source
 from cellcascade.protocol.escalation import PROBE_INTERVAL_S
 from cellcascade.telemetry.escalations import EscalationAccount, MissCause
 from cellcascade.tower.escalation.batch import Batch, find_miss_cause
-from cellcascade.tower.escalation.schedule import MAX_TICK_S
 from cellcascade.tower.row import UncertainRow, deliver_decisions
 
 _EVIDENCE_DELAY_S = 0.5
@@ -33,6 +33,8 @@ class Delivery:
         """Each has the time of its fallback."""
         self.has_high_jitter = False
         """Jitter that takes much of the slack raises the estimate of the round trip, and lowers that of the rate."""
+        self._silent_misses: deque[tuple[Batch, list[UncertainRow], float]] = deque()
+        """No machine has answered since these misses. They wait until each one has been probed."""
         self._metrics = metrics
         self._account = account
 
@@ -84,14 +86,17 @@ class Delivery:
             _update_expiry(batch)
 
     def explain_misses(self, tick_s: float, hub_answered_s: float, now_s: float) -> None:
-        while self.unexplained_misses:
-            batch, rows, fallback_s = self.unexplained_misses[0]
+        while self.unexplained_misses and now_s > self.unexplained_misses[0][1][0].deadline_s + _EVIDENCE_DELAY_S:
+            batch, rows, fallback_s = miss = self.unexplained_misses.popleft()
             cause = find_miss_cause(batch, rows[0], fallback_s, tick_s, hub_answered_s)
-            probe_delay_s = PROBE_INTERVAL_S * (cause == MissCause.HUB_UNREACHABLE)  # Until every machine is probed.
-            if now_s <= rows[0].deadline_s + _EVIDENCE_DELAY_S + probe_delay_s:
-                return
-            self.unexplained_misses.popleft()
-            self._account.record_miss(cause, len(rows))
+            if cause == MissCause.HUB_UNREACHABLE:
+                self._silent_misses.append(miss)
+            else:
+                self._account.record_miss(cause, len(rows))
+        while self._silent_misses and now_s > self._silent_misses[0][1][0].deadline_s + 1.5 * PROBE_INTERVAL_S:
+            batch, rows, fallback_s = self._silent_misses.popleft()
+            is_failover = find_miss_cause(batch, rows[0], fallback_s, tick_s, hub_answered_s) == MissCause.FAILOVER
+            self._account.record_miss(MissCause.FAILOVER if is_failover else MissCause.HUB_UNREACHABLE, len(rows))
 
     def _send_fallbacks(self, rows: list[UncertainRow], reason: FallbackReason) -> None:
         deliver_decisions(rows, Source.LOCAL_FALLBACK, reason, 0)

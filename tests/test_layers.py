@@ -30,7 +30,7 @@ ROLE_LAYERS = {
         {"folding"},
         {"release"},
         {"store", "validation"},
-        {"fleet_status", "polling", "relay", "heap_trimmer"},
+        {"fleet_status", "polling", "relay", "heap_trimmer", "http_server"},
     ],
     "tower": [{"daemon"}, {"api", "generations"}, {"decisions"}, {"escalation", "deltas"}, {"row"}],
     "hub": [{"daemon"}, {"deltas", "escalation", "generations"}, {"topology", "coalescer"}],

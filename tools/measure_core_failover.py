@@ -204,6 +204,8 @@ def read_totals(core: CoreProcesses, site_id: str) -> Counter[str]:
         hubs_cpu_ms=round(1000 * sum(sum(process.cpu_times()[:2]) for process in hub_processes)),
         generations=len(core.list_events(site_id, "generation_committed")),
         elections=len(core.list_events(site_id, "leadership_acquired")),
+        failed_heartbeats=len(core.list_events(site_id, "heartbeat_failed")),
+        failed_polls=sum(event["event"] == "core_poll_failed" and event["site"] == site_id for event in events),
         accepted_deltas=sum(event["delta_count"] for event in batches if not event["overlap_count"]),
         batches=len(batches),
         overlapping_batches=sum(event["overlap_count"] > 0 for event in batches),
@@ -258,12 +260,12 @@ def measure_phases(core: CoreProcesses, first_leader_id: str) -> list[dict[str, 
     return rows
 
 
-def start_core(core: CoreProcesses, stack: contextlib.ExitStack, competitor_count: int) -> None:
-    """Confine each site to one CPU, which it shares with its etcd member and `competitor_count` busy processes."""
+def start_core(core: CoreProcesses, stack: contextlib.ExitStack, site_cpu_count: int, competitor_count: int) -> None:
+    """Give each site `site_cpu_count` CPUs, which it shares with its etcd member and `competitor_count` busy loops."""
     cpus = sorted(os.sched_getaffinity(0))
     stack.callback(lambda: core.kill_nodes(*core.processes))
     for site_id in core.fleet.site_ids:
-        os.sched_setaffinity(0, [cpus.pop(0)])
+        os.sched_setaffinity(0, [cpus.pop(0) for _ in range(site_cpu_count)])
         core.start_nodes(site_id)
         for _ in range(competitor_count):
             stack.callback(subprocess.Popen([sys.executable, "-c", "while True: pass"]).kill)
@@ -272,7 +274,7 @@ def start_core(core: CoreProcesses, stack: contextlib.ExitStack, competitor_coun
 
 
 def measure_failover(
-    hub_count: int, towers_per_hub: int, period_s: int, process_count: int, competitor_count: int
+    hub_count: int, towers_per_hub: int, period_s: int, process_count: int, site_cpu_count: int, competitor_count: int
 ) -> list[dict[str, object]]:
     rows = WORKLOAD.draw_training_rows(1000, seed=0)
     pair = train_model_pair(rows, WORKLOAD.heads, WORKLOAD.tower_feature_count, step_count=0)
@@ -281,14 +283,18 @@ def measure_failover(
     with reserve_address_block() as block, contextlib.ExitStack() as stack:
         fleet = build_fleet(hub_count, block)
         core = CoreProcesses(Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="cellcascade-"))), fleet)
-        towers = [Tower(id=f"{hub.id}-t{index}", hub=hub.id) for hub in fleet.hubs for index in range(towers_per_hub)]
+        towers = [
+            Tower(id=f"{hub.id}-t{index}", hub=hub.id, routes={machine.id: machine.host for machine in hub.machines})
+            for hub in fleet.hubs
+            for index in range(towers_per_hub)
+        ]
         fleet = replace(fleet, towers=tuple(towers), release=ReleaseSettings(generation_period_s=period_s))
         fleet = replace(fleet, deltas=DeltaSettings(repair_interval_s=4))  # Only lowers the hubs' own CPU use.
         cores = [replace(node, http_host=node.host, http_port=HTTP_PORT) for node in fleet.cores]
         fleet = replace(fleet, cores=tuple(cores))
         core.fleet = fleet  # The towers are added afterwards, because they need no credentials.
         (core.directory / "fleet.toml").write_bytes(msgspec.toml.encode(fleet))
-        start_core(core, stack, competitor_count)
+        start_core(core, stack, site_cpu_count, competitor_count)
         leader_id = asyncio.run(publish_models(core, pair))
         (core.directory / HUB_LOG_NAME).touch()
         for index in range(process_count):
@@ -307,5 +313,6 @@ if __name__ == "__main__":
     parser.add_argument("--towers-per-hub", type=int, default=150)
     parser.add_argument("--period-s", type=int, default=30, help="period of deltas and generations")
     parser.add_argument("--process-count", type=int, default=5, help="processes that share the hub machines")
-    parser.add_argument("--competitor-count", type=int, default=0, help="busy processes on each site's CPU")
+    parser.add_argument("--site-cpu-count", type=int, default=1, help="with several, threads contend for the GIL")
+    parser.add_argument("--competitor-count", type=int, default=0, help="busy processes on each site's CPUs")
     print(format_table(measure_failover(**vars(parser.parse_args()))))

@@ -9,6 +9,7 @@ import pytest
 
 from cellcascade.admin.core_client import CoreClient
 from cellcascade.config.fleet import Role
+from cellcascade.core.http_server import CoreHttpServer
 from cellcascade.core.store.interface import Record
 from cellcascade.core.store.replica import Replica
 from cellcascade.generation.operator_messages import CoreStatus
@@ -16,7 +17,6 @@ from cellcascade.lab.bench.core import build_fleet
 from cellcascade.lab.bench.core_processes import CoreProcesses
 from cellcascade.lab.scenario.topology import reserve_address_block
 from cellcascade.lab.simulation.disk import VirtualDisk
-from cellcascade.link.http.server import HttpServer
 from cellcascade.link.http.transport import HttpTransport
 from cellcascade.link.rpc import Empty, Method, Router
 from cellcascade.node.context import NodeContext
@@ -72,7 +72,7 @@ async def test_site_starts_at_most_one_hub_call_per_iteration(core, iterations):
 
     router = Router()
     router.add_handler(GET_ITERATION, get_iteration)
-    server = asyncio.create_task(HttpServer(create_context(core), core.load_credentials("core-a"), router).run())
+    server = asyncio.create_task(CoreHttpServer(create_context(core), core.load_credentials("core-a"), router).run())
     await asyncio.sleep(0.1)
     async with HttpTransport.for_operator(core.fleet, core.load_credentials("hub-0-a")) as transport:
         calls = [transport.call_method("core-a", GET_ITERATION, Empty(), 30) for _ in range(CALL_COUNT)]

@@ -50,9 +50,9 @@ def call_core(
     fleet_path: Path, credentials_directory: Path | None, operation: "Callable[[CoreClient], Awaitable[ResultT]]"
 ) -> ResultT:
     from cellcascade.admin.core_client import connect_core
-    from cellcascade.config.fleet import load_fleet
+    from cellcascade.config.fleet import load_fleet_without_towers
 
-    fleet = load_fleet(fleet_path)
+    fleet = load_fleet_without_towers(fleet_path)
     credentials = load_operator_credentials(fleet_path, credentials_directory)
 
     async def run_operation() -> ResultT:

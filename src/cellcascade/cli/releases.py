@@ -131,6 +131,7 @@ def show_delta(
 def _describe_generation(generation: GenerationInfo, release: Release) -> dict[str, object]:
     manifest, record = generation.manifest, generation.record
     stages = {release.rollback_target: "rollback_target", release.canary: "canary", release.released: "released"}
+    qualities = record.summarize_quality() if record else dict.fromkeys(SCORED_MODELS)
     return {
         "number": manifest.number,
         "kind": manifest.kind,
@@ -146,7 +147,7 @@ def _describe_generation(generation: GenerationInfo, release: Release) -> dict[s
         "cause": record and record.cause,
         "verdict": record and record.verdict,
         "reason": record and record.reason,
-        **{f"{model}_quality": record and record.summarize_quality()[model] for model in SCORED_MODELS},
+        **{f"{model}_quality": quality for model, quality in qualities.items()},
     }
 
 

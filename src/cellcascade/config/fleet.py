@@ -3,7 +3,7 @@
 import re
 from collections import Counter
 from enum import StrEnum
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 from typing import Annotated
 
@@ -25,6 +25,10 @@ from cellcascade.errors import InputError
 FLEET_FORMAT_VERSION = 1
 
 NODE_ID_PATTERN = r"^[a-z0-9]([a-z0-9-]{0,38}[a-z0-9])?\Z"
+_TOWER_ENTRIES = re.compile(
+    r"^(?:\[\[?towers[].].*\n(?:(?![ \t]*\[).*\n)*|towers = \[\n(?: *\{.*\n)*\]\n)", re.MULTILINE
+)
+"""A `[[towers]]` or `[towers.routes]` table, or an array of inline tables."""
 
 NodeId = Annotated[str, msgspec.Meta(pattern=NODE_ID_PATTERN)]
 Serial = Annotated[str, msgspec.Meta(pattern=r"^[1-9a-f][0-9a-f]*\Z")]
@@ -251,6 +255,14 @@ def check_node_id(value: str, name: str = "ID") -> None:
 
 def load_fleet(path: Path) -> Fleet:
     return load_toml(path, Fleet, _reject_obsolete_settings)
+
+
+def load_fleet_without_towers(path: Path) -> Fleet:
+    """Skip the tower entries that have the usual layout. Parsing 9,000 of them takes most of an operator's command."""
+    try:
+        return load_toml(path, Fleet, _reject_obsolete_settings, partial(_TOWER_ENTRIES.sub, ""))
+    except InputError:
+        return load_fleet(path)  # Its errors have the correct line numbers.
 
 
 def _reject_obsolete_settings(document: Table) -> None:

@@ -23,11 +23,14 @@ SectionT = TypeVar("SectionT", bound=Section)
 
 
 def load_toml(
-    path: Path, section_type: type[SectionT], check_document: Callable[[dict[str, Any]], None] = lambda _: None
+    path: Path,
+    section_type: type[SectionT],
+    check_document: Callable[[dict[str, Any]], None] = lambda _: None,
+    filter_text: Callable[[str], str] = str,
 ) -> SectionT:
     """Read and validate the file at `path`; raise InputError that names the file and the key."""
     try:
-        document = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+        document = tomllib.loads(filter_text(path.read_text(encoding="utf-8-sig")))
         check_document(document)
         return msgspec.convert(document, section_type, str_keys=True)
     except OSError as error:

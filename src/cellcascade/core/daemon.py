@@ -6,6 +6,7 @@ from pathlib import Path
 
 from cellcascade.core.dashboard.server import Dashboard
 from cellcascade.core.heap_trimmer import HeapTrimmer
+from cellcascade.core.http_server import CoreHttpServer
 from cellcascade.core.service import CoreService
 from cellcascade.core.settings_service import CoreSettingsService
 from cellcascade.core.store.checkpoint import CheckpointFile
@@ -16,7 +17,6 @@ from cellcascade.core.store.etcd.tunnel import PeerTunnel
 from cellcascade.core.store.interface import Store
 from cellcascade.core.store.local import LocalStore
 from cellcascade.errors import InputError
-from cellcascade.link.http.server import HttpServer
 from cellcascade.link.http.transport import HttpTransport
 from cellcascade.link.identity.credentials import SIGNING_KEY_FILE, Credentials
 from cellcascade.link.rpc import Router
@@ -36,7 +36,7 @@ async def run_core(
     router = Router()
     components: list[Component] = [
         HeapTrimmer(),
-        HttpServer(context, credentials, router),
+        CoreHttpServer(context, credentials, router),
         CertificateMonitor(context, credentials),
     ]
     store: Store

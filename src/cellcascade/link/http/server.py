@@ -31,7 +31,6 @@ class HttpServer:
         self._credentials = credentials
         self._router = router
         self._violated_invariants = asyncio.Queue[AssertionError]()
-        self._admission_lock = asyncio.Lock()
 
     async def run(self) -> None:
         application = web.Application(client_max_size=MAX_BODY_BYTES + 1)
@@ -54,12 +53,16 @@ class HttpServer:
             finally:
                 await runner.cleanup()
 
+    async def wait_for_admission(self, peer: Peer) -> None:
+        """A subclass can delay the calls of `peer`. A call whose caller disconnects meanwhile is skipped."""
+
     async def _handle_call(self, request: web.Request) -> web.Response:
         try:
             peer = self._authenticate_peer(request)
             limit_bytes, body = await self._read_request(request)
-            if peer.role is Role.HUB and self._context.node_id in self._context.fleet.cores_by_id:
-                await self._wait_for_admission(request)
+            await self.wait_for_admission(peer)
+            if request.transport is None:
+                raise RetryLaterError("the connection is closed")
             status, response = await run_handler(
                 self._router, self._context.log, peer, request.match_info["name"], body
             )
@@ -71,16 +74,6 @@ class HttpServer:
         if status is CallStatus.OK and len(response) > limit_bytes:
             return web.Response(status=RESPONSE_TOO_LARGE_STATUS, headers={RESPONSE_SIZE_HEADER: str(len(response))})
         return web.Response(status=HTTP_STATUSES[status], body=response)
-
-    async def _wait_for_admission(self, request: web.Request) -> None:
-        """Start at most one hub call per loop iteration, so that iterations stay short on a saturated site.
-
-        The heartbeat, etcd's tunnel and an operator's call need many iterations each (journal/core-load.md).
-        """
-        async with self._admission_lock:
-            await asyncio.sleep(0)
-        if request.transport is None:
-            raise RetryLaterError("the connection is closed")
 
     def _authenticate_peer(self, request: web.Request) -> Peer:
         """Check the certificate on each request, so that a revocation also applies to open connections."""

@@ -1,5 +1,6 @@
 """The entry point of the `cellcascade` command."""
 
+import gc
 import os
 import sys
 
@@ -26,9 +27,16 @@ def main() -> None:
 
             run_daemon(sys.argv[1], DAEMON_HELP[sys.argv[1]], sys.argv[2:])
         else:
+            # Together these take a third of `status`: aiohttp loads the public certificate authorities, which no
+            # command trusts, and the garbage collector repeatedly scans the imported modules.
+            os.environ["SSL_CERT_FILE"] = os.devnull
+            gc.disable()
             from cellcascade.cli.app import create_app
 
-            create_app(DAEMON_HELP, *sys.argv[1:2])(prog_name="cellcascade")
+            app = create_app(DAEMON_HELP, *sys.argv[1:2])
+            gc.freeze()
+            gc.enable()
+            app(prog_name="cellcascade")
     except (InputError, CallError, OSError) as error:
         print(f"error: {error}", file=sys.stderr)
         sys.exit(2)

@@ -35,6 +35,8 @@ from cellcascade.storage.blob_ref import compute_blob_ref
 
 MAX_UNSENT_REFUSAL_COUNT = 4096
 MIN_DEFAULT_TAKEOVER_DELAY_S = 15.0
+MIN_NEW_OFFER_INTERVAL_S = 9.0
+"""An offer of only new deltas serves `delta show`. Each batch follows an offer of all deltas."""
 SUBMIT_TIMEOUT_S = 30.0
 """The core answers the last chunk after it has added the batch, which may wait behind the batches of other hubs."""
 
@@ -60,7 +62,7 @@ class DeltaSubmitter:
         self._offered_ids: set[DeltaId] = set()
         """The deltas for which the core's last answer still counts."""
         self._answer_source = ("", 0, False)
-        self._answers_expire_s = 0.0
+        self._answers_expire_s = self._next_offer_s = 0.0
         self._inventory = Inventory(0)
         self._status = InventoryStatus()
         """The core's response to `_inventory`."""
@@ -128,8 +130,11 @@ class DeltaSubmitter:
         if source != self._answer_source or is_due:
             self._offered_ids.clear()
             self._answer_source, self._answers_expire_s = source, now_s + self._get_batch_interval_s()
+            self._next_offer_s = now_s
         accepted_ids = verdicts.list_accepted_ids()
-        new_ids = [key for key in accepted_ids if key not in self._offered_ids]
+        new_ids = [key for key in accepted_ids if key not in self._offered_ids and now_s >= self._next_offer_s]
+        if new_ids:
+            self._next_offer_s = now_s + MIN_NEW_OFFER_INTERVAL_S
         known_ids = self._offered_ids - self._unqueued_since_s.keys()
         for start in range(0, max(len(new_ids), len(self.refusals)), MAX_OFFER_COUNT):
             offer = BatchOffer(new_ids[start : start + MAX_OFFER_COUNT], list(self.refusals)[:MAX_OFFER_COUNT])
@@ -141,7 +146,7 @@ class DeltaSubmitter:
                     verdicts.mark_folded(delta_id)
             for _ in offer.refusals:
                 self.refusals.popleft()
-        self._offered_ids = set(accepted_ids)
+        self._offered_ids = self._offered_ids.intersection(accepted_ids).union(new_ids)
         known_ids.update(key for key in accepted_ids if self._store.lineages.get(key) in self._status.blocked_lineages)
         self._unqueued_since_s = {
             key: self._unqueued_since_s.get(key, now_s) for key in accepted_ids if key not in known_ids

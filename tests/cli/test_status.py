@@ -2,6 +2,7 @@ import asyncio
 from types import SimpleNamespace
 
 import pytest
+from msgspec.msgpack import encode
 
 from cellcascade.cli import status
 from cellcascade.link.rpc import UnreachableError
@@ -18,7 +19,7 @@ def core_without_leader(monkeypatch):
         "hub-0-a": build_report(2, {}, generation=1),
         "tower-0-0": build_report(2, {"client_errors_total:non_finite": 9}, generation=1),
     }
-    states = {node_id: NodeState(report, build_report(1, {})) for node_id, report in reports.items()}
+    states = {key: NodeState(encode(report), encode(build_report(1, {}))) for key, report in reports.items()}
     summarizer = FleetSummarizer(build_fleet(), states, {})
 
     async def call_leader(method, request):

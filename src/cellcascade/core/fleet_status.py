@@ -20,6 +20,7 @@ from cellcascade.telemetry.messages import (
     HubReport,
     NodeReport,
     compute_increments,
+    decode_report,
 )
 from cellcascade.telemetry.summarizer import FleetSummarizer, NodeState
 from cellcascade.telemetry.summary import (
@@ -40,41 +41,63 @@ CACHE_S_PER_TOWER = 0.001
 class NodeReports(msgspec.Struct, frozen=True, gc=False):
     """Reports of one boot and one generation of a node. `previous` equals `newest` if there is only one."""
 
-    first: NodeReport
-    previous: NodeReport
-    newest: NodeReport
+    boot_id: int
+    generation: int
+    uptime_ms: int
+    encoded_first: bytes
+    encoded_previous: bytes
+    encoded_newest: bytes
     report_count: int
     received_s: float
-    previous_generation: "NodeReports | None" = None
+    previous_generation: "NodeReports | None"
 
-    def add_report(self, report: NodeReport, now_s: float) -> "NodeReports":
-        before = self.previous_generation
-        if (report.boot_id, report.generation) == (self.newest.boot_id, self.newest.generation):
-            return NodeReports(self.first, self.newest, report, self.report_count + 1, now_s, before)
-        if self.newest.generation != report.generation and (self.newest.generation or before is None):
-            before = msgspec.structs.replace(self, previous_generation=None)
-        elif before and before.newest.generation == report.generation:  # The node restarted.
-            before = None
-        return NodeReports(report, report, report, 1, now_s, before)
+    @property
+    def first(self) -> NodeReport:
+        return decode_report(self.encoded_first)
 
-    def get_preceding_report(self) -> NodeReport:
-        """Return the report of this boot before `newest`, of any generation; `newest` if there is none."""
+    @property
+    def previous(self) -> NodeReport:
+        return decode_report(self.encoded_previous)
+
+    @property
+    def newest(self) -> NodeReport:
+        return decode_report(self.encoded_newest)
+
+    @property
+    def encoded_preceding(self) -> bytes:
+        """The report of this boot before `newest`, of any generation; `newest` if there is none."""
         before = self.previous_generation
-        is_continued = self.report_count == 1 and before and before.newest.boot_id == self.newest.boot_id
-        return before.newest if before and is_continued else self.previous
+        is_continued = self.report_count == 1 and before and before.boot_id == self.boot_id
+        return before.encoded_newest if before and is_continued else self.encoded_previous
 
     def compute_rate(self, counter_names: Sequence[str]) -> float:
         """Return the growth per second of the sum of the counters, since the preceding report."""
-        earlier = self.get_preceding_report()
+        earlier = decode_report(self.encoded_preceding)
         growth = self.newest.sum_counters(counter_names) - earlier.sum_counters(counter_names)
         return 1000 * growth / max(self.newest.uptime_ms - earlier.uptime_ms, 1)
 
     def is_serving(self) -> bool:
         """Return whether the tower has received a request under its generation, or just before."""
-        earlier = self.first if self.report_count > 1 else self.get_preceding_report()
+        earlier = self.first if self.report_count > 1 else decode_report(self.encoded_preceding)
         return bool(self.newest.generation_decisions) or (
             self.newest.sum_counters(REQUEST_COUNTERS) > earlier.sum_counters(REQUEST_COUNTERS)
         )
+
+
+def _add_report(reports: NodeReports | None, report: NodeReport, now_s: float) -> NodeReports:
+    first = previous = newest = msgspec.msgpack.encode(report)
+    count, before = 1, None
+    if reports is not None:
+        before = reports.previous_generation
+        if (report.boot_id, report.generation) == (reports.boot_id, reports.generation):
+            first, previous, count = reports.encoded_first, reports.encoded_newest, reports.report_count + 1
+        elif reports.generation != report.generation and (reports.generation or before is None):
+            before = msgspec.structs.replace(reports, previous_generation=None)
+        elif before and before.generation == report.generation:  # The node restarted.
+            before = None
+    return NodeReports(
+        report.boot_id, report.generation, report.uptime_ms, first, previous, newest, count, now_s, before
+    )
 
 
 class HubTotals:
@@ -102,7 +125,7 @@ class FleetStatus:
         """Ordered by `received_s`, so that expiry visits no connected node."""
         self._connected_machines: OrderedDict[str, NodeReports] = OrderedDict()
         """Hub machines and core nodes."""
-        self._counted_reports: dict[str, NodeReport] = {}
+        self._counted_reports: dict[str, bytes] = {}
         """Each tower's newest report that its hub's totals include. The first report of a boot adds nothing."""
         self._fleet = context.fleet
         self._totals_by_hub_id: defaultdict[str, HubTotals] = defaultdict(HubTotals)
@@ -129,7 +152,7 @@ class FleetStatus:
                 part.newest.scores
                 for reports in self._reports.values()
                 for part in (reports, reports.previous_generation)
-                if part and part.newest.generation == generation
+                if part and part.generation == generation
             )
             self._scores[generation] = now_s + CACHE_S_PER_TOWER * len(self._reports), scores
         return self._scores[generation][1]
@@ -174,7 +197,7 @@ class FleetStatus:
         """The result holds a snapshot of the reports."""
         self._expire_nodes()
         connected = itertools.chain(self._connected_towers.items(), self._connected_machines.items())
-        states = {node_id: NodeState(reports.newest, reports.get_preceding_report()) for node_id, reports in connected}
+        states = {node_id: NodeState(item.encoded_newest, item.encoded_preceding) for node_id, item in connected}
         return FleetSummarizer(self._context.fleet, states, self.hub_scores)
 
     def store_core_report(self, node_id: str, report: NodeReport) -> None:
@@ -191,10 +214,10 @@ class FleetStatus:
         for tower_id, tower_report in report.towers.items():
             if not fleet.is_tower_of_hub(tower_id, hub_id):
                 continue
-            counted = self._counted_reports.setdefault(tower_id, tower_report)
-            if counted.boot_id != tower_report.boot_id:
-                self._update_totals(hub_id, [tower_id])
-                self._counted_reports[tower_id] = tower_report
+            if (known := self._reports.get(tower_id)) is None or known.boot_id != tower_report.boot_id:
+                if known:
+                    self._update_totals(hub_id, [tower_id])
+                self._counted_reports[tower_id] = msgspec.msgpack.encode(tower_report)
             self._store_report(self._connected_towers, tower_id, tower_report, now_s)
         return Empty()
 
@@ -208,18 +231,14 @@ class FleetStatus:
         self, connected: OrderedDict[str, NodeReports], node_id: str, report: NodeReport, now_s: float
     ) -> None:
         reports = self._reports.get(node_id)
-        if reports is None:
-            reports = NodeReports(report, report, report, 1, now_s)
-        elif reports.newest.boot_id != report.boot_id or report.uptime_ms > reports.newest.uptime_ms:
-            reports = reports.add_report(report, now_s)
-        else:
-            return
-        connected[node_id] = self._reports[node_id] = reports
-        connected.move_to_end(node_id)
+        if reports is None or reports.boot_id != report.boot_id or report.uptime_ms > reports.uptime_ms:
+            connected[node_id] = self._reports[node_id] = _add_report(reports, report, now_s)
+            connected.move_to_end(node_id)
 
     def _update_totals(self, hub_id: str, tower_ids: list[str]) -> None:
-        newest = {tower_id: self._reports[tower_id].newest for tower_id in tower_ids}
-        self._totals_by_hub_id[hub_id].add_increments([(self._counted_reports[key], newest[key]) for key in newest])
+        newest = {tower_id: self._reports[tower_id].encoded_newest for tower_id in tower_ids}
+        pairs = [(decode_report(self._counted_reports[key]), decode_report(data)) for key, data in newest.items()]
+        self._totals_by_hub_id[hub_id].add_increments(pairs)
         self._counted_reports |= newest
 
     def _expire_nodes(self) -> None:

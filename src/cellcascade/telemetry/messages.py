@@ -1,5 +1,6 @@
 """The reports that travel up the tree. Counters are cumulative, so a lost or repeated report changes no total."""
 
+import functools
 import itertools
 from collections.abc import Iterable, Sequence
 from typing import Annotated
@@ -87,6 +88,10 @@ class NodeReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     def sum_counters(self, names: Iterable[str]) -> int:
         return sum(self.counters[index] for name in names if (index := _COUNTER_INDICES[name]) < len(self.counters))
+
+
+decode_report = functools.lru_cache(2048)(msgspec.msgpack.Decoder(NodeReport).decode)
+"""A site stores reports encoded. Decoded, those of a fleet are a million objects that miss every CPU cache."""
 
 
 def compute_increments(pairs: Sequence[tuple[NodeReport, NodeReport]]) -> NDArray[np.int64]:

@@ -26,6 +26,7 @@ from cellcascade.telemetry.messages import (
     LINK_COUNTERS,
     NodeReport,
     compute_increments,
+    decode_report,
 )
 from cellcascade.telemetry.summary import (
     MAX_MATCHED_TOWERS,
@@ -48,9 +49,13 @@ _EXAMPLE_NODE_COUNT = 3
 
 
 class NodeState(msgspec.Struct, frozen=True, gc=False):
-    report: NodeReport
-    previous_report: NodeReport
-    """Equal to `report` if that is the first of its boot."""
+    encoded_report: bytes
+    encoded_previous_report: bytes
+    """Equal to `encoded_report` if that is the first of its boot."""
+
+    @property
+    def report(self) -> NodeReport:
+        return decode_report(self.encoded_report)
 
 
 class _Totals(NamedTuple):
@@ -83,6 +88,8 @@ class FleetSummarizer:
     """By tower ID. Empty on a site that has not folded a round."""
 
     _hub_results: list[tuple[HubSummary, _Totals]] = field(default_factory=list)
+    _condition_node_ids: set[str] = field(default_factory=set)
+    """The nodes of `_hub_results` that have a condition."""
 
     def summarize_next_hub(self) -> bool:
         """Do one step of `summarize_fleet` in advance. Return False if no hub is left."""
@@ -97,12 +104,14 @@ class FleetSummarizer:
         towers = self._summarize_group(_Totals(*(reduce(iadd, column) for column in columns)))
         hubs = [summary for summary, _ in self._hub_results]
         cores = [self._summarize_node(core.id) for core in self.fleet.cores]
+        core_ids = [core.id for core in cores if core.id in self.states]
         conditions = {
             name: ConditionSummary(len(ids), ids[:_EXAMPLE_NODE_COUNT], self.states[ids[0]].report.conditions[name])
-            for name, ids in self._group_by_condition(self.states).items()
+            for name, ids in self._group_by_condition([*self._condition_node_ids, *core_ids]).items()
         }
         has_outage = any(hub.is_unreachable and hub.towers.tower_count for hub in hubs)
-        return FleetSummary(towers, hubs, cores, self._count_nodes(self.states), conditions, has_outage)
+        node_counts = _add_node_counts([self._count_nodes(core_ids), *(hub.nodes for hub in hubs)])
+        return FleetSummary(towers, hubs, cores, node_counts, conditions, has_outage)
 
     def list_towers(self, query: str) -> TowerList:
         """Return a hub's nodes, one node, or else the nodes whose ID, host, condition or version contains `query`."""
@@ -170,6 +179,8 @@ class FleetSummarizer:
         node_ids = [key for key in (*tower_ids, *(machine.id for machine in hub.machines)) if key in self.states]
         reports = (self.states[node_id].report for node_id in node_ids)
         expiry_times = filter(None, (report.certificate_expiry_timestamp_seconds for report in reports))
+        ids_by_condition = self._group_by_condition(node_ids)
+        self._condition_node_ids.update(*ids_by_condition.values())
         summary = HubSummary(
             id=hub.id,
             machines=machines,
@@ -181,7 +192,7 @@ class FleetSummarizer:
             degraded_tower_indices=[index for index, key in enumerate(tower_ids) if key in degraded_ids],
             is_unreachable=all(machine.generation is None for machine in machines),
             nodes=self._count_nodes(node_ids),
-            condition_counts={name: len(ids) for name, ids in self._group_by_condition(node_ids).items()},
+            condition_counts={name: len(ids) for name, ids in ids_by_condition.items()},
             max_worker_utilization=max(
                 (ratio for node in machines for ratio in node.worker_utilizations if ratio is not None), default=None
             ),
@@ -191,7 +202,8 @@ class FleetSummarizer:
     def _compute_totals(self, node_ids: list[str]) -> _Totals:
         connected_ids = [node_id for node_id in node_ids if node_id in self.states]
         reports = [self.states[node_id].report for node_id in connected_ids]
-        pairs = list(zip([self.states[key].previous_report for key in connected_ids], reports, strict=True))
+        previous_reports = [decode_report(self.states[key].encoded_previous_report) for key in connected_ids]
+        pairs = list(zip(previous_reports, reports, strict=True))
         intervals_ms = np.array([later.uptime_ms - earlier.uptime_ms for earlier, later in pairs])
         rates = 1000 * compute_increments(pairs) / np.maximum(intervals_ms, 1)[:, None]
         budgets_mbps = [self._get_budget_mbps(node_id) for node_id in connected_ids]
@@ -288,6 +300,14 @@ class FleetSummarizer:
         combine = np.maximum if self.fleet.links.budget_per_direction else np.add
         bytes_per_s: Rates = combine(*(_sum_counters(rates, name) for name in LINK_COUNTERS))
         return bytes_per_s * 8 / 1e6
+
+
+def _add_node_counts(parts: list[NodeCounts]) -> NodeCounts:
+    return NodeCounts(
+        dict(sorted(reduce(iadd, (Counter(part.software_versions) for part in parts)).items())),
+        dict(sorted(reduce(iadd, (Counter(part.settings_versions) for part in parts)).items())),
+        sum(part.volatile_watermark_count for part in parts),
+    )
 
 
 def _compute_miss_rates(rates: Rates) -> Rates:

@@ -257,7 +257,7 @@ class TrialEvaluator:
     def _measure_controls(self, check: TowerCheck, reports: Reports) -> ControlGroup | None:
         values, rises = [], []
         for tower_id, start in self._control_starts.items():
-            if (tower := reports.get(tower_id)) and tower.first is start.first:
+            if (tower := reports.get(tower_id)) and tower.encoded_first == start.encoded_first:
                 sample = check.measure_interval(start.newest, tower.newest)
                 if sample.size >= MIN_SAMPLE_SIZE / 2:
                     values.append(sample.mean)

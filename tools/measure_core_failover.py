@@ -51,7 +51,7 @@ from cellcascade.lab.bench.core_processes import OPERATOR_ID, CoreProcesses
 from cellcascade.lab.scenario.topology import reserve_address_block
 from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.link.http.transport import HttpTransport
-from cellcascade.link.rpc import CallError, Peer, Priority, Router
+from cellcascade.link.rpc import CallError, Empty, Peer, Priority, Router
 from cellcascade.model.format.rows import select_rows
 from cellcascade.model.spec import ModelPair
 from cellcascade.model.training.pair import train_model_pair
@@ -59,6 +59,7 @@ from cellcascade.model.training.scores import HeadScore
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import EventLog
 from cellcascade.node.process import run_components
+from cellcascade.settings.messages import LIST_SETTINGS
 from cellcascade.storage.blob_ref import compute_blob_ref
 from cellcascade.storage.file_disk import FileDisk
 from cellcascade.telemetry.escalations import EscalationAccount
@@ -173,6 +174,14 @@ async def run_tower(tower_id: str, machines: list[Machine], content: DeltaConten
         await asyncio.sleep(interval_s)
 
 
+async def poll_settings(machine: Machine) -> None:
+    """Make the calls of a machine's SettingsSync to the core."""
+    for site_id in itertools.cycle(machine.context.fleet.site_ids):
+        await asyncio.sleep(machine.context.random.uniform(3.6, 4.4))
+        with contextlib.suppress(CallError):
+            await machine.call_method(site_id, LIST_SETTINGS, Empty(), 1.5)
+
+
 async def run_hubs(core: CoreProcesses, hubs: tuple[Hub, ...], content: DeltaContent) -> None:
     asyncio.get_running_loop().set_default_executor(InlineExecutor())
     gc.set_threshold(100_000)  # Frequent collections over the state of 60 machines would saturate this process.
@@ -182,6 +191,7 @@ async def run_hubs(core: CoreProcesses, hubs: tuple[Hub, ...], content: DeltaCon
             machines = [Machine(core, machine_id, routers) for machine_id in routers]
             for machine in machines:
                 tasks.create_task(run_components(machine.context, machine.sync, machine.deltas, machine.telemetry))
+                tasks.create_task(poll_settings(machine))
             for tower in core.fleet.towers_by_hub_id[hub.id]:
                 tasks.create_task(run_tower(tower.id, machines, content))
 

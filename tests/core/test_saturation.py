@@ -3,13 +3,14 @@
 import asyncio
 import subprocess
 import sys
+from collections import Counter
 from unittest import mock
 
 import pytest
 
 from cellcascade.admin.core_client import CoreClient
 from cellcascade.config.fleet import Role
-from cellcascade.core.http_server import CoreHttpServer
+from cellcascade.core.http_server import MAX_HUB_CALLS_PER_ITERATION, CoreHttpServer
 from cellcascade.core.store.interface import Record
 from cellcascade.core.store.replica import Replica
 from cellcascade.generation.operator_messages import CoreStatus
@@ -66,20 +67,27 @@ async def test_callers_that_share_a_quorum_read_resume_together(core, iterations
     assert max(indices) - min(indices) <= 1
 
 
-async def test_site_starts_at_most_one_hub_call_per_iteration(core, iterations):
+async def test_site_starts_few_hub_calls_per_iteration_but_more_than_it_accepts_connections(core, iterations):
     async def get_iteration(peer, request):
         return iterations.index
 
-    router = Router()
+    async def wait_for_all_calls(peer):
+        await barrier.wait()
+        await CoreHttpServer.wait_for_admission(http_server, peer)
+
+    router, barrier = Router(), asyncio.Barrier(CALL_COUNT)
     router.add_handler(GET_ITERATION, get_iteration)
-    server = asyncio.create_task(CoreHttpServer(create_context(core), core.load_credentials("core-a"), router).run())
+    http_server = CoreHttpServer(create_context(core), core.load_credentials("core-a"), router)
+    http_server.wait_for_admission = wait_for_all_calls
+    server = asyncio.create_task(http_server.run())
     await asyncio.sleep(0.1)
     async with HttpTransport.for_operator(core.fleet, core.load_credentials("hub-0-a")) as transport:
         calls = [transport.call_method("core-a", GET_ITERATION, Empty(), 30) for _ in range(CALL_COUNT)]
         indices = await asyncio.gather(*calls)
     server.cancel()
     await asyncio.wait([server])
-    assert len(set(indices)) == CALL_COUNT
+    assert max(Counter(indices).values()) <= MAX_HUB_CALLS_PER_ITERATION <= CALL_COUNT / 5
+    assert max(indices) - min(indices) <= CALL_COUNT / 3
 
 
 async def test_status_and_later_calls_do_not_wait_for_a_dead_site(core):

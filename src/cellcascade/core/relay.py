@@ -1,5 +1,7 @@
 """Passes a hub machine's call to the other site, for a hub whose link to the leading site is down."""
 
+import asyncio
+
 import msgspec
 
 from cellcascade.config.fleet import Role
@@ -20,9 +22,11 @@ def add_relay_handlers(context: NodeContext, transport: Transport, router: Route
     async def relay_call(peer: Peer, call: RelayedCall) -> bytes:
         if call.site_id not in set(context.fleet.site_ids) - {context.node_id} or call.name == RELAY_CALL.name:
             raise RejectedError(f"{context.node_id} cannot relay {call.name[:64]!r} to {call.site_id[:64]!r}")
-        return await transport.call_method(
-            call.site_id, FORWARD_CALL, ForwardedCall(peer.node_id, call), call.timeout_s
-        )
+        async with asyncio.timeout(
+            call.timeout_s
+        ):  # Calls that their callers have abandoned must not queue for budget.
+            forwarded = ForwardedCall(peer.node_id, call)
+            return await transport.call_method(call.site_id, FORWARD_CALL, forwarded, call.timeout_s)
 
     async def serve_call(peer: Peer, forwarded: ForwardedCall) -> bytes:
         if peer.node_id not in context.fleet.site_ids or forwarded.machine_id not in context.fleet.machines_by_id:

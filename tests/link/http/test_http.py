@@ -1,4 +1,5 @@
 import asyncio
+import socket
 import time
 from random import Random
 
@@ -9,6 +10,7 @@ from cellcascade.admin.authority import create_authority
 from cellcascade.config.fleet import CoreNode, Role
 from cellcascade.config.links import LinkSettings
 from cellcascade.link.budget.http_budget import estimate_wire_bytes
+from cellcascade.link.http import transport as transport_module
 from cellcascade.link.http.server import HttpServer
 from cellcascade.link.http.transport import HttpTransport
 from cellcascade.link.identity.credentials import CA_CERTIFICATE_FILE, load_credentials
@@ -129,3 +131,34 @@ async def test_calls_over_ipv6_count_the_larger_header(network):
     request_bytes = len(msgspec.msgpack.encode(EchoRequest(b"", 0)))
     ipv4_bytes = estimate_wire_bytes(request_bytes, network.fleet.links)
     assert network.contexts["a0"].metrics["link_bytes_total:up"] == ipv4_bytes + 2 * 20
+
+
+async def test_calls_that_time_out_in_a_sites_backlog_share_one_handshake(network):
+    transport = await create_transport(network)
+    with socket.create_server(network.fleet.get_address("a0", "core")) as listener:
+        for _ in range(3):
+            calls = [transport.call_method("core", ECHO, EchoRequest(), 0.1) for _ in range(2)]
+            assert {type(error) for error in await asyncio.gather(*calls, return_exceptions=True)} == {UnreachableError}
+        listener.setblocking(False)
+        with listener.accept()[0], pytest.raises(BlockingIOError):
+            listener.accept()
+    await start_server(network)
+    await asyncio.sleep(0.1)
+    assert await transport.call_method("core", ECHO, EchoRequest(), 20) == EchoResponse("a0", b"")
+
+
+@pytest.mark.parametrize(
+    ("peer_id", "delay_s", "is_answered"), [("core", 2, True), ("core", 60, False), ("a1", 2, False)]
+)
+async def test_timeout_is_extended_up_to_a_limit_while_a_site_answers_other_calls(
+    network, monkeypatch, peer_id, delay_s, is_answered
+):
+    monkeypatch.setattr(transport_module, "BUSY_SITE_EXTENSION_S", 1)
+    monkeypatch.setattr(transport_module, "MAX_BUSY_SITE_WAIT_S", 4)
+    await start_server(network, peer_id)
+    transport = await create_transport(network)
+    await transport.call_method(peer_id, ECHO, EchoRequest(), 20)
+    call = asyncio.create_task(transport.call_method(peer_id, ECHO, EchoRequest(delay_s=delay_s), 0.01))
+    while not call.done():
+        await transport.call_method(peer_id, ECHO, EchoRequest(delay_s=0.1), 20)
+    assert isinstance(call.exception(), UnreachableError) != is_answered

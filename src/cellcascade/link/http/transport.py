@@ -10,6 +10,8 @@ from dataclasses import dataclass, field
 from typing import Any, Self
 
 import aiohttp
+from aiohttp.client_proto import ResponseHandler
+from aiohttp.client_reqrep import ConnectionKey
 from aiohttp.connector import Connection
 
 from cellcascade.config.fleet import Fleet
@@ -34,6 +36,9 @@ OPERATOR_CHUNK_BYTES = 512 << 10
 SMALL_RESPONSE_BYTES = 8 << 10
 MAX_UNBUDGETED_RESPONSE_BYTES = 64 << 20
 KEEPALIVE_TIMEOUT_S = 60.0
+CONNECT_TIMEOUT_S = 5.0
+BUSY_SITE_EXTENSION_S = 5.0
+MAX_BUSY_SITE_WAIT_S = 20.0
 
 _CALL_STATUSES = {code: status for status, code in HTTP_STATUSES.items()}
 
@@ -53,6 +58,11 @@ class _Response:
     """The size of the response that was withheld because of the caller's limit, or zero."""
 
 
+def _get_connected_protocol(attempt: asyncio.Task[ResponseHandler]) -> ResponseHandler | None:
+    has_result = not attempt.cancelled() and attempt.exception() is None
+    return attempt.result() if has_result and attempt.result().is_connected() else None
+
+
 class _VerifyingConnector(aiohttp.TCPConnector):
     """Checks the server's certificate against the fleet file before each request, on reused connections too."""
 
@@ -60,6 +70,32 @@ class _VerifyingConnector(aiohttp.TCPConnector):
         super().__init__(limit=0, keepalive_timeout=KEEPALIVE_TIMEOUT_S, socket_factory=self._create_socket)
         self.connection_count = 0
         self._get_fleet = get_fleet
+        self._attempts: dict[ConnectionKey, asyncio.Task[ResponseHandler]] = {}
+        self._attempt_locks: defaultdict[ConnectionKey, asyncio.Lock] = defaultdict(asyncio.Lock)
+
+    def discard_attempts(self) -> None:
+        for attempt in self._attempts.values():
+            if not attempt.cancel() and (protocol := _get_connected_protocol(attempt)):
+                protocol.close()
+
+    async def _create_connection(self, req: aiohttp.ClientRequest, *arguments: Any, **keywords: Any) -> ResponseHandler:
+        """Run one handshake per peer at a time. If its caller times out, the next caller takes it over.
+
+        Otherwise each timeout costs a busy site another handshake, which causes more timeouts (journal/core-load.md).
+        """
+        async with self._attempt_locks[key := req.connection_key]:
+            attempt = self._attempts.get(key)
+            if attempt is None or (attempt.done() and not _get_connected_protocol(attempt)):
+                connecting = asyncio.wait_for(
+                    super()._create_connection(req, *arguments, **keywords), CONNECT_TIMEOUT_S
+                )
+                attempt = self._attempts[key] = asyncio.create_task(connecting)
+                attempt.add_done_callback(_get_connected_protocol)  # Retrieves the error of an abandoned attempt.
+            await asyncio.wait([attempt])
+            del self._attempts[key]
+            if attempt.cancelled():
+                raise aiohttp.ClientConnectionError("the transport is closed")
+            return attempt.result()
 
     async def connect(self, *arguments: Any, **keywords: Any) -> Connection:
         connection = await super().connect(*arguments, **keywords)
@@ -89,6 +125,9 @@ class HttpTransport(Transport):
         self._credentials = credentials
         self._session: aiohttp.ClientSession | None = None
         self._budgets: dict[str, HttpBudget] = {}
+        self._site_timeouts: defaultdict[str, dict[asyncio.Timeout, float]] = defaultdict(dict)
+        """By core ID, the timeouts of a hub machine's pending calls, and the time up to which they can be extended."""
+        self._extension_ends_s: defaultdict[str, float] = defaultdict(float)
         self._share_mbps = 0.0
         self._fleet: Fleet | None = None
         self.chunk_bytes = OPERATOR_CHUNK_BYTES
@@ -107,6 +146,7 @@ class HttpTransport(Transport):
     async def close(self) -> None:
         session, self._session = self._session, None
         if session is not None:
+            self._connector.discard_attempts()
             await session.close()
 
     async def send_request(self, peer_id: str, name: str, body: bytes, priority: Priority, timeout_s: float) -> bytes:
@@ -172,9 +212,14 @@ class HttpTransport(Transport):
 
     async def _post_request(self, peer_id: str, url: str, body: bytes, limit_bytes: int, timeout_s: float) -> _Response:
         """Progress of an upload is invisible behind socket buffers, so each chunk of `body` adds 1 s to the timeout."""
+        loop, fleet = asyncio.get_running_loop(), self._context.fleet
+        deadline_s = loop.time() + timeout_s + len(body) / self.chunk_bytes
+        timeout = asyncio.timeout_at(max(deadline_s, self._extension_ends_s[peer_id]))
+        if is_extensible := peer_id in fleet.cores_by_id and self._context.node_id in fleet.machines_by_id:
+            self._site_timeouts[peer_id][timeout] = deadline_s + MAX_BUSY_SITE_WAIT_S
         try:
             async with (
-                asyncio.timeout(timeout_s + len(body) / self.chunk_bytes) as timeout,
+                timeout,
                 self._get_session().post(
                     url,
                     data=io.BytesIO(body) if len(body) > MAX_CHUNK_BYTES else body,
@@ -190,7 +235,9 @@ class HttpTransport(Transport):
                 async for part in response.content.iter_any():
                     parts.append(part)
                     if not timeout.expired():
-                        timeout.reschedule(asyncio.get_running_loop().time() + timeout_s)
+                        timeout.reschedule(max(loop.time() + timeout_s, self._extension_ends_s[peer_id]))
+                if is_extensible:
+                    self._extend_timeouts(peer_id)
                 is_withheld = response.status == RESPONSE_TOO_LARGE_STATUS
                 required_bytes = int(response.headers.get(RESPONSE_SIZE_HEADER, 0)) if is_withheld else 0
                 return _Response(response.status, b"".join(parts), required_bytes)
@@ -198,6 +245,15 @@ class HttpTransport(Transport):
             raise UnreachableError(f"{peer_id} did not respond to {url} after {timeout_s} s") from error
         except (aiohttp.ClientError, OSError, ValueError) as error:
             raise UnreachableError(f"cannot reach {peer_id}: {error}") from error
+        finally:
+            self._site_timeouts[peer_id].pop(timeout, None)
+
+    def _extend_timeouts(self, peer_id: str) -> None:
+        """A site that answers other calls is only busy. A timeout would close the connection, and cost a handshake."""
+        deadline_s = self._extension_ends_s[peer_id] = asyncio.get_running_loop().time() + BUSY_SITE_EXTENSION_S
+        for timeout, latest_s in self._site_timeouts[peer_id].items():
+            if not timeout.expired() and (timeout.when() or 0) < deadline_s <= latest_s:
+                timeout.reschedule(deadline_s)
 
     def _get_session(self) -> aiohttp.ClientSession:
         if self._session is None:

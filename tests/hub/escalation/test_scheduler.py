@@ -5,6 +5,8 @@ from unittest import mock
 import numpy as np
 import pytest
 
+from cellcascade.hub.escalation.requests import QueuedRequest, TowerState
+from cellcascade.hub.escalation.scheduler import Scheduler
 from cellcascade.lab.virtual.fleet import create_fleet
 from cellcascade.model.serving.cost import ModelCost
 
@@ -78,6 +80,20 @@ def test_tower_on_a_long_link_gets_its_fair_share_of_an_overloaded_worker(rate_f
     with create_hub(phases=phases, groups=groups, load=load) as fleet:
         ratios = dict(zip(fleet.towers, compute_fair_share_ratios(fleet, 1, 6), strict=True))
         assert min(ratios[tower_id] for tower_id in fleet.groups["far"]) > min_ratio
+
+
+def test_contended_call_includes_a_quiet_tower_although_a_busy_one_has_an_earlier_deadline():
+    scheduler, model = Scheduler(), mock.Mock()
+    scheduler.costs[model] = ModelCost(0.003, 0.001)
+    busy, quiet = [
+        QueuedRequest(None, TowerState(rows_per_s=rate), model, [], row_count, 0, deadline_s)
+        for rate, row_count, deadline_s in [(130, 8, 0.012), (10, 1, 0.013)]
+    ]
+    scheduler.queue = [busy, quiet]
+    with mock.patch("cellcascade.hub.escalation.scheduler.ModelCall") as create_call:
+        create_call.return_value = mock.Mock(model=model, row_count=1)
+        call, refused = scheduler.take_call(0, 0.009, False)
+    assert (call.requests, refused, scheduler.queue) == ([quiet], [], [busy])
 
 
 def test_request_that_is_too_large_for_its_deadline_gets_its_leading_rows():

@@ -274,7 +274,4 @@ class WorkerPool:
             ],
         }
         for name, explanations in problems.items():
-            if explanations:
-                self._context.conditions[name] = "; ".join(explanations)
-            else:
-                self._context.conditions.pop(name, None)
+            self._context.set_condition(name, "; ".join(explanations) or None)

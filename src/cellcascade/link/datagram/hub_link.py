@@ -74,9 +74,10 @@ class HubLink:
 
     async def run(self) -> None:
         machine = self._context.fleet.machines_by_id[self._context.node_id]
+        host = select_listen_host(self._context)
         with (
-            bind_socket(socket.SOCK_DGRAM, select_listen_host(self._context), machine.port) as self._socket,
-            bind_socket(socket.SOCK_STREAM, select_listen_host(self._context), machine.port + 1) as listener,
+            bind_socket(socket.SOCK_DGRAM, host, machine.port) as self._socket,
+            bind_socket(socket.SOCK_STREAM, host, machine.port + 1) as listener,
         ):
             async with self._tasks:
                 self._tasks.create_task(self._key_server.run(listener))

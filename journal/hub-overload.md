@@ -232,3 +232,16 @@ A quota still costs more than its share. A model-bound worker reaches 70% of its
 | Ask for longer intervals from the total I/O time | That includes each iteration's fixed cost, which fills any idle time | Use the time of the sends |
 | With two generations, serve the quietest tower's next | Calls of 12 to 40 rows with a fixed cost of 4.5 ms: 4,988 to 5,649 rows/s in four seeds | Serve the generation with the longest call: 5,704 to 5,818 |
 | For that case, a higher target delay or a longer memory of the capacity | 5,105 to 5,702, and 5,085 to 5,649 | Not kept |
+
+### Quiet towers on long links
+
+Light towers at 32 ms lost 2.3% of their rows on daemons, and 0.3% in virtual time. A trace of every call showed two causes.
+
+1. The scheduler left a quiet tower's request for the next call whenever that was feasible at mean costs, or whenever the call with it was
+   short. A real call then overran. Quiet towers now come first in every call whose plan fails at the safe costs, and the longest such call
+   wins, which removed a threshold. Virtual time went from 99.75 and 99.67% to 99.87 and 99.97%, with equal goodput (3,570 to 3,640 rows/s
+   in twelve cases). One run each on daemons, with a model of two thirds the cost, gave 97.7 and 98.2%; the host was 10% slower in the second.
+2. A single request of ten rows exceeds the call limit, and a row that arrives just after its start cannot wait for it. That remains.
+
+A dense model at 24 ms sets the rate limit although the worker has capacity. Ignoring up to 10% of shed rows instead of 1% changed nothing in
+virtual time, so it was not kept.

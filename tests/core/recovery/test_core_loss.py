@@ -118,6 +118,20 @@ async def test_delta_is_folded_again_if_hubs_hold_only_the_manifest_of_its_gener
 
 
 @run_on_core(run_simulated_hub)
+async def test_trial_in_an_old_copy_of_the_disks_ends_with_the_recovery(core):
+    await asyncio.sleep(5)
+    await core.client.publish_models(build_pair(1))
+    assert (state := core.get_snapshot().state).get_verdict(2) == "in_trial" and state.release.released == 1
+    disks = copy_disks(core)
+    await core.client.roll_back(1)
+    await asyncio.sleep(5)
+    restore_disks(core, disks)
+    await wait_until(lambda: core.list_events("core_state_recovered"))
+    await asyncio.sleep(1)
+    assert core.get_snapshot().state.get_verdict(2) == "replaced"
+
+
+@run_on_core(run_simulated_hub)
 async def test_core_with_current_checkpoints_and_no_blobs_recovers_from_the_hubs(core):
     await asyncio.sleep(5)
     for node in map(core.nodes.get, CORE_IDS):

@@ -89,6 +89,11 @@ class HubRecovery:
         once_released = {*state.released_generations, newest.rollback_target, released}
         history = tuple(number for number in base.state.retained if number in once_released and number <= released)
         base = base.replace_state(replace(base.state, released_generations=history))
+        for record in base.state.history:
+            if record.verdict == "in_trial" and record.generation != released:
+                changes = {"verdict": "unverified" if record.generation in history else "replaced"}
+                changes["reason"] = "the core lost its state during the trial"
+                base = base.replace_state(base.state.update_record(record.generation, **changes))
         if released:
             await commit_rollback(replica, base, released, "the core recovered from the hubs")
         else:

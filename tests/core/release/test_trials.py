@@ -7,7 +7,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from cellcascade.core.release.releaser import TRIAL_FILE
-from cellcascade.core.release.selection import start_canary_stage
+from cellcascade.core.release.selection import find_wider_rank_limit, start_canary_stage
 from cellcascade.core.store.state import CoreState
 from cellcascade.generation.load_report import LoadReport
 from cellcascade.generation.manifest import Release
@@ -55,6 +55,16 @@ def test_canaries_are_the_share_rounded_down_and_half_of_them_serve(tower_count,
 
     canary_ids = {tower_id for tower_id in fleet.towers_by_id if release.get_target(tower_id) == generation}
     assert len(canary_ids) == int(tower_count * share) <= 2 * len(canary_ids & serving_ids)
+
+
+@pytest.mark.parametrize("generation", range(2, 12))
+def test_canary_set_grows_by_one_tower_at_a_time(generation):
+    fleet = build_fleet(tower_count=27, canary_share=0.04)
+    serving_ids = set(list(fleet.towers_by_id)[::2])
+    state = start_canary_stage(CoreState(release=Release(sequence=1, head=generation, released=1)), fleet, serving_ids)
+    for expected_count in (2, 3):
+        state = state.update_release(canary_rank_limit=find_wider_rank_limit(state.release, fleet, serving_ids))
+        assert [state.release.get_target(key) for key in fleet.towers_by_id].count(generation) == expected_count
 
 
 @run_on_core(tower_count=25)

@@ -8,7 +8,8 @@ from cellcascade.core.store.state import CoreState
 from cellcascade.generation.manifest import Release, compute_canary_rank
 
 STAGED_MACHINE_COUNT = 3
-MAX_CANARY_SALT_COUNT = 32
+MAX_CANARY_SALT_COUNT = 64
+MAX_EXTRA_CANARY_COUNT = 2
 
 
 def select_staged_machines(fleet: Fleet, connected_ids: Collection[str]) -> tuple[str, ...]:
@@ -24,15 +25,19 @@ def count_canaries(fleet: Fleet) -> int:
 
 
 def start_canary_stage(state: CoreState, fleet: Fleet, serving_ids: Collection[str]) -> CoreState:
-    """Release the head to `count_canaries` towers. Try salts until half of them are in `serving_ids`."""
+    """Release the head to `count_canaries` towers. Try salts until half of them are in `serving_ids`.
+
+    The towers that would join next should be too, because a wider rank limit admits every tower before them.
+    """
     generation, canary_count = state.release.head, count_canaries(fleet)
-    attempts = []
+    required_count, attempts = min(canary_count, len(serving_ids)) / 2, []
     for attempt in range(MAX_CANARY_SALT_COUNT):
         salt = attempt << 32  # So that no other generation has the same seed.
-        ranks = rank_towers(fleet, generation + salt)[:canary_count]
-        serving_count = sum(tower_id in serving_ids for _, tower_id in ranks)
-        attempts.append((serving_count, salt, ranks[-1][0] + 1))
-        if 2 * serving_count >= min(canary_count, len(serving_ids)):
+        ranks = rank_towers(fleet, generation + salt)[: canary_count + MAX_EXTRA_CANARY_COUNT]
+        is_serving = [tower_id in serving_ids for _, tower_id in ranks]
+        score = min(sum(is_serving[:canary_count]), required_count), all(is_serving[canary_count:])
+        attempts.append((score, salt, ranks[canary_count - 1][0] + 1))
+        if score == (required_count, True):
             break
     _, salt, rank_limit = max(attempts)
     return state.update_release(

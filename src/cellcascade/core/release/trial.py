@@ -14,7 +14,7 @@ from cellcascade.config.fleet import Fleet
 from cellcascade.core.fleet_status import NodeReports
 from cellcascade.core.release import checks
 from cellcascade.core.release.checks import MIN_SAMPLE_SIZE, ControlGroup, TowerCheck
-from cellcascade.core.release.selection import count_canaries, rank_towers
+from cellcascade.core.release.selection import MAX_EXTRA_CANARY_COUNT, count_canaries, rank_towers
 from cellcascade.core.store.state import Snapshot, Trial
 from cellcascade.generation.manifest import Release
 from cellcascade.telemetry.messages import ERROR_COUNTERS, REQUEST_COUNTERS
@@ -22,7 +22,6 @@ from cellcascade.telemetry.messages import ERROR_COUNTERS, REQUEST_COUNTERS
 MAX_GROUP_SIZE = 100
 """A larger group of trial or control towers is sampled, which bounds the time of one evaluation."""
 MIN_CONTROL_COUNT = 3
-MAX_EXTRA_CANARY_COUNT = 2
 MAX_ERROR_INCREASE = 0.01
 MAX_ERROR_TOWER_SHARE = 0.2
 """Below a majority, because only some towers may receive the requests that a generation cannot serve."""

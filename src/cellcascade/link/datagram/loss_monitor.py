@@ -94,7 +94,7 @@ class PathMtu:
         self._lost_sizes: list[int] = []
 
     def is_suspect(self) -> bool:
-        """Return whether a probe should confirm `size_bytes`. A single call alone loses packets too slowly for that."""
+        """Return whether a probe should confirm `size_bytes`."""
         return len(self._lost_sizes) > 1
 
     def record_loss(self, packet_bytes: int) -> None:

@@ -40,7 +40,8 @@ class PathMonitor:
         scheduler, mtu = self._scheduler, self._scheduler.mtu
         count = self._low_mtu_check_count = self._low_mtu_check_count + 1 if mtu.size_bytes < mtu.max_bytes else 0
         is_due = count and (count <= _MTU_PROBE_COUNT or count % _MTU_PROBE_PERIOD == 0)
-        if (is_due or mtu.is_suspect()) and (machines := scheduler.list_live_machines()):
+        is_due = is_due or (scheduler.sync_call_count and mtu.is_suspect())  # A stalled transfer sends little else.
+        if is_due and (machines := scheduler.list_live_machines()):
             machine = max(machines, key=lambda machine: machine.answered_s)
             frame = bytes([RequestKind.ECHO]).ljust(mtu.max_bytes - scheduler.datagram_overhead_bytes)
             scheduler.send_request(

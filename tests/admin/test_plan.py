@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from cellcascade.admin.hardware import ModelProfile
 from cellcascade.admin.plan import plan_fleet
+from cellcascade.admin.serving_path import _compute_arrival_slack_s
 from cellcascade.config.capacity import CapacitySettings
 from cellcascade.config.links import LinkSettings
 from cellcascade.errors import InputError
@@ -66,6 +67,12 @@ def test_shorter_tick_of_a_lossy_link_needs_more_tower_cores():
     fleets = (build_uniform_fleet(1, round_trip_ms=24, loss=loss) for loss in (0, 0.01))
     lossless, lossy = (plan_fleet(fleet, (SMALL_MODEL, SMALL_MODEL)) for fleet in fleets)
     assert lossy.tower_cpu_cores > 1.1 * lossless.tower_cpu_cores
+
+
+@pytest.mark.parametrize(("round_trip_ms", "loss", "measured_ms"), [(33, 0, 13.8), (24, 0.01, 23.6), (23, 0.005, 26.4)])
+def test_slack_at_the_hub_matches_the_traced_runs(round_trip_ms, loss, measured_ms):
+    (tower,) = build_uniform_fleet(1, round_trip_ms=round_trip_ms, loss=loss).towers
+    assert 1000 * _compute_arrival_slack_s(tower) == pytest.approx(measured_ms, rel=0.1)
 
 
 def test_longer_and_lossier_links_need_more_workers():

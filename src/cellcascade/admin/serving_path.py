@@ -15,6 +15,8 @@ from cellcascade.protocol.labelling import FALLBACK_AGE_NS
 
 _TRANSMISSION_S = 0.002
 """A short request and its response on a 2 Mbps link."""
+_TOWER_DELAY_S = 0.004
+"""What a batch's oldest row loses beyond one tick: the tower's steps, the other rows' bytes and a return margin."""
 _SLOW_MODEL_TICK_S = 0.004
 _MAX_LOAD_WITH_BACKUPS = 0.7
 _POLL_SLACK_SHARE, _MIN_POLL_INTERVAL_S = 0.12, 0.001
@@ -27,8 +29,8 @@ _TAIL_DEVIATIONS = 3.1
 
 _COLD_CALL_FACTOR = 2.2
 """After a sleep, the weights have left the caches in which a timing loop keeps them."""
-_SLOW_CALL_FACTOR = 1.7
-"""A timing is that of an uncontended core. A worker shares caches and memory, and its slow calls cause the misses."""
+_SLOW_FIXED_FACTOR, _SLOW_ROW_FACTOR = 1.55, 2.1
+"""A timing is that of an uncontended core. A busy sibling thread slows arithmetic more than reading the weights."""
 _TOWER_BASE_CORES = 0.004
 _TOWER_STEP_COST = ModelCost(325e-6, 20e-6)
 _TOWER_BATCH_COST = ModelCost(380e-6, 60e-6)
@@ -45,7 +47,8 @@ class Demand(NamedTuple):
     batches_per_s: float
     datagrams_per_s: float
     hub_slack_s: float
-    """How long the hub may take for a row of the tower with the least slack."""
+    """How long the hub may take for a row of the tower with the least slack, even if only a copy arrives."""
+    poll_interval_s: float
 
 
 def _compute_slack_s(tower: Tower) -> float:
@@ -61,11 +64,13 @@ def can_escalate(tower: Tower, hub_cost: ModelCost) -> bool:
 def sum_demand(towers: Sequence[Tower], escalation_share: float, hub_cost: ModelCost) -> Demand:
     """Every tower runs at its peak rate."""
     rows_per_s = escalation_share * sum(tower.peak_decisions_per_s for tower in towers)
-    slacks_s = [_compute_hub_slack_s(tower) for tower in towers if can_escalate(tower, hub_cost)]
+    reachable = [tower for tower in towers if can_escalate(tower, hub_cost)]
+    slack_s = min(map(_compute_hub_slack_s, reachable), default=0)
+    poll_s = max(_POLL_SLACK_SHARE * min(map(_compute_arrival_slack_s, reachable), default=0), _MIN_POLL_INTERVAL_S)
     batch_rates = [_compute_step_rate(tower, escalation_share, _compute_tick_s(tower)) for tower in towers]
     has_backup = [_compute_slack_s(tower) < _MIN_RETRY_SLACK_RATIO * tower.round_trip_ms / 1000 for tower in towers]
     datagrams_per_s = sum(batch_rates) + sum(compress(batch_rates, has_backup))
-    return Demand(len(towers), rows_per_s, sum(batch_rates), datagrams_per_s, min(slacks_s, default=0))
+    return Demand(len(towers), rows_per_s, sum(batch_rates), datagrams_per_s, slack_s, poll_s)
 
 
 def predict_tower_cores(tower: Tower, cost: ModelCost, escalation_share: float) -> float:
@@ -105,14 +110,14 @@ def predict_hub_cores(demand: Demand, cost: ModelCost, worker_counts: Sequence[i
     worker_count, fixed_s = sum(worker_counts), _compute_fixed_s(cost)
     load = min(demand.rows_per_s / worker_count * _compute_row_s(demand, cost), 0.99)
     load = max(load, min(load + demand.rows_per_s / worker_count * cost.row_s, _MAX_LOAD_WITH_BACKUPS))
-    interval_s = max(_POLL_SLACK_SHARE * demand.hub_slack_s, _MIN_POLL_INTERVAL_S, fixed_s / (1 - load))
+    interval_s = max(demand.poll_interval_s, fixed_s / (1 - load))
     return cores + worker_count * (
         load + fixed_s * _compute_batch_rate(demand.datagrams_per_s / worker_count, interval_s)
     )
 
 
 def _add_margin(cost: ModelCost) -> ModelCost:
-    return ModelCost(_SLOW_CALL_FACTOR * cost.fixed_s, _SLOW_CALL_FACTOR * cost.row_s)
+    return ModelCost(_SLOW_FIXED_FACTOR * cost.fixed_s, _SLOW_ROW_FACTOR * cost.row_s)
 
 
 def _compute_fixed_s(cost: ModelCost) -> float:
@@ -130,9 +135,14 @@ def _compute_tick_s(tower: Tower) -> float:
     return plan_schedule(PathState(_compute_slack_s(tower), loss_rate, tower.loss > 0, 0, 0, False, False, 0)).tick_s
 
 
+def _compute_arrival_slack_s(tower: Tower) -> float:
+    """Return the time from the arrival of a first transmission at the hub to its deadline."""
+    return _compute_slack_s(tower) - _compute_tick_s(tower) - _TOWER_DELAY_S
+
+
 def _compute_hub_slack_s(tower: Tower) -> float:
     copy_share = _COPY_SLACK_SHARE if tower.loss > _MAX_LOSS_WITHOUT_COPIES else 0
-    return _compute_slack_s(tower) * (1 - copy_share) - _compute_tick_s(tower)
+    return (1 - copy_share) * _compute_arrival_slack_s(tower)
 
 
 def _compute_step_rate(tower: Tower, row_share: float, tick_s: float) -> float:

@@ -95,6 +95,16 @@ def test_answer_of_another_row_is_counted_as_wrong(monkeypatch):
         assert fleet.sum_counts(fleet.towers)["wrong"].sum() > 0
 
 
+def test_close_ends_a_task_whose_wake_up_waits_for_the_cpu():
+    with create_small_fleet() as fleet:
+        process, event = fleet.machines["hub-0-a"].main_process, asyncio.Event()
+        task = process.spawn_task(event.wait())
+        process.call_later(0.01, lambda: (process.spend_cpu(0.5), event.set()))
+        fleet.advance_time(0.1)
+        assert event.is_set() and not task.done()
+    assert task.cancelled()
+
+
 def test_fault_on_an_event_is_rejected():
     with pytest.raises(InputError, match="on_event"):
         create_small_fleet(faults=[{"kind": "kill", "targets": ["hub-0-a"], "on_event": "delta_stored"}]).__enter__()

@@ -84,9 +84,12 @@ class VirtualFleet:
                 self._schedule_event(0, self._send_load, tower, random, rates[index], 0)
 
     def close(self) -> None:
-        for node in self.nodes.values():
-            node.kill()
-        self.advance_time(1e-6)
+        """Kill the nodes, and let their tasks unwind. A busy or paused process has wake-ups in the future."""
+        nodes, end_s = self.nodes.values(), self.now_s + self.scenario.duration_s
+        while self.now_s < end_s and any(process.tasks for node in nodes for process in node.processes):
+            for node in nodes:
+                node.kill()
+            self.advance_time(0.01)
 
     def get_link(self, tower_id: str) -> LinkConditions:
         return self.network.links.tower_links.get(tower_id, self.scenario.network.tower)

@@ -105,14 +105,13 @@ class Process(asyncio.BaseEventLoop):
         self.clock, self.node_id = clock, node_id
         self.datagram_s = datagram_us / 1e6
         self.cpu_s = 0.0
-        self.wake_up_count = 0
         self.is_alive = True
         self.pauses: list[tuple[float, float]] = []
         """A heap of the start and the end of each future pause."""
         self._quota = quota
         self._wake_up_s = wake_up_us / 1e6
         self._idle_s = clock.now_s
-        self._tasks: dict[asyncio.Task[Any], None] = {}
+        self.tasks: dict[asyncio.Task[Any], None] = {}
 
     def spend_cpu(self, cpu_s: float) -> None:
         self.cpu_s += cpu_s
@@ -126,7 +125,7 @@ class Process(asyncio.BaseEventLoop):
     def spawn_task(self, coroutine: Coroutine[Any, Any, Any]) -> asyncio.Task[Any]:
         """Start a task that `kill` cancels, and whose exception ends the run."""
         task = self.create_task(coroutine)
-        self._tasks[task] = None
+        self.tasks[task] = None
         task.add_done_callback(self._finish_task)
         return task
 
@@ -134,7 +133,7 @@ class Process(asyncio.BaseEventLoop):
         """Cancel the tasks. The network ignores what they do while they unwind."""
         self.is_alive, self._idle_s, self._wake_up_s = False, self.clock.now_s, 0
         self.pauses.clear()
-        for task in self._tasks:
+        for task in self.tasks:
             task.cancel()
 
     def schedule_callback(self, time_s: float, callback: Callable[..., object], *arguments: Any) -> Handle:
@@ -176,10 +175,9 @@ class Process(asyncio.BaseEventLoop):
 
     def _run_handle(self, handle: Handle) -> None:
         clock = self.clock
-        if handle.callback is None or not (self.is_alive or self._tasks):
+        if handle.callback is None or not (self.is_alive or self.tasks):
             return
         if clock.now_s > self._idle_s:
-            self.wake_up_count += 1
             ready_s = clock.now_s + self._wake_up_s
             self.spend_cpu(self._wake_up_s)
             self._idle_s = clock.now_s
@@ -194,6 +192,6 @@ class Process(asyncio.BaseEventLoop):
         self._idle_s = clock.now_s
 
     def _finish_task(self, task: asyncio.Task[Any]) -> None:
-        del self._tasks[task]
+        del self.tasks[task]
         if not task.cancelled() and (error := task.exception()):
             raise error

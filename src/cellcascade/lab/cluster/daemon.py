@@ -48,6 +48,8 @@ class HostServices:
     handle_event: Callable[[dict[str, Any]], None]
     reserved_cpus: dict[str, list[int]]
     errors: list[str]
+    is_core_idle: bool
+    """No deadline depends on a core node, so beside towers or hubs it gets only the CPU time that they leave."""
 
 
 class Daemon:
@@ -116,15 +118,17 @@ class Daemon:
         return None if self._process is None or self._is_stopping else self._process.poll()
 
     def _set_scheduling(self, pid: int) -> None:
-        """No deadline depends on a core node, so it gets only the CPU time that towers and hubs leave."""
         if cpus := self._host.reserved_cpus.get(self.plan.name):
             os.sched_setaffinity(pid, cpus)
         if self.cgroup:
             self.cgroup.add_process(pid)
         else:
             os.setpriority(os.PRIO_PROCESS, pid, os.nice(0) + NICENESS_INCREMENT)
-        if self.plan.role is Role.CORE:
+        if self.plan.role is Role.CORE and self._host.is_core_idle:
             set_idle_priority(pid)
+            if self.cgroup:
+                with contextlib.suppress(OSError):
+                    self.cgroup.set_idle_priority()
 
     def _build_command(self) -> list[str]:
         paths = self._host.paths

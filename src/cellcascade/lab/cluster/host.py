@@ -113,6 +113,7 @@ async def open_host(plan: Plan, paths: HostPaths, cleanup: Cleanup, peers: Peers
             handle_event=handle_event,
             reserved_cpus=reserved_cpus,
             errors=[],
+            is_core_idle=bool(tower_ids or machine_ids),
             plan=plan,
             peers=peers,
             network_round_trips_ms=[value for samples in round_trips_ms.values() for value in samples],
@@ -145,8 +146,6 @@ def _create_cgroups(processes: list[ProcessPlan], cleanup: Cleanup, weight: floa
             cgroups[process.name] = parent.create_child(process.name)
             if process.role is Role.HUB:
                 cgroups[process.name].set_weight(HUB_WEIGHT)
-            elif process.role is Role.CORE:
-                cgroups[process.name].set_idle_priority()
     except OSError as error:
         return {}, f"not applied: {error}"
     return cgroups, f"cgroup v{parent.version}"

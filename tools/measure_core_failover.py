@@ -209,8 +209,10 @@ def read_totals(core: CoreProcesses, site_id: str) -> Counter[str]:
     batches = [event for event in events if event["event"] == "batch_submitted"]
     hub_processes = [psutil.Process(child.pid) for child in multiprocessing.active_children()]
     return Counter(
-        daemon_cpu_ms=round(1000 * sum(daemon.cpu_times()[:2])),
-        etcd_cpu_ms=round(1000 * sum(sum(child.cpu_times()[:2]) for child in daemon.children())),
+        daemon_cpu_ms=round(1000 * sum(daemon.cpu_times()[:4])),
+        etcd_cpu_ms=round(
+            1000 * sum(sum(child.cpu_times()[:2]) for child in daemon.children() if child.name() == "etcd")
+        ),
         hubs_cpu_ms=round(1000 * sum(sum(process.cpu_times()[:2]) for process in hub_processes)),
         generations=len(core.list_events(site_id, "generation_committed")),
         elections=len(core.list_events(site_id, "leadership_acquired")),

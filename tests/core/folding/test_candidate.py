@@ -1,9 +1,12 @@
 import dataclasses
+from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
 from cellcascade.background.jobs import run_to_completion
 from cellcascade.config.learning import LearningSettings
+from cellcascade.core.folding import fold_process
 from cellcascade.core.folding.candidate import build_candidate
 from cellcascade.core.validation.model_checks import validate_import
 from cellcascade.core.validation.model_cost import compute_row_limit
@@ -14,6 +17,8 @@ from cellcascade.delta.merge import BatchBuilder, BatchSum
 from cellcascade.delta.patch import apply_patch
 from cellcascade.delta.records import Delta
 from cellcascade.errors import InputError
+from cellcascade.generation.manifest import ModelRef
+from cellcascade.generation.model_store import save_model
 from cellcascade.model.format.files import read_model, write_model_pair
 from cellcascade.model.format.rows import allocate_rows, encode_rows
 from cellcascade.model.format.tensors import get_trainable_vector
@@ -21,6 +26,8 @@ from cellcascade.model.serving.mlp import create_mlp
 from cellcascade.model.training.calibration import calibrate_gates
 from cellcascade.model.training.evaluation import evaluate_pair
 from cellcascade.model.training.pair import train_model_pair
+from cellcascade.storage.blob_store import BlobStore
+from cellcascade.storage.file_disk import FileDisk
 from cellcascade.tower.deltas.training import train_delta
 from tests.model.synthetic import HEADS, draw_rows, encode_delta, get_trained_pair
 
@@ -56,6 +63,26 @@ def test_both_models_recover_from_drift_through_reproducible_patches():
     assert after.hub_log_loss < 0.5 * before.hub_log_loss
     assert after.escalation_share == pytest.approx(SETTINGS.escalation_share, abs=0.015)
     assert len(decode_state(state).get_rows(pair)) == SETTINGS.recent_sample_rows
+
+
+@pytest.mark.parametrize("does_child_fail", [False, True])
+def test_large_round_has_the_same_result_in_a_child_process_or_after_its_failure(
+    tmp_path, monkeypatch, does_child_fail
+):
+    pair, disk = get_trained_pair(), FileDisk(tmp_path / "data")
+    blobs = BlobStore(FileDisk(tmp_path / "other") if does_child_fail else disk)
+    tower, hub = (ModelRef(save_model(blobs, model)) for model in (pair.tower, pair.hub))
+    arguments = pair, sum_contents(pair, train_contents(pair, 1)), None, SETTINGS, 1
+    monkeypatch.setattr(fold_process, "MIN_SAMPLE_COUNT", 4)
+    monkeypatch.setattr(fold_process, "build_candidate", build_in_thread := mock.Mock(wraps=build_candidate))
+
+    actual = fold_process.fold_batches(disk, SimpleNamespace(tower=tower, hub=hub, gates=pair.gates), *arguments)
+
+    expected = build_candidate(*arguments)
+    assert build_in_thread.called == does_child_fail
+    assert expected.hub_patch and dataclasses.replace(actual, pair=expected.pair) == expected
+    assert actual.pair.gates == expected.pair.gates
+    assert (actual.pair.tower.spec, actual.pair.hub.spec) == (expected.pair.tower.spec, expected.pair.hub.spec)
 
 
 def test_harmful_delta_is_folded_with_a_smaller_step():

@@ -4,8 +4,8 @@ import asyncio
 
 from cellcascade.core.fleet_status import FleetStatus
 from cellcascade.core.folding.batch_intake import BatchIntake, Round
-from cellcascade.core.folding.candidate import build_candidate
 from cellcascade.core.folding.deferred_validation import DeferredValidator
+from cellcascade.core.folding.fold_process import fold_batches
 from cellcascade.core.polling import repeat_step
 from cellcascade.core.release.importer import Importer
 from cellcascade.core.release.releaser import Releaser
@@ -117,7 +117,9 @@ class RoundCommitter:
         except InputError as error:
             rejection = str(error)
         candidate = await asyncio.to_thread(
-            build_candidate,
+            fold_batches,
+            self._context.disk,
+            parent,
             await self._replica.blobs.load_pair(parent),
             batch_sum,
             samples if is_served else None,

@@ -125,7 +125,7 @@ On a Xeon, 32 rows of the 100 MB model then take 21.0 ms instead of 9.5. With th
 
 On that EPYC, the model computed about 2,150 rows/s in batches of 32 before the load. At 70% of that, daemons had 96.4, 92.7 and 93.4% on time
 at 8 ms, and 80.0, 80.5 and 84.9% at 24 ms with 1% loss, nearly all missed as `hub_queue`. The model was up to 25% slower after the load than
-before, so the true share was probably higher. `tools/measure_capacity.py model-rate` now times it beside the load, but has not run at 70% since.
+before, so the true share was probably higher. `tools/measure_capacity.py model-rate` now times it beside the load.
 
 | Virtual time | 8 ms | 24 ms, 1% loss |
 | --- | --- | --- |
@@ -133,7 +133,18 @@ before, so the true share was probably higher. `tools/measure_capacity.py model-
 | 2 ms and 403 µs | 99.99% | 99.44% |
 | The same load with a 20% slower model | 99.64% | 90.9% |
 
-The longer link therefore misses 99.9% even at a constant speed.
+The longer link therefore misses 99.9% even at a constant speed. A trace of every call on an EPYC with VNNI, where workers computed
+3,000 to 3,500 rows/s in calls of about 32, shows why:
+
+| Rows/s per worker, at 24 ms with 1% loss | On time | Calls that left requests queued |
+| --- | --- | --- |
+| 1,540 | 99.80% | 1 to 6% |
+| 2,300 | 92.5% | 17 to 51% |
+| 2,300, without rate limits | 95.0% | 15 to 44% |
+
+A first transmission arrives with 21 to 24 ms of slack, and a copy with less. A call costs 3 to 4 ms and 200 µs per row, and the loop
+1.1 ms more. At 2,300 rows/s an iteration therefore lasts 7.5 to 9.7 ms, and a row waits for up to two, which leaves almost nothing for bursts.
+Only a lower fixed cost, which is mostly reading 25 MB of weights, or less delay in the tower would close the gap.
 
 ### A learned generation of the 2 GB model
 

@@ -7,6 +7,66 @@ assumption would pass. A model that had written neither the product nor the lab 
 The client protocols and the deployment came from the docs. The stored layouts, the log events, and the arithmetic of the gate,
 the compact rows and the fold had to be read from the source.
 
+## The checks of 0.3.0 with one schedule
+
+The two schedules [below](#the-checks-of-030) were rebuilt as one of 525 s, so that a repetition takes 13 minutes. It adds full disks, clock
+steps, a revocation and an overloaded link. The checks and their limits are unchanged, except that `exactly_once` now tells an expired
+delta from a lost one. The injector is new, so the figures do not compare with earlier ones.
+
+### Method
+
+Eleven virtual machines (29 cores; 30 in the last run) ran the same topology, periods, clients and links. Their speeds differ, and their
+tunnels use their own CPUs. Clock offsets were measured over UDP. Core nodes, hub machines and one tower had persistent watermarks.
+
+| Time, s | Schedule |
+| --- | --- |
+| 0 to 110 | `b20853d` learns, and is upgraded in the documented order. With a period of 8 s, `pause` can catch the next canary each time, so one may stay open. |
+| 110 to 195 | A push, `pin`, `backup`, both rotations, `retire-keys` |
+| 196 to 250 | Pauses of 10 to 90 ms, and of 7 s. Kills of child processes. Old, empty and corrupt disks, three clock steps, a full disk. An import with 40% escalations, with and without validation. |
+| 250 to 296 | That import is forced, and each hub loses a machine. `backup`, a full core disk, 6,000 more decisions/s on one tower, four partitions, `rollback`. |
+| 300 to 324 | Power loss of the hubs and the core; one hub machine and the witness stay down |
+| 332 to 380 | An import. 7 s later, power loss of everything and the loss of all core disks and watermarks; nine other nodes have a bad disk. `restore` of both backups, `rollback --to 1`. |
+| 386 to 428 | An import that only one hub receives. The core is wiped, and that hub is cut off, excluded and reconnected. |
+| 442 to 476 | `pause`, `rollback`, all core disks restored from 250 s, `resume`, a revocation |
+
+Not covered, besides the list of 0.2.0: re-homing and a reverted push. No link ran out of budget: compact rows kept the overloaded one at 0.82.
+
+### Results
+
+| | `5a1bac8`, first draft of the schedule | `d000629` | `d853932` |
+| --- | --- | --- | --- |
+| Decisions, all recomputed | 1,988,580 | 2,065,942 | 2,059,253 |
+| Wrong, repeated or missing decisions; crashes | 0 | 0 | 0 |
+| First answers after 60 ms | 0 | 0 | 0 |
+| False labels: Python; HTTP | 0; 0 | 0; 0 | 0; **1** |
+| Deltas acknowledged, all folded | 2,455 | 2,419 | 2,384 |
+| Lost; in any weights twice | 0; 0 | 0; 0 | 0; 0 |
+| Folded again, into other weights, after `exclude` | 0 | **26** | **8** |
+| Expired with their branch | 0 | 0 | **138** |
+| On time before the upgrade; at the end | 99.25%; 100% | 99.91%; 100% | 99.61%; 100% |
+| On time while hubs and towers; the core; the keys change | 99.87%; 100%; 100% | 99.95%; 100%; 100% | 99.52%; 100%; 99.98% |
+| On time in the avalanche with a machine loss | 99.99% | 99.97% | **97.02%** |
+| Highest steal time of a tower machine in 5 s | 2% | 8% | 35% |
+| Highest budget ratio | 0.55 | 0.81 | 0.82 |
+| Slowest rollback | 2.1 s | 1.6 s | 2.4 s |
+| Checks failed, of 20 | 1 | 2 | 3 |
+
+`check_mutations.py` reported all 42 violations that it inserted into each record.
+
+| Failed check | Cause |
+| --- | --- |
+| `exactly_once`, `d000629` and `d853932` | The two documented limits. Both runs left 11 unserved branches, and 8 are retained. In `d000629`, the others were still among the retained generations. |
+| `on_time_share`, `d853932` | 448 of the 451 misses were on the machine with 39 ms links, which had 32 to 34% steal time then. Every second with a stall had 8 to 110 misses. The stalls ended during the avalanche, and the next 7 s had 3. |
+| `true_label`, `d853932` | One HTTP answer was marked `local` and arrived after 23.6 ms, without a recorded stall. That label is set before delivery. |
+| `bad_generation`, `d000629` | A learned canary that an import withheld had run on 4 of 27 towers, where the check allows 3. Other trials had up to 7 voters. `find_wider_rank_limit` admits every tower ranked before the next busy one, and those vote too. |
+| `bad_generation`, `5a1bac8` | A mistake of the schedule: it forced an import 2 s into the weak canary's trial, which was therefore withheld instead of rejected. |
+
+No check covers verdicts after the core returns from old disks. At `d000629`, a withheld generation was then listed as `in_trial` until
+the end, and two restorable generations that had been `replaced` had no verdict.
+
+The first draft also reconnected the other hub 1 s before the core was wiped, so that hub received the import and nothing was folded again.
+A power loss separated one line of its traffic record from the newline; the line was split afterwards, and recorders now write both at once.
+
 ## The checks of 0.3.0
 
 The promises and their evidence are those of [0.2.0](#the-checks-of-020), with a stricter `exactly_once`. The earlier check accepted a

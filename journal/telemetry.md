@@ -57,6 +57,46 @@ The cascade's live quality could be scored on towers, by matching each outcome t
 on the decision path, and outcomes arrive without a request ID. The core already runs the hub model on each round's samples, so
 it scores the cascade there. The price is that the figure assumes every answer on time.
 
+### Are the causes right?
+
+`scenarios/miss_causes.toml` on six CPUs of a shared machine, with at most 0.14% steal time. The table gives the share of each fault's
+misses for which `status --json` named that fault.
+
+| Classifier | Jitter | Loss | Starved towers | Overloaded hub | Dead machines |
+| --- | --- | --- | --- | --- | --- |
+| Earlier, seed 1 | 95.5% | 100% | 99.1% | 97.8% | 39 of 39 |
+| With the first two changes below and a draft of the third, seed 1 | 99.1% | 99.4% | 96.8% | 99.0% | 73 of 73 |
+| Final, seeds 2 and 3 | 99.5, 99.0% | 99.7, 100% | 97.5, 97.9% | 97.2, 97.1% | 49 of 49, 35 of 35 |
+
+With a round trip of 42 ms instead of 32, the earlier classifier named jitter for only 75%. A log of each miss's evidence showed two
+errors, and a test with a quiet tower a third:
+
+- A row that was read after 1 ms was shed as `local_deadline`, because jitter had raised its predicted arrival time. That reason always
+  meant a tower stall: 4,065 of 19,961 misses. The cause of a shed row now follows from its read delay and the link's jitter.
+- An answer that arrived just before its deadline, and was read just after it, counted as an infinite read delay. It now counts with
+  its real length.
+- A quiet tower probes an unused machine every 0.8 s, so 0.5 s after a miss it had often heard from none, and said `hub_unreachable`
+  (2 of 6 misses). Such a miss now waits for the probes. Waiting in the same queue prolonged the urgent probes, and cost a row after a
+  partition. Treating an unasked machine as alive called 5 of 31 misses of a dead hub a failover.
+
+What remains under a starved tower is a throttle between reading the clock and the system call, which looks like link delay.
+
+The first scenario was useless for failover. With 42 ms and CPUs up to 78% busy, a tenth of the rows missed without any fault, and the
+kills added 18 misses to 8,300. At 36 ms in virtual time, the backup copies hide a dead machine entirely. Twelve single kills at 43 ms on
+quiet CPUs caused 23 misses, all named failover; another 31 fell 2 s or more after a kill. So the scenario kills two machines at once.
+
+### Cost
+
+Six towers with 6,000 decisions/s, 30% escalations and 2% loss, alternately against a copy without the account:
+
+| Series | Tower cores with the account | Without |
+| --- | --- | --- |
+| 0.2 to 3% steal time | 1.855, 1.820, 1.812 | 1.799, 1.839, 1.839 |
+| Polling idle CPUs, under 0.2% steal time | 1.722, 1.715, 1.652 | 1.731, 1.628, 1.834 |
+
+The difference is below the noise. py-spy finds the account in 0.4, 0.6 and 0.7% of three towers' samples. A report with scores and a day's
+counters has 520 bytes, which is 0.1% of a 2 Mbps budget.
+
 ## Summaries against the leader's heartbeat
 
 With `status`, the metrics and the dashboard each polled every 10 s, a healthy leader's 4 s lease had lapsed during folds. Each poll

@@ -87,8 +87,8 @@ class TowerTelemetry:
         }
         times = dict(zip(STAGES, (histograms - logged_histograms).tolist(), strict=True))
         if misses or any(times["link"]):
-            link = {name: self._context.metrics.get(name) for name in _LINK_GAUGES}
-            self._context.log.emit_event("escalation_account", "info", misses=misses, times=times, **link)
+            gauges = {name: self._context.metrics.get(name) for name in (*_LINK_GAUGES, "hub_utilization_ratio")}
+            self._context.log.emit_event("escalation_account", "info", misses=misses, times=times, **gauges)
 
     async def _send_report(self, report: NodeReport) -> None:
         machines = self._context.fleet.get_hub(self._context.node_id).machines

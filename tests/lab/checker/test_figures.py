@@ -90,13 +90,15 @@ def test_miss_cause_is_reported_in_the_interval_of_its_miss(tmp_path):
     second = history.find_row(Source.ESCALATED) // 100
     history.edit_row(Source.ESCALATED, source=Source.LOCAL_FALLBACK, reason=FallbackReason.TIMEOUT)
     times = {"link": [0] * 7 + [50] + [0] * 4 + [900]}
-    history.add_event(13, "tower", "escalation_account", misses={"link_loss": 1}, times=times)
+    gauges = {"link_round_trip_seconds": 0.03, "link_loss_ratio": 0.0, "hub_utilization_ratio": 0.4}
+    history.add_event(13, "tower", "escalation_account", misses={"link_loss": 1}, times=times, **gauges)
     report = history.check(tmp_path, groups={"rural": ["tower"]}, interval_edges_s=[0, second, second + 1])
     causes = {(row.start_s, row.end_s): row.miss_causes for row in report.intervals if row.group == "rural"}
     assert causes == {(0, 12): {"link_loss": 1}, (0, second): {}, (second, second + 1): {"link_loss": 1}}
     assert report.hosts[0].miss_causes == {"link_loss": 1}
     link_time = report.intervals[0].stage_times["link"]
     assert (link_time.mean_ms, link_time.p99_ms) == (18, 20)
+    assert {(row.round_trip_s, row.loss_ratio, row.worker_utilization) for row in report.intervals} == {(0.03, 0, 0.4)}
 
 
 def test_failed_page_starts_with_the_failure_and_the_overrides(tmp_path):

@@ -61,6 +61,9 @@ class Event(msgspec.Struct, omit_defaults=True):
     misses: dict[str, int] = {}
     times: dict[str, list[int]] = {}
     """Both hold the increments since the tower's previous ACCOUNT_EVENT."""
+    link_round_trip_seconds: float | None = None
+    link_loss_ratio: float | None = None
+    hub_utilization_ratio: float | None = None
 
 
 def read_json_lines(path: Path, record_type: type[RecordT]) -> list[RecordT]:

@@ -53,7 +53,10 @@ class DecisionFigures:
             on_time_count=self.get_total("on_time", seconds),
             on_time_share=self.compute_share("on_time", "low_confidence", seconds),
             escalated_p999_ms=self.compute_p999_ms("escalated_latency", seconds),
-            steal_share=self.compute_share("steal_us", "sampled_us", seconds) if "steal_us" in self._counts else None,
+            steal_share=self.compute_share("steal_us", "sampled_us", seconds),
+            round_trip_s=self.compute_share("round_trip", "gauge_weight", seconds),
+            loss_ratio=self.compute_share("loss", "gauge_weight", seconds),
+            worker_utilization=self.compute_share("worker_utilization", "gauge_weight", seconds),
             fallback_counts={reason: count for reason, count in self.count_fallbacks(seconds).items() if count},
             miss_causes=self.count_miss_causes(seconds),
             stage_times=summarize_histograms(
@@ -65,6 +68,8 @@ class DecisionFigures:
         return int(self._counts[name][seconds].sum())
 
     def compute_share(self, part: str, whole: str, seconds: slice = slice(None)) -> float | None:
+        if whole not in self._counts:  # Virtual time has no steal time and no gauges.
+            return None
         return compute_ratio(self.get_total(part, seconds), self.get_total(whole, seconds))
 
     def compute_series(self, part: str, whole: str) -> list[float | None]:

@@ -124,7 +124,10 @@ class IntervalRow(msgspec.Struct, kw_only=True):
     fallback_counts: dict[str, int]
     miss_causes: dict[str, int]
     stage_times: dict[str, StageTime]
-    """The last two come from the towers' own accounts. The rest is measured at the clients."""
+    round_trip_s: float | None = None
+    loss_ratio: float | None = None
+    worker_utilization: float | None = None
+    """Of each tower's busiest worker. The last five come from the towers' own accounts; the last three are means."""
 
 
 class Timeline(msgspec.Struct):

@@ -11,13 +11,20 @@ _STEAL_SHARE_EDGES = (0, 0.001, 0.003, 0.01, 0.03, 1)
 
 def describe_interval(row: IntervalRow) -> dict[str, object]:
     times = [f"{stage} {time.mean_ms:.1f}/{time.p99_ms or 'max'}" for stage, time in row.stage_times.items()]
+    gauges = {
+        "steal": (row.steal_share, "{:.2%}"),
+        "round trip": (row.round_trip_s and 1000 * row.round_trip_s, "{:.0f} ms"),
+        "loss": (row.loss_ratio, "{:.2%}"),
+        "worker": (row.worker_utilization, "{:.0%}"),
+    }
+    texts = {name: None if value is None else template.format(value) for name, (value, template) in gauges.items()}
     return {
         "towers": row.group,
         "seconds": f"{row.start_s}-{row.end_s}",
         "rows": f"{row.low_confidence_count:,}",
         "on time": _format_share(row.on_time_count, row.low_confidence_count),
         "p99.9 ms": row.escalated_p999_ms,
-        **({} if row.steal_share is None else {"steal": f"{row.steal_share:.2%}"}),
+        **({} if row.steal_share is None else texts),
         "mean/p99 ms": ", ".join(times),
         "fallbacks": format_counts(row.fallback_counts),
         "miss causes": format_counts(row.miss_causes),

@@ -157,7 +157,11 @@ class Escalator:
         answered_s = max([machine.answered_s for machine in scheduler.machines.values()], default=-math.inf)
         self._delivery.has_high_jitter = scheduler.model.jitter_bound_s > max(path.slack_s / 2, MAX_TICK_S)
         self._delivery.explain_misses(self.schedule.send_interval_s, answered_s, now_s)
-        self._context.metrics.update(escalation_copies_total=sender.copy_count, hedges_total=sender.retry_count)
+        self._context.metrics.update(
+            escalation_copies_total=sender.copy_count,
+            hedges_total=sender.retry_count,
+            hub_utilization_ratio=max([worker.advice.utilization_percent for worker in workers], default=0) / 100,
+        )
 
     def _send_probes(self, model: ServedModel, now_s: float) -> None:
         """Without rows, only a padded probe measures the link's rate. The hub finds no whole row in the padding."""

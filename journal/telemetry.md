@@ -83,7 +83,7 @@ What remains under a starved tower is a throttle between reading the clock and t
 
 The first scenario was useless for failover. With 42 ms and CPUs up to 78% busy, a tenth of the rows missed without any fault, and the
 kills added 18 misses to 8,300. At 36 ms in virtual time, the backup copies hide a dead machine entirely. Twelve single kills at 43 ms on
-quiet CPUs caused 23 misses, all named failover; another 31 fell 2 s or more after a kill. So the scenario kills two machines at once.
+quiet CPUs caused 23 misses, all named failover; another 31 fell more than 1 s after a kill. So the scenario kills two machines at once.
 
 ### Cost
 

@@ -98,4 +98,34 @@ which explains some of its time.
 | 18,000 | After | 1.67, 1.52, 1.52, 1.52, 1.06, 1.67, 1.19, 1.57, 1.51, 1.40 | 0.93 | 0 |
 
 At 18,000 towers the simulated hubs saturated their five CPUs and submitted no batch after the failover, so that row understates the load.
-The site's work still follows the tower count, and the command still parses the whole fleet file with `tomllib`.
+
+## A storm of handshakes
+
+With a busy loop on each site's CPU (`--competitor-count 1`), on a machine that other runs already slowed by half, the site
+accepted **no batch in 105 s**, and 8 of 10 `status` calls failed. Counting calls and handshakes in the daemon showed a metastable
+failure. A timeout closes its connection, so the next call needs a handshake, which costs as much as several calls. The loop accepts one
+connection per iteration, and the admission lock started one call per *two* iterations. The queue grew to 30 s, every call in it
+timed out, and the site did 130 handshakes a second and nothing else. The remedy of the previous section had made this possible.
+
+One shortened run each, cumulative, with that busy loop:
+
+| Change | Handshakes/s | Longest queue, s | Batches | `status`, s |
+| --- | --- | --- | --- | --- |
+| None | 130 | 31 | 0 | 7.8; four failed |
+| One handshake per peer at a time, which outlives its caller | 100 | 30 | 0 | 2.4 to 4.3 |
+| Up to 8 calls per iteration | 30 | 3.9 | 61 | 3.2 to 6.6; one failed |
+| Only 4. Reports are stored encoded, and the tool adds the settings polls, whose timeout is 1.5 s | 55 | 5.1 | 20 | 3.7 to 8.8; one failed |
+| 8 again. An answer extends the machine's other timeouts to 3 s | Follower 2, leader 30 | 3.7 | 66 | 1.2 to 8.5 |
+| To 5 s, and a child process folds; a run of full length | Not counted | | 420 | 0.9 to 4.4; one of ten failed |
+
+Answering queued calls with an error would also keep the connections. It was not built: hubs take an error for an outage, and try both sites and both relays.
+
+The other changes, of which the first two were not timed alone on a running site:
+
+| Change | Evidence |
+| --- | --- |
+| Reports are stored encoded | Decoding and storing took 26 µs per report on a running site, and 10 µs in a benchmark, which suggested cache misses. The benchmark shows no gain, and neither does the site's total CPU time. Peak memory fell from 855 to 770 MB. |
+| New deltas are offered at most every 9 s | With a 30 s period, each machine had offered every second. Offers are now 15 to 40 calls a second instead of up to 180. |
+| A child process folds large rounds | The fold was only 7% of the samples, but on two CPUs it stalled the loop for 0.4 s. In one pair of runs, the slowest `status` fell from 2.04 to 1.11 s. |
+| Commands skip the fleet file's towers, the public certificate authorities, and garbage collection during imports | The last two cut the imports from 0.63 to 0.43 s of CPU time. |
+| The lab runs a core node at normal priority on a machine of its own | Reasoned, not measured: Linux wakes other processes on the CPU of an idle-priority one. |

@@ -29,7 +29,7 @@ class DeltaSettings(Section, frozen=True):
     repair_interval_s: Positive = 1.0
     """How often a hub machine compares verdicts with each peer, repairs lost copies and verifies one of its own."""
     offer_interval_s: Positive = 1.0
-    """Interval at which a hub machine asks the core about its deltas; 1% of the generation period if that is longer."""
+    """Interval at which a hub machine checks for deltas to offer or submit; at least 1% of the generation period."""
     batches_per_period: Count = 4
     """A hub collects deltas for the generation period divided by this number, then merges and submits them."""
     takeover_delay_s: Positive | None = None

@@ -105,6 +105,9 @@ nine seconds in which the event loop alone saturated the core.
 Two further runs on each host missed 17,792 and 4,483 (host 1, which by then stalled at any load; 289 and 3 violations), 151 and 1,096
 (host 2), and 0 and 24 (host 3). Four of the nine runs met the target, including all three with a median call below 2 ms.
 
+On an EPYC with VNNI, two runs of the present code had a p99.9 of 16.4 and 14.9 ms, but 1.8 and 2.1% steal time. With
+`quotas.poll_idle_cpus`, five consecutive runs had under 0.2% of it, and 13.7, 16.1, 12.8, 13.2 and 12.6 ms at 0.82 to 0.93 core.
+
 ### CPUs without VNNI
 
 `dense_models`, shortened to 130 s, had 91.8% on time before these changes and 96.4% after, on a 32-core machine. Its `local_deadline`
@@ -144,7 +147,8 @@ The longer link therefore misses 99.9% even at a constant speed. A trace of ever
 
 A first transmission arrives with 21 to 24 ms of slack, and a copy with less. A call costs 3 to 4 ms and 200 µs per row, and the loop
 1.1 ms more. At 2,300 rows/s an iteration therefore lasts 7.5 to 9.7 ms, and a row waits for up to two, which leaves almost nothing for bursts.
-Only a lower fixed cost, which is mostly reading 25 MB of weights, or less delay in the tower would close the gap.
+At 8 ms, three runs had 99.996%, 99.91% and 100.000% on time, at 70, 83 and 78% of the model's rate; its speed drifts after the calibration.
+On the long link, only a lower fixed cost, which is mostly reading 25 MB of weights, or less delay in the tower would close the gap.
 
 ### A learned generation of the 2 GB model
 

@@ -17,7 +17,12 @@ thread loads and another thread serves. `malloc_trim` then returns the memory wi
 that the serving thread does not use. The cost is a higher peak. Other C libraries ignore the settings.
 
 On daemons, six imports and three unloads of the dense 100 MB int8 model missed none of 7,314 escalations. The earlier code
-missed none either: that model frees only 25 MB. The 480 MB model was measured with the probe alone.
+missed none either: that model frees only 25 MB.
+
+A dense 480 MB float32 model is too slow to serve, so the hub stage loads it, rejects it and frees it while a 19 MB model answers 1,200 rows/s.
+With one CPU for each hub machine, three runs missed none of 186,415 escalations, and no call took over 20 ms. With all three machines on
+shared CPUs, one run missed 60 of 130,794 during the load. Another missed none, but one worker stalled for 221 ms. The probe alone showed no
+stall above 15 ms with the same trial of three threads, so the machines' concurrent trials are the suspected cause; that was not confirmed.
 
 ## Eviction
 

@@ -27,10 +27,7 @@ def main() -> None:
 
             run_daemon(sys.argv[1], DAEMON_HELP[sys.argv[1]], sys.argv[2:])
         else:
-            # Together these take a third of `status`: aiohttp loads the public certificate authorities, which no
-            # command trusts, and the garbage collector repeatedly scans the imported modules.
-            os.environ["SSL_CERT_FILE"] = os.devnull
-            gc.disable()
+            gc.disable()  # Otherwise it repeatedly scans the imported modules.
             from cellcascade.cli.app import create_app
 
             app = create_app(DAEMON_HELP, *sys.argv[1:2])

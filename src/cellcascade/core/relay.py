@@ -22,9 +22,7 @@ def add_relay_handlers(context: NodeContext, transport: Transport, router: Route
     async def relay_call(peer: Peer, call: RelayedCall) -> bytes:
         if call.site_id not in set(context.fleet.site_ids) - {context.node_id} or call.name == RELAY_CALL.name:
             raise RejectedError(f"{context.node_id} cannot relay {call.name[:64]!r} to {call.site_id[:64]!r}")
-        async with asyncio.timeout(
-            call.timeout_s
-        ):  # Calls that their callers have abandoned must not queue for budget.
+        async with asyncio.timeout(call.timeout_s):  # An abandoned call must not queue for budget.
             forwarded = ForwardedCall(peer.node_id, call)
             return await transport.call_method(call.site_id, FORWARD_CALL, forwarded, call.timeout_s)
 

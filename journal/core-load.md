@@ -127,5 +127,5 @@ The other changes, of which the first two were not timed alone on a running site
 | Reports are stored encoded | Decoding and storing took 26 µs per report on a running site, and 10 µs in a benchmark, which suggested cache misses. The benchmark shows no gain, and neither does the site's total CPU time. Peak memory fell from 855 to 770 MB. |
 | New deltas are offered at most every 9 s | With a 30 s period, each machine had offered every second. Offers are now 15 to 40 calls a second instead of up to 180. |
 | A child process folds large rounds | The fold was only 7% of the samples, but on two CPUs it stalled the loop for 0.4 s. In one pair of runs, the slowest `status` fell from 2.04 to 1.11 s. |
-| Commands skip the fleet file's towers, the public certificate authorities, and garbage collection during imports | The last two cut the imports from 0.63 to 0.43 s of CPU time. |
+| Commands skip the fleet file's towers, and garbage collection during imports | With an empty `SSL_CERT_FILE` too, the imports fell from 0.63 to 0.43 s of CPU time. That variable saved 0.07 s and was removed, because trainer plug-ins inherit it. |
 | The lab runs a core node at normal priority on a machine of its own | Reasoned, not measured: Linux wakes other processes on the CPU of an idle-priority one. |

@@ -80,6 +80,7 @@ class Daemon:
                 stderr=subprocess.STDOUT,
                 env=self.environment,
                 process_group=0,
+                restore_signals=False,  # Under `fill_disk`, SIGXFSZ would kill it before Python ignores that signal.
             )
         self._host.cleanup.register_resource("process_group", process.pid)
         self._is_stopping = False

@@ -62,7 +62,9 @@ class SimulatedArchive(Archive):
             data = self._blobs.get(f"blobs/{state.manifests.sha256}")
             self._committed |= {manifest.number: manifest for manifest in _decode_manifests(data)} if data else {}
         served = {key[0]: self._proposals[key] for key in served_hashes.items()}
-        self.manifests = dict(sorted((served | self._committed).items()))
+        # A commit that was lost before any hub saw it is replaced once its number is issued again.
+        committed = {number: item for number, item in self._committed.items() if number < state.next_generation}
+        self.manifests = dict(sorted((served | committed).items()))
         self.receipts = {
             number: msgspec.msgpack.decode(self.read_blob(manifest.receipt), type=Receipt)
             for number, manifest in self.manifests.items()

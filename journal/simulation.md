@@ -49,9 +49,10 @@ one replaced lineage per period, and the run waited a fixed five periods, so it 
 was lost. Folding them all at once would make the towers' current deltas stale, so the product is unchanged. The run now waits one
 period per pending lineage. The seed then folds all 275 deltas; the other seeds were not repeated, because the wait only grew.
 
-## Seed 4807
+## Seeds 4807 and 1719
 
-It was the only failure among 10,000 seeds at `5a21281`: a delta in two consecutive generations. A single-site core had committed three
+They were the failures among 10,000 seeds at `5a21281`. The first had a delta in two consecutive generations. A single-site core had committed three
 generations while every hub machine was off, and then returned with an old disk and watermark. Nothing could show the loss, so it issued the
 first of those numbers again and folded the delta there, as [documented](../docs/guarantees.md#limits). The run ended before the second number was
 replaced, and the checker joined it to the new chain. It now ignores a number that the core has yet to issue, unless a node has served it.
+In seed 1719, a lost rollback that no hub saw was compared in the same way with a new generation of the number that it restored.

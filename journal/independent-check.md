@@ -15,7 +15,7 @@ delta from a lost one. The injector is new, so the figures do not compare with e
 
 ### Method
 
-Eleven virtual machines (29 cores; 30 in the last run) ran the same topology, periods, clients and links. Their speeds differ, and their
+Eleven virtual machines (29 cores; 30 in the last two runs) ran the same topology, periods, clients and links. Their speeds differ, and their
 tunnels use their own CPUs. Clock offsets were measured over UDP. Core nodes, hub machines and one tower had persistent watermarks.
 
 | Time, s | Schedule |
@@ -33,36 +33,47 @@ Not covered, besides the list of 0.2.0: re-homing and a reverted push. No link r
 
 ### Results
 
-| | `5a1bac8`, first draft of the schedule | `d000629` | `d853932` |
-| --- | --- | --- | --- |
-| Decisions, all recomputed | 1,988,580 | 2,065,942 | 2,059,253 |
-| Wrong, repeated or missing decisions; crashes | 0 | 0 | 0 |
-| First answers after 60 ms | 0 | 0 | 0 |
-| False labels: Python; HTTP | 0; 0 | 0; 0 | 0; **1** |
-| Deltas acknowledged, all folded | 2,455 | 2,419 | 2,384 |
-| Lost; in any weights twice | 0; 0 | 0; 0 | 0; 0 |
-| Folded again, into other weights, after `exclude` | 0 | **26** | **8** |
-| Expired with their branch | 0 | 0 | **138** |
-| On time before the upgrade; at the end | 99.25%; 100% | 99.91%; 100% | 99.61%; 100% |
-| On time while hubs and towers; the core; the keys change | 99.87%; 100%; 100% | 99.95%; 100%; 100% | 99.52%; 100%; 99.98% |
-| On time in the avalanche with a machine loss | 99.99% | 99.97% | **97.02%** |
-| Highest steal time of a tower machine in 5 s | 2% | 8% | 35% |
-| Highest budget ratio | 0.55 | 0.81 | 0.82 |
-| Slowest rollback | 2.1 s | 1.6 s | 2.4 s |
-| Checks failed, of 20 | 1 | 2 | 3 |
+| | `5a1bac8`, first draft of the schedule | `d000629` | `d853932` | `5ea2383` |
+| --- | --- | --- | --- | --- |
+| Decisions, all recomputed | 1,988,580 | 2,065,942 | 2,059,253 | 2,063,425 |
+| Wrong, repeated or missing decisions; crashes | 0 | 0 | 0 | 0 |
+| First answers after 60 ms | 0 | 0 | 0 | **4** |
+| False labels: Python; HTTP | 0; 0 | 0; 0 | 0; **1** | 0; 0 |
+| Deltas acknowledged, all folded | 2,455 | 2,419 | 2,384 | 2,411 |
+| Lost; in any weights twice | 0; 0 | 0; 0 | 0; 0 | 0; 0 |
+| Folded again, into other weights, after `exclude` | 0 | **26** | **8** | 0 |
+| Expired with their branch | 0 | 0 | **138** | **140** |
+| On time before the upgrade; at the end | 99.25%; 100% | 99.91%; 100% | 99.61%; 100% | 99.38%; 99.52% |
+| On time while hubs and towers; the core; the keys change | 99.87%; 100%; 100% | 99.95%; 100%; 100% | 99.52%; 100%; 99.98% | 99.11%; 100%; 99.97% |
+| On time in the avalanche with a machine loss | 99.99% | 99.97% | **97.02%** | 99.95% |
+| Highest steal time of a tower machine in 5 s | 2% | 8% | 35% | 24% |
+| Highest budget ratio | 0.55 | 0.81 | 0.82 | 0.82 |
+| Slowest rollback | 2.1 s | 1.6 s | 2.4 s | 2.7 s |
+| Checks failed, of 20 | 1 | 2 | 3 | 2 |
 
 `check_mutations.py` reported all 42 violations that it inserted into each record.
 
 | Failed check | Cause |
 | --- | --- |
 | `exactly_once`, `d000629` and `d853932` | The two documented limits. Both runs left 11 unserved branches, and 8 are retained. In `d000629`, the others were still among the retained generations. |
+| `exactly_once`, `5ea2383` | The documented limit on unserved branches. All 140 deltas were in one generation. |
+| `deadline`, `5ea2383` | Four HTTP fallbacks of one instant arrived after 60.5 ms. They overlap a recorded CPU stall of 8.9 ms. |
 | `on_time_share`, `d853932` | 448 of the 451 misses were on the machine with 39 ms links, which had 32 to 34% steal time then. Every second with a stall had 8 to 110 misses. The stalls ended during the avalanche, and the next 7 s had 3. |
 | `true_label`, `d853932` | One HTTP answer was marked `local` and arrived after 23.6 ms, without a recorded stall. That label is set before delivery. |
 | `bad_generation`, `d000629` | A learned canary that an import withheld had run on 4 of 27 towers, where the check allows 3. Other trials had up to 7 voters. `find_wider_rank_limit` admits every tower ranked before the next busy one, and those vote too. |
 | `bad_generation`, `5a1bac8` | A mistake of the schedule: it forced an import 2 s into the weak canary's trial, which was therefore withheld instead of rejected. |
 
 No check covers verdicts after the core returns from old disks. At `d000629`, a withheld generation was then listed as `in_trial` until
-the end, and two restorable generations that had been `replaced` had no verdict.
+the end, and two restorable generations that had been `replaced` had no verdict. At `5ea2383`, the generation whose trial was open on the
+old disks was `replaced` after the recovery, and none ended as `in_trial`. Generations that the old disks predate still have no verdict.
+
+`5ea2383` chooses a canary set whose next two towers are busy, but **its sets did not become smaller**. Of 18 trials, 5 had four or five voters,
+against 6 of 21 at `d853932`. Up to four towers joined within 0.7 s. `bad_generation` passed because those five generations were released.
+The probable cause is that the busier half is computed again at each step, and 25 of these towers have the same mean rate.
+
+Its 72 misses during the upgrade of hubs and towers were the most of these runs. All came in its first 23 s, with at most 3% steal time
+and no stall. The cause is unknown; the old version missed 26 rows in one second just before. No log event shows whether a round
+had enough samples to be folded in a child process.
 
 The first draft also reconnected the other hub 1 s before the core was wiped, so that hub received the import and nothing was folded again.
 A power loss separated one line of its traffic record from the newline; the line was split afterwards, and recorders now write both at once.

@@ -151,3 +151,10 @@ The profile misled because removing an operation mostly moves its cache misses t
 
 With mosec and the hub measured in alternating steps of 3 s, eight pairs gave ratios of 4.7 to 5.3 at 4 rows. The three pairs in which both
 met the latency limit gave 4.9, 4.8 and 5.1. The ratio is thus about 5, and the spread of whole runs is mostly the host's drift.
+
+## Three wrong answers in the hub benchmark
+
+The rollout step of `bench hub` once reported three wrong answers. The first suspects were the scheduler's partial answers. The cause was the
+load generator: it numbered its messages from zero in every step, on sessions that last for all steps. A worker treats a repeated
+message ID as a copy, so it returned an answer of generation 1 from an earlier step to a request for generation 2. Two steps
+at 1,000 requests/s gave 19 such answers, and none once the IDs were unique. A tower has one counter for its whole process, and its sessions end with it.

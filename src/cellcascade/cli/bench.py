@@ -5,10 +5,15 @@ from typing import Annotated, Literal
 import msgspec
 import typer
 
-from cellcascade.cli.options import JsonOption, print_result
+from cellcascade.cli.options import JsonOption, print_result, report_run_error
 from cellcascade.cli.tables import format_fields, format_table
 
 bench_app = typer.Typer(help="Measure the production code.", no_args_is_help=True)
+
+
+@bench_app.callback()
+def report_run_errors(context: typer.Context) -> None:
+    context.with_resource(report_run_error())
 
 
 @bench_app.command("hub")

@@ -2,14 +2,12 @@
 
 import os
 import shutil
-from collections.abc import Iterator
-from contextlib import contextmanager
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
-from cellcascade.cli.options import JsonOption, print_result
+from cellcascade.cli.options import JsonOption, print_result, report_run_error
 from cellcascade.cli.tables import format_fields, format_share, format_table
 
 DEMO_SCENARIO = Path(__file__).parents[1] / "lab" / "demo.toml"
@@ -48,7 +46,7 @@ def run_lab(
     from cellcascade.lab.scenario.file import load_scenario
 
     scenario = load_scenario(scenario_path, _list_overrides(overrides, seed))
-    with _report_run_error():
+    with report_run_error():
         run_scenario(scenario, output_directory, traces_directory, keep_data)
     check_history(output_directory)
 
@@ -148,7 +146,7 @@ def run_host(
     """Run this machine's daemons, links, load and faults of a prepared run."""
     from cellcascade.lab.runner import run_agent
 
-    with _report_run_error():
+    with report_run_error():
         run_agent(prepared_directory, host_index, work_directory, output_directory, traces_directory)
 
 
@@ -164,14 +162,3 @@ def run_demo(output_directory: OutputOption = Path("demo-output")) -> None:
 
 def _list_overrides(overrides: list[str] | None, seed: int | None) -> list[str]:
     return (overrides or []) + ([] if seed is None else [f"seed={seed}"])
-
-
-@contextmanager
-def _report_run_error() -> Iterator[None]:
-    from cellcascade.lab.cluster.errors import RunError
-
-    try:
-        yield
-    except RunError as error:
-        typer.echo(f"error: {error}", err=True)
-        raise typer.Exit(1) from None

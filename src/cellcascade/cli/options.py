@@ -1,7 +1,8 @@
 """The options and the core connection that operator commands share."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, TypeVar
 
@@ -60,3 +61,14 @@ def call_core(
             return await operation(client)
 
     return asyncio.run(run_operation())
+
+
+@contextmanager
+def report_run_error() -> Iterator[None]:
+    from cellcascade.lab.cluster.errors import RunError
+
+    try:
+        yield
+    except RunError as error:
+        typer.echo(f"error: {error}", err=True)
+        raise typer.Exit(1) from None

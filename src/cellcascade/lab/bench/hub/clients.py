@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import socket
 import time
 from collections.abc import AsyncIterator, Callable
@@ -22,6 +23,8 @@ from cellcascade.storage.file_disk import FileDisk
 
 REQUEST_LIFETIME_S = 0.04
 """What remains of the deadline of 60 ms after the tower's own work and a round trip of 10 ms."""
+_MESSAGE_IDS = itertools.count()
+"""A session lasts for all steps, and a worker answers a repeated message ID from its cache."""
 
 
 @dataclass
@@ -84,7 +87,7 @@ async def connect_hub(links: list[TowerLink], machine_ids: list[str], requests: 
     ciphers, request_ids = {}, {}
     for request_id, time_s in enumerate(requests.times_s):
         index = requests.connection_indices[request_id]
-        message = Message(request_id, FIRST, requests.rows_per_request, requests.bodies[request_id])
+        message = Message(next(_MESSAGE_IDS), FIRST, requests.rows_per_request, requests.bodies[request_id])
         payload = encode_payload(Request(requests.generations[request_id], [message]))
         datagram, ciphers[index] = sessions[index].seal_request(
             FIRST_WORKER_CHANNEL, payload, time_s + REQUEST_LIFETIME_S

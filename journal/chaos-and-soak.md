@@ -74,3 +74,9 @@ everywhere, while two hub machines used 1.3 cores each, probably to merge deltas
 A typical rollout is 1 s until the hub holds the patch, up to 1 s of polling, about 7 s on the wire, and 2 to 4 s to patch, write
 and copy 40 MB. Not yet tried: activating the patched array directly instead of reading it back, not hashing it a second
 time when it is stored, and pacing by the quota that is actually free.
+
+## A daemon that starts on a full disk
+
+Seed 4 failed once, because a daemon died while it started. The lab imitates a full disk with a file size limit, and libfaketime
+writes a file before Python ignores `SIGXFSZ`, so the signal ended the process. A real full disk sends no signal. `1c6d6de`
+corrects the lab, a second reviewing model checked it, and the seed then passed unchanged.

@@ -91,7 +91,7 @@ A rehearsal with 600 towers on 18 machines had 98.6% on time at 6.5% steal time,
 ## The full load on 219 machines
 
 `fleet_9000` ran once at `74a9140`: 99.47% on time at 6.5% steal time, no wrong label, and all 74,806 deltas folded.
-[The results](../docs/results.md#scale) have the share by steal time.
+The 51 machines with 1 to 3% steal time had 99.95%, and the 128 with more had 99.29%.
 
 The surprise was the core. A probe on one machine had shown no lapse of the lease, and `status` in about 1 s. Here a follower alone
 took 0.5 to 0.7 core, and the leader 1.0 to 1.3 after each failover. The leader's heartbeat timed out three times without a fault;
@@ -101,3 +101,11 @@ the first failover, and the command needed 3.4 s even before it.
 One probable cause is that a renewal of the summary outlasted both the cache and the client's 3 s per call. Requests now get the
 previous summary meanwhile. That has a unit test, but has not run at this size, and it does not unload the event loop.
 Reports, folding, the heartbeat and etcd's tunnel share one interpreter. Telemetry needs its own process.
+
+## The second run
+
+After the changes in [core-load.md](core-load.md), `5a21281` ran on the same number of machines, with 2.7% steal time. No lease lapsed
+without a fault, and none of 24 `status` calls failed; they took 1.64 s in the median and up to 5.4 s. The on-time share rose to 99.73%, but
+that is the quieter hosts' gain: at equal steal time it was no better (99.78% against 99.95% at 1 to 3%, and 99.33% against 99.29% above).
+Link delay caused two thirds of the misses. The real network's p99 was 12.5 ms against a subtracted median of 3.0, which alone uses a
+distant tower's slack. The two runs did not alternate, so they cannot separate the network from the code.

@@ -232,10 +232,13 @@ async def test_hub_uploads_nothing_while_a_pause_keeps_the_round_full(core, monk
         await asyncio.sleep(3 * PERIOD_S)
     errors = [event["error"] for event in core.list_events("batch_submission_failed")]
     assert len(core.list_events("batch_submitted")) == 1 and not any("is full" in error for error in errors)
+    conditions = core.nodes[await core.get_leader_id()].context.conditions
+    assert "round_full" in conditions
 
     await core.client.set_paused(False)
     await wait_until(lambda: not has_deltas(core))
     assert core.list_folded_sequences() == [0, 1, 2] and len(core.list_events("batch_submitted")) == 2
+    assert "round_full" not in conditions
 
 
 @run_on_core(run_simulated_hub, retained_branches=3)

@@ -90,18 +90,28 @@ class BatchIntake:
         return lineage in self._open_rounds and len(self._open_rounds[lineage].entries) >= MAX_ROUND_DELTA_COUNT
 
     async def discard_rounds(self) -> None:
-        async with self._round_lock:
+        async with self._change_rounds():
             self._open_rounds.clear()
 
     @contextlib.asynccontextmanager
     async def close_round(self, lineage: int) -> AsyncIterator[Round | None]:
         """Yield the open round of `lineage`. Its deltas count as queued until the block ends."""
-        async with self._round_lock:
+        async with self._change_rounds():
             closed_round = self._closed_round = self._open_rounds.pop(lineage, None)
         try:
             yield closed_round
         finally:
             self._closed_round = None
+
+    @contextlib.asynccontextmanager
+    async def _change_rounds(self) -> AsyncIterator[None]:
+        async with self._round_lock:
+            try:
+                yield
+            finally:
+                explanation = f"a round has reached {MAX_ROUND_DELTA_COUNT:,} deltas; hubs keep others until its fold"
+                is_full = any(map(self.is_round_full, self._open_rounds))
+                self._context.set_condition("round_full", explanation if is_full else None)
 
     def _list_rounds(self) -> list[Round]:
         return [round_ for round_ in (*self._open_rounds.values(), self._closed_round) if round_ is not None]
@@ -119,7 +129,7 @@ class BatchIntake:
         """Make a former leader's unfinished commit fail, or read its result, before a hub resubmits its deltas."""
         self._leadership.check_can_commit()
         if self._replica.snapshot.state.collector_id != (node_id := self._context.node_id):
-            async with self._round_lock:
+            async with self._change_rounds():
                 if self._replica.snapshot.state.collector_id != node_id:
                     base = await self._replica.read_snapshot()
                     self._open_rounds.clear()
@@ -198,7 +208,7 @@ class BatchIntake:
     async def _add_batch(self, batch: Batch, horizon: int) -> Overlap:
         await self._fence_other_site()
         spec = await self._read_tower_spec(batch.lineage)
-        async with self._round_lock:
+        async with self._change_rounds():
             snapshot = self._replica.snapshot
             if any(horizon < snapshot.ledger.get_horizon(entry.hub_id) for entry in batch.entries):
                 raise RetryLaterError(f"the ledger has forgotten deltas above the batch's horizon, {horizon}")

@@ -47,6 +47,18 @@ def test_hub_that_runs_for_5_ms_in_43_is_not_mistaken_for_a_slow_link():
     assert link.synced_bytes / 20 > 205_000
 
 
+def test_download_from_a_stalling_control_process_does_not_delay_escalations():
+    link = VirtualLink(feature_count=64, round_trip_ms=36)
+    link.start_download()
+    link.apply_load(80, 2)
+    link.synced_bytes = 0
+    for machine in link.machines.values():
+        starts_s = [link.now_s + 0.3 * index for index in range(33)]
+        machine.main_process.pauses += [(start_s, start_s + 0.06) for start_s in starts_s]
+    assert link.measure_on_time_share(link.apply_load(80, 10)) >= 0.99
+    assert link.synced_bytes / 10 > 100_000
+
+
 def test_download_regains_its_rate_after_a_fade():
     link = VirtualLink(rate_mbps=0.3, jitter_ms=4)
     link.start_download()

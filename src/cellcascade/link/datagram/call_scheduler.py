@@ -131,7 +131,9 @@ class CallScheduler:
         while attempt.queued_offsets and not (attempt.is_stalled() and attempt.in_flight):
             send_s = scheduler.get_transfer_time_s(now_s, ahead_s) if attempt.is_transferring else now_s
             if send_s <= now_s:
-                frame, response_bytes = attempt.encode_next_frame(scheduler.get_transfer_payload_bytes())
+                frame, response_bytes = attempt.encode_next_frame(
+                    scheduler.get_transfer_payload_bytes(), scheduler.get_max_backlog_bytes(now_s)
+                )
                 is_control = traffic_class is TrafficClass.CONTROL
                 if is_control and not scheduler.has_control_capacity(machine, len(frame) + response_bytes, now_s):
                     return now_s + EXPIRY_INTERVAL_S

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 
 from cellcascade.link.call_status import CallStatus, encode_error
 from cellcascade.link.datagram.frames import (
+    BACKLOG_LIMIT_BYTES,
     DATA_HEADER,
     HOLD_TIMES_S,
     MAX_MESSAGE_BYTES,
@@ -98,7 +99,8 @@ class CallServer:
         call.used_s = now_s
         if kind == RequestKind.PULL:
             response = DATA_HEADER + call.result[1][offset : offset + limit_bytes] if call.result else _UNKNOWN_CALL
-            self._send_paced(response, send_response, now_s)
+            max_backlog_bytes = int.from_bytes(frame[REQUEST_HEADER.size :][:BACKLOG_LIMIT_BYTES])
+            self._send_paced(response, send_response, max_backlog_bytes, now_s)
         elif kind == RequestKind.PUSH:
             send_response(DATA_HEADER if call.store_fragment(offset, frame[REQUEST_HEADER.size :]) else _UNKNOWN_CALL)
         elif kind in HOLD_TIMES_S:
@@ -109,8 +111,14 @@ class CallServer:
     def discard_idle_calls(self, now_s: float) -> None:
         self._calls = {slot: call for slot, call in self._calls.items() if now_s < call.used_s + IDLE_CALL_TIMEOUT_S}
 
-    def _send_paced(self, response: bytes, send_response: SendResponse, now_s: float) -> None:
-        """The tower spaces its requests, but after a stall of this process their responses would leave together."""
+    def _send_paced(self, response: bytes, send_response: SendResponse, max_backlog_bytes: int, now_s: float) -> None:
+        """The tower spaces its requests, but after a stall of this process their responses would leave together.
+
+        Even a paced backlog fills the link and delays the workers' answers, so a tower that escalates limits it.
+        """
+        if max_backlog_bytes and self._link_idle_s - now_s > max_backlog_bytes / self.link_rate_bytes_per_s:
+            send_response(_PENDING)
+            return
         wait_s = self._link_idle_s - MAX_BURST_S - now_s
         self._link_idle_s = max(self._link_idle_s, now_s) + len(response) / self.link_rate_bytes_per_s
         if wait_s > 0:

@@ -19,6 +19,8 @@ SLOT_COUNT = 16
 
 REQUEST_HEADER = struct.Struct("!BIIH")
 """Kind, call_id, offset (for INVOKE, the bytes pushed), and the most data bytes that the response may carry."""
+BACKLOG_LIMIT_BYTES, MAX_BACKLOG_LIMIT = 2, 0xFFFF
+"""A PULL frame ends with this limit, or 0 for none. If more bytes of fragments are queued, the response is PENDING."""
 RESULT_HEADER = struct.Struct("!BBI")
 """Kind, CallStatus, and the size of the whole response."""
 HEARTBEAT_REQUEST = struct.Struct("!BII?")

@@ -21,6 +21,7 @@ from cellcascade.link.datagram.envelope import (
     open_response,
 )
 from cellcascade.link.datagram.flow import Exchange
+from cellcascade.link.datagram.frames import MAX_BACKLOG_LIMIT
 from cellcascade.link.datagram.link_model import LinkModel
 from cellcascade.link.datagram.loss_monitor import LossMonitor, PathMtu
 from cellcascade.link.datagram.tower_session import MachineState
@@ -31,6 +32,7 @@ EXPIRY_INTERVAL_S = 0.05
 MIN_TRANSFER_SHARE = 0.1
 """The share of the link's time that transfers get even if escalations leave it no idle time."""
 MIN_TRANSFER_PAYLOAD_BYTES = 400
+ESCALATION_IDLE_TIMEOUT_S = 10.0
 
 _CONTROL = TrafficClass.CONTROL
 
@@ -65,6 +67,7 @@ class LinkScheduler:
         self._metrics = metrics
         self._exchanges: dict[bytes, tuple[Exchange, MachineState, AESGCM, ResponseCallback]] = {}
         self._next_expiry_s = now_s
+        self._escalating_until_s = -math.inf
         self.datagram_overhead_bytes = 0
         self.require_header_bytes(IP_UDP_HEADER_BYTES)
 
@@ -100,6 +103,15 @@ class LinkScheduler:
     def get_transfer_ahead_s(self) -> float:
         """Return how long a queue a transfer may build, in addition to one fragment."""
         return self.fragment_time_s - self.mtu.size_bytes / self.model.rate_bytes_per_s
+
+    def get_max_backlog_bytes(self, now_s: float) -> int:
+        """Return how many bytes of fragments the hub may have queued before it refuses another, or 0 for any number."""
+        size_bytes = self.fragment_time_s * self.model.rate_bytes_per_s
+        return math.ceil(size_bytes) if size_bytes <= MAX_BACKLOG_LIMIT and now_s < self._escalating_until_s else 0
+
+    def record_escalation_demand(self, wire_bytes: int, now_s: float) -> None:
+        self.escalation_demand_bytes += wire_bytes
+        self._escalating_until_s = now_s + ESCALATION_IDLE_TIMEOUT_S
 
     def record_transfer(self, exchange: Exchange) -> None:
         size_bytes = max(exchange.request_bytes, exchange.response_bytes)

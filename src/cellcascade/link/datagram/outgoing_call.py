@@ -4,6 +4,7 @@ import math
 from collections import deque
 
 from cellcascade.link.datagram.frames import (
+    BACKLOG_LIMIT_BYTES,
     DATA_HEADER,
     HOLD_TIMES_S,
     MAX_MESSAGE_BYTES,
@@ -49,7 +50,7 @@ class OutgoingCall:
         """The send time and the retransmission time of each offset."""
         self._unsent_offset = start
 
-    def encode_next_frame(self, max_payload_bytes: int) -> tuple[bytes, int]:
+    def encode_next_frame(self, max_payload_bytes: int, max_backlog_bytes: int = 0) -> tuple[bytes, int]:
         """Return the frame for the first queued offset, and the size of its largest response frame.
 
         `max_payload_bytes` limits a new fragment. A retransmitted one keeps its size.
@@ -57,7 +58,8 @@ class OutgoingCall:
         offset, max_payload_bytes = self.queued_offsets[0], min(max_payload_bytes, self._max_payload_bytes)
         if self.kind is RequestKind.PULL:
             length = self._split_range(offset, max_payload_bytes - len(DATA_HEADER))
-            return REQUEST_HEADER.pack(self.kind, self.call_id, offset, length), len(DATA_HEADER) + length
+            frame = REQUEST_HEADER.pack(self.kind, self.call_id, offset, length)
+            return frame + max_backlog_bytes.to_bytes(BACKLOG_LIMIT_BYTES), len(DATA_HEADER) + length
         if self.kind is RequestKind.PUSH:
             data = self._message[offset : offset + self._split_range(offset, max_payload_bytes - REQUEST_HEADER.size)]
             return REQUEST_HEADER.pack(self.kind, self.call_id, offset, 0) + data, len(DATA_HEADER)
@@ -105,6 +107,10 @@ class OutgoingCall:
             self._start_phase(RequestKind.POLL)
             return
         self.unanswered_since_s = math.inf
+        if kind is RequestKind.PULL and response_kind == ResponseKind.PENDING:
+            self._missing_lengths[offset] = length
+            self.queued_offsets.appendleft(offset)
+            return
         if kind is RequestKind.PULL:
             is_valid = response_kind == ResponseKind.DATA and self._store_data(offset, length, frame)
         elif kind is RequestKind.PUSH:

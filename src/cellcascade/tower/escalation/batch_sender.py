@@ -83,7 +83,7 @@ class BatchSender:
     def send_batch(self, batch: Batch, workers: list[HubWorker], now_s: float, next_step_s: float) -> None:
         """Send a new `batch` to one of `workers`, together with the attempts that are due."""
         batch.message_id = self._message_id = self._message_id + 1
-        self._scheduler.escalation_demand_bytes += batch.request_bytes + batch.response_bytes
+        self._scheduler.record_escalation_demand(batch.request_bytes + batch.response_bytes, now_s)
         self.send_attempts(now_s, next_step_s, _start_datagram(batch, workers))
         if batch.attempts:
             self.batches.append(batch)

@@ -78,6 +78,21 @@ had enough samples to be folded in a child process.
 The first draft also reconnected the other hub 1 s before the core was wiped, so that hub received the import and nothing was folded again.
 A power loss separated one line of its traffic record from the newline; the line was split afterwards, and recorders now write both at once.
 
+### A fifth run, at `a56f73c`
+
+The injector and the models were rebuilt from this page, so the run took 563 s and its figures compare only roughly. Of 2,276,504 decisions, none was wrong,
+repeated or missing, and no daemon crashed. All 2,660 acknowledged deltas were folded once, and none was lost or expired. On time were 99.98% before the upgrade,
+99.87%, 100% and 99.99% while hubs and towers, the core and the keys changed, 99.99% in the avalanche, and 100% at the end. The highest budget ratio
+was 0.66, and the slowest rollback took 1.8 s. All 42 mutations were reported. **Two of 20 checks failed**, both on documented limits:
+
+- `true_label`: four HTTP answers marked `local` took 21 to 26 ms. Each overlaps a recorded CPU stall, at up to 41% steal time.
+- `deadline`: nine rows of one request took 62 to 63 ms. Their machine stalled for 39 ms, and the recorder sent them 52 ms late.
+
+A review of the two preceding commits found that **`4a3b0b2` also reverts the scheduler change of `af83a98`**, which put quiet towers first. That change's test
+fails at `a56f73c`, and passes with the previous `scheduler.py`. The schedule overloads no hub, so the record cannot show this. It fills no round either, and no log
+counts refused fragments. The backlog limit was therefore compared in virtual time, on ten links with three seeds. With hub stalls of 60 or 200 ms, it raised the
+on-time share on nine links and left the tenth at 100%. It slowed no download by more than 3.3%, and no link exceeded 0.96 of its budget.
+
 ## The checks of 0.3.0
 
 The promises and their evidence are those of [0.2.0](#the-checks-of-020), with a stricter `exactly_once`. The earlier check accepted a

@@ -14,6 +14,7 @@ _MARGIN_DEVIATIONS = 2
 """A call is planned to meet its deadlines even if it overruns its prediction by this many mean deviations."""
 
 _Costs = dict[ServedModel, ModelCost]
+_get_tower_rate = attrgetter("tower.rows_per_s")
 
 
 class Scheduler:
@@ -83,24 +84,18 @@ class Scheduler:
         timely = self._filter_timely(queue, now_s)
         selected, end_s = self._fill_call(timely, costs, now_s, max_call_s)
         finish_s = self._predict_finish_s(_exclude_requests(timely, selected), costs, end_s, max_call_s)
-        if finish_s == math.inf:
+        quiet, busy = _split_by_rate(timely) if finish_s == math.inf else ([], [])
+        if finish_s == math.inf:  # Some row may be lost, and it must not be a quiet tower's.
             mean_costs = {model: self.costs[model] for model in costs}
-            selected, end_s = self._fill_call(timely, mean_costs, now_s, max_call_s)
+            selected, end_s = self._fill_call(quiet + busy, mean_costs, now_s, max_call_s)
             finish_s = self._predict_finish_s(_exclude_requests(timely, selected), mean_costs, end_s, max_call_s)
         if finish_s == math.inf:
             # Some row must be lost. The earliest deadline is then always near, so its calls would be inefficient.
-            candidates = sorted(timely, key=attrgetter("tower.rows_per_s"))
-            quiet_rate = candidates[-1].tower.rows_per_s / 3
-            candidates = [
-                request
-                for request in candidates
-                if request.deadline_s >= now_s + max_call_s or request.tower.rows_per_s < quiet_rate
-            ]
+            candidates = quiet + [request for request in busy if request.deadline_s >= now_s + max_call_s]
+            candidates.sort(key=_get_tower_rate)
             groups = [[request for request in candidates if request.model is model] for model in costs]
             calls = [self._fill_call(group, costs, now_s, max_call_s) for group in groups]
-            fair, fair_end_s = max(calls, key=itemgetter(1))
-            if fair and fair_end_s - now_s >= 0.8 * (end_s - now_s):
-                selected, end_s = fair, fair_end_s
+            selected, end_s = max([*calls, (selected, end_s)], key=itemgetter(1))
         max_row_count = None
         if not selected:  # The worker would be idle, and a call corrects a cost that is overestimated.
             last = max(queue, key=lambda request: (request.row_count > 0, request.deadline_s))
@@ -148,6 +143,13 @@ class Scheduler:
                 if end_s > request.deadline_s:
                     return math.inf
         return end_s
+
+
+def _split_by_rate(requests: list[QueuedRequest]) -> tuple[list[QueuedRequest], list[QueuedRequest]]:
+    """Return the requests of towers that send far less than the busiest one, and the others."""
+    quiet_rate = max(map(_get_tower_rate, requests)) / 3
+    quiet = [request for request in requests if request.tower.rows_per_s < quiet_rate]
+    return quiet, _exclude_requests(requests, quiet)
 
 
 def _exclude_requests(requests: list[QueuedRequest], excluded: list[QueuedRequest]) -> list[QueuedRequest]:

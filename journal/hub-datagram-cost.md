@@ -158,3 +158,8 @@ The rollout step of `bench hub` once reported three wrong answers. The first sus
 load generator: it numbered its messages from zero in every step, on sessions that last for all steps. A worker treats a repeated
 message ID as a copy, so it returned an answer of generation 1 from an earlier step to a request for generation 2. Two steps
 at 1,000 requests/s gave 19 such answers, and none once the IDs were unique. A tower has one counter for its whole process, and its sessions end with it.
+
+With that correction, three runs on an EPYC gave 2.1 to 2.3 times mosec at one row, and 1.8 to 2.2 at four. One run of `b20853d` on the same
+machine gave 2.5 and 2.6, so most of the fall from earlier ratios is the host, on which mosec is three times as fast. The rest is real:
+33,600 against 41,500 rows per CPU-second at one row, and 114,000 against 157,000 at four. The probable causes, which were not timed
+apart, are one system call per datagram and the cache of message IDs. The benchmark sends no copies and follows no advice, so it gains nothing from either design change.

@@ -89,7 +89,7 @@ was 0.66, and the slowest rollback took 1.8 s. All 42 mutations were reported. *
 - `deadline`: nine rows of one request took 62 to 63 ms. Their machine stalled for 39 ms, and the recorder sent them 52 ms late.
 
 A review of the two preceding commits found that **`4a3b0b2` also reverts the scheduler change of `af83a98`**, which put quiet towers first. That change's test
-fails at `a56f73c`, and passes with the previous `scheduler.py`. The schedule overloads no hub, so the record cannot show this. It fills no round either, and no log
+fails at `a56f73c`, and `78f9530` restores the previous `scheduler.py`. The schedule overloads no hub, so the record cannot show this. It fills no round either, and no log
 counts refused fragments. The backlog limit was therefore compared in virtual time, on ten links with three seeds. With hub stalls of 60 or 200 ms, it raised the
 on-time share on nine links and left the tenth at 100%. It slowed no download by more than 3.3%, and no link exceeded 0.96 of its budget.
 

@@ -67,3 +67,24 @@ for the spacing of copies.
 A hub paces a download's fragments by their payload alone, so after its stall the backlog can move to the link. That may explain about 300 misses
 from link delay on the 38 ms links of `mixed_backhaul`. Commit 2e176ba also counted the headers. It slowed the download from a
 starved hub to 203 kB/s, below its test's 205, and was reverted before its gain had been measured.
+
+Counting headers was too small a change anyway. The misses of `dense_models` showed the mechanism: in the two seconds in which the hubs patched
+their model, even quiet towers on 10 ms links had link times of 30 to 60 ms. A paced backlog takes the whole link, so the workers' answers and
+the tower's next fragments queue behind it, and most of the stall moves to the link. Virtual time had missed this, because it paused a machine's workers too.
+
+A fragment whose time on the link has passed should not be sent. Each PULL now carries the backlog that the tower accepts, and the hub
+answers PENDING beyond it. In virtual time, only the control process stalled for 25 to 75 ms, four times a second, during a download.
+The cells give the on-time share in % and the download's kB/s:
+
+| Round trip, rows/s | Pacing alone | A limit of three fragment times | Two | One (chosen) |
+| --- | --- | --- | --- | --- |
+| 10 ms, 50 | 99.10, 161 | 100, 157 | 99.80, 161 | 100, 164 |
+| 26 ms, 50 | 98.49, 154 | 98.59, 147 | 100, 151 | 100, 151 |
+| 38 ms, 50 | 86.73, 131 | 96.38, 134 | 98.99, 138 | 99.60, 134 |
+| 38 ms, 300 | 97.20, 52 | 99.15, 46 | 99.95, 46 | 99.90, 49 |
+
+Without stalls, the chosen limit changed neither figure. A tower without escalations sets no limit, so a starved hub still fills its link.
+Replaying the requests' original spacing was considered, but its timers fire together after the next stall.
+
+The other misses of `dense_models` are hub queues around a release. The loading thread was suspected, but calls took 6.5 ms with and without
+a load, and `SCHED_IDLE` only made the load 2.3 times as long.

@@ -88,3 +88,8 @@ Replaying the requests' original spacing was considered, but its timers fire tog
 
 The other misses of `dense_models` are hub queues around a release. The loading thread was suspected, but calls took 6.5 ms with and without
 a load, and `SCHED_IDLE` only made the load 2.3 times as long.
+
+On daemons, `dense_models` had 687 and 258 misses from link delay before the limit (99.45 and 99.77% on time, and 99.80% in a third run), and 0 to 3 in four runs with it and under 1%
+steal time. Its hub queues vary more than that gain, from 80 to 1,038 misses. Two alternating pairs with and without the priority for quiet towers were inconclusive: 56.0% at 13%
+steal time and 99.89% at 0.5% with it, and 99.54% at 2.2% and 99.71% at 1.4% without. They had a settling time of 1 s, and so reported unfolded deltas.
+`mixed_backhaul` shows no gain beyond its noise: link delay caused 427 to 746 misses before, and 121 to 803 in six runs afterwards, mostly on hosts that stalled more.

@@ -87,7 +87,7 @@ Without stalls, the chosen limit changed neither figure. A tower without escalat
 Replaying the requests' original spacing was considered, but its timers fire together after the next stall.
 
 The other misses of `dense_models` are hub queues around a release. The loading thread was suspected, but calls took 6.5 ms with and without
-a load, and `SCHED_IDLE` only made the load 2.3 times as long.
+a load, and `SCHED_IDLE` only made the load 2.3 times as long. That is one run each, with 10% and 0.6% steal time.
 
 On daemons, `dense_models` had 687 and 258 misses from link delay before the limit (99.45 and 99.77% on time, and 99.80% in a third run), and 0 to 3 in four runs with it and under 1%
 steal time. Its hub queues vary more than that gain, from 80 to 1,038 misses. Two alternating pairs with and without the priority for quiet towers were inconclusive: 56.0% at 13%

@@ -1,6 +1,7 @@
 """Today's daemons open everything that earlier releases stored. tools/record_stored_data.py made the fixtures."""
 
 import asyncio
+import itertools
 import json
 import shutil
 import tarfile
@@ -41,7 +42,8 @@ async def check_core(client, expected):
 
 
 @pytest.mark.parametrize(
-    ("version", "store"), [("0.1.0", "sqlite"), ("0.1.0", "etcd"), ("0.2.0", "single"), ("0.2.0", "etcd")]
+    ("version", "store"),
+    [("0.1.0", "sqlite"), ("0.1.0", "etcd"), *itertools.product(["0.2.0", "0.3.0"], ["single", "etcd"])],
 )
 def test_a_fleet_continues_from_the_data_of_an_earlier_release(tmp_path, version, store):
     if store == "etcd" and not shutil.which("etcd"):

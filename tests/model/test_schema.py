@@ -103,11 +103,11 @@ def test_new_features_need_defaults_from_a_declaration_or_from_rows(tmp_path):
     ("inputs", "output", "expected_change"),
     [
         ((*SCHEMA.inputs, InputSpec("load", "float32", (), (0,))), OutputSpec("handoff", ("stay", "move", "x")), ""),
-        ((RADIO, CELL_ID), HANDOFF, ""),
+        ((RADIO, CELL_ID), HANDOFF, "unknown input 'history'"),
         ((*SCHEMA.inputs, InputSpec("load", "float32", ())), HANDOFF, "without defaults"),
         ((InputSpec("radio", "float32", (2,), value_names=("RSRQ", "RSRP")),), HANDOFF, "changes from"),
         ((RADIO, CELL_ID, InputSpec("history", "float32", (2, 3), (0, 0))), HANDOFF, "changes from"),
-        ((RADIO, HISTORY), HANDOFF, "other columns"),
+        ((RADIO, HISTORY), HANDOFF, "unknown input 'cell_id'"),
         (SCHEMA.inputs, OutputSpec("handoff", ("move", "stay")), "classes change"),
         (SCHEMA.inputs, OutputSpec("interference", ("0", "1")), "handoff is removed"),
     ],

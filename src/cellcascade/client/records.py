@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from cellcascade.errors import InputError
-from cellcascade.model.client_schema import ClientInput, ClientSchema, Inputs
+from cellcascade.model.client_schema import FLAT_ROW_NAME, ClientInput, ClientSchema, Inputs
 from cellcascade.model.schema import IMPLICIT_INPUT_NAME
 from cellcascade.model.spec import Floats
 from cellcascade.protocol.client import (
@@ -87,11 +87,8 @@ def encode_requests(
 
 
 def encode_outcomes(decision_types: ArrayLike, features: Features, labels: ArrayLike, ignore_unknown: bool) -> Request:
-    class_names = np.empty(0, np.str_)
-    if (label_array := np.asarray(labels)).dtype.kind in "UO":
-        class_names, indices = np.unique(label_array.astype(str), return_inverse=True)
-        labels = indices.reshape(label_array.shape)
-    client_schema, inputs, rows = _convert_features(features, tuple(class_names.tolist()), ignore_unknown)
+    class_names, labels = _convert_labels(labels)
+    client_schema, inputs, rows = _convert_features(features, class_names, ignore_unknown)
     records = build_outcomes(
         _convert_column("decision_types", decision_types, rows), _convert_column("labels", labels, rows), rows
     )
@@ -102,6 +99,20 @@ def build_error(code: int, message: str) -> Exception:
     if code == ErrorCode.NOT_READY:
         return NotReadyError(message)
     return OverloadedError(message) if code == ErrorCode.OVERLOADED else InputError(message)
+
+
+def _convert_labels(labels: ArrayLike) -> tuple[tuple[str, ...], NDArray[Any]]:
+    """Return the class names, if `labels` are names, and the indices. The type of each element decides what it is."""
+    array = np.asarray(labels, object)
+    items = array.ravel().tolist()
+    if all(isinstance(item, int | np.integer | np.bool_) for item in items):
+        return (), np.array(items).reshape(array.shape)
+    if not all(isinstance(item, str) for item in items):
+        type_names = sorted({type(item).__name__ for item in items})
+        raise InputError(f"labels has values of type {type_names}; expected only class indices or only class names")
+    names = list(map(str.__str__, items))  # `str` would return the qualified name of an enum member.
+    index_by_name = {name: index for index, name in enumerate(sorted(set(names)))}
+    return tuple(index_by_name), np.array([index_by_name[name] for name in names]).reshape(array.shape)
 
 
 def _convert_features(
@@ -115,7 +126,7 @@ def _convert_features(
         if rows.ndim < 2 or rows.shape[1] > MAX_WIDTH:
             raise InputError(f"features has shape {rows.shape}; expected rows of at most {MAX_WIDTH} numbers")
         if rows.ndim == 2:
-            return ClientSchema((), class_names, ignore_unknown), inputs, rows
+            return ClientSchema((), class_names, ignore_unknown), {FLAT_ROW_NAME: rows}, rows
     specs = (
         ClientInput(name, "float32" if array.dtype.kind == "f" else "int64", array.shape[1:])
         for name, array in inputs.items()

@@ -21,11 +21,15 @@ from cellcascade.model.schema import (
     check_inputs,
 )
 from cellcascade.model.spec import DecisionType, Floats, LabelledRows
+from cellcascade.protocol.client import MAX_PAYLOAD_BYTES
 
 Inputs = Mapping[str, NDArray[Any]]
 """Arrays by input name. Their first axis is the row."""
+FLAT_ROW_NAME = ""
+"""The key in `Inputs` of rows without names, which hold the values of the schema's float32 inputs in order."""
 MAX_ASSEMBLED_VALUE_COUNT = 1 << 20
 """Bounds the rows of one message after defaults have widened them."""
+_MAX_GENERATION = 2**32 - 1
 
 
 class ClientInput(msgspec.Struct, frozen=True):
@@ -61,7 +65,7 @@ class ClientSchema(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unkno
 
     def unpack_inputs(self, features: Floats) -> Inputs:
         if not self.inputs:
-            return {IMPLICIT_INPUT_NAME: features}
+            return {FLAT_ROW_NAME: features}
         if features.shape[1] != (width := self.values_dtype.itemsize // 4):
             raise InputError(f"frame has width {features.shape[1]}; the declared inputs need {width}")
         values = np.frombuffer(features.tobytes(), self.values_dtype)
@@ -69,15 +73,19 @@ class ClientSchema(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unkno
 
     def assemble_rows(self, schema: Schema, inputs: Inputs) -> Floats:
         """Return the rows of `schema` that hold `inputs` and the defaults of the other values, or raise InputError."""
-        features = inputs.get(IMPLICIT_INPUT_NAME) if len(inputs) == 1 else None
+        if inputs.keys() == {IMPLICIT_INPUT_NAME} and _is_flat_row(schema, inputs[IMPLICIT_INPUT_NAME]):
+            inputs = {FLAT_ROW_NAME: inputs[IMPLICIT_INPUT_NAME]}
+        features = inputs.get(FLAT_ROW_NAME)
         if features is not None and features.dtype == np.float32 and is_complete_row(schema, features.shape[1:]):
             return features
         if (row_count := count_rows(inputs)) > (max_row_count := MAX_ASSEMBLED_VALUE_COUNT // schema.column_count):
             raise InputError(f"the inputs have {row_count} rows; the limit for this schema is {max_row_count}")
         rows = np.empty((row_count, schema.column_count), np.float32)
         rows[:] = schema.default_row
-        inputs = _split_unnamed_input(schema, inputs, self.ignore_unknown)
-        if not self.ignore_unknown and (unknown := inputs.keys() - schema.column_slices.keys()):
+        if features is not None:
+            inputs = _split_flat_rows(schema, features, self.ignore_unknown)
+        unknown = inputs.keys() - schema.column_slices.keys()
+        if unknown and (not self.ignore_unknown or len(unknown) == len(inputs)):
             raise InputError(f"unknown input {min(unknown)[:128]!r}; expected {list(schema.column_slices)[:16]}")
         for item in schema.inputs:
             columns = schema.column_slices[item.name]
@@ -98,6 +106,13 @@ class ClientSchema(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unkno
             raise InputError(f"labels has {len(labels)} values; expected {len(features)}")
         if not self.class_names and not self.ignore_unknown:
             return LabelledRows(decision_types, features, labels)
+        is_known = (indices := self.map_labels(schema, decision_types, labels)) >= 0
+        return LabelledRows(decision_types[is_known], features[is_known], indices[is_known].astype(np.uint8))
+
+    def map_labels(
+        self, schema: Schema, decision_types: NDArray[np.uint8], labels: NDArray[np.uint8]
+    ) -> NDArray[np.int16]:
+        """Return the index in `schema` of each label's class, or -1 if `ignore_unknown` discards the outcome."""
         if self.class_names and (label := labels.max(initial=0)) >= len(self.class_names):
             raise InputError(f"an outcome has label {label}; the client declared {len(self.class_names)} class_names")
         names_by_type, indices = map_class_names(schema), np.full(len(labels), -1, np.int16)
@@ -111,7 +126,7 @@ class ClientSchema(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unkno
             name, decision_type = self.class_names[labels[is_known.argmin()]], decision_types[is_known.argmin()]
             expected = list(names_by_type.get(decision_type, ()))
             raise InputError(f"unknown class {name[:128]!r}; decision type {decision_type} has {expected}")
-        return LabelledRows(decision_types[is_known], features[is_known], indices[is_known].astype(np.uint8))
+        return indices
 
 
 class SchemaAnnouncement(msgspec.Struct, frozen=True):
@@ -119,6 +134,19 @@ class SchemaAnnouncement(msgspec.Struct, frozen=True):
 
     generation: int
     schema: Schema
+
+
+def encode_announcement(generation: int, schema: Schema) -> bytes:
+    """Return the payload of a SCHEMA frame."""
+    return msgspec.json.encode(SchemaAnnouncement(generation, schema))
+
+
+def check_announcement_size(schema: Schema) -> None:
+    if (size_bytes := len(encode_announcement(_MAX_GENERATION, schema))) > MAX_PAYLOAD_BYTES:
+        raise InputError(
+            f"the schema has {size_bytes:,} bytes as JSON, and a tower can send its clients {MAX_PAYLOAD_BYTES:,}. "
+            "Round action_costs to fewer digits, or shorten the names"
+        )
 
 
 def map_class_names(schema: Schema) -> dict[int, tuple[str, ...]]:
@@ -138,30 +166,32 @@ def count_rows(inputs: Inputs) -> int:
     return row_counts.pop()
 
 
-def _split_unnamed_input(schema: Schema, inputs: Inputs, ignore_surplus: bool) -> Inputs:
-    """A matrix named `features` that comes alone holds the values of the leading float32 inputs, in order."""
-    features = inputs.get(IMPLICIT_INPUT_NAME)
-    if features is None or features.ndim != 2 or len(inputs) > 1:
-        return inputs
+def _is_flat_row(schema: Schema, features: NDArray[Any]) -> bool:
+    """Return whether a lone input named `features` is a flat row, as opposed to one of several inputs of `schema`."""
+    return features.ndim == 2 and (
+        IMPLICIT_INPUT_NAME not in schema.column_slices or is_complete_row(schema, (schema.column_count,))
+    )
+
+
+def _split_flat_rows(schema: Schema, features: NDArray[Any], ignore_surplus: bool) -> Inputs:
     parts: dict[str, NDArray[Any]] = {}
     start = 0
     for item in schema.inputs:
-        if item.dtype != "float32" or (parts and start >= features.shape[1]):
-            break
-        parts[item.name] = features[:, start : start + item.value_count]
-        start += item.value_count
-    if not parts or schema.column_slices.get(IMPLICIT_INPUT_NAME, slice(0, 0)).start:
-        return inputs
+        if item.dtype == "float32" and (not parts or start < features.shape[1]):
+            parts[item.name] = features[:, start : start + item.value_count]
+            start += item.value_count
+    if not parts:
+        raise InputError(f"the inputs {list(schema.column_slices)[:16]} are integers, which a client must send by name")
     if start < features.shape[1] and not ignore_surplus:
         raise InputError(f"a row has {features.shape[1]} values; expected {start} features, or ignore_unknown")
     return parts
 
 
 def _flatten_values(item: InputSpec, array: NDArray[Any], ignore_surplus: bool) -> NDArray[Any]:
-    """Only a flat row may be shorter or longer than `item`, because other values would change their positions."""
+    """Only the first axis may be shorter or longer than that of `item`; any other would move the values."""
     values = array.reshape(len(array), math.prod(array.shape[1:]))
     is_too_long = values.shape[1] > item.value_count and not ignore_surplus
-    if is_too_long or (array.ndim > 2 and array.shape[1:] != item.shape):
+    if is_too_long or (array.ndim > 2 and array.shape[2:] != item.shape[1:]):
         raise _build_shape_error(item, array)
     return values[:, : item.value_count]
 

@@ -5,6 +5,7 @@ import numpy as np
 
 from cellcascade.config.learning import LearningSettings
 from cellcascade.errors import InputError
+from cellcascade.model.client_schema import check_announcement_size
 from cellcascade.model.format.files import LoadedModel
 from cellcascade.model.format.rows import check_rows
 from cellcascade.model.format.schema_file import SchemaFile
@@ -33,6 +34,7 @@ def prepare_model_pair(tower: LoadedModel, hub: LoadedModel, settings: LearningS
             f"loading more than {MAX_TOWER_GRAPH_BYTES:,} would stall decisions. Use fewer or shallower trees"
         )
     pair = ModelPair(tower.model, hub.model, gates)
+    check_announcement_size(pair.schema)
     try:
         check_model_pair(pair)
     except InputError as error:
@@ -59,12 +61,12 @@ def ensure_compatible_schema(pair: ModelPair, current: Schema, rows: LabelledRow
     means = pair.hub.tensors.get(INPUT_OFFSET_NAME) if pair.hub.spec.kind == "mlp" else None
     if rows is not None:
         means = rows.features.mean(axis=0, dtype=np.float64).astype(np.float32)
-    if means is not None:
-        pair = _replace_schema(pair, add_missing_defaults(pair.schema, current, means))
+    pair = _replace_schema(pair, add_missing_defaults(pair.schema, current, means))
     if changes := list_breaking_changes(pair.schema, current):
         raise InputError(
-            f"the clients of the released generation would break: {'; '.join(changes)}. New values get their defaults "
-            "from --schema or --calibration-rows. If no client depends on that schema, pass --allow-breaking-schema"
+            f"the clients of the released generation would break: {'; '.join(changes)}. Declare names, classes, "
+            "action_costs and defaults with --schema; --calibration-rows also gives new values their defaults. "
+            "If no client depends on that schema, pass --allow-breaking-schema"
         )
     return pair
 
@@ -78,6 +80,7 @@ def calibrate_pair(pair: ModelPair, rows: LabelledRows, settings: LearningSettin
 def _replace_schema(pair: ModelPair, schema: Schema) -> ModelPair:
     if schema == pair.schema:
         return pair
+    check_announcement_size(schema)
     return ModelPair(attach_schema(pair.tower, schema), attach_schema(pair.hub, schema), pair.gates)
 
 

@@ -1,6 +1,7 @@
 """Clients of one schema against generations of another, through the native protocol and HTTP."""
 
 import asyncio
+import enum
 from types import SimpleNamespace
 
 import aiohttp
@@ -136,3 +137,42 @@ async def test_http_request_chooses_whether_surplus_values_are_an_error(tower, a
     body = {"inputs": [tensor], "parameters": {"ignore_unknown": ignore_unknown}}
     async with aiohttp.request("POST", f"http://{address}/v2/models/handoff/infer", json=body) as response:
         assert (response.ok, rows) == (ignore_unknown, expected_rows)
+
+
+@pytest.mark.parametrize(
+    ("input_names", "expected_row"),
+    [(["beams", "features"], [1, 2, 3, 4]), (["features", "cell_id", "beams"], [1, 2, 5, 0, 0, 3, 4])],
+)
+async def test_flat_row_fills_the_float_inputs_in_order(tower, input_names, expected_row):
+    specs = {item.name: item for item in (*EXTENDED.inputs, InputSpec("cell_id", "int64", (), (5,)))}
+    rows = await activate_schema(tower, 2, Schema(tuple(map(specs.get, input_names)), (OLD_CLASSES,)))
+    async with AsyncTowerClient(tower.socket_path, 30, ignore_unknown=True) as client:
+        await client.request_decision(0, [1, 2, 3, 4])
+        await client.report_outcomes(0, [[1, 2, 3, 4]], 1)
+    assert rows == tower.outcomes.pop().features.tolist() == [expected_row]
+
+
+async def test_surplus_values_of_a_named_input_do_not_reach_another_input(tower):
+    rows = await activate_schema(tower, 2, EXTENDED)
+    async with AsyncTowerClient(tower.socket_path, 30, ignore_unknown=True) as client:
+        await client.request_decision(0, {"features": [1, 2, 3, 4]})
+    assert rows == [[1, 2, 7, 8]]
+
+
+async def test_request_without_any_known_input_is_not_answered_from_defaults(tower):
+    await activate_schema(tower, 2, Schema((InputSpec("history", "float32", (2, 3), (0,) * 6),), (OLD_CLASSES,)))
+    async with AsyncTowerClient(tower.socket_path, 30, ignore_unknown=True) as client:
+        with pytest.raises(InputError, match="unknown input 'features'"):
+            await client.request_decision(0, HISTORY)
+
+
+async def test_type_of_each_label_decides_whether_it_is_an_index_or_a_name(tower):
+    await activate_schema(tower, 2, Schema(NARROW.inputs, (OutputSpec("handoff", ("1", "2", "3")),)))
+    name = enum.Enum("Names", {"SECOND": "2"}, type=str).SECOND
+    async with AsyncTowerClient(tower.socket_path, 30, ignore_unknown=True) as client:
+        for labels, expected in ((np.array([2, 1], object), [2, 1]), (["2", "1"], [1, 0]), (name, [1, 1])):
+            await client.report_outcomes(0, np.ones((2, 2)), labels)
+            assert tower.outcomes.pop().labels.tolist() == expected
+        for labels in ([0, "2"], ["2", None], ["2", np.nan]):
+            with pytest.raises(InputError, match="only class indices or only class names"):
+                await client.report_outcomes(0, np.ones((2, 2)), labels)

@@ -51,7 +51,7 @@ class Parameters(msgspec.Struct, frozen=True):
 
 
 class InputTensor(msgspec.Struct):
-    name: str
+    name: Annotated[str, msgspec.Meta(min_length=1)]
     shape: Annotated[tuple[Size, ...], msgspec.Meta(min_length=1, max_length=MAX_RANK)]
     datatype: str
     data: msgspec.Raw = _NULL

@@ -42,7 +42,8 @@ enum cc_error {
     CC_ERROR_BUFFER_FULL       /* Too many requests are pending, or the message does not fit the send buffer. */
 };
 
-/* The layout is that of the wire record. If error is not CC_OK, only request_id is valid. */
+/* The layout is that of the wire record. If error is not CC_OK, only request_id is valid, and with
+ * CC_ERROR_WRONG_FEATURE_COUNT also class_count, which is then the expected feature count. */
 typedef struct {
     uint64_t request_id;
     uint32_t generation;
@@ -79,6 +80,7 @@ typedef struct {
 
     struct sockaddr_un address_;
     int descriptor_;
+    pid_t process_id_; /* Of the process that opened descriptor_. */
     uint64_t sequence_;
     cc_header_ frame_; /* The frame being received. Its payload_bytes counts what remains. */
     size_t input_bytes_, output_bytes_;
@@ -104,9 +106,22 @@ static inline bool cc_init_client(cc_client *client, const char *socket_path) {
     return true;
 }
 
-/* Each pending request then has its result: a decision, a fallback or CC_ERROR_CONNECTION. */
+/* Passes the queued outcomes to the kernel without blocking. SO_SNDBUF can grow to twice net.core.wmem_max,
+ * which by default adds more room than output_ has. */
+static inline void cc_flush_output_(cc_client *client) {
+    int size_bytes = sizeof client->output_ * 4;
+    if (!client->output_bytes_ || client->process_id_ != getpid()) return;
+    setsockopt(client->descriptor_, SOL_SOCKET, SO_SNDBUF, &size_bytes, sizeof size_bytes);
+    send(client->descriptor_, client->output_, client->output_bytes_, MSG_NOSIGNAL);
+}
+
+/* Each pending request then has its result: a decision, a fallback or CC_ERROR_CONNECTION.
+ * The tower still receives the outcomes that were reported. */
 static inline void cc_close_connection(cc_client *client) {
-    if (client->descriptor_ >= 0) close(client->descriptor_);
+    if (client->descriptor_ >= 0) {
+        cc_flush_output_(client);
+        close(client->descriptor_);
+    }
     client->descriptor_ = -1;
     client->input_bytes_ = client->output_bytes_ = client->frame_.payload_bytes = 0;
     for (size_t index = 0; index < CC_MAX_PENDING_REQUESTS; index++) {
@@ -160,6 +175,11 @@ static inline bool cc_parse_input_(cc_client *client) {
     return true;
 }
 
+/* After a fork, the socket and the queued output belong to the parent process. */
+static inline void cc_close_inherited_connection_(cc_client *client) {
+    if (client->descriptor_ >= 0 && client->process_id_ != getpid()) cc_close_connection(client);
+}
+
 static inline void cc_receive_input_(cc_client *client) {
     while (client->descriptor_ >= 0) {
         size_t offset = client->input_bytes_;
@@ -170,13 +190,14 @@ static inline void cc_receive_input_(cc_client *client) {
     }
 }
 
-/* After a failure, cc_receive_input_ closes the connection, once it has read the remaining answers. */
-static inline void cc_send_output_(cc_client *client) {
-    if (!client->output_bytes_) return;
+/* Returns false after a failure. cc_receive_input_ then closes the connection, once it has read the remaining answers. */
+static inline bool cc_send_output_(cc_client *client) {
+    if (!client->output_bytes_) return true;
     ssize_t size_bytes = send(client->descriptor_, client->output_, client->output_bytes_, MSG_NOSIGNAL);
-    if (size_bytes <= 0) return;
+    if (size_bytes <= 0) return errno != EPIPE && errno != ECONNRESET;
     client->output_bytes_ -= (size_t)size_bytes;
     memmove(client->output_, client->output_ + size_bytes, client->output_bytes_);
+    return true;
 }
 
 static inline void cc_append_output_(cc_client *client, const void *data, size_t size_bytes) {
@@ -193,10 +214,12 @@ static inline bool cc_begin_frame_(cc_client *client, uint8_t kind, uint16_t wid
 }
 
 static inline bool cc_ensure_connection_(cc_client *client) {
+    cc_close_inherited_connection_(client);
     cc_send_output_(client);
     cc_receive_input_(client); /* Detects a restart of the tower. */
     if (client->descriptor_ >= 0) return true;
     size_t schema_bytes = client->client_schema ? strlen(client->client_schema) : 0;
+    client->process_id_ = getpid();
     client->descriptor_ = socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
     if (client->descriptor_ < 0 ||
         connect(client->descriptor_, (const struct sockaddr *)&client->address_, sizeof client->address_) ||
@@ -274,6 +297,7 @@ static inline int cc_prepare_poll(const cc_client *client, struct pollfd *descri
 
 /* Stores one result in *decision, or returns false if none is due. After each wait, call it until it returns false. */
 static inline bool cc_take_decision(cc_client *client, cc_decision *decision) {
+    cc_close_inherited_connection_(client);
     cc_send_output_(client);
     cc_receive_input_(client);
     int64_t now_ns = cc_get_time_ns();
@@ -313,8 +337,7 @@ static inline enum cc_error cc_report_outcomes(cc_client *client, uint8_t decisi
         cc_append_output_(client, fields, sizeof fields);
         cc_append_output_(client, features + row * feature_count, sizeof(float) * feature_count);
     }
-    cc_send_output_(client);
-    return CC_OK;
+    return cc_send_output_(client) ? CC_OK : CC_ERROR_CONNECTION;
 }
 
 #endif

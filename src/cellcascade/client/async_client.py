@@ -3,8 +3,12 @@
 import asyncio
 import math
 import os
+import socket
+import threading
 import time
 from collections import deque
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
 from typing import Self, cast
 
 import numpy as np
@@ -19,9 +23,9 @@ from cellcascade.protocol.labelling import PendingCall, split_records
 
 
 class AsyncTowerClient:
-    """Carries any number of concurrent calls on one connection.
+    """Carries any number of concurrent calls on one connection for each event loop and process.
 
-    A call connects if necessary. After an OSError, the next call reconnects.
+    A call connects if necessary. After an OSError (including TimeoutError), the next call reconnects.
     """
 
     def __init__(
@@ -31,9 +35,8 @@ class AsyncTowerClient:
         self._socket_path = os.fspath(socket_path)
         self._timeout_s = timeout_s
         self._ignore_unknown = ignore_unknown
-        self._connection: _Connection | None = None
-        self._connect_lock = asyncio.Lock()
-        self._next_request_id = 0
+        self._channels: dict[tuple[int, asyncio.AbstractEventLoop], _Channel] = {}
+        """By process ID and event loop."""
 
     async def __aenter__(self) -> Self:
         return self
@@ -43,9 +46,8 @@ class AsyncTowerClient:
 
     def close(self) -> None:
         """Close the connection. A call in progress returns its fallbacks, or raises ConnectionError."""
-        if self._connection is not None:
-            self._connection.transport.abort()
-            self._connection = None
+        for channel in list(self._channels.values()):
+            channel.close()
 
     async def request_decision(self, decision_type: int, features: Features, issued_ns: int | None = None) -> Decision:
         """Return the decision for one row. Deadlines count from `issued_ns`, a `time.monotonic_ns()` value."""
@@ -55,41 +57,102 @@ class AsyncTowerClient:
         self, decision_types: ArrayLike, features: Features, issued_ns: int | None = None
     ) -> list[Decision]:
         """Return one decision per row of `features` once all are known, or raise the first row's error."""
+        channel = self._get_channel()
         call, request = encode_requests(
-            self._next_request_id, decision_types, features, issued_ns, self._ignore_unknown
+            channel.next_request_id, decision_types, features, issued_ns, self._ignore_unknown
         )
-        self._next_request_id = call.request_ids.stop
-        async with asyncio.timeout(self._timeout_s):
-            connection = await self._send_request(request)
+        channel.next_request_id = call.request_ids.stop
+        async with channel.send_request(request) as connection:
             await connection.receive_records(call)
         return connection.session.build_decisions(request, call)
 
     async def report_outcomes(self, decision_types: ArrayLike, features: Features, labels: ArrayLike) -> None:
         """Give the tower the index or name of the correct class of each row of `features`, for training."""
         request = encode_outcomes(decision_types, features, labels, self._ignore_unknown)
-        async with asyncio.timeout(self._timeout_s):
-            await (await self._send_request(request)).receive_status()
+        async with self._get_channel().send_request(request) as connection:
+            await connection.receive_status()
 
     async def get_schema(self) -> Schema:
         """Return the inputs and classes of the tower's active generation."""
-        async with asyncio.timeout(self._timeout_s):
-            connection = await self._send_request(encode_outcomes([], np.empty((0, 0)), [], self._ignore_unknown))
+        request = encode_outcomes([], np.empty((0, 0)), [], self._ignore_unknown)
+        async with self._get_channel().send_request(request) as connection:
             await connection.receive_status()
         return connection.session.get_schema()
 
-    async def _send_request(self, request: Request) -> "_Connection":
-        async with self._connect_lock:
-            if self._connection is None or self._connection.transport.is_closing():
-                try:
-                    loop = asyncio.get_running_loop()
-                    _, self._connection = await loop.create_unix_connection(_Connection, self._socket_path)
-                except OSError as error:
-                    raise ConnectionError(f"cannot connect to the tower at {self._socket_path}: {error}") from error
-            connection = self._connection
-            await connection.writable.wait()
-            if connection.transport.is_closing():
-                raise ConnectionError("the connection to the tower is closed")
-            connection.transport.write(connection.session.encode_request(request))
+    def _get_channel(self) -> "_Channel":
+        key = os.getpid(), asyncio.get_running_loop()
+        if key not in self._channels:
+            for other_key, channel in list(self._channels.items()):
+                if channel.is_orphaned:
+                    self._channels.pop(other_key, None)
+                    channel.close()
+            self._channels[key] = _Channel(self._socket_path, self._timeout_s)
+        return self._channels[key]
+
+
+class _Channel:
+    """The connections of one event loop in one process. No other loop or process can read their responses."""
+
+    def __init__(self, socket_path: str, timeout_s: float) -> None:
+        self.next_request_id = 0
+        self._socket_path = socket_path
+        self._timeout_s = timeout_s
+        self._process_id = os.getpid()
+        self._thread_id = threading.get_ident()
+        self._loop = asyncio.get_running_loop()
+        self._connect_lock = asyncio.Lock()
+        self._connection: _Connection | None = None
+        """For new calls."""
+        self._open_connections: list[_Connection] = []
+
+    @property
+    def is_orphaned(self) -> bool:
+        return self._process_id != os.getpid() or self._loop.is_closed()
+
+    def close(self) -> None:
+        connections, self._open_connections, self._connection = self._open_connections, [], None
+        for connection in connections:
+            if self.is_orphaned:  # The transport would use a closed loop, or the selector of the parent process.
+                connection.socket.close()
+            elif self._thread_id == threading.get_ident():
+                connection.transport.abort()
+            else:
+                self._loop.call_soon_threadsafe(connection.transport.abort)
+
+    @asynccontextmanager
+    async def send_request(self, request: Request) -> AsyncIterator["_Connection"]:
+        """The timeout includes the body of the `async with` statement."""
+        connection = None
+        try:
+            async with asyncio.timeout(self._timeout_s):
+                async with self._connect_lock:
+                    connection = self._connection
+                    if connection is None or connection.transport.is_closing():
+                        connection = await self._connect_socket()
+                    await connection.writable.wait()
+                    if connection.transport.is_closing():
+                        raise ConnectionError("the connection to the tower is closed")
+                    connection.transport.write(connection.session.encode_request(request))
+                yield connection
+        except TimeoutError:
+            if connection is not None and connection is self._connection:
+                self._connection = None
+                self._loop.call_later(self._timeout_s, connection.transport.abort)  # Its other calls end by then.
+            raise
+
+    async def _connect_socket(self) -> "_Connection":
+        connection = _Connection()
+        try:
+            await self._loop.sock_connect(connection.socket, self._socket_path)
+            await self._loop.create_unix_connection(lambda: connection, sock=connection.socket)
+        except BaseException as error:
+            connection.socket.close()
+            if isinstance(error, OSError):
+                raise ConnectionError(f"cannot connect to the tower at {self._socket_path}: {error}") from error
+            raise
+        self._open_connections = [item for item in self._open_connections if not item.transport.is_closing()]
+        self._open_connections.append(connection)
+        self._connection = connection
         return connection
 
 
@@ -97,6 +160,8 @@ class _Connection(asyncio.Protocol):
     transport: asyncio.Transport
 
     def __init__(self) -> None:
+        self.socket = socket.socket(socket.AF_UNIX)
+        self.socket.setblocking(False)
         self._statuses: deque[asyncio.Future[Frame]] = deque()
         self.writable = asyncio.Event()
         self._calls: dict[int, tuple[PendingCall, asyncio.Event]] = {}

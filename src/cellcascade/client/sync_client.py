@@ -21,7 +21,7 @@ from cellcascade.protocol.labelling import PendingCall, split_records
 class TowerClient:
     """Makes one call at a time; use one client per thread.
 
-    A call connects if necessary. After an OSError (including TimeoutError), the next call reconnects.
+    A call connects if necessary. After an OSError (including TimeoutError) or a fork, the next call reconnects.
     """
 
     def __init__(
@@ -32,6 +32,8 @@ class TowerClient:
         self._timeout_s = timeout_s
         self._ignore_unknown = ignore_unknown
         self._socket: socket.socket | None = None
+        self._process_id = 0
+        """Of the process that opened `_socket`."""
         self._session = ClientSession()
         self._next_request_id = 0
 
@@ -102,6 +104,8 @@ class TowerClient:
     @contextmanager
     def _send_request(self, request: Request) -> Iterator[None]:
         """An interrupted call closes the socket, so no later call reads its response."""
+        if self._process_id != os.getpid():  # An inherited socket also carries the responses of another process.
+            self.close()
         try:
             if self._socket is not None:
                 self._socket.settimeout(self._timeout_s)
@@ -118,6 +122,7 @@ class TowerClient:
 
     def _connect_socket(self) -> socket.socket:
         self._socket, self._session = socket.socket(socket.AF_UNIX), ClientSession()
+        self._process_id = os.getpid()
         self._socket.settimeout(self._timeout_s)
         try:
             self._socket.connect(self._socket_path)

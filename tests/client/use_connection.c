@@ -1,0 +1,39 @@
+/* Usage: use_connection SOCKET fork|fill. */
+#include <stdio.h>
+#include <sys/wait.h>
+
+#include "cellcascade.h"
+
+enum { FEATURE_COUNT = 8, ROW_COUNT = 100 };
+
+static cc_client client;
+static float features[ROW_COUNT * FEATURE_COUNT];
+
+/* The child makes a call while a request of the parent is pending. */
+static int request_across_fork(void) {
+    uint64_t request_id;
+    cc_decision decision;
+    struct pollfd descriptor;
+    int status;
+    if (cc_submit_request(&client, CC_HANDOFF, features, FEATURE_COUNT, 0, &request_id)) return 1;
+    if (!fork()) return (int)cc_request_decision(&client, CC_HANDOFF, features, FEATURE_COUNT, 0, &decision);
+    if (wait(&status) < 0 || status) return 1;
+    while (!cc_take_decision(&client, &decision)) poll(&descriptor, 1, cc_prepare_poll(&client, &descriptor));
+    return decision.error;
+}
+
+/* Prints the number of outcomes that were accepted before all buffers were full. */
+static int fill_buffers(void) {
+    uint8_t labels[ROW_COUNT] = {0};
+    int row_count = 0;
+    while (!cc_report_outcomes(&client, CC_HANDOFF, features, FEATURE_COUNT, labels, ROW_COUNT)) row_count += ROW_COUNT;
+    cc_close_connection(&client);
+    printf("%d\n", row_count);
+    return !row_count;
+}
+
+int main(int argument_count, char **arguments) {
+    if (argument_count != 3 || !cc_init_client(&client, arguments[1])) return 2;
+    client.timeout_ns = 10000000000;
+    return strcmp(arguments[2], "fork") ? fill_buffers() : request_across_fork();
+}

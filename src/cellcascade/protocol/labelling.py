@@ -40,6 +40,10 @@ def unpack_record(record: bytes) -> tuple[Any, ...]:
     return get_decision_struct((len(record) - _HEADER_BYTES) // 4).unpack(record)
 
 
+def get_fallback_reason(record: bytes) -> FallbackReason:
+    return FallbackReason(record[_SOURCE_OFFSET + 1])
+
+
 def label_record(record: bytes, provisional_record: bytes | None, age_ns: int) -> bytes:
     """Return `record` if its source is true `age_ns` after the request was issued, and otherwise the fallback."""
     if age_ns > MAX_LOCAL_AGE_NS and record[_SOURCE_OFFSET] == Source.LOCAL:

@@ -7,9 +7,10 @@ import msgspec
 import numpy as np
 import pytest
 
-from cellcascade.client import InputError
+from cellcascade.client import InputError, Source
 from cellcascade.protocol.client import FrameDecoder, FrameKind, build_outcomes, build_requests, encode_frame
 from tests.cascade import FEATURE_COUNT, draw_features
+from tests.waiting import wait_until
 
 
 def encode_requests(row_count):
@@ -84,3 +85,41 @@ async def test_oversized_client_schema_is_refused_before_its_size_is_computed(to
 async def test_narrow_outcomes_are_refused_before_they_are_widened(client):
     with pytest.raises(InputError, match="the limit for this schema"):
         await client.report_outcomes(0, np.empty((250_000, 0)), 0)
+
+
+@pytest.mark.parametrize("is_native", [False, True])
+async def test_large_request_to_a_slow_model_leaves_other_callers_on_time(tower, connection, is_native):
+    compute_logits, tasks = tower.service.active.compute_logits, []
+
+    def compute_slowly(features):
+        """Take the time of a dense 40 MB model. Another caller's row arrives during each call for the large request."""
+        if len(features) > 16:
+            tasks.append(asyncio.create_task(request_row(tower.now_ns)))
+        tower.now_ns += 3_000_000 + 120_000 * len(features)
+        return compute_logits(features)
+
+    async def request_row(issued_ns):
+        (record,) = await tower.service.request_decisions(0, draw_features(1), tower.now_ns - issued_ns)
+        return record["source"]
+
+    tower.service.active.compute_logits = compute_slowly
+    if is_native:
+        await asyncio.get_running_loop().sock_sendall(connection, encode_requests(1000))
+        await wait_until(lambda: tower.context.metrics["decisions_total"] >= 1002 + len(tasks))
+    else:
+        await tower.service.request_decisions(0, draw_features(1000))
+    assert set(await asyncio.gather(*tasks)) == {Source.LOCAL}
+
+
+async def test_native_client_of_a_slow_model_cannot_fill_the_queue(tower, connection):
+    compute_logits, queued_counts = tower.service.active.compute_logits, []
+
+    def compute_slowly(features):
+        tower.now_ns += 10_000_000
+        queued_counts.append(tower.service._decider.queued_row_count)
+        return compute_logits(features)
+
+    tower.service.active.compute_logits = compute_slowly
+    await asyncio.get_running_loop().sock_sendall(connection, encode_requests(4000))
+    await wait_until(lambda: tower.context.metrics["decisions_total"] == 4002)
+    assert max(queued_counts) < 256

@@ -12,7 +12,15 @@ from cellcascade.errors import InputError
 from cellcascade.model.client_schema import ClientSchema
 from cellcascade.model.schema import Schema
 from cellcascade.node.context import NodeContext
-from cellcascade.protocol.client import ESCALATED_DEADLINE_NS, FrameDecoder, FrameKind, FrameRun, encode_frame
+from cellcascade.protocol.client import (
+    ESCALATED_DEADLINE_NS,
+    MAX_PAYLOAD_BYTES,
+    FrameDecoder,
+    FrameKind,
+    FrameRun,
+    encode_frame,
+    get_decision_struct,
+)
 from cellcascade.tower.decisions.step_loop import StepLoop
 
 MAX_CONNECTION_COUNT = 1024
@@ -37,6 +45,8 @@ class ClientConnection:
         self.socket = client_socket
         self.is_readable = True
         """False after the end of the client's stream, a protocol error or `close`."""
+        self.is_writable = True
+        """False once responses can no longer reach the client."""
         self.poll_credit = 0
         self.last_active_ns = get_time_ns()
         self.backlog: Iterator[int] | None = None
@@ -65,9 +75,13 @@ class ClientConnection:
             self.poll_credit = max(self.poll_credit + frame_count - 2, 0)
 
     def write_decisions(self, width: int, records: bytes) -> None:
-        self.write_frame(FrameKind.DECISIONS, width, records)
+        frame_bytes = MAX_PAYLOAD_BYTES - MAX_PAYLOAD_BYTES % get_decision_struct(width).size
+        for offset in range(0, len(records), frame_bytes):
+            self.write_frame(FrameKind.DECISIONS, width, records[offset : offset + frame_bytes])
 
     def write_frame(self, kind: FrameKind, width: int, payload: bytes) -> None:
+        if not self.is_writable:
+            return
         frame = encode_frame(kind, width, payload)
         was_blocked, sent_bytes = bool(self._unsent), 0
         try:
@@ -76,13 +90,24 @@ class ClientConnection:
         except BlockingIOError:
             pass
         except OSError:
-            self.close()
+            self.disconnect_client()
             return
         self._unsent += frame[sent_bytes:]
         if len(self._unsent) > MAX_UNSENT_BYTES:
-            self.close()
+            self.disconnect_client()
         elif self._unsent and not was_blocked:
             self._loop.add_writer(self.socket.fileno(), self._handle_writable)
+
+    def disconnect_client(self) -> None:
+        """End the connection for the client, but read what it has already sent, which may include outcomes."""
+        if not self.is_readable:
+            self.close()
+            return
+        self.is_writable = False
+        self._unsent.clear()
+        self._loop.remove_writer(self.socket.fileno())
+        with contextlib.suppress(OSError):
+            self.socket.shutdown(socket.SHUT_RDWR)
 
     def stop_reading(self) -> None:
         """Close the connection once the requests that it has already sent have their decisions."""
@@ -96,7 +121,7 @@ class ClientConnection:
                 self.close()
 
     def close(self) -> None:
-        self.is_readable = False
+        self.is_readable = self.is_writable = False
         self._unsent.clear()
         if self.socket.fileno() >= 0:
             self._loop.remove_reader(self.socket.fileno())
@@ -124,7 +149,7 @@ class ClientConnection:
         except BlockingIOError:
             pass
         except OSError:
-            self.close()
+            self.disconnect_client()
 
 
 class ClientListener:
@@ -164,7 +189,8 @@ class ClientListener:
                     self._connections.append(connection)
                     self._schedule_connection(connection)
                     if len(self._connections) > MAX_CONNECTION_COUNT:
-                        min(self._connections, key=attrgetter("last_active_ns")).close()
+                        self._disconnect_idle_client()
+                        await asyncio.sleep(0)  # Lets that connection close before the next one opens.
             finally:
                 for connection in self._connections.copy():
                     connection.close()
@@ -185,9 +211,16 @@ class ClientListener:
         listener.setblocking(False)
         return listener
 
+    def _disconnect_idle_client(self) -> None:
+        connections = [connection for connection in self._connections if connection.is_writable]
+        if len(connections) > MAX_CONNECTION_COUNT:
+            min(connections, key=attrgetter("last_active_ns")).disconnect_client()
+
     def _handle_readable(self, connection: ClientConnection) -> None:
+        is_step_pending = self._steps.is_step_pending()
         self._poll_connection(connection)
-        self._steps.run_step()
+        if not is_step_pending:  # A second model call in this loop iteration would delay the requests that are unread.
+            self._steps.run_step()
 
     def _poll_connection(self, connection: ClientConnection) -> None:
         self._serve_connection(connection)

@@ -1,10 +1,13 @@
 """The Open Inference Protocol (KServe V2) endpoints. A decision type is a model, and the generation its version."""
 
+import asyncio
 import socket
 import struct
 from collections.abc import Callable, Sequence
+from functools import partial
 from http import HTTPStatus
 from typing import Any
+from weakref import WeakSet
 
 import numpy as np
 from aiohttp import web
@@ -26,6 +29,7 @@ from cellcascade.tower.api.inference_metadata import (
     describe_model,
 )
 from cellcascade.tower.api.inference_tensors import InferenceRequest, decode_request, encode_response
+from cellcascade.tower.api.peer_access import is_peer_permitted
 from cellcascade.tower.api.service import DecisionService
 
 DECISION_TYPES = {decision_type.label: decision_type for decision_type in DecisionType}
@@ -37,6 +41,7 @@ _TCP_INFO = struct.Struct("52xI")  # struct tcp_info, up to tcpi_last_data_recv.
 class InferenceApi:
     def __init__(self, service: DecisionService) -> None:
         self._service = service
+        self._permitted_connections: WeakSet[asyncio.BaseProtocol] = WeakSet()
 
     def list_routes(self) -> list[web.RouteDef]:
         routes: list[tuple[Callable[..., web.RouteDef], str, Handler]] = [
@@ -81,7 +86,7 @@ class InferenceApi:
         return build_json_response(describe_configuration(*self._find_model(request)))
 
     async def _request_decisions(self, request: web.Request) -> web.StreamResponse:
-        body = await read_body(request)
+        body = await self._read_body(request, ErrorCode.WRONG_FEATURE_COUNT)
         model, decision_type = self._find_model(request)
         row_count = 1
         try:
@@ -93,19 +98,22 @@ class InferenceApi:
             raise
 
         def encode_decisions(local_records: list[bytes], records: list[bytes]) -> bytes:
-            outputs = _list_outputs(local_records, records, output.class_names)
+            self._check_records(rows := [unpack_record(record) for record in records])
+            local_rows = rows if local_records == records else [unpack_record(record) for record in local_records]
+            outputs = _list_outputs(local_rows, rows, output.class_names)
             return response.encode_message(*encode_response(header, output.name, model.generation, outputs))
 
         response = ImmediateResponse(request)
         output = model.schema.get_output(request.match_info["name"])
-        # An HTTP client has no provisional answer to fall back to, so it gets a second margin.
-        age_ns = _measure_receive_delay_ns(request) + DELIVERY_MARGIN_NS
-        decision_types = [int(decision_type)] * row_count
-        await self._service.build_response(decision_types, features, age_ns, encode_decisions, response.send_message)
+        decision_types, measure_age_ns = [int(decision_type)] * row_count, partial(_measure_age_ns, request)
+        await self._service.build_response(
+            decision_types, features, measure_age_ns, encode_decisions, response.send_message
+        )
         return response
 
     async def _add_outcomes(self, request: web.Request) -> web.Response:
-        body = await read_body(request)
+        body = await self._read_body(request, ErrorCode.INVALID_OUTCOME)
+        await self._check_outcome_access(request)
         model, decision_type = self._find_model(request)
         try:
             header, inputs = _decode_inputs(request, body, model)
@@ -124,6 +132,38 @@ class InferenceApi:
             self._service.count_errors(ErrorCode.INVALID_OUTCOME)
             raise
         return build_json_response({"row_count": len(rows)})
+
+    async def _check_outcome_access(self, request: web.Request) -> None:
+        """Outcomes train the fleet's model, so a local user needs the permission to connect to the client socket."""
+        if (transport := request.transport) is None or transport.is_closing():
+            raise ConnectionError("the client has closed the connection")
+        if (connection := transport.get_protocol()) in self._permitted_connections:
+            return
+        peer, local = transport.get_extra_info("peername"), transport.get_extra_info("sockname")
+        if not await asyncio.to_thread(is_peer_permitted, peer, local, self._service.socket_path):
+            self._service.count_errors(ErrorCode.INVALID_OUTCOME)
+            raise HttpError(
+                HTTPStatus.FORBIDDEN, f"a local user needs write access to {self._service.socket_path} to post outcomes"
+            )
+        self._permitted_connections.add(connection)
+
+    async def _read_body(self, request: web.Request, code: ErrorCode) -> bytes:
+        """Count an oversized or damaged body as one client error of `code`."""
+        try:
+            return await read_body(request)
+        except (InputError, web.HTTPRequestEntityTooLarge, web.RequestPayloadError):
+            self._service.count_errors(code)
+            raise
+
+    def _check_records(self, rows: list[tuple[Any, ...]]) -> None:
+        """Raise the error of the first row that has one. The other rows fail with it, so they count as errors too."""
+        errors = [row[3] for row in rows]
+        for row_index, code in enumerate(errors):
+            if code:
+                self._service.count_errors(ErrorCode(code), errors.count(0))
+                if code in (ErrorCode.NOT_READY, ErrorCode.OVERLOADED):
+                    raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, _format_error(ErrorCode(code)))
+                raise InputError(f"{_format_error(ErrorCode(code))} (row {row_index})")
 
     def _find_model(self, request: web.Request) -> tuple[ServedModel, DecisionType]:
         """Count a POST request that fails here as one client error."""
@@ -152,26 +192,22 @@ def _decode_inputs(
     return header, inputs
 
 
-def _measure_receive_delay_ns(request: web.Request) -> int:
-    """Return how long ago the kernel last received data on the request's connection, to within one clock tick."""
+def _measure_age_ns(request: web.Request) -> int:
+    """Return how long ago the kernel last received data on the request's connection, to within one clock tick.
+
+    An HTTP client has no provisional answer to fall back to, so the result includes a second delivery margin.
+    """
     if request.transport is None or request.transport.is_closing():
-        return 0
+        return DELIVERY_MARGIN_NS
     info = request.transport.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-    return int(_TCP_INFO.unpack(info)[0]) * 1_000_000
+    return int(_TCP_INFO.unpack(info)[0]) * 1_000_000 + DELIVERY_MARGIN_NS
 
 
 def _list_outputs(
-    local_records: list[bytes], records: list[bytes], class_names: tuple[str, ...]
+    local_rows: list[tuple[Any, ...]], rows: list[tuple[Any, ...]], class_names: tuple[str, ...]
 ) -> dict[str, Sequence[Any]]:
-    """Return the flat values of each output, or raise the error of the first row that has one."""
-    rows = [unpack_record(record) for record in records]
-    _, _, confidences, errors, sources, reasons, actions, _, flags, *_ = zip(*rows, strict=False)
-    for row_index, code in enumerate(errors):
-        if code and code in (ErrorCode.NOT_READY, ErrorCode.OVERLOADED):
-            raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, _format_error(ErrorCode(code)))
-        if code:
-            raise InputError(f"{_format_error(ErrorCode(code))} (row {row_index})")
-    local_rows = rows if local_records == records else [unpack_record(record) for record in local_records]
+    """Return the flat values of each output."""
+    _, _, confidences, _, sources, reasons, actions, _, flags, *_ = zip(*rows, strict=False)
     return {
         "action": actions,
         "probabilities": [value for row in rows for value in row[9 : 9 + len(class_names)]],

@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 
 from cellcascade.errors import InputError
-from cellcascade.model.client_schema import ClientSchema, SchemaAnnouncement, is_complete_row
+from cellcascade.model.client_schema import ClientSchema, encode_announcement, is_complete_row
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import LabelledRows
 from cellcascade.protocol.client import (
@@ -35,6 +35,8 @@ class Backend(Protocol):
 
     def queue_requests(self, feature_count: int, payload: bytes, sink: DecisionSink, arrival_ns: int) -> None: ...
 
+    def has_backlog(self, sink: DecisionSink) -> bool: ...
+
     def reject_requests(self, sink: DecisionSink, request_ids: list[int], code: ErrorCode) -> None: ...
 
     def add_outcomes(self, rows: LabelledRows) -> None: ...
@@ -54,6 +56,10 @@ class NativeApi:
                 _check_payload_size(payloads[0], record_bytes)
                 payload, step_bytes = b"".join(payloads), MAX_STEP_ROWS * record_bytes
                 for offset in range(0, len(payload) or 1, step_bytes):
+                    while self._service.has_backlog(connection.write_decisions):
+                        yield MAX_STEP_ROWS  # The socket buffer slows the client, so that it cannot fill the queue.
+                    if not connection.is_writable:
+                        break
                     self._announce_schema(connection)
                     self._queue_requests(connection, width, records := payload[offset : offset + step_bytes])
                     yield max(len(records) // record_bytes, _FRAME_COST_ROWS, len(connection.client_schema.inputs))
@@ -75,17 +81,15 @@ class NativeApi:
     def _announce_schema(self, connection: ClientConnection) -> None:
         if (model := self._service.active) and connection.schema is not model.schema:
             if connection.schema != model.schema:
-                announcement = SchemaAnnouncement(model.generation, model.schema)
-                connection.write_frame(FrameKind.SCHEMA, 0, msgspec.json.encode(announcement))
+                connection.write_frame(FrameKind.SCHEMA, 0, encode_announcement(model.generation, model.schema))
             connection.schema = model.schema
 
     def _queue_requests(self, connection: ClientConnection, width: int, payload: bytes) -> None:
         model, client_schema, sink = self._service.active, connection.client_schema, connection.write_decisions
         if model and (client_schema.inputs or not is_complete_row(model.schema, (width,))):
             records = np.frombuffer(payload, get_request_dtype(width))
-            inputs = client_schema.unpack_inputs(records["features"])
             try:
-                rows = client_schema.assemble_rows(model.schema, inputs)
+                rows = client_schema.assemble_rows(model.schema, client_schema.unpack_inputs(records["features"]))
             except InputError:
                 self._service.reject_requests(sink, records["request_id"].tolist(), ErrorCode.WRONG_FEATURE_COUNT)
                 return
@@ -99,8 +103,8 @@ class NativeApi:
             return ErrorCode.NOT_READY, ErrorCode.NOT_READY.format_message(0)
         if payload:
             records = np.frombuffer(payload, get_outcome_dtype(width))
-            decision_types, inputs = records["decision_type"], client_schema.unpack_inputs(records["features"])
             try:
+                decision_types, inputs = records["decision_type"], client_schema.unpack_inputs(records["features"])
                 rows = client_schema.assemble_outcomes(model.schema, decision_types, inputs, records["label"])
                 self._service.add_outcomes(rows)
             except InputError as error:

@@ -4,7 +4,6 @@ import asyncio
 import math
 import time
 from collections.abc import Callable
-from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -21,7 +20,7 @@ from cellcascade.protocol.client import (
     get_decision_dtype,
     get_request_struct,
 )
-from cellcascade.protocol.labelling import PendingCall, ResultT, label_record, split_records
+from cellcascade.protocol.labelling import PendingCall, ResultT, get_fallback_reason, label_record, split_records
 from cellcascade.telemetry.escalations import EscalationAccount
 from cellcascade.tower.api.client_listener import ClientListener
 from cellcascade.tower.api.native_api import NativeApi
@@ -44,13 +43,14 @@ class DecisionService:
         account: EscalationAccount,
         get_time_ns: Callable[[], int] = time.monotonic_ns,
     ) -> None:
+        self.socket_path = socket_path
         self.replay = RequestReplay(context)
         self._context = context
         self._on_outcomes = on_outcomes
         self._get_time_ns = get_time_ns
         self._decider = Decider(context.metrics, self.replay.recent_rows, get_time_ns)
         self.queue_requests, self.reject_requests = self._decider.queue_requests, self._decider.reject_requests
-        self.count_errors = self._decider.count_errors
+        self.count_errors, self.has_backlog = self._decider.count_errors, self._decider.has_backlog
         self._steps = StepLoop(context, link, self._decider, account, get_time_ns)
         self._listener = ClientListener(context, socket_path, NativeApi(self).handle_frames, self._steps, get_time_ns)
         self._is_draining = False
@@ -109,35 +109,48 @@ class DecisionService:
             return np.frombuffer(b"".join([record.ljust(dtype.itemsize, b"\0") for record in records]), dtype)
 
         type_list = np.broadcast_to(decision_types, len(features)).tolist()
-        return await self.build_response(type_list, features, age_ns, join_records)
+        return await self.build_response(type_list, features, lambda: age_ns, join_records)
 
     async def build_response(
         self,
         decision_types: list[int],
         features: Floats,
-        age_ns: int,
+        measure_age_ns: Callable[[], int],
         encode: Callable[[list[bytes], list[bytes]], ResultT],
         send: Callable[[ResultT], None] | None = None,
     ) -> ResultT:
         """Return `encode` of the local and the final records of one generation. The labels are true after encoding."""
-        issued_ns = self._get_time_ns() - age_ns
+        arrival_ns = self._get_time_ns()  # First, so that a stall before the next line counts as age.
+        issued_ns = arrival_ns - measure_age_ns()
         call, finished = PendingCall(range(len(features)), issued_ns), asyncio.Event()
+        counted_records: dict[int, bytes] = {}
+        encoded_records: list[bytes] = []
 
         def store_records(width: int, payload: bytes) -> None:
             # Unlike a native client, this caller need not label again, so it gets the larger margin.
             label_age_ns = self._get_time_ns() - issued_ns + DELIVERY_MARGIN_NS
             for request_id, is_provisional, record in split_records(width, payload):
+                counted_records[request_id] = record
                 call.add_record(request_id, is_provisional, label_record(record, None, label_age_ns))
             if call.return_at_ns == -math.inf:
                 finished.set()
 
+        def encode_records(records: list[bytes]) -> ResultT:
+            encoded_records[:] = records
+            return encode(local_records, records)
+
         if len(features):
             pack, rows = get_request_struct(features.shape[1]).pack, enumerate(decision_types)
             requests = [pack(index, issued_ns, item, features[index].tobytes()) for index, item in rows]
-            self.queue_requests(features.shape[1], b"".join(requests), store_records, issued_ns + age_ns)
+            self.queue_requests(features.shape[1], b"".join(requests), store_records, arrival_ns)
             self._steps.request_step()
             await finished.wait()
-        return call.build_result(partial(encode, call.list_local_records()), self._get_time_ns, send)
+        local_records = call.list_local_records()
+        result = call.build_result(encode_records, self._get_time_ns, send)
+        for request_id, record in enumerate(encoded_records):
+            if record != counted_records[request_id]:  # It became a fallback after the decision path had counted it.
+                self._context.metrics[f"fallbacks_total:{get_fallback_reason(record).name.lower()}"] += 1
+        return result
 
     def add_outcomes(self, rows: LabelledRows) -> None:
         """Pass `rows`, which have the active generation's schema, on for training, or raise InputError."""

@@ -2,7 +2,7 @@
 
 import contextvars
 import math
-from collections import defaultdict, deque
+from collections import defaultdict
 from collections.abc import Callable
 from operator import itemgetter
 
@@ -24,20 +24,14 @@ from cellcascade.protocol.client import (
 )
 from cellcascade.tower.decisions.model_health import ModelHealth
 from cellcascade.tower.decisions.recent_rows import RecentRows
+from cellcascade.tower.decisions.request_queue import Chunk, Request, RequestQueue
 from cellcascade.tower.row import ROW_LIFETIME_S, DecisionSink, UncertainRow
 
 MAX_QUEUED_ROWS = 8192
-_MAX_BATCH_ROWS = 128
-"""Rows per model call. Between two calls, the event loop handles hub responses and deadlines."""
 _LOCAL_LABEL = int(Source.LOCAL), int(FallbackReason.NONE), 0
 _LATE_LABEL = int(Source.LOCAL_FALLBACK), int(FallbackReason.LOCAL_DEADLINE), 0
 _PROVISIONAL_LABEL = int(Source.LOCAL_FALLBACK), int(FallbackReason.TIMEOUT), int(DecisionFlag.PROVISIONAL)
 _get_decision_type, _get_features, _get_low_confidence_flag = itemgetter(2), itemgetter(3), itemgetter(3)
-
-Request = tuple[int, int, int, bytes]
-"""The ID, the issue time, the decision type and the features of a row."""
-_Chunk = tuple[ServedModel, DecisionSink, int, list[Request]]
-"""Rows of one client, with the generation that was active at their arrival time."""
 
 
 class Decider:
@@ -60,7 +54,8 @@ class Decider:
         self._metrics = metrics
         self._recent_rows = recent_rows
         self._get_time_ns = get_time_ns
-        self._chunks: deque[_Chunk] = deque()
+        self._queue = RequestQueue()
+        self.has_backlog = self._queue.has_backlog
         with np.errstate(invalid="ignore"):  # Entering it for each batch would add 1.4% to the tower's CPU time.
             self._run_without_warnings = contextvars.copy_context().run
 
@@ -74,8 +69,8 @@ class Decider:
             code = ErrorCode.OVERLOADED
         else:
             self.queued_row_count += len(requests)
-            for start in range(0, len(requests), _MAX_BATCH_ROWS):
-                self._chunks.append((model, sink, arrival_ns, requests[start : start + _MAX_BATCH_ROWS]))
+            if requests:
+                self._queue.add_chunk((model, sink, arrival_ns, requests))
             return
         self.reject_requests(sink, [request[0] for request in requests], code)
 
@@ -90,13 +85,9 @@ class Decider:
         self._metrics[f"client_errors_total:{code.name.lower()}"] += count
 
     def decide_batch(self, uncertain_rows: list[UncertainRow]) -> None:
-        """Answer the oldest queued rows with one model call, and append those to escalate to `uncertain_rows`."""
-        queue = self._chunks
-        chunks = [queue.popleft()]
-        model, _, _, requests = chunks[0]
-        while queue and queue[0][0] is model and len(requests) + len(queue[0][3]) <= _MAX_BATCH_ROWS:
-            chunks.append(queue.popleft())
-            requests = requests + chunks[-1][3]
+        """Answer the next queued rows with one model call, and append those to escalate to `uncertain_rows`."""
+        chunks = self._queue.take_batch()
+        model, requests = chunks[0][0], [request for chunk in chunks for request in chunk[3]]
         self.queued_row_count -= len(requests)
         self.batch_caller_count = len(chunks)
         decision_types = bytes(map(_get_decision_type, requests))
@@ -110,6 +101,7 @@ class Decider:
         logits = model.compute_logits(features)
         call_time_s = (self._get_time_ns() - start_ns) / 1e9
         self.call_time_s += 1e-5 if call_time_s > self.call_time_s else -1e-5
+        self._queue.record_call(len(requests), call_time_s)
         answers = self._run_without_warnings(model.gate.answer_rows, logits, decision_types, features)
         start, decision_count, previous_count = 0, 0, len(uncertain_rows)
         for chunk in chunks:
@@ -123,7 +115,7 @@ class Decider:
             metrics["generation_low_confidence"] += uncertain_count
             self._recent_rows.add_batch(decision_types, data, bytes(map(_get_low_confidence_flag, answers)))
 
-    def _deliver_answers(self, chunk: _Chunk, answers: list[TowerAnswer], uncertain_rows: list[UncertainRow]) -> int:
+    def _deliver_answers(self, chunk: Chunk, answers: list[TowerAnswer], uncertain_rows: list[UncertainRow]) -> int:
         """Send the final and the provisional records of `chunk` in one write, and return their number."""
         model, sink, arrival_ns, requests = chunk
         generation, class_counts, width = model.generation, model.class_counts, model.gate.class_count
@@ -159,7 +151,7 @@ class Decider:
             sink(width, b"".join(records))
         return len(records)
 
-    def _remove_unknown_types(self, chunk: _Chunk) -> list[Request]:
+    def _remove_unknown_types(self, chunk: Chunk) -> list[Request]:
         model, sink, _, requests = chunk
         unknown_ids = [request[0] for request in requests if request[2] not in model.class_counts]
         self.reject_requests(sink, unknown_ids, ErrorCode.UNKNOWN_DECISION_TYPE)

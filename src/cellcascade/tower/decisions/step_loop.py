@@ -5,6 +5,7 @@ does all of it on the tick of its schedule. A transfer shares the steps of eithe
 """
 
 import math
+from collections import deque
 from collections.abc import Callable
 from typing import Protocol
 
@@ -48,7 +49,7 @@ class StepLoop:
         get_time_ns: Callable[[], int],
     ) -> None:
         self.escalator = Escalator(context, link.scheduler, account, self._handle_response)
-        self.polls: list[Callable[[], None]] = []
+        self.polls: deque[Callable[[], None]] = deque()
         """Each runs once, at the start of the next tick. The caller of `run_step` appends to them."""
         self._link = link
         self._decider = decider
@@ -74,14 +75,25 @@ class StepLoop:
         """Decide the queued rows soon."""
         self._timer.set_time(min(self._batch_s, self._step_s))
 
+    def is_step_pending(self) -> bool:
+        """Return whether the timer is about to decide queued rows."""
+        return self._decider.queued_row_count > 0 and self._batch_s == -math.inf
+
     def run_step(self, due_s: float = -math.inf) -> None:
         """Do the work that is queued or due. A timer that expires early has made all work until `due_s` due."""
+        try:
+            self._perform_step(due_s)
+        except Exception:  # The event loop logs it. Without a timer, the waiting rows would get no decision.
+            self._is_in_step = False
+            self._timer.set_time(self._get_time_ns() / 1e9 + MAX_TICK_S)
+            raise
+
+    def _perform_step(self, due_s: float) -> None:
         link, decider, escalator = self._link, self._decider, self.escalator
         self._is_in_step, start_s = True, self._get_time_ns() / 1e9
         if is_tick := max(start_s, due_s) + TIMER_RESOLUTION_S > self._tick_s:
-            polls, self.polls = self.polls, []
-            for poll_client in polls:
-                poll_client()
+            for _ in range(len(self.polls)):
+                self.polls.popleft()()
         now_s = start_s
         if decider.queued_row_count:
             decider.decide_batch(escalator.rows)

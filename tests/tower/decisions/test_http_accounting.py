@@ -1,0 +1,92 @@
+"""Labels and counters describe what HTTP clients got, and only permitted users train the model."""
+
+import os
+import pwd
+import socket
+from types import SimpleNamespace
+
+import aiohttp
+import numpy as np
+import pytest
+
+from cellcascade.tower.api import inference_api, peer_access
+from tests.cascade import draw_features
+from tests.tower.decisions.test_schemas import address  # noqa: F401
+
+
+@pytest.fixture
+def post_rows(address):  # noqa: F811
+    async def post_request(features, endpoint="infer", **arguments):
+        inputs = [{"name": "features", "datatype": "FP32", "shape": features.shape, "data": features.tolist()}]
+        inputs += [{"name": "labels", "datatype": "UINT8", "shape": [1], "data": [0]}] * (endpoint == "outcomes")
+        url = f"http://{address}/v2/models/handoff/{endpoint}"
+        async with aiohttp.request("POST", url, **arguments or {"json": {"inputs": inputs}}) as response:
+            outputs = (await response.json()).get("outputs", [])
+            return response.status, {output["name"]: output["data"] for output in outputs}
+
+    return post_request
+
+
+async def test_stall_after_reading_the_receive_age_makes_the_answer_a_fallback(tower, post_rows, monkeypatch):
+    def unpack_before_stall(_):
+        tower.now_ns += 30_000_000
+        return (0,)
+
+    await tower.activate_generation(1, threshold=0)
+    monkeypatch.setattr(inference_api, "_TCP_INFO", SimpleNamespace(size=56, unpack=unpack_before_stall))
+    _, outputs = await post_rows(draw_features(1))
+    assert outputs["fallback_reason"] == ["local_deadline"]
+
+
+@pytest.mark.parametrize(("delay_ms", "reasons"), [(30, {"", "local_deadline"}), (70, {"timeout", "local_deadline"})])
+async def test_labels_that_are_set_in_the_response_are_counted(tower, post_rows, monkeypatch, delay_ms, reasons):
+    encode_response, delays_ns = inference_api.encode_response, [delay_ms * 10**6]
+
+    def encode_slowly(*arguments):
+        tower.now_ns += delays_ns.pop() if delays_ns else 0
+        return encode_response(*arguments)
+
+    monkeypatch.setattr(inference_api, "encode_response", encode_slowly)
+    monkeypatch.setattr(inference_api, "_TCP_INFO", SimpleNamespace(size=56, unpack=lambda _: (0,)))
+    _, outputs = await post_rows(draw_features(20))
+    assert set(outputs["fallback_reason"]) == reasons
+    for reason in reasons - {""}:
+        assert tower.context.metrics[f"fallbacks_total:{reason}"] == outputs["fallback_reason"].count(reason)
+
+
+async def test_every_row_of_a_failed_request_counts_as_an_error(tower, post_rows):
+    await tower.activate_generation(1, threshold=0)
+    features = draw_features(100).astype(np.float64)
+    features[7, 0] = 1e300
+    assert (await post_rows(features))[0] == 400
+    assert tower.context.metrics["client_errors_total:non_finite"] == 100
+
+
+@pytest.mark.filterwarnings("ignore::ResourceWarning")
+async def test_unreadable_body_counts_as_an_error(tower, post_rows):
+    assert (await post_rows(draw_features(1), data=bytes(2 << 20)))[0] == 413
+    assert (await post_rows(draw_features(1), data=b"text", headers={"Content-Encoding": "gzip"}))[0] == 400
+    assert tower.context.metrics["client_errors_total:wrong_feature_count"] == 2
+
+
+async def test_local_user_needs_access_to_the_client_socket_to_post_outcomes(tower, post_rows, monkeypatch):
+    tower.socket_path.chmod(0o770)
+    assert (await post_rows(draw_features(1), "outcomes"))[0] == 200
+    monkeypatch.setattr(peer_access, "_find_user_id", lambda *_: os.getuid() + 54321)
+    assert (await post_rows(draw_features(1), "outcomes"))[0] == 403
+    assert (await post_rows(draw_features(1)))[0] == 200 and len(tower.outcomes) == 1
+
+
+def test_peer_is_identified_only_while_its_socket_is_open(tmp_path):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        with socket.create_connection(listener.getsockname()) as client:
+            addresses = client.getsockname(), client.getpeername()
+            assert peer_access._find_user_id(*addresses) == os.getuid()
+        assert not peer_access.is_peer_permitted(*addresses, tmp_path)
+
+
+@pytest.mark.parametrize(("group_offset", "mode", "expected"), [(0, 0o770, True), (0, 0o755, False), (7, 0o775, False)])
+def test_group_membership_gives_write_access(group_offset, mode, expected):
+    user = pwd.getpwnam("nobody")
+    status = SimpleNamespace(st_uid=1, st_gid=user.pw_gid + group_offset, st_mode=mode)
+    assert peer_access.has_write_access(user.pw_uid, status) == expected

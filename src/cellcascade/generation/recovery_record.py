@@ -1,0 +1,20 @@
+"""The part of a release from which a core without its disks continues the operator's commands and the open trials."""
+
+import msgspec
+
+
+class RecoveryRecord(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
+    command_sequences: tuple[tuple[str, int], ...] = ()
+    """For each subject of an operator's command, the sequence of the release that first had its newest command."""
+    origin: int = 0
+    """The import from which the released generation descends."""
+    is_origin_unhealthy: bool = False
+    trial_baseline: int | None = None
+    unvalidated_imports: tuple[tuple[int, int | None], ...] = ()
+    interrupted_import: int | None = None
+    """The last three fields repeat those of the core's state."""
+
+    def list_generations(self) -> list[int]:
+        """Return the generations that the open trials need."""
+        validated = (number for item in self.unvalidated_imports for number in item)
+        return [number for number in (self.trial_baseline, self.interrupted_import, *validated) if number]

@@ -6,9 +6,8 @@ import msgspec
 class RecoveryRecord(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     command_sequences: tuple[tuple[str, int], ...] = ()
     """For each subject of an operator's command, the sequence of the release that first had its newest command."""
-    origin: int = 0
-    """The import from which the released generation descends."""
-    is_origin_unhealthy: bool = False
+    failed_ancestor: int | None = None
+    """The unhealthy generation or rejected import that the released one is, copies or descends from."""
     trial_baseline: int | None = None
     unvalidated_imports: tuple[tuple[int, int | None], ...] = ()
     interrupted_import: int | None = None

@@ -71,6 +71,8 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
     """The core's ledger. If None, it is that of the head."""
     collector_id: str | None = None
     """The only site that may commit a round."""
+    failed_ancestors: dict[int, int] = {}
+    """By retained generation, the unhealthy generation or rejected import that it is, copies or descends from."""
 
     @property
     def next_generation(self) -> int:
@@ -108,7 +110,7 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
             *candidates[-settings.retained_generations :],
             *release.branch_tips,
             *released[-2:],
-            self._select_healthiest(released),
+            self.select_healthiest(released),
             release.rollback_target,
             self.trial_baseline,
             *lineage_heads.values(),
@@ -119,11 +121,12 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
         }
         records = (*state.history, record)
         oldest_recent = records[-RECENT_RECORD_COUNT:][0].generation
+        recorded = {*required, *self.failed_ancestors.values()}
         return replace(
             state._end_stage(head=number),
             retained=tuple(old for old in candidates if old in required),
             released_generations=tuple(old for old in released if old in required and old in candidates),
-            history=tuple(item for item in records if item.generation >= oldest_recent or item.generation in required),
+            history=tuple(item for item in records if item.generation >= oldest_recent or item.generation in recorded),
             lineage_heads=lineage_heads,
             unvalidated_imports=unvalidated,
         )
@@ -132,7 +135,7 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
         """Release the head, which belongs to `lineage`, to all towers."""
         head, earlier = self.release.head, self.released_generations
         return replace(
-            self._end_stage(released=head, rollback_target=self._select_healthiest(list(earlier))),
+            self._end_stage(released=head, rollback_target=self.select_healthiest(earlier)),
             released_generations=(*earlier, head),
             trial_baseline=(self.trial_baseline or self.release.released) if is_trial_enforced else None,
         ).set_lineage_head(lineage, head)
@@ -199,10 +202,14 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
             staged=None, staged_machine_ids=(), canary=None, canary_rank_limit=0, canary_salt=0, **changes
         )
 
-    def _select_healthiest(self, generations: list[int]) -> int | None:
-        """Return the newest healthy generation, else the newest that is not unhealthy, else the newest."""
-        ranks = {"healthy": 1, "unhealthy": -1}
-        return max(generations, key=lambda number: (ranks.get(self.get_verdict(number), 0), number), default=None)
+    def select_healthiest(self, generations: Iterable[int]) -> int | None:
+        """Return the newest healthy generation, else the newest without a failed ancestor, else the newest."""
+
+        def compute_rank(number: int) -> tuple[bool, bool, int]:
+            verdict = self.get_verdict(number)
+            return number not in self.failed_ancestors and verdict != "unhealthy", verdict == "healthy", number
+
+        return max(generations, key=compute_rank, default=None)
 
 
 @dataclasses.dataclass(frozen=True)

@@ -1,0 +1,43 @@
+"""Extends a failed verdict to the copies and descendants of its generation. This module does no I/O."""
+
+from collections.abc import Mapping
+
+from msgspec.structs import replace
+
+from cellcascade.core.store.state import CoreState
+from cellcascade.generation.manifest import Manifest
+
+
+def derive_verdicts(state: CoreState, manifests: Mapping[int, Manifest]) -> CoreState:
+    """Return `state` with the `failed_ancestors`, verdicts and rollback target that follow from `manifests`."""
+    ancestors = _find_failed_ancestors(state, manifests)
+    # An ancestor without a retained descendant gets no entry, so that its record can expire.
+    state = replace(state, failed_ancestors={key: value for key, value in ancestors.items() if key in state.retained})
+    for record in state.history:
+        number, ancestor = record.generation, ancestors.get(record.generation)
+        if ancestor is not None and record.verdict == "healthy":
+            if ancestor in manifests and manifests[ancestor].content_hash == manifests[number].content_hash:
+                reason = f"it restores generation {ancestor}, which was {state.get_verdict(ancestor)}"
+                state = state.update_record(number, verdict="unhealthy", reason=reason)
+            else:
+                reason = f"it descends from the {state.get_verdict(ancestor)} generation {ancestor}"
+                state = state.update_record(number, verdict="unverified", reason=reason)
+    if state.release.rollback_target in ancestors:
+        target = state.select_healthiest(state.released_generations[:-1])
+        if target is not None and target not in ancestors:
+            state = state.update_release(rollback_target=target)
+    return state
+
+
+def _find_failed_ancestors(state: CoreState, manifests: Mapping[int, Manifest]) -> dict[int, int]:
+    """The entries of `state` stay valid after the manifests that connect them to their ancestors have expired."""
+    verdicts = {record.generation: record.verdict for record in state.history}
+    ancestors, newest_by_lineage = dict(state.failed_ancestors), dict[int, int]()
+    for number, manifest in sorted(manifests.items()):
+        parent = None if manifest.kind == "import" else manifest.restores or newest_by_lineage.get(manifest.lineage)
+        newest_by_lineage[manifest.lineage] = number
+        if parent is not None and parent in ancestors:
+            ancestors[number] = ancestors[parent]
+        elif verdicts.get(number) == "unhealthy" or (manifest.kind, verdicts.get(number)) == ("import", "rejected"):
+            ancestors.setdefault(number, number)
+    return ancestors

@@ -7,7 +7,14 @@ import pytest
 
 from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.storage.blob_ref import compute_blob_ref
-from cellcascade.storage.blob_store import CHECKSUM_BLOCK_BYTES, MIN_MAPPED_BYTES, BlobStore, MissingBlobError
+from cellcascade.storage.blob_store import (
+    CHECKSUM_BLOCK_BYTES,
+    MAX_POSTPONED_COLLECTION_COUNT,
+    MIN_MAPPED_BYTES,
+    BlobStore,
+    MissingBlobError,
+    UnreadableBlobError,
+)
 from cellcascade.storage.file_disk import FileDisk
 from tests.storage.support import inject_read_error
 
@@ -125,11 +132,43 @@ def test_a_partial_read_that_races_with_an_append_returns_no_other_range(disk, b
     assert blobs.read_partial_range(REF.sha256, 200, 100) is None
 
 
-def test_deletes_a_file_that_the_device_cannot_read(disk, blobs, monkeypatch):
-    disk.write_file(f"blobs/{REF.sha256}", DATA)
-    inject_read_error(monkeypatch, disk.root / "blobs" / REF.sha256)
-    assert not blobs.has_blob(REF)
-    assert blobs.count_missing_bytes(REF) == len(DATA)
+def test_neither_trusts_nor_deletes_a_file_that_the_device_cannot_read(disk, blobs, monkeypatch):
+    blobs.write_blob(DATA)
+    with monkeypatch.context() as patch:
+        inject_read_error(patch, disk.root / "blobs" / REF.sha256)
+        assert blobs.read_range(REF.sha256, 0, 10) is None
+        assert not blobs.has_blob(REF)
+        assert blobs.count_missing_bytes(REF) == len(DATA)
+        with pytest.raises(UnreadableBlobError, match="Input/output error"):
+            blobs.read_blob(REF)
+    assert blobs.read_blob(REF) == DATA
+    assert blobs.read_errors == {}
+
+
+def test_a_read_error_postpones_a_bounded_number_of_collections():
+    blobs = BlobStore(disk := VirtualDisk())
+    spec, tensor = blobs.write_blob(b"spec"), blobs.write_blob(b"tensor")
+    disk.unreadable_names.add(f"blobs/{spec.sha256}")
+    assert not blobs.verify_blob(spec.sha256)
+    for _ in range(MAX_POSTPONED_COLLECTION_COUNT):
+        assert not blobs.collect_garbage([spec]) and blobs.has_blob(tensor)
+    assert blobs.collect_garbage([spec])
+    assert disk.list_files("blobs") == [spec.sha256]
+    blobs.write_blob(b"spec")
+    assert blobs.read_blob(spec) == b"spec"
+
+
+def test_an_archive_keeps_a_corrupt_file(disk):
+    disk.write_file(f"blobs/{REF.sha256}", flip_byte(DATA, 5))
+    with pytest.raises(MissingBlobError):
+        BlobStore(disk, is_archive=True).map_blob(REF)
+    assert disk.list_files("blobs") == [REF.sha256]
+
+
+def test_garbage_collection_skips_foreign_files(disk, blobs):
+    disk.write_file("blobs/model.onnx", b"data")
+    blobs.collect_garbage([])
+    assert disk.list_files("blobs") == ["model.onnx"]
 
 
 def test_discards_a_download_whose_fsync_failed(blobs, monkeypatch):

@@ -3,7 +3,7 @@ import pytest
 from cellcascade.errors import InputError
 from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.storage.file_disk import FileDisk
-from cellcascade.storage.record_file import read_record, write_record
+from cellcascade.storage.record_file import read_dispensable_record, read_record, write_record
 from tests.storage.support import inject_read_error
 
 
@@ -25,8 +25,10 @@ def test_intact_record_of_another_format_is_an_error():
         read_record(disk, "record", list[int])
 
 
-def test_a_file_that_the_device_cannot_read_counts_as_missing(tmp_path, monkeypatch):
+def test_a_file_that_the_device_cannot_read_is_an_error(tmp_path, monkeypatch):
     disk = FileDisk(tmp_path)
     write_record(disk, "record", [1, 2])
     inject_read_error(monkeypatch, tmp_path / "record")
-    assert read_record(disk, "record", list[int]) is None
+    with pytest.raises(OSError, match=r"Input/output error: .*record"):
+        read_record(disk, "record", list[int])
+    assert read_dispensable_record(disk, "record", list[int]) is None

@@ -3,23 +3,30 @@
 import contextlib
 import hashlib
 import itertools
+import re
 import struct
 import threading
 import zlib
 from array import array
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
-from cellcascade.storage.disk import Disk
+from cellcascade.storage.disk import Disk, is_resource_error
 
 CHECKSUM_BLOCK_BYTES = 64 << 10
 CHECKSUM_BYTES = 4
 MIN_MAPPED_BYTES = 1 << 20
 """Smaller blobs are copied, which costs no file descriptor and isolates the reader from later damage to the file."""
+MAX_POSTPONED_COLLECTION_COUNT = 8
+"""After this many consecutive collections, a read error counts as permanent, and no longer lets the disk fill."""
 
 
 class MissingBlobError(FileNotFoundError):
     """The blob is absent, or it was corrupt and has been deleted."""
+
+
+class UnreadableBlobError(MissingBlobError):
+    """The blob's file returned an I/O error. It is kept until it can be read, or a verified copy replaces it."""
 
 
 class BlobStore:
@@ -29,26 +36,33 @@ class BlobStore:
     corrupt ones are deleted. Methods block and are thread-safe; coroutines call them as jobs or in threads.
     """
 
-    def __init__(self, disk: Disk) -> None:
+    def __init__(self, disk: Disk, is_archive: bool = False) -> None:
+        """With `is_archive`, a read changes no file, not even a corrupt one."""
         self.disk = disk
+        self._is_archive = is_archive
         self._block_checksums: dict[str, array[int]] = {}
         """The CRC-32 of each block of each verified blob, so that a range can be checked without the whole file."""
         self._partial_lock = threading.Lock()
         self._collection_lock = threading.Lock()
         self.lost_blob_count = 0
-        """The number of blobs that were found corrupt, or that disappeared after verification."""
+        """Rises when a blob is found corrupt, disappears after verification, or starts or stops being unreadable."""
+        self.read_errors: dict[str, str] = {}
+        """By hash, the blobs whose last read failed. They count as missing, so that callers fetch them again."""
+        self._has_new_read_error = False
+        self._postponed_collection_count = 0
 
     def has_blob(self, ref: BlobRef) -> bool:
         """Return whether the store holds a verified copy of `ref`."""
-        if ref.sha256 in self._block_checksums and self.disk.get_size(f"blobs/{ref.sha256}") == ref.size_bytes:
+        if ref.sha256 in self._block_checksums and self._has_size(ref):
             return True
         return self.verify_blob(ref.sha256)
 
     def verify_blob(self, sha256: str) -> bool:
         """Hash the file even if it was verified before, delete it if it is corrupt, and return whether it is intact."""
         try:
-            checksums = self._compute_block_checksums(f"blobs/{sha256}", sha256)
-            if checksums is not None and sha256 not in self._block_checksums:
+            with self._track_read(sha256):
+                checksums = self._compute_block_checksums(f"blobs/{sha256}", sha256)
+            if checksums is not None and sha256 not in self._block_checksums and not self._is_archive:
                 self.disk.sync_file(f"blobs/{sha256}")  # It may be pre-seeded, or its writer killed before an fsync.
         except FileNotFoundError:
             if self._block_checksums.pop(sha256, None) is not None:
@@ -68,15 +82,16 @@ class BlobStore:
         if not self.has_blob(ref):
             self.disk.write_file(f"blobs/{ref.sha256}", data)
             self._block_checksums[ref.sha256] = _compute_checksums(data)
+            self._clear_read_error(ref.sha256)
         return ref
 
     def read_blob(self, ref: BlobRef) -> bytes:
         """Return a verified copy of the blob, or raise MissingBlobError."""
-        with contextlib.suppress(FileNotFoundError):
+        with self._track_read(ref.sha256):
             data = self.disk.read_file(f"blobs/{ref.sha256}")
-            if compute_blob_ref(data).sha256 == ref.sha256:
-                return data
-            self._discard_corrupt_blob(ref.sha256)
+        if compute_blob_ref(data).sha256 == ref.sha256:
+            return data
+        self._discard_corrupt_blob(ref.sha256)
         raise MissingBlobError(f"blob {ref.sha256} is missing or corrupt")
 
     def map_blob(self, ref: BlobRef) -> memoryview:
@@ -86,7 +101,7 @@ class BlobStore:
         return memoryview(self.read_blob(ref))
 
     def read_range(self, sha256: str, offset: int, length: int) -> bytes | None:
-        """Return up to `length` verified bytes from `offset`, or None if the blob is missing or corrupt."""
+        """Return up to `length` verified bytes from `offset`, or None if the blob is missing, corrupt or unreadable."""
         if sha256 not in self._block_checksums and not self.verify_blob(sha256):
             return None
         first_block, skipped_bytes = divmod(offset, CHECKSUM_BLOCK_BYTES)
@@ -96,7 +111,7 @@ class BlobStore:
             return None
         try:
             data = self.disk.read_file(f"blobs/{sha256}", offset - skipped_bytes, len(expected) * CHECKSUM_BLOCK_BYTES)
-        except FileNotFoundError:
+        except OSError:  # `verify_blob` classifies the error.
             data = b""
         if _compute_checksums(data) != expected:
             self.verify_blob(sha256)  # This does not count a blob that garbage collection has just deleted.
@@ -115,12 +130,22 @@ class BlobStore:
 
     def count_missing_bytes(self, ref: BlobRef) -> int:
         """Estimate from file sizes, without hashing, how many bytes of `ref` remain to be downloaded."""
-        if self.disk.get_size(f"blobs/{ref.sha256}") == ref.size_bytes:
+        if ref.sha256 not in self.read_errors and self._has_size(ref):
             return 0
         return max(0, ref.size_bytes - self.get_partial_size(ref.sha256))
 
     def get_partial_size(self, sha256: str) -> int:
-        return self.disk.get_size(f"partial/{sha256}") or 0
+        try:
+            return self.disk.get_size(f"partial/{sha256}") or 0
+        except OSError:
+            self.discard_partial(sha256)
+            return 0
+
+    def discard_partial(self, sha256: str) -> None:
+        try:
+            self.disk.delete_file(f"partial/{sha256}")
+        except OSError:  # A file with a damaged inode can only be substituted.
+            self.disk.write_file(f"partial/{sha256}", b"")
 
     def append_partial(self, sha256: str, offset: int, data: bytes | memoryview) -> None:
         """Add the chunk at `offset` to a download. Bytes that another attempt has already appended are skipped."""
@@ -136,7 +161,7 @@ class BlobStore:
             return None
         try:
             data = self.disk.read_file(f"partial/{sha256}", offset, length)
-        except FileNotFoundError:
+        except OSError:
             return None
         return data if len(data) == length else None
 
@@ -155,7 +180,12 @@ class BlobStore:
     def commit_partial(self, sha256: str, keep_damaged: bool = False) -> bool:
         """Turn a finished download into a durable blob. If its hash differs, return False, and by default delete it."""
         name = f"partial/{sha256}"
-        checksums = self._compute_block_checksums(name, sha256)
+        try:
+            checksums = self._compute_block_checksums(name, sha256)
+        except OSError as error:
+            if not is_resource_error(error):  # Its source still has the data.
+                self.discard_partial(sha256)
+            raise
         if checksums is None:
             if not keep_damaged:
                 self.disk.delete_file(name)
@@ -172,16 +202,69 @@ class BlobStore:
             raise
         self.disk.rename_file(name, f"blobs/{sha256}")
         self._block_checksums[sha256] = checksums
+        self._clear_read_error(sha256)
 
-    def collect_garbage(self, retained: Iterable[BlobRef]) -> None:
-        """Delete every blob and partial download that `retained` does not list."""
+    def retry_unreadable_blobs(self) -> None:
+        for sha256 in list(self.read_errors):
+            self.verify_blob(sha256)
+
+    def collect_garbage(self, retained: Iterable[BlobRef]) -> bool:
+        """Delete every blob and partial download that `retained` does not list, or return False.
+
+        A read error postpones the collection, because it may have hidden references from the caller.
+        """
+        self.retry_unreadable_blobs()
+        has_read_error, self._has_new_read_error = self._has_new_read_error, False
+        self._postponed_collection_count = self._postponed_collection_count + 1 if has_read_error else 0
+        if 0 < self._postponed_collection_count <= MAX_POSTPONED_COLLECTION_COUNT:
+            return False
+        retained = list(retained)
+        self._delete_other_files("blobs", retained)
+        self.delete_partials(retained)
+        return True
+
+    def delete_partials(self, retained: Iterable[BlobRef]) -> None:
+        """Delete every partial download that `retained` does not list."""
+        self._delete_other_files("partial", retained)
+
+    def _delete_other_files(self, directory: str, retained: Iterable[BlobRef]) -> None:
+        """Skip the files that are not named like a blob, and those that the disk fails to delete."""
         retained_hashes = {ref.sha256 for ref in retained}
-        for directory in ("blobs", "partial"):
-            for name in self.disk.list_files(directory):
-                if name not in retained_hashes:
-                    with self._collection_lock:
+        for name in self.disk.list_files(directory):
+            if name not in retained_hashes and re.fullmatch("[0-9a-f]{64}", name):
+                with self._collection_lock, contextlib.suppress(OSError):
+                    if directory == "blobs":
                         self._block_checksums.pop(name, None)
-                        self.disk.delete_file(f"{directory}/{name}")
+                        self.read_errors.pop(name, None)
+                    self.disk.delete_file(f"{directory}/{name}")
+
+    def _has_size(self, ref: BlobRef) -> bool:
+        try:
+            return self.disk.get_size(f"blobs/{ref.sha256}") == ref.size_bytes
+        except OSError:
+            return False
+
+    @contextlib.contextmanager
+    def _track_read(self, sha256: str) -> Iterator[None]:
+        """Update `read_errors` with the result of the block, and convert its errors to MissingBlobError."""
+        try:
+            yield
+        except FileNotFoundError:
+            self._clear_read_error(sha256)
+            raise MissingBlobError(f"blob {sha256} is missing or corrupt") from None
+        except OSError as error:
+            if is_resource_error(error):
+                raise
+            self._block_checksums.pop(sha256, None)
+            self._has_new_read_error = True
+            self.lost_blob_count += sha256 not in self.read_errors
+            self.read_errors[sha256] = str(error)
+            raise UnreadableBlobError(f"cannot read blob {sha256}: {error}") from error
+        self._clear_read_error(sha256)
+
+    def _clear_read_error(self, sha256: str) -> None:
+        if self.read_errors.pop(sha256, None) is not None:
+            self.lost_blob_count += 1
 
     def _compute_block_checksums(self, name: str, sha256: str) -> "array[int] | None":
         """Return the block checksums of file `name`, or None if its hash is not `sha256`."""
@@ -195,7 +278,8 @@ class BlobStore:
 
     def _discard_corrupt_blob(self, sha256: str) -> None:
         self._block_checksums.pop(sha256, None)
-        self.disk.delete_file(f"blobs/{sha256}")
+        if not self._is_archive:
+            self.disk.delete_file(f"blobs/{sha256}")
         self.lost_blob_count += 1
 
 
@@ -208,7 +292,7 @@ class BlobWriter:
         self._is_stored = blobs.has_blob(ref)
         self._digest, self._checksums, self._size_bytes = hashlib.sha256(), array("I"), 0
         if not self._is_stored:
-            blobs.disk.delete_file(f"partial/{ref.sha256}")
+            blobs.discard_partial(ref.sha256)
 
     def append_data(self, data: memoryview) -> None:
         assert self._size_bytes % CHECKSUM_BLOCK_BYTES == 0, "only the last piece may end inside a block"

@@ -1,6 +1,12 @@
 """The disk interface of all protocol code. A directory and the simulator's virtual disk implement it."""
 
+import errno
 from typing import Protocol
+
+
+def is_resource_error(error: OSError) -> bool:
+    """Return whether the process lacked descriptors or memory, which says nothing about the file that it used."""
+    return error.errno in (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 
 
 class Disk(Protocol):
@@ -11,7 +17,7 @@ class Disk(Protocol):
     """
 
     def read_file(self, name: str, offset: int = 0, length: int | None = None) -> bytes:
-        """A range that the device cannot read is empty, so the caller's checksum finds the file corrupt."""
+        """Any OSError except FileNotFoundError may be transient, so the caller neither deletes nor trusts the file."""
 
     def map_file(self, name: str) -> memoryview:
         """Return a read-only view whose pages are shared between processes."""

@@ -5,11 +5,16 @@ import errno
 import math
 import mmap
 import os
+import re
 import sys
 import time
 from pathlib import Path
 
 TEMPORARY_DIRECTORY = ".tmp"
+TEMPORARY_PREFIX = "cellcascade-"
+SUBSTITUTE_DIRECTORY = ".substitutes"
+"""A file with a damaged inode can be neither replaced nor deleted, so its later versions are stored here."""
+DAMAGED_INODE_ERRNOS = (errno.EIO, errno.EUCLEAN, errno.EBADMSG)
 ORPHAN_AGE_S = 600
 """A temporary file older than this was left by a crash. A newer one may belong to a process that shares the root."""
 
@@ -22,12 +27,16 @@ class FileDisk:
         self._durable_directories: set[Path] = set()
         if not is_read_only:
             self._create_directory(self.root / TEMPORARY_DIRECTORY)
-            self.delete_temporary_files(time.time() - ORPHAN_AGE_S)
+            self._delete_orphans(TEMPORARY_PREFIX, time.time() - ORPHAN_AGE_S)
 
-    def delete_temporary_files(self, before_unix_s: float = math.inf) -> None:
+    def delete_temporary_files(self) -> None:
+        """For the exclusive owner of the root. Releases up to 0.3.0 wrote temporary files without the prefix."""
+        self._delete_orphans(f"({TEMPORARY_PREFIX})?", math.inf)
+
+    def _delete_orphans(self, prefix_pattern: str, before_unix_s: float) -> None:
         for path in (self.root / TEMPORARY_DIRECTORY).iterdir():
-            with contextlib.suppress(FileNotFoundError):
-                if path.stat().st_mtime < before_unix_s:
+            with contextlib.suppress(OSError):
+                if re.fullmatch(prefix_pattern + "[0-9a-f]{32}", path.name) and path.stat().st_mtime < before_unix_s:
                     path.unlink()
 
     def read_file(self, name: str, offset: int = 0, length: int | None = None) -> bytes:
@@ -36,8 +45,7 @@ class FileDisk:
             try:
                 return file.read(length)
             except OSError as error:
-                if error.errno == errno.EIO:  # A bad sector, or a failed checksum of the file system.
-                    return b""
+                error.filename = file.name
                 raise
 
     def map_file(self, name: str) -> memoryview:
@@ -47,8 +55,9 @@ class FileDisk:
             return memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
 
     def write_file(self, name: str, data: bytes | memoryview) -> None:
-        path = self._get_path(name)
-        temporary_path = self.root / TEMPORARY_DIRECTORY / os.urandom(16).hex()
+        path = self._get_replaceable_path(name)
+        temporary_path = self.root / TEMPORARY_DIRECTORY / (TEMPORARY_PREFIX + os.urandom(16).hex())
+        self._create_directory(temporary_path.parent)
         self._create_directory(path.parent)
         try:
             with temporary_path.open("xb") as file:
@@ -82,7 +91,7 @@ class FileDisk:
         sync_path(path.parent)
 
     def rename_file(self, name: str, new_name: str) -> None:
-        path, new_path = self._get_path(name), self._get_path(new_name)
+        path, new_path = self._get_path(name), self._get_replaceable_path(new_name)
         self._create_directory(new_path.parent)
         path.replace(new_path)
         sync_path(new_path.parent)
@@ -90,7 +99,10 @@ class FileDisk:
             sync_path(path.parent)
 
     def delete_file(self, name: str) -> None:
-        self._get_path(name).unlink(missing_ok=True)
+        path = self._get_path(name)
+        if path != (original_path := self.root / name):  # First, because it would become visible again.
+            original_path.unlink(missing_ok=True)
+        path.unlink(missing_ok=True)
 
     def get_size(self, name: str) -> int | None:
         try:
@@ -99,15 +111,28 @@ class FileDisk:
             return None
 
     def list_files(self, directory: str) -> list[str]:
-        try:
-            with os.scandir(self._get_path(directory)) as entries:
-                return sorted(entry.name for entry in entries if entry.is_file())
-        except FileNotFoundError:
-            return []
+        names: set[str] = set()
+        for path in {self.root / directory, self._get_path(directory)}:
+            with contextlib.suppress(FileNotFoundError), os.scandir(path) as entries:
+                names.update(entry.name for entry in entries if entry.is_file())
+        return sorted(names)
 
     def _get_path(self, name: str) -> Path:
         assert not name.startswith("/") and ".." not in name.split("/"), f"name {name!r} is outside {self.root}"
-        return self.root / name
+        try:
+            os.stat(substitute_path := f"{self.root}/{SUBSTITUTE_DIRECTORY}/{name}")
+        except FileNotFoundError:
+            return self.root / name
+        return Path(substitute_path)
+
+    def _get_replaceable_path(self, name: str) -> Path:
+        path = self._get_path(name)
+        try:
+            path.lstat()
+        except OSError as error:
+            if error.errno in DAMAGED_INODE_ERRNOS:
+                return self.root / SUBSTITUTE_DIRECTORY / name
+        return path
 
     def _create_directory(self, path: Path) -> None:
         """Create `path` and make its directory entry durable, even if another thread or process created it."""
@@ -118,6 +143,14 @@ class FileDisk:
         path.mkdir(exist_ok=True)
         sync_path(path.parent)
         self._durable_directories.add(path)
+
+
+def open_archive(root: Path) -> FileDisk:
+    """Return the archive even if it is failing, so that the node starts. Its writers report the errors."""
+    try:
+        return FileDisk(root)
+    except OSError:
+        return FileDisk(root, is_read_only=True)  # This only omits the preparation, which each write repeats.
 
 
 def sync_path(path: Path) -> None:

@@ -33,7 +33,10 @@ def write_record(disk: Disk, name: str, record: object) -> None:
 
 
 def read_record(disk: Disk, name: str, record_type: type[RecordT]) -> RecordT | None:
-    """Return None if the file is missing or corrupt. Raise InputError if it is intact but has another format."""
+    """Return None if the file is missing or corrupt. Raise InputError if it is intact but has another format.
+
+    Raise OSError if it cannot be read. It may then be intact, so the caller replaces it only with a verified copy.
+    """
     try:
         data = disk.read_file(name)
     except FileNotFoundError:
@@ -46,6 +49,14 @@ def read_record(disk: Disk, name: str, record_type: type[RecordT]) -> RecordT | 
         return msgspec.msgpack.decode(body, type=record_type)
     except msgspec.DecodeError as error:
         raise InputError(f"{name} has a format that this release cannot read: {error}") from error
+
+
+def read_dispensable_record(disk: Disk, name: str, record_type: type[RecordT]) -> RecordT | None:
+    """Like `read_record`, for a record whose loss is always safe: an unreadable file also gives None."""
+    try:
+        return read_record(disk, name, record_type)
+    except OSError:
+        return None
 
 
 def _get_header(data: bytes) -> bytes:

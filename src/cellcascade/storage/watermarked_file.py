@@ -8,7 +8,7 @@ import msgspec
 
 from cellcascade.errors import InputError
 from cellcascade.storage.disk import Disk
-from cellcascade.storage.record_file import RecordT, read_record, write_record
+from cellcascade.storage.record_file import RecordT, read_dispensable_record, read_record, write_record
 
 
 class Freshness(IntEnum):
@@ -38,15 +38,17 @@ class WatermarkedFile(Generic[RecordT]):
         self._record_type = record_type
         self._random = random
         self._stamp = 0
+        self._loaded_stamp = 0
 
     def read_record(self) -> RecordT | None:
         """Set `freshness`, and return the record as `record_file.read_record` does."""
         if (stamped := read_record(self._disk, self._name, _StampedRecord)) is None:
             return None
-        if (stamp := read_record(self._watermark, self._watermark_name, int)) is None:
+        if (stamp := read_dispensable_record(self._watermark, self._watermark_name, int)) is None:
             self.freshness = Freshness.UNKNOWN
         elif stamp in stamped.stamps:
             self.freshness, self._stamp = Freshness.CURRENT, stamp
+        self._loaded_stamp = stamped.stamps[0]
         try:
             return msgspec.msgpack.decode(stamped.record, type=self._record_type)
         except msgspec.DecodeError as error:
@@ -60,6 +62,15 @@ class WatermarkedFile(Generic[RecordT]):
         if is_current:
             write_record(self._watermark, self._watermark_name, stamp)
             self.freshness, self._stamp = Freshness.CURRENT, stamp
+
+    def sync_record(self) -> None:
+        """Make the CURRENT record that `read_record` returned durable, without using space on its disk."""
+        self._disk.sync_file(self._name)
+        if self._stamp == self._loaded_stamp:
+            self._watermark.sync_file(self._watermark_name)
+        else:  # Its writer was killed before it wrote the watermark.
+            write_record(self._watermark, self._watermark_name, self._loaded_stamp)
+            self._stamp = self._loaded_stamp
 
     def clear_watermark(self) -> None:
         """Make the stored record count as UNKNOWN after a restart."""

@@ -36,6 +36,10 @@ class Proposal(msgspec.Struct, frozen=True):
     refs: frozenset[BlobRef]
 
 
+class UnreadableCopyError(RetryLaterError):
+    """This node's file of a blob returns an I/O error, and no peer has supplied a copy."""
+
+
 class MissingBlobs(msgspec.Struct, frozen=True):
     refs: list[BlobRef]
 
@@ -89,6 +93,12 @@ class ReplicatedBlobs:
         """Return whether `fetch_blob` raised `error` because every other core node lacks the blob."""
         is_absent = isinstance(error, BlobUnavailableError) and not self._unreachable_ids
         return is_absent or not self.has_peers
+
+    def check_readable(self, refs: Iterable[BlobRef]) -> None:
+        """Raise RetryLaterError if one of the missing `refs` has a file that is unreadable, and so is not lost."""
+        for ref in refs:
+            if error := self.local.read_errors.get(ref.sha256):
+                raise UnreadableCopyError(f"{self._context.node_id} cannot read blob {ref.sha256}: {error}")
 
     async def read_blob(self, ref: BlobRef) -> bytes:
         try:

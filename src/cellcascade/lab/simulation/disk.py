@@ -14,12 +14,17 @@ class VirtualDisk:
         self.capacity_bytes = 1 << 40
         self.before_change: Callable[[], None] | None = None
         """Called before each change. It may kill the process, which then crashes between two disk operations."""
+        self.unreadable_names: set[str] = set()
+        """Reads of these files fail with EIO until the file is replaced or deleted, as on a bad sector."""
+        self.is_unreadable = False
+        """Whether every read fails with EIO, as on an interrupted storage path."""
         self._durable_files: dict[str, bytes] = {}
 
     def read_file(self, name: str, offset: int = 0, length: int | None = None) -> bytes:
-        if name not in self.files:
-            raise FileNotFoundError(errno.ENOENT, "No such file", name)
-        return self.files[name][offset : None if length is None else offset + length]
+        data = self._get_content(name)
+        if self.is_unreadable or name in self.unreadable_names:
+            raise OSError(errno.EIO, "Input/output error", name)
+        return data[offset : None if length is None else offset + length]
 
     def map_file(self, name: str) -> memoryview:
         return memoryview(self.read_file(name))
@@ -27,6 +32,7 @@ class VirtualDisk:
     def write_file(self, name: str, data: bytes | memoryview) -> None:
         self._begin_change(needs_space=True)
         self.files[name] = self._durable_files[name] = bytes(data)
+        self.unreadable_names.discard(name)
 
     def append_file(self, name: str, data: bytes | memoryview) -> None:
         self._begin_change(needs_space=True)
@@ -34,25 +40,28 @@ class VirtualDisk:
 
     def write_range(self, name: str, offset: int, data: bytes) -> None:
         self._begin_change()
-        self.files[name] = self.read_file(name, 0, offset) + data + self.read_file(name, offset + len(data))
+        content = self._get_content(name)
+        self.files[name] = content[:offset] + data + content[offset + len(data) :]
 
     def get_free_bytes(self) -> int:
         return 0 if self.is_full else self.capacity_bytes - sum(map(len, self.files.values()))
 
     def sync_file(self, name: str) -> None:
         self._begin_change()
-        self._durable_files[name] = self.read_file(name)
+        self._durable_files[name] = self._get_content(name)
 
     def rename_file(self, name: str, new_name: str) -> None:
         self._begin_change()
-        data = self.read_file(name)
+        data = self._get_content(name)
         del self.files[name]
         self.files[new_name] = data
         self._durable_files[new_name] = self._durable_files.pop(name, b"")
+        self.unreadable_names -= {name, new_name}
 
     def delete_file(self, name: str) -> None:
         self._begin_change()
         self.files.pop(name, None)
+        self.unreadable_names.discard(name)
 
     def get_size(self, name: str) -> int | None:
         return len(self.files[name]) if name in self.files else None
@@ -81,6 +90,7 @@ class VirtualDisk:
 
     def restore_files(self, files: dict[str, bytes]) -> None:
         self.files, self._durable_files = dict(files), dict(files)
+        self.unreadable_names &= files.keys()
 
     def corrupt_file(self, name: str, random: Random) -> None:
         """Invert one byte of the file, or truncate it."""
@@ -88,6 +98,11 @@ class VirtualDisk:
             index = random.randrange(len(data))
             suffix = bytes([data[index] ^ 0xFF]) + data[index + 1 :] if random.random() < 0.8 else b""
             self.files[name] = self._durable_files[name] = data[:index] + suffix
+
+    def _get_content(self, name: str) -> bytes:
+        if name not in self.files:
+            raise FileNotFoundError(errno.ENOENT, "No such file", name)
+        return self.files[name]
 
     def _begin_change(self, needs_space: bool = False) -> None:
         if self.before_change and is_caller_alive():

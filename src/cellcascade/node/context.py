@@ -33,6 +33,10 @@ class NodeContext:
     """The version of the signed settings in `fleet`; 0 while the node runs its own fleet file."""
     offered_settings_version: int = 0
     """The version of the signed settings that a hub machine offers to towers, or that a tower has been offered."""
+    revocations_version: int = 0
+    """The highest version of signed settings whose revocations are in `fleet`, even if the node has reverted it."""
+    has_unfolded_deltas: Callable[[], bool] = lambda: True
+    """Set on a hub machine. It returns False only if the machine's verdict table is current and has no open entry."""
     metrics: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))
     """Counters (names end in `_total`) and gauges. A label value follows a colon: `fallbacks_total:timeout`."""
     conditions: dict[str, str] = field(default_factory=dict)

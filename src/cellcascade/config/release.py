@@ -13,8 +13,10 @@ class ReleaseSettings(Section, frozen=True):
     """Time between learned generations. A period in which no hub submits a delta commits nothing."""
     retained_generations: Annotated[int, msgspec.Meta(ge=2, le=256)] = 32
     """Recent generations whose weights and receipts the core keeps, besides those that are pinned or in use."""
-    retained_branches: Annotated[int, msgspec.Meta(ge=1, le=256)] = 8
-    """Unserved generations that the core and every hub machine keep because no other one contains their deltas."""
+    retained_branches: Annotated[int, msgspec.Meta(ge=1, le=256)] = 32
+    """Limit of the unserved generations that the core and hubs keep because no other one contains their deltas."""
+    expire_branches: bool = False
+    """At `retained_branches`, delete the oldest such generation with its deltas, instead of holding new rounds."""
     canary_share: Annotated[float, msgspec.Meta(ge=0, le=0.05)] = 0.04
     """Share of the towers that run a canary, rounded down. If that is none, the trial follows the release."""
     canary_duration_s: NonNegative = 60.0

@@ -63,9 +63,11 @@ class InventoryStatus(msgspec.Struct, frozen=True):
     required: list[int] = []
     """See `Release.list_required_generations`."""
     known: list[int] = []
-    """The offered generations whose deltas are in `required`, or have exceeded `release.retained_branches`."""
+    """The offered generations whose deltas are in `required`, or in a branch that is archived or has expired."""
     blocked_lineages: list[int] = []
     """The core takes no batch of these lineages yet: it awaits an offered generation, or its round is full."""
+    min_base_generation: int = 0
+    """The hub holds deltas with an older base: a generation that the core has yet to read back may contain them."""
 
 
 OFFER_BATCH = Method("batch.offer.v2", BatchOffer, Overlap, (Role.HUB,))

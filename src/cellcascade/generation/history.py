@@ -31,6 +31,8 @@ class ReleaseRecord(msgspec.Struct, frozen=True, kw_only=True):
     cause: str
     restores: int | None = None
     verdict: Verdict = "in_trial"
+    earlier_verdict: Verdict = "unverified"
+    """The verdict that `rolled_back` has replaced. It returns if a later rollback undoes that one."""
     reason: str = ""
     """The evidence for `verdict`."""
     tower_scores: Scores = ()

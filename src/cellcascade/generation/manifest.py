@@ -5,6 +5,7 @@ from typing import Literal
 
 import msgspec
 
+from cellcascade.generation.recovery_record import RecoveryRecord
 from cellcascade.model.spec import Gate
 from cellcascade.storage.blob_ref import BlobRef, Sha256
 
@@ -81,6 +82,8 @@ class Release(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     """The first generation after the core last lost state."""
     branch_tips: tuple[int, ...] = ()
     """The generations whose deltas no other one contains, least recently used first. Every hub stores them."""
+    recovery: RecoveryRecord | None = None
+    """None up to release 0.3, which ignores it."""
 
     def list_required_generations(self) -> list[int]:
         """Return the generations that a hub must store before it deletes the deltas that were folded so far."""

@@ -25,6 +25,10 @@ class CorePoll(msgspec.Struct, frozen=True):
     newest_manifest: int = 0
     """The highest generation number that the machine has seen. A manifest can arrive before its release."""
     unix_time_s: float = 0.0
+    is_release_saved: bool = True
+    """Whether `release` is durable on the machine's disk."""
+    revocations_version: int = 0
+    """The machine's `NodeContext.revocations_version`."""
 
 
 class CoreRelease(msgspec.Struct, frozen=True):

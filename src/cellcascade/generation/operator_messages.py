@@ -96,9 +96,10 @@ class ValidationRowsRequest(msgspec.Struct, frozen=True):
 
 
 class DeltaReport(msgspec.Struct, frozen=True):
-    state: Literal["folded", "lost", "queued", "saved", "refused", "unknown"]
+    state: Literal["folded", "archived", "expired", "lost", "queued", "saved", "refused", "unknown"]
     """`saved`: a hub has offered it. `queued`: it is in the sum for the next generation.
 
+    `archived`, `expired`: it was folded into a branch that only `--archive` holds, or that was deleted.
     `lost`: a receipt lists it without its update; see `Receipt.lost`.
     """
     generation: int | None = None

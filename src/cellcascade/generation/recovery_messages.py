@@ -19,6 +19,8 @@ class Confirmation(msgspec.Struct, frozen=True):
     request_id: str
     awaits_weights: bool = False
     """Whether a hub must also store the generation that the request committed, or a later one."""
+    requires_hub: bool = False
+    """Whether the call fails if no hub is connected."""
 
 
 class RecoveryStatus(msgspec.Struct, frozen=True):
@@ -40,13 +42,15 @@ class RestoreProgress(msgspec.Struct, frozen=True):
     generations: list[int] | None = None
     """The backup's generations that the core now retains."""
     missing: list[BlobRef] = []
+    omitted: dict[int, str] = {}
+    """The backup's other generations, each with the reason."""
 
 
 _OPERATOR = (Role.OPERATOR,)
 DECLARE_NEW_FLEET = Method("operator.declare_new.v1", Empty, Empty, _OPERATOR)
 """States that nothing was ever published, so an empty core need not wait for the hubs."""
 CONFIRM_REQUEST = Method("operator.confirm.v2", Confirmation, Empty, _OPERATOR)
-"""Returns once a hub holds the request's release, or if no hub is connected."""
+"""Returns once a hub holds the request's release or, without `requires_hub`, if no hub is connected."""
 EXCLUDE_HUBS = Method("operator.exclude.v1", Exclusion, RecoveryStatus, _OPERATOR)
 READ_BACKUP_INDEX = Method("operator.backup.v1", Empty, BackupIndex, _OPERATOR)
 RESTORE_BACKUP = Method("operator.restore.v1", BackupIndex, RestoreProgress, _OPERATOR)

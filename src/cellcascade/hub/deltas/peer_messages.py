@@ -37,6 +37,8 @@ class ReplicaState(msgspec.Struct, frozen=True, kw_only=True):
     """The machine will take no payload with an older base generation from a tower."""
     verdicts: VerdictTable
     copies: dict[DeltaId, BlobRef]
+    is_outdated: bool = False
+    """Whether the machine started with a missing, corrupt or old verdict table, and has not recovered yet."""
 
 
 class CopyRequest(msgspec.Struct, frozen=True):

@@ -17,6 +17,11 @@ class DeltaService:
         self.replica = DeltaReplica(context, transport, router, view, self.store)
         self._submitter = DeltaSubmitter(context, transport, view, self.store, self.replica)
         DeltaAdmission(context, router, view, self.store, self.replica, self._submitter.refusals)  # Adds its handlers.
+        context.has_unfolded_deltas = self._has_unfolded_deltas
+
+    def _has_unfolded_deltas(self) -> bool:
+        is_current = self.replica.loaded.is_set() and self.store.has_watermark()
+        return not is_current or any(entry.payload for entry in self.store.verdicts.open_entries.values())
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:

@@ -16,7 +16,7 @@ from cellcascade.hub.generations.state import PEER_COUNT
 from cellcascade.hub.topology import check_hub_member, list_peer_ids
 from cellcascade.link.rpc import CallError, Peer, Router, Transport
 from cellcascade.node.context import NodeContext
-from cellcascade.storage.record_file import read_record, write_record
+from cellcascade.storage.record_file import read_dispensable_record, write_record
 
 REGISTER_FILE = "activations.v1"
 FORWARD_TIMEOUT_S = 2.0
@@ -103,9 +103,9 @@ class ActivationRegister:
 
 
 def _read_records(context: NodeContext) -> Records:
-    if (records := read_record(context.watermark, REGISTER_FILE, Records)) is not None:
+    if (records := read_dispensable_record(context.watermark, REGISTER_FILE, Records)) is not None:
         return records
-    records = read_record(context.disk, REGISTER_FILE, Records) or {}
+    records = read_dispensable_record(context.disk, REGISTER_FILE, Records) or {}
     return {tower_id: replace(record, is_current=False) for tower_id, record in records.items()}
 
 

@@ -150,7 +150,8 @@ class ReleaseTracker:
     async def _read_site_release(self, site_id: str) -> None:
         poll_time, known_release = asyncio.get_running_loop().time(), self._state.release
         stored, newest = max(self._state.stored, default=0), max(self._store.manifests, default=0)
-        poll = CorePoll(self._state.signed_release, stored, newest, self._context.get_unix_time_s())
+        unix_time_s, version = self._context.get_unix_time_s(), self._context.revocations_version
+        poll = CorePoll(self._state.signed_release, stored, newest, unix_time_s, revocations_version=version)
         timeout_s = 8 * self._context.fleet.distribution.poll_timeout_s
         response = await self._transport.call_method(site_id, POLL_CORE, poll, timeout_s)
         if response.unconfirmed_sequence is not None:

@@ -78,10 +78,9 @@ class HubStatus(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     """Only for a tower that runs no generation yet."""
     settings_version: int = 0
     """The version of the signed settings that the machine offers."""
-    core_agreement_age_s: float = math.inf
-    """Like `core_contact_age_s`, for a core that cannot prove yet that its disks are current."""
-    is_core_unavailable: bool = True
-    """Whether the machine has tried to confirm its release with the core, and has failed."""
+    reserved_age_s: float = math.inf
+    reserved_flag: bool = False
+    """With these two values, a tower of release 0.3 also ignores the records that are not current."""
 
 
 class MachinePoll(msgspec.Struct, frozen=True):

@@ -2,7 +2,11 @@
 
 import asyncio
 
+import pytest
+
 from cellcascade.config.fleet import Tower
+from cellcascade.generation.messages import POLL_HUB, RECORD_ACTIVATION, Activation, HubPoll
+from cellcascade.link.rpc import RetryLaterError
 from tests.generation.sync_cluster import MACHINE_IDS, use_cluster
 
 
@@ -53,11 +57,24 @@ async def test_a_rehomed_tower_with_an_old_disk_ignores_the_records_from_before_
 async def test_a_tower_serves_after_its_hub_restarted_without_the_core(cluster):
     await cluster.advance_generations(2)
     cluster.partition_nodes(["core"])
-    for keep_watermark in (True, False):
-        for machine_id in MACHINE_IDS:
-            cluster.restart_node(machine_id, keep_watermark=keep_watermark)
-        cluster.restart_node("tower-0", keep_watermark=False)
-        await cluster.wait_for_towers(3, 5)
+    for machine_id in MACHINE_IDS:
+        cluster.restart_node(machine_id)
+    cluster.restart_node("tower-0", keep_watermark=False)
+    await cluster.wait_for_towers(3, 5)
+
+
+@use_cluster
+async def test_a_tower_waits_for_the_core_if_it_and_its_hub_have_old_disks_and_no_watermarks(cluster):
+    await asyncio.sleep(5)
+    old_files = {node_id: dict(cluster.nodes[node_id].disk.files) for node_id in (*MACHINE_IDS, "tower-0")}
+    await cluster.advance_generations(2)
+    cluster.partition_nodes(["core"])
+    for node_id, files in old_files.items():
+        cluster.restart_node(node_id, files, keep_watermark=False)
+    await asyncio.sleep(60)
+    assert "no watermark" in cluster.nodes["tower-0"].context.conditions["awaiting_generation"]
+    cluster.heal_partitions()
+    await cluster.wait_for_towers(3, 30)
 
 
 @use_cluster
@@ -123,14 +140,15 @@ async def test_towers_of_a_hub_that_was_restored_whole_take_their_bound_from_the
 
 @use_cluster
 async def test_towers_serve_generation_1_after_a_regional_power_loss(cluster):
+    await asyncio.sleep(5)  # A tower's first record becomes current on a machine with its first poll there.
     cluster.partition_nodes(["core"])
     for node_id in (*MACHINE_IDS, "tower-0", "tower-1"):
-        cluster.restart_node(node_id, keep_watermark=False)
+        cluster.restart_node(node_id, keep_watermark=node_id in MACHINE_IDS)  # As `init` sets them up.
     await cluster.wait_for_towers(1, 5)
 
 
 @use_cluster
-async def test_the_record_of_a_machine_that_has_not_tried_the_core_yet_still_raises_the_bound(cluster):
+async def test_one_current_record_and_two_old_disks_give_no_bound(cluster):
     await asyncio.sleep(5)
     old_files = {node_id: dict(node.disk.files) for node_id, node in cluster.nodes.items()}
     cluster.nodes["hub-a"].power_off()
@@ -142,4 +160,19 @@ async def test_the_record_of_a_machine_that_has_not_tried_the_core_yet_still_rai
     await asyncio.sleep(10)
     cluster.restart_node("hub-c")
     cluster.restart_node("tower-0", keep_watermark=False)
+    await asyncio.sleep(30)
+    assert "tower-0" not in cluster.active
+    cluster.heal_partitions()
     await cluster.wait_for_towers(2, 15)
+
+
+@use_cluster
+async def test_a_record_of_a_generation_that_does_not_exist_does_not_disable_the_tower(cluster):
+    transport = cluster.nodes["tower-0"]
+    for machine_id in MACHINE_IDS:
+        with pytest.raises(RetryLaterError, match="above the machine's head"):
+            await transport.call_method(machine_id, RECORD_ACTIVATION, Activation(2**62, 0))
+        await transport.call_method(machine_id, POLL_HUB, HubPoll(None, (), active=2**62))
+    await asyncio.sleep(10)
+    cluster.restart_node("tower-0", keep_watermark=False)
+    await cluster.wait_for_towers(1, 15)

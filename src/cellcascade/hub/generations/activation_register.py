@@ -7,14 +7,12 @@ import asyncio
 import contextlib
 from functools import partial
 
-from msgspec.structs import replace
-
 from cellcascade.generation.messages import FORWARD_ACTIVATIONS, RECORD_ACTIVATION, Activation, ActivationRecord
 from cellcascade.generation.waiting import cancel_tasks, consume_event
 from cellcascade.hub.coalescer import Coalescer
-from cellcascade.hub.generations.state import PEER_COUNT
+from cellcascade.hub.generations.state import PEER_COUNT, HubGenerationState
 from cellcascade.hub.topology import check_hub_member, list_peer_ids
-from cellcascade.link.rpc import CallError, Peer, Router, Transport
+from cellcascade.link.rpc import CallError, Peer, RetryLaterError, Router, Transport
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.record_file import read_dispensable_record, write_record
 
@@ -25,10 +23,13 @@ Records = dict[str, ActivationRecord]
 
 
 class ActivationRegister:
-    def __init__(self, context: NodeContext, transport: Transport, router: Router) -> None:
+    def __init__(self, context: NodeContext, transport: Transport, router: Router, state: HubGenerationState) -> None:
         self._context = context
+        self._state = state
+        self._unverified: dict[str, tuple[int, float]] = {}
+        """By tower ID, a recorded generation above the head, and the time at which this machine noticed it."""
         self._transport = transport
-        self._records = _read_records(context)
+        self._records = read_dispensable_record(context.watermark, REGISTER_FILE, Records) or {}
         self._durable_records = dict(self._records)
         self._writer = Coalescer[None, bool](self._save_records)
         self._forwarders = [Coalescer(partial(self._forward_activations, index)) for index in range(PEER_COUNT)]
@@ -46,6 +47,7 @@ class ActivationRegister:
                 fleet = self._context.fleet
                 towers = fleet.towers_by_hub_id[fleet.get_hub(self._context.node_id).id]
                 self._records = {tower.id: self._records[tower.id] for tower in towers if tower.id in self._records}
+                self._delete_false_records()
                 await self._writer.submit_item(None)
                 await consume_event(fleet_changed, fleet.distribution.poll_interval_s)
 
@@ -62,8 +64,29 @@ class ActivationRegister:
             is_current=is_from_tower or bool(previous and previous.is_current),
         )
 
+    def _get_head(self) -> int:
+        return self._state.release.head if self._state.release else 0
+
+    def _delete_false_records(self) -> None:
+        """Delete each record of a generation that the core has since confirmed not to exist.
+
+        A poll may truly name a generation above the head of a stale hub. A false one would outlast the tower's key.
+        """
+        now, previous, self._unverified = asyncio.get_running_loop().time(), self._unverified, {}
+        for tower_id, record in list(self._records.items()):
+            if record.generation > self._get_head():
+                generation, noticed_time = previous.get(tower_id, (0, now))
+                if generation != record.generation:
+                    self._unverified[tower_id] = record.generation, now
+                elif self._state.core_contact_time > noticed_time:
+                    del self._records[tower_id]
+                else:
+                    self._unverified[tower_id] = generation, noticed_time
+
     async def _handle_activation(self, peer: Peer, activation: Activation) -> list[str]:
         check_hub_member(self._context, peer)
+        if activation.generation > (head := self._get_head()):
+            raise RetryLaterError(f"generation {activation.generation} is above the machine's head, {head}")
         self.update_record(peer.node_id, activation, is_from_tower=True)
         write = asyncio.create_task(self._writer.submit_item(None))
         item = (peer.node_id, activation)
@@ -93,25 +116,10 @@ class ActivationRegister:
     async def _save_records(self, _: object) -> bool:
         if (records := dict(self._records)) != self._durable_records:
             try:
-                await asyncio.to_thread(_write_records, self._context, records)
+                await asyncio.to_thread(write_record, self._context.watermark, REGISTER_FILE, records)
             except OSError as error:
                 self._context.set_condition("activation_write_failed", f"cannot write the watermark: {error}")
                 return False
             self._context.set_condition("activation_write_failed", None)
             self._durable_records = records
         return True
-
-
-def _read_records(context: NodeContext) -> Records:
-    if (records := read_dispensable_record(context.watermark, REGISTER_FILE, Records)) is not None:
-        return records
-    records = read_dispensable_record(context.disk, REGISTER_FILE, Records) or {}
-    return {tower_id: replace(record, is_current=False) for tower_id, record in records.items()}
-
-
-def _write_records(context: NodeContext, records: Records) -> None:
-    write_record(context.watermark, REGISTER_FILE, records)
-    try:
-        write_record(context.disk, REGISTER_FILE, records)
-    except OSError:  # A full disk must not block a rollback. A missing file is safe, but an old one is not.
-        context.disk.delete_file(REGISTER_FILE)

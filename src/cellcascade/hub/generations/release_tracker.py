@@ -59,8 +59,6 @@ class ReleaseTracker:
         self._core_poll_requested = context.create_fleet_event()
         self._change_count = 0
         self._poll_requests = [context.create_fleet_event() for _ in range(PEER_COUNT)]
-        self._is_behind_core = False
-        """Whether a recovering core has a newer release, so that the hub's disks may be old copies."""
         self._file_lock = asyncio.Lock()
         self._preferred_site_id = context.random.choice(context.fleet.site_ids)
         self._pending_poll_counts: Counter[str] = Counter()
@@ -110,7 +108,7 @@ class ReleaseTracker:
                     if poll.done() and poll.result():
                         break
                 else:
-                    self._state.has_core_link, self._state.is_core_unavailable = False, not self._is_behind_core
+                    self._state.has_core_link = False
                 interval_s = settings.poll_interval_s * self._context.random.uniform(0.9, 1.0)
                 await consume_event(self._core_poll_requested, interval_s)
 
@@ -155,11 +153,8 @@ class ReleaseTracker:
         timeout_s = 8 * self._context.fleet.distribution.poll_timeout_s
         response = await self._transport.call_method(site_id, POLL_CORE, poll, timeout_s)
         if response.unconfirmed_sequence is not None:
-            self._is_behind_core = response.unconfirmed_sequence > (known_release.sequence if known_release else 0)
-            if not self._is_behind_core:
-                self._state.core_agreement_time = poll_time
             raise RetryLaterError(f"{site_id} is comparing its state with the hubs")
-        self._state.has_core_link, self._state.is_core_unavailable, self._is_behind_core = True, False, False
+        self._state.has_core_link = True
         release = await self._adopt_release(site_id, response.release)
         if known_release and (release is None or release.sequence < known_release.sequence):
             raise RetryLaterError(f"{site_id} is behind release {known_release.sequence}, which this machine holds")

@@ -20,11 +20,7 @@ class HubGenerationState:
         self.signed_release: Signed | None = None
         self.core_contact_time = -math.inf
         """At this time or later, the core had no release newer than `release`."""
-        self.core_agreement_time = -math.inf
-        """Like `core_contact_time`, for a core that cannot prove yet that its disks are current."""
         self.has_core_link = False
-        self.is_core_unavailable = False
-        """Whether the last attempt to confirm the release has failed. Unlike `has_core_link`, it needs an attempt."""
         self.available: set[int] = set()
         """The generations whose tower model is on this machine's disk."""
         self.loaded: set[int] = set()
@@ -75,8 +71,6 @@ class HubGenerationState:
         return HubStatus(
             release=self.signed_release if is_newer else None,
             core_contact_age_s=now - self.core_contact_time,
-            core_agreement_age_s=now - self.core_agreement_time,
-            is_core_unavailable=self.is_core_unavailable,
             available=tuple(sorted(self.available.union(*(peer.available for peer in self.peers.values())))),
             ready=self._list_ready_generations(),
         )

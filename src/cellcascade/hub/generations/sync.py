@@ -49,7 +49,7 @@ class HubGenerationSync:
         self._installer = GenerationInstaller(
             context, self._relay, blobs, store, state, self.stored, set_generations, self._handle_installation
         )
-        self._register = ActivationRegister(context, transport, router)
+        self._register = ActivationRegister(context, transport, router, state)
         add_blob_handler(router, blobs)
         add_manifest_handler(router, store.signed_manifests.get)
         router.add_handler(POLL_HUB, self._handle_tower_poll)

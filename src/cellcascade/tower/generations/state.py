@@ -76,11 +76,9 @@ class TowerGenerationState:
         """Record the response to a poll that was sent at `uptime_s`, after its release was handled."""
         self._available, self._ready = status.available, status.ready
         if search := self._bound_search:
-            search.handle_record(machine_id, status.activation, status.is_core_unavailable)
+            search.handle_record(machine_id, status.activation)
             if status.core_contact_age_s <= uptime_s:
                 search.handle_confirmed_target(max(self._targets, default=1))
-            elif status.core_agreement_age_s <= uptime_s:
-                search.handle_unconfirmed_target(max(self._targets, default=1))
             if bound := search.get_bound(machine_ids):
                 # Every bound is valid, and an activation that an earlier one permitted may be in progress.
                 self._lowest_permitted = max(min(bound, self._lowest_permitted or bound), self._stored_activation)

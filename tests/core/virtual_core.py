@@ -59,8 +59,8 @@ class VirtualCore:
 
         return await upload_payload(send_chunk, data, len(data) // 2)
 
-    async def offer_deltas(self, *deltas, refusals=()):
-        offer = BatchOffer([delta.id for delta in deltas], list(refusals))
+    async def offer_deltas(self, *deltas, refusals=(), holder_ids=("m0", "m1")):
+        offer = BatchOffer([delta.id for delta in deltas], list(refusals), [holder_ids] * len(deltas))
         overlap = await self.nodes["m0"].call_method(await self.get_leader_id(), OFFER_BATCH, offer)
         assert self.get_snapshot().released.number in overlap.required
         return msgspec.structs.replace(overlap, required=[])

@@ -21,9 +21,11 @@ MAX_BATCH_DELTA_COUNT = 2048
 
 class BatchOffer(msgspec.Struct, frozen=True):
     delta_ids: Annotated[list[DeltaId], msgspec.Meta(max_length=MAX_OFFER_COUNT)]
-    """Saved deltas that the caller holds on its disk."""
+    """Deltas that the caller's hub has voted to accept."""
     refusals: Annotated[list[Refusal], msgspec.Meta(max_length=MAX_OFFER_COUNT)] = []
     """Recent refusals, for `cellcascade delta show`. They may be repeated."""
+    holder_ids: Annotated[list[tuple[str, ...]], msgspec.Meta(max_length=MAX_OFFER_COUNT)] = []
+    """For each of `delta_ids`, the machines that store its payload and verdict."""
 
 
 class Overlap(msgspec.Struct, frozen=True):

@@ -109,6 +109,7 @@ async def test_pause_survives_a_failover_and_holds_learned_generations(core):
 @run_on_core()
 async def test_delta_report_follows_the_delta(core):
     delta, refused = build_delta(0), build_delta(1)
+    await core.offer_deltas(delta, holder_ids=("m0",))
     assert (await core.client.look_up_delta(delta.id)).state == "unknown"
     await core.offer_deltas(delta, refusals=[Refusal(refused.id, RefusalReason.STALE)])
     assert (await core.client.look_up_delta(refused.id)).reason == RefusalReason.STALE

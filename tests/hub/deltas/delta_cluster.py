@@ -107,6 +107,7 @@ class DeltaCluster:
         self.core_head = 10
         self.core_horizon = 0
         self.offered_ids = []
+        self.offered_holder_ids = []
         self.upload_duration_s = 0
         self.is_downloading = False
         self.views = {machine_id: StubView() for machine_id in MACHINE_IDS}
@@ -165,6 +166,7 @@ class DeltaCluster:
         async def handle_offer(peer, offer):
             self.refusals += offer.refusals
             self.offered_ids += offer.delta_ids
+            self.offered_holder_ids += offer.holder_ids
             folded_ids = [delta_id for delta_id in offer.delta_ids if delta_id in self.list_folded_ids()]
             return Overlap(folded_ids, required=[self.core_head])
 

@@ -139,12 +139,9 @@ class BatchIntake:
         await self._fence_other_site()
         overlap = self._find_overlap(offer.delta_ids)
         known_ids = {*overlap.folded, *overlap.queued}
-        for delta_id in offer.delta_ids:
-            if delta_id not in known_ids:
-                holder_ids = report.machine_ids if (report := self._hub_reports.get(delta_id)) else ()
-                if peer.node_id not in holder_ids:
-                    holder_ids = tuple(sorted([*holder_ids, peer.node_id]))
-                    self._hub_reports[delta_id] = DeltaReport("saved", machine_ids=holder_ids)
+        for delta_id, holder_ids in zip(offer.delta_ids, offer.holder_ids, strict=False):
+            if delta_id not in known_ids and len(holder_ids) >= 2:
+                self._hub_reports[delta_id] = DeltaReport("saved", machine_ids=tuple(sorted(holder_ids)))
         for refusal in offer.refusals:
             self._hub_reports[refusal.id] = DeltaReport("refused", reason=refusal.reason)
         while len(self._hub_reports) > MAX_REPORTED_DELTA_COUNT:

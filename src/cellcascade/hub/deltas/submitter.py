@@ -61,6 +61,8 @@ class DeltaSubmitter:
         """For each accepted delta that the core lacks and can take: when this machine first saw that."""
         self._offered_ids: set[DeltaId] = set()
         """The deltas for which the core's last answer still counts."""
+        self._unsaved_ids: set[DeltaId] = set()
+        """The deltas that had fewer than two holders when they were offered. They are offered again with two."""
         self._answer_source = ("", 0, False)
         self._answers_expire_s = self._next_offer_s = 0.0
         self._inventory = Inventory(0)
@@ -132,12 +134,14 @@ class DeltaSubmitter:
             self._answer_source, self._answers_expire_s = source, now_s + self._get_batch_interval_s()
             self._next_offer_s = now_s
         accepted_ids = verdicts.list_accepted_ids()
+        self._unsaved_ids.intersection_update(accepted_ids)
+        self._offered_ids -= {key for key in self._unsaved_ids if len(self._replica.list_holders(key)) >= 2}
         new_ids = [key for key in accepted_ids if key not in self._offered_ids and now_s >= self._next_offer_s]
         if new_ids:
             self._next_offer_s = now_s + MIN_NEW_OFFER_INTERVAL_S
         known_ids = self._offered_ids - self._unqueued_since_s.keys()
         for start in range(0, max(len(new_ids), len(self.refusals)), MAX_OFFER_COUNT):
-            offer = BatchOffer(new_ids[start : start + MAX_OFFER_COUNT], list(self.refusals)[:MAX_OFFER_COUNT])
+            offer = await self._build_offer(new_ids[start : start + MAX_OFFER_COUNT])
             overlap = await self._transport.call_method(site_id, OFFER_BATCH, offer)
             known_ids.update(overlap.folded, overlap.queued)
             # A core that loses all its disks recovers only the generations that a hub stores.
@@ -151,6 +155,14 @@ class DeltaSubmitter:
         self._unqueued_since_s = {
             key: self._unqueued_since_s.get(key, now_s) for key in accepted_ids if key not in known_ids
         }
+
+    async def _build_offer(self, delta_ids: list[DeltaId]) -> BatchOffer:
+        holder_ids = [self._replica.list_holders(delta_id) for delta_id in delta_ids]
+        if not await self._store.flush_verdicts():
+            holder_ids = [tuple(key for key in keys if key != self._context.node_id) for keys in holder_ids]
+        self._unsaved_ids.difference_update(delta_ids)
+        self._unsaved_ids.update(key for key, keys in zip(delta_ids, holder_ids, strict=True) if len(keys) < 2)
+        return BatchOffer(delta_ids, list(self.refusals)[:MAX_OFFER_COUNT], holder_ids)
 
     def _get_batch_interval_s(self) -> float:
         return self._context.fleet.release.generation_period_s / self._context.fleet.deltas.batches_per_period

@@ -8,7 +8,7 @@ from cellcascade.config.learning import LearningSettings
 from cellcascade.delta.codec import read_parameter_count
 from cellcascade.delta.fixed_point import MAX_WEIGHT, FixedPointSum
 from cellcascade.delta.records import Batch, Delta, ReceiptEntry
-from cellcascade.errors import InputError
+from cellcascade.errors import DECODE_ERRORS, InputError
 from cellcascade.model.spec import ModelSpec
 
 _MAX_BATCH_SAMPLE_BYTES = 2 << 20
@@ -52,7 +52,7 @@ class BatchBuilder:
         """Add a delta whose base is `staleness` generations behind the head."""
         try:
             delta = msgspec.msgpack.decode(encoded_delta, type=Delta)
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        except DECODE_ERRORS as error:
             raise InputError(f"invalid delta: {error}") from error
         if delta.content.lineage != self._lineage:
             raise InputError(f"delta {delta.id} has lineage {delta.content.lineage}; expected {self._lineage}")
@@ -85,7 +85,7 @@ class BatchSum:
             raise InputError(f"the batch has lineage {batch.lineage}; expected {self.lineage}")
         try:
             samples = msgspec.msgpack.decode(batch.sample, type=list[bytes])
-        except msgspec.DecodeError as error:
+        except DECODE_ERRORS as error:
             raise InputError(f"invalid batch sample: {error}") from error
         if batch.entries or batch.total:
             self.total.add_encoded_sum(batch.total, batch.entries)

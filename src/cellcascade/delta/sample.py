@@ -4,7 +4,7 @@ from typing import Annotated, Literal, NamedTuple
 
 import msgspec
 
-from cellcascade.errors import InputError
+from cellcascade.errors import DECODE_ERRORS, InputError
 from cellcascade.model.format.rows import compute_encoded_rows_bytes, decode_rows, encode_rows, select_rows
 from cellcascade.model.schema import Schema
 from cellcascade.model.spec import LabelledRows
@@ -50,6 +50,6 @@ def decode_sample(data: bytes, schema: Schema | None = None) -> Sample:
         return Sample(UNKNOWN_ORIGIN, decode_rows(data, schema))
     try:
         _, origin, rows = msgspec.msgpack.decode(data, type=tuple[Literal[2], SampleOrigin, bytes])
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+    except DECODE_ERRORS as error:
         raise InputError(f"malformed sample: {error}") from error
     return Sample(origin, decode_rows(rows, schema))

@@ -6,7 +6,7 @@ from typing import TypeVar
 import msgspec
 
 from cellcascade import __version__
-from cellcascade.errors import InputError
+from cellcascade.errors import DECODE_ERRORS, InputError
 from cellcascade.generation.manifest import Manifest, Release, Signed
 from cellcascade.link.identity.keyring import Keyring
 
@@ -27,7 +27,7 @@ def verify_record(signed: Signed, record_type: type[RecordT], keyring: Keyring) 
         raise InputError(f"{name} signature does not match the fleet's generation key")
     try:
         record = msgspec.msgpack.decode(signed.body, type=record_type)
-    except msgspec.DecodeError as error:
+    except DECODE_ERRORS as error:
         raise InputError(f"version mismatch: {__version__} cannot read this signed {name}: {error}") from error
     if isinstance(record, Manifest):
         number, limit = record.number, key.last_generation
@@ -54,7 +54,7 @@ def decode_signed(data: bytes) -> Signed:
     """Decode a stored Signed without verifying it; raise InputError if `data` is malformed."""
     try:
         return msgspec.msgpack.decode(data, type=Signed)
-    except (msgspec.DecodeError, RecursionError) as error:
+    except DECODE_ERRORS as error:
         raise InputError(f"signed record is malformed: {error}") from error
 
 

@@ -11,7 +11,7 @@ import msgspec
 
 from cellcascade import __version__
 from cellcascade.config.fleet import Role
-from cellcascade.errors import InputError
+from cellcascade.errors import DECODE_ERRORS, InputError
 
 RequestT = TypeVar("RequestT")
 ResponseT = TypeVar("ResponseT")
@@ -91,7 +91,7 @@ class Transport(ABC):
             raise
         try:
             return msgspec.msgpack.decode(response, type=method.response_type)
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        except DECODE_ERRORS as error:
             raise RejectedError(f"{peer_id} sent a malformed response to {method.name}: {error}") from error
 
 
@@ -120,7 +120,7 @@ class Router:
             raise RejectedError(f"{peer.node_id} has role {peer.role}, which may not call {name}")
         try:
             request = msgspec.msgpack.decode(body, type=method.request_type)
-        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        except DECODE_ERRORS as error:
             raise RejectedError(f"malformed {name} request: {error}") from error
         try:
             return msgspec.msgpack.encode(await handler(peer, request))

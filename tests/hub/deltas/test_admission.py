@@ -4,10 +4,11 @@ import msgspec
 import pytest
 
 from cellcascade.delta.records import Refusal, RefusalReason
+from cellcascade.delta.sample import Sample, SampleOrigin, decode_sample, encode_sample
 from cellcascade.link.rpc import RejectedError, RetryLaterError
 from cellcascade.link.upload import UploadChunk, UploadProgress
 from cellcascade.storage.blob_ref import compute_blob_ref
-from tests.hub.deltas.delta_cluster import MACHINE_IDS, PERIOD_S, build_chunk, run_on_cluster
+from tests.hub.deltas.delta_cluster import MACHINE_IDS, PERIOD_S, build_chunk, build_content, run_on_cluster
 
 ACKNOWLEDGED = UploadProgress()
 ADMITTED = UploadProgress(next_offset=0)
@@ -151,3 +152,17 @@ async def test_delta_is_acknowledged_only_while_two_machines_store_its_lineage(c
         cluster.views[machine_id].stored_generation = 10
     assert await cluster.send_chunk("a", chunk) == UploadProgress()
     assert cluster.views["b"].list_pending_lineages() == {10}
+
+
+@pytest.mark.parametrize(
+    ("origin", "result"),
+    [
+        (SampleOrigin("t0", 200, 10), None),
+        (SampleOrigin("t1", 200, 10), RefusalReason.INVALID),
+        (SampleOrigin("t0", 200, 11), RefusalReason.INVALID),
+    ],
+)
+@run_on_cluster
+async def test_sample_must_name_its_own_tower_and_a_generation_that_it_has_run(cluster, origin, result):
+    sample = encode_sample(Sample(origin, decode_sample(build_content(10).sample).rows), None)
+    assert (await cluster.send_chunk("a", build_chunk(10, sample=sample))).result is result

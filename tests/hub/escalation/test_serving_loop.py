@@ -163,3 +163,8 @@ def test_response_that_cannot_be_sent_does_not_affect_the_others(worker, monkeyp
         worker.send_messages(1, create_message(index, FEATURES[:2]))
     check_answer(*worker.receive_responses(1)[0].answers, 1, FEATURES[:2])
     assert not oversized_payloads
+
+
+def test_deeply_nested_request_is_rejected_and_the_worker_continues(worker):
+    worker.send_payloads([b"\x95\x01\x90\x00\x01" + b"\x91" * 1200 + b"\0", b""])
+    assert worker.receive_responses(2)[1] == b""

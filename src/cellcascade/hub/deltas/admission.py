@@ -10,8 +10,9 @@ import msgspec
 
 from cellcascade.delta.content import validate_delta
 from cellcascade.delta.records import MAX_STALENESS, Delta, Refusal, RefusalReason
+from cellcascade.delta.sample import UNKNOWN_ORIGIN, decode_sample
 from cellcascade.delta.upload import LIST_INCARNATIONS, UPLOAD_DELTA, DeltaHeader, IncarnationList
-from cellcascade.errors import InputError
+from cellcascade.errors import DECODE_ERRORS, InputError
 from cellcascade.generation.view import GenerationView
 from cellcascade.hub.deltas.replica import DeltaReplica
 from cellcascade.hub.deltas.store import DeltaStore
@@ -61,12 +62,17 @@ def check_payload(upload: Upload, data: bytes) -> None:
         return
     try:
         delta = msgspec.msgpack.decode(data, type=Delta)
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+    except DECODE_ERRORS as error:
         raise InputError(f"malformed delta: {error}") from error
     actual = (delta.id, delta.content.base_generation, delta.content.lineage)
     if actual != (expected := (header.id, header.base_generation, upload.lineage)):
         raise InputError(f"the ID, base generation and lineage are {actual}; expected {expected}")
     validate_delta(delta.content, upload.spec)
+    origin = decode_sample(delta.content.sample).origin
+    if origin.tower_id not in (header.id.tower_id, UNKNOWN_ORIGIN.tower_id):
+        raise InputError(f"the sample names tower {origin.tower_id[:128]!r}; expected {header.id.tower_id!r}")
+    if origin.first_generation > header.base_generation:
+        raise InputError(f"the sample starts at generation {origin.first_generation}, after the delta's base")
 
 
 class DeltaAdmission:

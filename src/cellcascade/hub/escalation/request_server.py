@@ -2,8 +2,7 @@
 
 from collections.abc import Mapping
 
-import msgspec
-
+from cellcascade.errors import DECODE_ERRORS
 from cellcascade.hub.escalation.load_controller import LoadController
 from cellcascade.hub.escalation.model_call import ModelCall
 from cellcascade.hub.escalation.requests import QueuedRequest, TowerState
@@ -68,7 +67,7 @@ class RequestServer:
         for envelope in envelopes:
             try:
                 request = decode_request(envelope.payload)
-            except msgspec.DecodeError:
+            except DECODE_ERRORS:
                 self.rejected_request_count += bool(envelope.payload)
                 self.responses.append((envelope, b""))
                 continue

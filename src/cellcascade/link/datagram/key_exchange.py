@@ -9,6 +9,7 @@ from typing import Annotated
 
 import msgspec
 
+from cellcascade.errors import DECODE_ERRORS
 from cellcascade.link.datagram.envelope import FORMAT_VERSION
 from cellcascade.link.identity.credentials import Credentials, PeerCertificate, format_server_name
 from cellcascade.link.rpc import RejectedError, UnreachableError
@@ -72,7 +73,7 @@ async def request_key(
         raise UnreachableError(f"{machine_id} closed the connection during the key exchange")
     try:
         response: KeyGrant | KeyRefusal = msgspec.msgpack.decode(message, type=KeyGrant | KeyRefusal)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+    except DECODE_ERRORS as error:
         raise RejectedError(f"{machine_id} sent a malformed key grant: {error}") from error
     if isinstance(response, KeyRefusal):
         raise RejectedError(f"{machine_id} refused the key exchange: {response.reason}")

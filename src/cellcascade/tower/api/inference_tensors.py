@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from cellcascade.errors import InputError
+from cellcascade.errors import DECODE_ERRORS, InputError
 from cellcascade.model.schema import MAX_RANK, MAX_VALUE_COUNT
 from cellcascade.telemetry.endpoints import MAX_REQUEST_BYTES
 
@@ -88,7 +88,7 @@ def decode_request(headers: Mapping[str, str], data: bytes) -> tuple[InferenceRe
     _check_json_size(body[:offset])
     try:
         header = _REQUEST_DECODER.decode(body[:offset])
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+    except DECODE_ERRORS as error:
         raise InputError(f"invalid inference request: {error}") from error
     _check_sizes(header.inputs)
     for output in header.outputs or ():

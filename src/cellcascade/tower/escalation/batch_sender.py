@@ -11,6 +11,7 @@ from functools import partial
 
 import msgspec
 
+from cellcascade.errors import DECODE_ERRORS
 from cellcascade.link.budget.buckets import TrafficClass
 from cellcascade.link.datagram.flow import DelayEstimator, Exchange
 from cellcascade.link.datagram.link_scheduler import LinkScheduler
@@ -255,7 +256,7 @@ class BatchSender:
     ) -> None:
         try:
             response = decode_response(payload)
-        except msgspec.DecodeError:
+        except DECODE_ERRORS:
             return
         if response.generation != generation:
             return

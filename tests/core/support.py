@@ -11,6 +11,7 @@ from cellcascade.config.release import ReleaseSettings
 from cellcascade.delta.content import build_delta_content
 from cellcascade.delta.merge import BatchBuilder
 from cellcascade.delta.records import Delta, DeltaId
+from cellcascade.delta.sample import SampleOrigin
 from cellcascade.model.spec import DecisionType, Head, LabelledRows
 from cellcascade.model.training.pair import train_model_pair
 from tests import waiting
@@ -55,9 +56,11 @@ def build_pair(seed=0, escalation_share=0.05, feature_count=4, decision_type=Dec
     )
 
 
-def build_delta(sequence, lineage=1, sample_row_count=10):
+def build_delta(sequence, lineage=1, sample_row_count=10, tower_id=""):
+    """Without `tower_id`, the sample has no origin."""
     update = np.random.default_rng(sequence).standard_normal(build_pair().tower.spec.parameter_count, np.float32) / 100
-    content = build_delta_content(lineage, lineage, update, 100, build_rows(sample_row_count, sequence))
+    rows, origin = build_rows(sample_row_count, sequence), SampleOrigin(tower_id)
+    content = build_delta_content(lineage, lineage, update, 100, rows, origin)
     return Delta(DeltaId("t0", "f" * 16, sequence), content)
 
 

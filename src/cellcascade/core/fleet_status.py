@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import math
 from collections import ChainMap, OrderedDict, defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 import msgspec
 
@@ -50,6 +50,8 @@ class NodeReports(msgspec.Struct, frozen=True, gc=False):
     report_count: int
     received_s: float
     previous_generation: "NodeReports | None"
+    verified_generation: "NodeReports | None" = None
+    """Of the newest healthy generation with traffic before `previous_generation`, else of the first with traffic."""
 
     @property
     def first(self) -> NodeReport:
@@ -84,19 +86,23 @@ class NodeReports(msgspec.Struct, frozen=True, gc=False):
         )
 
 
-def _add_report(reports: NodeReports | None, report: NodeReport, now_s: float) -> NodeReports:
+def _add_report(
+    reports: NodeReports | None, report: NodeReport, now_s: float, is_healthy: Callable[[int], bool]
+) -> NodeReports:
     first = previous = newest = msgspec.msgpack.encode(report)
-    count, before = 1, None
+    count, before, verified = 1, None, None
     if reports is not None:
-        before = reports.previous_generation
+        before, verified = reports.previous_generation, reports.verified_generation
         if (report.boot_id, report.generation) == (reports.boot_id, reports.generation):
             first, previous, count = reports.encoded_first, reports.encoded_newest, reports.report_count + 1
         elif reports.generation != report.generation and (reports.generation or before is None):
-            before = msgspec.structs.replace(reports, previous_generation=None)
+            if before and before.newest.generation_decisions and (verified is None or is_healthy(before.generation)):
+                verified = before
+            before = msgspec.structs.replace(reports, previous_generation=None, verified_generation=None)
         elif before and before.generation == report.generation:  # The node restarted.
             before = None
     return NodeReports(
-        report.boot_id, report.generation, report.uptime_ms, first, previous, newest, count, now_s, before
+        report.boot_id, report.generation, report.uptime_ms, first, previous, newest, count, now_s, before, verified
     )
 
 
@@ -118,6 +124,8 @@ class FleetStatus:
     def __init__(self, context: NodeContext, router: Router) -> None:
         self.hub_scores: dict[str, Scores] = {}
         """By tower ID, the hub model's scores on the samples of the last round that this site folded."""
+        self.is_generation_healthy: Callable[[int], bool] = lambda generation: True
+        """Set by the releaser. A tower's reports of a healthy generation are kept until a newer one is healthy."""
         self._context = context
         self._reports: dict[str, NodeReports] = {}
         """Includes disconnected nodes, so that the fallbacks of an outage are counted when it ends."""
@@ -232,7 +240,9 @@ class FleetStatus:
     ) -> None:
         reports = self._reports.get(node_id)
         if reports is None or reports.boot_id != report.boot_id or report.uptime_ms > reports.uptime_ms:
-            connected[node_id] = self._reports[node_id] = _add_report(reports, report, now_s)
+            connected[node_id] = self._reports[node_id] = _add_report(
+                reports, report, now_s, self.is_generation_healthy
+            )
             connected.move_to_end(node_id)
 
     def _update_totals(self, hub_id: str, tower_ids: list[str]) -> None:

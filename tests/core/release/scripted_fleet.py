@@ -39,6 +39,9 @@ class ScriptedFleet:
         self.get_behavior = get_behavior
         self.get_load = lambda machine_id, content: FAST_LOAD
         self.disconnected_ids = set()
+        self.stuck_ids = set()
+        """Towers that report and cannot activate a generation."""
+        self.worker_percent = 10
         self.round_trips_ms = {}
         self.replayed_row_count = 256
         self.towers_by_generation = defaultdict(set)
@@ -86,7 +89,8 @@ class ScriptedFleet:
                 | {"model_failures_total": error_count * (behavior.error == "non_finite" and behavior.has_valid_rows)}
                 | {"loss": self._random.gamma(request_count // 4 * behavior.log_loss)}
             )
-        if (target := release.get_target(tower_id)) > metrics["generation"] and tower_id not in self.disconnected_ids:
+        can_activate = tower_id not in self.disconnected_ids | self.stuck_ids
+        if (target := release.get_target(tower_id)) > metrics["generation"] and can_activate:
             self.towers_by_generation[target].add(tower_id)
             contents = metrics["content"], self._get_content(target)
             old_share, new_share = (self.get_behavior(tower_id, content).low_confidence_share for content in contents)
@@ -118,4 +122,4 @@ class ScriptedFleet:
         numbers = filter(None, (release.rollback_target, release.released, release.canary, staged))
         loads = {number: self.get_load(machine_id, self._get_content(number)) for number in numbers}
         uptime_ms = int(asyncio.get_running_loop().time() * 1000)
-        return NodeReport(1, uptime_ms, (), loads=loads)
+        return NodeReport(1, uptime_ms, (), loads=loads, worker_utilization_percents=(self.worker_percent,))

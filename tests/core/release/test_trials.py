@@ -532,4 +532,5 @@ async def test_lagging_hub_model_does_not_reject_a_round_that_builds_on_a_withhe
 
     await core.fold_deltas(build_delta(1))
 
-    assert (await wait_for_verdict(core, 5)).verdict == "healthy"
+    assert (await wait_for_verdict(core, 5)).reason == "it descends from the unhealthy generation 2"
+    assert core.get_snapshot().released.number == 5

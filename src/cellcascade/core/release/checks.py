@@ -1,7 +1,7 @@
-"""Compares a generation with its predecessor on one node. This module does no I/O.
+"""Compares a generation with its baseline on one node. This module does no I/O.
 
 Towers differ, and radio conditions change for many of them at once. A tower's value is therefore compared with its own
-value before the activation, plus the median rise on the control towers, which still run the predecessor.
+value under the baseline, plus the median rise on the control towers, which still run the released generation.
 """
 
 import math
@@ -43,6 +43,15 @@ class Sample(NamedTuple):
         return Sample(max(self.total - other.total, 0), self.size - other.size)
 
 
+class TrialReports(NamedTuple):
+    """One tower's reports of the generation in trial, and those with which they are compared."""
+
+    current: NodeReports
+    baseline: NodeReports | None
+    follows_baseline: bool
+    """Whether the tower ran nothing else in between. Only then are its replay and `previous_scores` of the baseline."""
+
+
 @dataclass(frozen=True)
 class TowerCheck:
     """Limits the rise of a share: the sum of `event_counters` over the sum of `size_counters`."""
@@ -61,18 +70,18 @@ class TowerCheck:
     def measure_generation(self, reports: NodeReports) -> Sample:
         return self.measure_interval(reports.first, reports.newest)
 
-    def find_regression(self, reports: NodeReports, control: "ControlGroup | None") -> tuple[float, float] | None:
+    def find_regression(self, reports: TrialReports, control: "ControlGroup | None") -> tuple[float, float] | None:
         """Return the actual and the expected value if the tower's generation is significantly worse than allowed."""
-        sample, expected = self.measure_generation(reports), self._predict_value(reports, control)
+        sample, expected = self.measure_generation(reports.current), self._predict_value(reports, control)
         if expected is None or sample.size < MIN_SAMPLE_SIZE:
             return None
         if sample.mean - self._compute_tolerance(sample, expected) <= expected:
             return None
         return (sample.mean, expected) if self._is_attributable(reports, control, expected) else None
 
-    def _predict_value(self, reports: NodeReports, control: "ControlGroup | None") -> float | None:
-        """Return the value that the previous generation would have now, or None without a baseline."""
-        before = reports.previous_generation
+    def _predict_value(self, reports: TrialReports, control: "ControlGroup | None") -> float | None:
+        """Return the value that the baseline would have now, or None without a measurement of it."""
+        before = reports.baseline
         if before is None or (baseline := self.measure_generation(before)).size < MIN_SAMPLE_SIZE:
             return control.value if control else self._get_default_baseline(reports)
         return max(baseline.mean + (control.rise if control else 0), self._measure_final_interval(before, reports).mean)
@@ -80,16 +89,16 @@ class TowerCheck:
     def _read_totals(self, report: NodeReport) -> Sample:
         return Sample(report.sum_counters(self.event_counters), report.sum_counters(self.size_counters))
 
-    def _measure_final_interval(self, before: NodeReports, after: NodeReports) -> Sample:
+    def _measure_final_interval(self, before: NodeReports, after: TrialReports) -> Sample:
         return self.measure_interval(before.previous, before.newest)
 
     def _compute_tolerance(self, sample: Sample, expected: float) -> float:
         return self.max_increase + _compute_margin(sample)
 
-    def _get_default_baseline(self, reports: NodeReports) -> float | None:
+    def _get_default_baseline(self, reports: TrialReports) -> float | None:
         return 0.0
 
-    def _is_attributable(self, reports: NodeReports, control: "ControlGroup | None", expected: float) -> bool:
+    def _is_attributable(self, reports: TrialReports, control: "ControlGroup | None", expected: float) -> bool:
         return True
 
 
@@ -103,16 +112,17 @@ class ControlGroup(NamedTuple):
 class DeadlineCheck(TowerCheck):
     """A share of late answers. A stall raises it for one report, and a slow model for all."""
 
-    def _is_attributable(self, reports: NodeReports, control: ControlGroup | None, expected: float) -> bool:
-        intervals = ((reports.first, reports.previous), (reports.previous, reports.newest))
+    def _is_attributable(self, reports: TrialReports, control: ControlGroup | None, expected: float) -> bool:
+        current = reports.current
+        intervals = ((current.first, current.previous), (current.previous, current.newest))
         return all(self.measure_interval(*pair).mean > expected + self.max_increase for pair in intervals)
 
 
 class SharedWorkerCheck(DeadlineCheck):
     """A slow hub model also delays the towers that do not run it yet, so only a tower's own past is a baseline."""
 
-    def _predict_value(self, reports: NodeReports, control: ControlGroup | None) -> float | None:
-        return self.measure_generation(reports.previous_generation).mean if reports.previous_generation else 0.0
+    def _predict_value(self, reports: TrialReports, control: ControlGroup | None) -> float | None:
+        return self.measure_generation(reports.baseline).mean if reports.baseline else 0.0
 
 
 @dataclass(frozen=True)
@@ -122,61 +132,70 @@ class LowConfidenceCheck(TowerCheck):
     calibrated_share: float = 0.0
     has_predecessor: bool = True
 
-    def has_risen(self, reports: NodeReports) -> bool:
-        """Return whether the tower escalates more than under its previous generation, for whatever cause."""
-        baseline = self.measure_generation(reports.previous_generation or reports).mean
-        recent = self.measure_interval(reports.previous, reports.newest)
+    def has_risen(self, reports: TrialReports) -> bool:
+        """Return whether the tower escalates more than under the baseline, beyond what its replay explains."""
+        baseline = self.measure_generation(reports.baseline or reports.current).mean
+        baseline += _read_replay(reports.current.newest).mean
+        recent = self.measure_interval(reports.current.previous, reports.current.newest)
         return recent.mean - _compute_margin(recent) > max(baseline, self.calibrated_share) + self.max_increase / 2
 
     def measure_generation(self, reports: NodeReports) -> Sample:
         return _count_since_activation(reports.newest)
 
-    def _predict_value(self, reports: NodeReports, control: ControlGroup | None) -> float | None:
+    def _predict_value(self, reports: TrialReports, control: ControlGroup | None) -> float | None:
         expected = super()._predict_value(reports, control)
         return None if expected is None else max(expected, self.calibrated_share)
 
-    def _measure_final_interval(self, before: NodeReports, after: NodeReports) -> Sample:
+    def _measure_final_interval(self, before: NodeReports, after: TrialReports) -> Sample:
         """This interval ends exactly at the activation."""
-        if before.newest.boot_id != after.first.boot_id:
+        first = after.current.first
+        if before.boot_id != first.boot_id or not after.follows_baseline:
             return super()._measure_final_interval(before, after)
-        at_activation = self._read_totals(after.first).subtract(_count_since_activation(after.first))
+        at_activation = self._read_totals(first).subtract(_count_since_activation(first))
         sample = at_activation.subtract(self._read_totals(before.newest))
         return sample if sample.size >= MIN_SAMPLE_SIZE else at_activation.subtract(self._read_totals(before.previous))
 
-    def _get_default_baseline(self, reports: NodeReports) -> float | None:
+    def _get_default_baseline(self, reports: TrialReports) -> float | None:
         return self.calibrated_share if self.has_predecessor else None
 
-    def _is_attributable(self, reports: NodeReports, control: ControlGroup | None, expected: float) -> bool:
-        """The tower's replay decides. Without one, the rise must be a single step at the activation."""
-        replay = Sample(reports.newest.replayed_low_confidence_increase, reports.newest.replayed_rows)
-        if replay.size >= MIN_SAMPLE_SIZE:
+    def _is_attributable(self, reports: TrialReports, control: ControlGroup | None, expected: float) -> bool:
+        """A replay against the baseline decides. Without one, the rise must be a single step at the activation."""
+        current = reports.current
+        replay = _read_replay(current.newest)
+        if replay.size >= MIN_SAMPLE_SIZE and (replay.mean > self.max_increase / 2 or reports.follows_baseline):
             return replay.mean > self.max_increase / 2
-        initial = _count_since_activation(reports.first)
-        later = self.measure_interval(reports.first, reports.newest)
+        if current.previous.generation_decisions < MIN_SAMPLE_SIZE:  # The replay of the new rows may still follow.
+            return False
+        initial = _count_since_activation(current.first)
+        later = self.measure_interval(current.first, current.newest)
         if not later.size or initial.mean + _compute_margin(initial) < expected + 0.75 * (later.mean - expected):
             return False
-        if control or not (before := reports.previous_generation):
+        if control or not (before := reports.baseline):
             return True
         final = self._measure_final_interval(before, reports)
         return final.mean - _compute_margin(final) <= self.measure_generation(before).mean
 
 
+@dataclass(frozen=True)
 class LossCheck(TowerCheck):
     """The log loss of the tower model on reported outcomes. Its limit is relative to the expected loss."""
+
+    fleet_loss: float | None = None
+    """The baseline's loss on all towers, for a tower that has none of its own."""
 
     def measure_generation(self, reports: NodeReports) -> Sample:
         return self._read_totals(reports.newest)
 
     def _read_totals(self, report: NodeReport) -> Sample:
-        return _sum_losses(report.scores)
+        return sum_losses(report.scores)
 
     def _compute_tolerance(self, sample: Sample, expected: float) -> float:
         """The variance of a calibrated model's row losses is about their mean. That of a wrong one is larger."""
         return self.max_increase * expected + 3 * math.sqrt(max(sample.mean * (1 + sample.mean), 0.1) / sample.size)
 
-    def _get_default_baseline(self, reports: NodeReports) -> float | None:
-        baseline = _sum_losses(reports.newest.previous_scores)
-        return baseline.mean if baseline.size >= MIN_SAMPLE_SIZE else None
+    def _get_default_baseline(self, reports: TrialReports) -> float | None:
+        baseline = sum_losses(reports.current.newest.previous_scores)
+        return baseline.mean if reports.follows_baseline and baseline.size >= MIN_SAMPLE_SIZE else self.fleet_loss
 
 
 def is_slower(load: LoadReport, baseline: LoadReport) -> bool:
@@ -230,12 +249,16 @@ def _predict_response_ms(load: LoadReport, escalations_per_s: float) -> float:
     return 2 * (mean_call_ms + row_ms + 2 * math.sqrt(max(utilization * mean_call_ms * row_ms, 0)))
 
 
-def _sum_losses(scores: Scores) -> Sample:
+def sum_losses(scores: Scores) -> Sample:
     return Sample(sum(head.loss_sum for head in scores), sum(sum(head.label_counts) for head in scores))
 
 
 def _count_since_activation(report: NodeReport) -> Sample:
     return Sample(report.generation_low_confidence, report.generation_decisions)
+
+
+def _read_replay(report: NodeReport) -> Sample:
+    return Sample(report.replayed_low_confidence_increase, report.replayed_rows)
 
 
 def _compute_margin(sample: Sample) -> float:

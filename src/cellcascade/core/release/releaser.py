@@ -5,26 +5,43 @@ import copy
 import math
 import statistics
 import time
+from dataclasses import dataclass
 
 from msgspec.structs import replace
 
 from cellcascade.core.fleet_status import FleetStatus
 from cellcascade.core.polling import repeat_step
 from cellcascade.core.release import selection
+from cellcascade.core.release.baseline import find_verified_generation
 from cellcascade.core.release.rollback import commit_rollback
-from cellcascade.core.release.trial import Evidence, TrialEvaluator, TrialHistory
+from cellcascade.core.release.trial import STALL_TIMEOUT_SHARE, Evidence, TrialEvaluator, TrialHistory
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica, Transition
 from cellcascade.core.store.state import CoreState, Snapshot
 from cellcascade.generation.history import TrialProgress, Verdict
 from cellcascade.node.context import NodeContext
-from cellcascade.storage.record_file import read_record, write_record
+from cellcascade.storage.record_file import read_dispensable_record, write_record
 from cellcascade.telemetry.messages import REQUEST_COUNTERS
 
 TRIAL_FILE = "trial"
 REJECTION_CONDITION_S = 3600.0
 MIN_OBSERVED_INTERVAL_COUNT = 2
-"""A site that has just started needs this many report intervals to learn which nodes are connected."""
+"""After its start or an outage of all hubs, a site needs this many report intervals to learn which nodes report."""
+
+
+@dataclass
+class _TrialClock:
+    """Counts only the time in which the site receives reports."""
+
+    updated_s: float
+    observed_s: float = 0.0
+    age_s: float = 0.0
+    """The part of `observed_s` that counts toward the timeouts."""
+
+    def advance_time(self, now_s: float, is_blind: bool, is_paused: bool) -> None:
+        elapsed_s, self.updated_s = 0.0 if is_blind else now_s - self.updated_s, now_s
+        self.observed_s += elapsed_s
+        self.age_s += 0.0 if is_paused else elapsed_s
 
 
 class Releaser:
@@ -38,8 +55,13 @@ class Releaser:
         self._evaluator: TrialEvaluator | None = None
         self._evidence = Evidence("pending", "")
         self._passed_since_s = math.inf
+        """In `_TrialClock.observed_s`."""
         self._start_s = asyncio.get_running_loop().time()
-        self._saved_history = read_record(context.disk, TRIAL_FILE, TrialHistory)
+        self._clock = _TrialClock(self._start_s)
+        self._has_seen_hub = False
+        self._blind_until_s = -math.inf
+        status.is_generation_healthy = lambda number: replica.snapshot.state.get_verdict(number) == "healthy"
+        self._saved_history = read_dispensable_record(context.disk, TRIAL_FILE, TrialHistory)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -59,12 +81,14 @@ class Releaser:
             return None
         if state.paused and trial.stage == "canary":
             awaited = "`cellcascade resume`"
+        elif self._is_blind():
+            awaited = "reports from the hubs"
         elif math.isfinite(self._passed_since_s):
             awaited = "the end of release.canary_duration_s"
         else:
             awaited = f"more evidence: {evidence.description}"
         counts = evidence.node_count, evidence.passed_count, evidence.failed_count
-        return TrialProgress(trial.generation, trial.stage, self._get_age_s(), *counts, awaited)
+        return TrialProgress(trial.generation, trial.stage, self._clock.age_s, *counts, awaited)
 
     def is_holding_rounds(self, state: CoreState) -> bool:
         """Return whether the next learned generation must wait for the current trial."""
@@ -72,16 +96,17 @@ class Releaser:
         if trial is None or not trial.is_enforced:
             return False
         is_evaluated = self._evaluator is not None and self._evaluator.trial == trial
-        if trial.stage != "fleet" or not is_evaluated:
+        if trial.stage != "fleet" or not is_evaluated or self._is_blind():
             return True
-        is_undecidable = self._evidence.result == "split" and self._is_overdue()
+        evidence = self._evidence
+        is_undecidable = evidence.result == "split" and not evidence.unreachable_count and self._is_overdue()
         return not (is_undecidable or self._is_idle() or self._has_timed_out())
 
     def close_record(self, base: Snapshot) -> Snapshot:
         """Return `base` with the scores and the verdict of the released generation, which a commit will replace."""
         state = self.add_current_scores(base.state)
         if (evaluator := self._evaluate_trial(base)) and evaluator.trial.stage == "fleet":
-            state = self._record_verdict(state, evaluator)
+            state = self._record_verdict(base, state, evaluator)
         return base.replace_state(state)
 
     def add_current_scores(self, state: CoreState, allow_cached: bool = False) -> CoreState:
@@ -118,8 +143,10 @@ class Releaser:
         ):
             return
         trial, evidence = evaluator.trial, self._evidence
-        if trial.stage != "fleet" and (wider_state := self._add_nodes(base.state)):
-            if self._get_age_s() >= MIN_OBSERVED_INTERVAL_COUNT * interval_s:
+        if self._is_blind() and evidence.result != "failed" and not evaluator.history.passed_description:
+            return
+        if trial.stage != "fleet" and (wider_state := self._add_nodes(base.state, evaluator)):
+            if self._clock.observed_s >= MIN_OBSERVED_INTERVAL_COUNT * interval_s:
                 await self._replica.commit_state(base, wider_state)
         elif evidence.result == "failed" and trial.is_enforced:
             await self._roll_back(base, evaluator, "rejected", evidence.description)
@@ -134,56 +161,73 @@ class Releaser:
 
     def _evaluate_trial(self, base: Snapshot) -> TrialEvaluator | None:
         trial, fleet, now_s = base.state.get_trial(), self._context.fleet, asyncio.get_running_loop().time()
+        reports = self._status.get_connected_nodes()
+        has_connected_hub = any(machine_id in reports for machine_id in fleet.machines_by_id)
+        self._has_seen_hub |= has_connected_hub or bool(self._saved_history and self._saved_history.member_ids)
+        if self._has_seen_hub and not has_connected_hub:
+            self._blind_until_s = now_s + MIN_OBSERVED_INTERVAL_COUNT * fleet.telemetry.report_interval_s
         if trial is None:
             return None
         if not self._evaluator or self._evaluator.trial != trial or self._evaluator.tower_count != len(fleet.towers):
             saved = self._saved_history
             history = copy.deepcopy(saved) if saved and saved.trial == trial else TrialHistory(trial)
-            self._evaluator, self._passed_since_s = TrialEvaluator(history, base, fleet, now_s), math.inf
-        reports = self._status.get_connected_nodes()
-        evidence = self._evidence = self._evaluator.evaluate_reports(fleet, base.state.release, reports, now_s)
+            baseline = trial.baseline if trial.is_enforced else find_verified_generation(base, trial) or trial.baseline
+            self._evaluator = TrialEvaluator(history, base, fleet, baseline)
+            self._passed_since_s, self._clock = math.inf, _TrialClock(now_s)
+        evaluator, clock = self._evaluator, self._clock
+        evidence = self._evidence = evaluator.evaluate_reports(fleet, base.state.release, reports, now_s, clock.age_s)
+        # A pause does not stop the timeout of a generation that may have crashed its canaries.
+        is_paused = trial.stage == "canary" and base.state.paused and not evidence.lost_count
+        clock.advance_time(now_s, self._is_blind(), is_paused)
         if evidence.result == "passed" and evidence.decision_count >= fleet.release.canary_min_decisions:
-            self._passed_since_s = min(self._passed_since_s, now_s)
-        return self._evaluator
+            self._passed_since_s = min(self._passed_since_s, clock.observed_s)
+        if evaluator.history.passed_description and evidence.result != "failed":
+            self._evidence = evidence._replace(result="passed", description=evaluator.history.passed_description)
+        elif trial.stage == "canary" and self._has_passed(evaluator):
+            evaluator.history.passed_description = evidence.description
+        return evaluator
 
-    def _get_age_s(self) -> float:
-        assert self._evaluator is not None
-        return asyncio.get_running_loop().time() - self._evaluator.started_s
+    def _is_blind(self) -> bool:
+        """Return whether the hubs have stopped reporting. A fleet that has never reported counts as idle."""
+        return asyncio.get_running_loop().time() < self._blind_until_s
 
     def _is_overdue(self) -> bool:
-        return self._get_age_s() >= self._context.fleet.release.generation_period_s / 2
+        return self._clock.age_s >= self._context.fleet.release.generation_period_s / 2
 
     def _is_idle(self) -> bool:
-        return self._is_overdue() and not self._evidence.has_traffic
+        return self._is_overdue() and not (self._evidence.has_traffic or self._evidence.unreachable_count)
 
     def _has_timed_out(self) -> bool:
         """A download over a slow link doubles the timeout."""
-        return self._get_age_s() >= self._context.fleet.release.canary_timeout_s * (1 + self._evidence.is_transferring)
+        return self._clock.age_s >= self._context.fleet.release.canary_timeout_s * (1 + self._evidence.is_transferring)
 
     def _has_passed(self, evaluator: TrialEvaluator) -> bool:
         return self._evidence.result == "passed" and (
             evaluator.trial.stage == "hubs"
-            or asyncio.get_running_loop().time() >= self._passed_since_s + self._context.fleet.release.trial_duration_s
+            or evaluator.history.passed_description is not None
+            or self._clock.observed_s >= self._passed_since_s + self._context.fleet.release.trial_duration_s
             # A learned generation is a small validated step, so fewer decisions suffice. An import can be anything.
-            or (evaluator.manifest.kind == "learned" and (self._is_overdue() or self._has_timed_out()))
+            or (evaluator.baseline.is_learned_step and (self._is_overdue() or self._has_timed_out()))
         )
 
-    def _add_nodes(self, state: CoreState) -> CoreState | None:
+    def _add_nodes(self, state: CoreState, evaluator: TrialEvaluator) -> CoreState | None:
         """Return `state` with other machines or one more tower if the trial's nodes cannot decide it."""
         fleet, evidence, release = self._context.fleet, self._evidence, state.release
         if release.staged:
             machine_ids = self._select_machines() if evidence.result == "split" else ()
             is_changed = machine_ids not in ((), release.staged_machine_ids)
             return state.update_release(staged_machine_ids=machine_ids) if is_changed else None
+        if evaluator.history.passed_description:
+            return None
         is_stalled = (
             evidence.result == "pending"
             and not evidence.is_transferring
-            and self._get_age_s() >= fleet.release.canary_timeout_s / 20
+            and self._clock.observed_s >= STALL_TIMEOUT_SHARE * fleet.release.canary_timeout_s
         )
         lacks_decisions = (
             evidence.result == "passed"
             and evidence.decision_count < fleet.release.canary_min_decisions
-            and self._get_age_s() >= self._context.fleet.release.trial_duration_s
+            and self._clock.observed_s >= fleet.release.trial_duration_s
         )
         lacks_towers = evidence.node_count < min(2, selection.count_canaries(fleet))
         if evidence.can_add_tower and (evidence.result == "split" or is_stalled or lacks_decisions or lacks_towers):
@@ -198,8 +242,8 @@ class Releaser:
         elif stage == "canary":
             state = state.release_head(manifest.lineage, is_trial_enforced=True)
         # The cost of an import may show only under the load of all towers. Learning does not change the cost.
-        if stage == "fleet" or manifest.kind == "learned":
-            state = self._record_verdict(state, evaluator)
+        if stage == "fleet" or (evaluator.baseline.is_learned_step and not _has_open_import(base, manifest.lineage)):
+            state = self._record_verdict(base, state, evaluator)
         await self._replica.commit_release(base, state)
         self._log_verdict(evaluator, self._evidence.result, self._evidence.description)
 
@@ -215,17 +259,29 @@ class Releaser:
             await commit_rollback(self._replica, base, baseline, cause, discard_samples=discard_samples)
         self._log_verdict(evaluator, verdict, reason)
 
-    def _record_verdict(self, state: CoreState, evaluator: TrialEvaluator) -> CoreState:
-        manifest, reason = evaluator.manifest, self._evidence.description
-        verdict = {"passed": "healthy", "failed": "unhealthy"}.get(self._evidence.result, "unverified")
-        has_unverified_import = (
-            manifest.kind != "learned" or manifest.lineage != (evaluator.baseline or manifest).lineage
-        )
-        if verdict == "healthy" or not has_unverified_import:
+    def _record_verdict(self, base: Snapshot, state: CoreState, evaluator: TrialEvaluator) -> CoreState:
+        """The commit extends a failure to the generation's copies and descendants."""
+        manifest, evidence = evaluator.manifest, self._evidence
+        if evidence.result == "passed" or evaluator.baseline.is_learned_step:
             state = replace(state, trial_baseline=None)
-        if verdict == "healthy" and state.get_verdict(manifest.lineage) == "unhealthy":
-            verdict, reason = "unverified", f"it descends from the unhealthy generation {manifest.lineage}"
-        return state.update_record(manifest.number, verdict=verdict, reason=reason)
+        if evidence.result == "passed" and manifest.number not in state.failed_ancestors:
+            evaluator, evidence = self._compare_with_verified(base, evaluator)
+        verdict = {"passed": "healthy", "failed": "unhealthy"}.get(evidence.result, "unverified")
+        is_import_open = not evaluator.baseline.is_learned_step and state.get_verdict(manifest.lineage) == "unverified"
+        if verdict == "unhealthy" and is_import_open:
+            reason = f"as generation {manifest.number}, {evidence.description}"
+            state = state.update_record(manifest.lineage, verdict=verdict, reason=reason)
+        return state.update_record(manifest.number, verdict=verdict, reason=evidence.description)
+
+    def _compare_with_verified(self, base: Snapshot, evaluator: TrialEvaluator) -> tuple[TrialEvaluator, Evidence]:
+        """Repeat the evaluation against the newest healthy generation if the baseline is of an unverified lineage."""
+        verified, baseline = find_verified_generation(base, evaluator.trial), evaluator.baseline.manifest
+        if verified is None or baseline is None or base.manifests[verified].lineage == baseline.lineage:
+            return evaluator, self._evidence
+        fleet, reports = self._context.fleet, self._status.get_connected_nodes()
+        evaluator = TrialEvaluator(copy.deepcopy(evaluator.history), base, fleet, verified)
+        times_s = asyncio.get_running_loop().time(), self._clock.age_s
+        return evaluator, evaluator.evaluate_reports(fleet, base.state.release, reports, *times_s)
 
     def _log_verdict(self, evaluator: TrialEvaluator, result: str, reason: str) -> None:
         trial = evaluator.trial
@@ -256,11 +312,19 @@ class Releaser:
         conditions.pop("generation_unhealthy", None)
         if self._leadership.get_leader_id() != self._context.node_id:
             return
-        for item in (state.find_released_import(), state.get_record(state.release.released)):
-            if item and item.verdict == "unhealthy":
-                conditions["generation_unhealthy"] = f"generation {item.generation} is unhealthy: {item.reason}"
+        if item := state.get_record(state.failed_ancestors.get(state.release.released, 0)):
+            conditions["generation_unhealthy"] = f"generation {item.generation} is {item.verdict}: {item.reason}"
         for record in reversed(state.history):
             if record.verdict == "rejected" and time.time() - record.timestamp_seconds < REJECTION_CONDITION_S:
                 conditions["generation_rejected"] = f"generation {record.generation} was rejected: {record.reason}"
             if record.verdict == "rejected" or (record.verdict == "healthy" and record.kind != "rollback"):
                 break
+
+
+def _has_open_import(base: Snapshot, lineage: int) -> bool:
+    """Return whether the released `lineage` has replaced another one, and has neither passed nor failed against it."""
+    state, trial = base.state, base.state.get_trial()
+    if trial is None or state.release.released in state.failed_ancestors:
+        return False
+    baseline = base.manifests.get(state.trial_baseline or find_verified_generation(base, trial) or 0)
+    return baseline is not None and baseline.lineage != lineage

@@ -10,6 +10,7 @@ from cellcascade.generation.manifest import Release, compute_canary_rank
 STAGED_MACHINE_COUNT = 3
 MAX_CANARY_SALT_COUNT = 64
 MAX_EXTRA_CANARY_COUNT = 2
+MAX_REPLACED_CANARY_COUNT = 8
 
 
 def select_staged_machines(fleet: Fleet, connected_ids: Collection[str]) -> tuple[str, ...]:
@@ -22,6 +23,12 @@ def select_staged_machines(fleet: Fleet, connected_ids: Collection[str]) -> tupl
 
 def count_canaries(fleet: Fleet) -> int:
     return int(len(fleet.towers) * fleet.release.canary_share)
+
+
+def compute_canary_limit(fleet: Fleet) -> int:
+    """Return how many towers a canary may admit, whether they report or not."""
+    count = count_canaries(fleet)
+    return count + max(min(count, MAX_REPLACED_CANARY_COUNT), MAX_EXTRA_CANARY_COUNT)
 
 
 def start_canary_stage(state: CoreState, fleet: Fleet, serving_ids: Collection[str]) -> CoreState:
@@ -46,8 +53,8 @@ def start_canary_stage(state: CoreState, fleet: Fleet, serving_ids: Collection[s
 
 
 def find_wider_rank_limit(release: Release, fleet: Fleet, serving_ids: Collection[str]) -> int | None:
-    """Return the `canary_rank_limit` that adds one tower of `serving_ids`, if any is left."""
-    ranks = rank_towers(fleet, release.head + release.canary_salt)
+    """Return the `canary_rank_limit` that adds one tower of `serving_ids`, if any is within `compute_canary_limit`."""
+    ranks = rank_towers(fleet, release.head + release.canary_salt)[: compute_canary_limit(fleet)]
     return next((rank + 1 for rank, key in ranks if rank >= release.canary_rank_limit and key in serving_ids), None)
 
 

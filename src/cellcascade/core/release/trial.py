@@ -1,6 +1,7 @@
 """Evaluates one stage of a generation's trial from the nodes' reports. This module does no I/O.
 
 Each node passes or fails by itself and has one vote, so a node with extreme counters cannot outweigh the others.
+Only the misses that hub machines cause are also weighted by traffic.
 """
 
 import statistics
@@ -13,6 +14,7 @@ import msgspec
 from cellcascade.config.fleet import Fleet
 from cellcascade.core.fleet_status import NodeReports
 from cellcascade.core.release import checks
+from cellcascade.core.release.baseline import Baseline
 from cellcascade.core.release.checks import MIN_SAMPLE_SIZE, ControlGroup, TowerCheck
 from cellcascade.core.release.selection import MAX_EXTRA_CANARY_COUNT, count_canaries, rank_towers
 from cellcascade.core.store.state import Snapshot, Trial
@@ -30,13 +32,26 @@ MAX_OUTAGE_INCREASE = 0.8
 MAX_MISS_INCREASE = 0.05
 MAX_LATE_INCREASE = 0.2
 MAX_RELATIVE_LOSS_INCREASE = 0.2
+MIN_BUSY_WORKER_PERCENT = 50
+"""A worker with this utilization confirms one tower's report that its rows wait in the hub."""
+STALL_TIMEOUT_SHARE = 0.05
+"""Of `canary_timeout_s`. A tower that has not begun to install the generation by then is not expected to."""
 
 _HUB_ANSWERS = ("escalated_total", *checks.HUB_FALLBACKS)
 _UNANSWERED = checks.SharedWorkerCheck(
     "share of unanswered escalations", MAX_OUTAGE_INCREASE, checks.HUB_FALLBACKS, _HUB_ANSWERS
 )
+_ESCALATIONS = ("escalated_total", *checks.ESCALATION_FALLBACKS)
+_MISSED = "share of missed escalations"
+_HUB_ERRORS = checks.DeadlineCheck(_MISSED, MAX_MISS_INCREASE, ("fallbacks_total:hub_error",), _ESCALATIONS)
+_ALL_MISSES = checks.DeadlineCheck(_MISSED, MAX_MISS_INCREASE, checks.ESCALATION_FALLBACKS, _ESCALATIONS)
+_QUEUE_MISSES = checks.SharedWorkerCheck(
+    f"{_MISSED} (hub_queue)", MAX_MISS_INCREASE, ("escalation_misses_total:hub_queue",), _ESCALATIONS
+)
 
 Reports = Mapping[str, NodeReports]
+Regressions = Mapping[TowerCheck, Mapping[str, tuple[float, float]]]
+"""By check and tower ID, the actual and the expected value."""
 
 
 class Evidence(NamedTuple):
@@ -54,6 +69,10 @@ class Evidence(NamedTuple):
     is_rollout_stuck: bool = False
     """Whether the trial has had towers, and none is connected and runs the generation."""
     can_add_tower: bool = False
+    lost_count: int = 0
+    """The members that may have crashed: they do not report, although their hub does."""
+    unreachable_count: int = 0
+    """The members whose hub does not report, so that nothing is known about them."""
 
 
 class TrialHistory(msgspec.Struct):
@@ -67,29 +86,34 @@ class TrialHistory(msgspec.Struct):
     degraded_hub_member_ids: set[str] = set()
     """The members whose hub has lost a machine, which also explains some."""
     format_version: Literal[1] = 1
+    passed_description: str | None = None
+    """The evidence on which the `canary` stage has passed. Only a failure can then change its result."""
 
     def count_entries(self) -> int:
-        return sum(map(len, (self.member_ids, self.avalanche_ids, self.degraded_hub_member_ids)))
+        id_count = sum(map(len, (self.member_ids, self.avalanche_ids, self.degraded_hub_member_ids)))
+        return id_count + (self.passed_description is not None)
 
 
 class TrialEvaluator:
-    def __init__(self, history: TrialHistory, snapshot: Snapshot, fleet: Fleet, now_s: float) -> None:
+    def __init__(self, history: TrialHistory, snapshot: Snapshot, fleet: Fleet, baseline: int | None) -> None:
+        """The trial's generation is compared with the generation `baseline`."""
         self.history = history
         self.trial = trial = history.trial
         self.manifest = snapshot.manifests[trial.generation]
-        self.started_s = now_s
         self.tower_count = len(fleet.towers)
-        self.baseline = snapshot.manifests.get(trial.baseline or 0)
+        self.baseline = Baseline(snapshot, trial, baseline)
         self._ranks = rank_towers(fleet, trial.generation + snapshot.state.release.canary_salt)
-        self._has_new_hub_model = self.manifest.kind != "learned" and not (
-            self.baseline and self.baseline.hub.spec == self.manifest.hub.spec
+        self._has_new_hub_model = not self.baseline.is_learned_step and not (
+            self.baseline.manifest and self.baseline.manifest.hub.spec == self.manifest.hub.spec
         )
         self._min_decision_count = min(MIN_SAMPLE_SIZE, fleet.release.canary_min_decisions)
         self._control_starts: dict[str, NodeReports] = {}
         """The control towers' reports from when most of the trial's towers activated the generation."""
 
-    def evaluate_reports(self, fleet: Fleet, release: Release, reports: Reports, now_s: float) -> Evidence:
-        """`reports` are those of the connected nodes."""
+    def evaluate_reports(
+        self, fleet: Fleet, release: Release, reports: Reports, now_s: float, age_s: float
+    ) -> Evidence:
+        """`reports` are those of the connected nodes, and `age_s` is the time on the trial's clock."""
         machine_ids = release.staged_machine_ids or fleet.machines_by_id
         machines = {machine_id: reports[machine_id] for machine_id in machine_ids if machine_id in reports}
         hub_evidence = self._evaluate_machines(fleet, machines, reports)
@@ -102,15 +126,16 @@ class TrialEvaluator:
             "low-confidence share",
             fleet.release.canary_max_increase,
             calibrated_share=fleet.learning.escalation_share,
-            has_predecessor=self.baseline is not None,
+            has_predecessor=self.baseline.manifest is not None,
         )
         active = {key: tower for key, tower in towers.items() if tower.newest.generation == self.trial.generation}
+        compared = {key: self.baseline.select_reports(tower) for key, tower in active.items()}
         if 2 * len(active) <= len(towers) or not self._control_starts:
             self._control_starts = controls
         if self._has_new_hub_model:
             oldest_s = now_s - 2 * fleet.telemetry.report_interval_s
             live_ids = {machine_id for machine_id, machine in machines.items() if machine.received_s > oldest_s}
-            history.avalanche_ids.update(key for key, tower in active.items() if low_confidence.has_risen(tower))
+            history.avalanche_ids.update(key for key, tower in compared.items() if low_confidence.has_risen(tower))
             history.degraded_hub_member_ids.update(
                 key for key in active if any(item.id not in live_ids for item in fleet.get_hub(key).machines)
             )
@@ -119,12 +144,19 @@ class TrialEvaluator:
         for check in (*self._list_request_checks(), low_confidence, *exempt_ids):
             control = self._measure_controls(check, reports)
             for key in active.keys() - exempt_ids.get(check, ()):
-                if regression := check.find_regression(active[key], control):
+                if regression := check.find_regression(compared[key], control):
                     regressions[check][key] = regression
         failed_ids = {tower_id for by_tower in regressions.values() for tower_id in by_tower}
         passed = {key: tower for key, tower in active.items() if key not in failed_ids and self._can_pass(tower)}
         lost_count = self._count_lost_members(fleet, history.member_ids, reports)
-        return self._count_votes(len(towers), lost_count, passed, len(failed_ids), regressions)._replace(
+        stuck_count = _count_stuck_towers(fleet, [towers[key] for key in towers.keys() - active.keys()], age_s)
+        failure = _find_failed_vote(regressions, len(towers), stuck_count)
+        if self._has_new_hub_model:
+            failure = failure or _find_weighted_failure(fleet, regressions, active, machines)
+        silent_count = sum(key not in reports and key in fleet.towers_by_id for key in history.member_ids)
+        return self._count_votes(len(towers), lost_count, passed, len(failed_ids), failure)._replace(
+            lost_count=lost_count,
+            unreachable_count=silent_count - lost_count,
             has_traffic=any(tower.compute_rate(REQUEST_COUNTERS) for tower in towers.values()),
             is_transferring=hub_evidence.is_transferring or any(map(_is_transferring, towers.values())),
             is_rollout_stuck=bool(towers or lost_count) and not active,
@@ -160,12 +192,15 @@ class TrialEvaluator:
     def _find_capacity_problem(self, fleet: Fleet, machine_id: str, reports: Reports) -> str | None:
         """Assume the hub's rate without an avalanche. After the first stage, the towers' answers show the capacity."""
         loads = reports[machine_id].newest.loads
-        load, baseline = loads[self.trial.generation], loads.get(self.trial.baseline or 0)
+        load, baseline = loads[self.trial.generation], loads.get(self._get_baseline_number())
         if self.trial.stage != "hubs":
             return checks.find_speed_problem(load, 0)
         connected = (reports.get(tower.id) for tower in fleet.towers_by_hub_id[fleet.get_hub(machine_id).id])
         towers = [tower for tower in connected if tower and tower.is_serving()]
-        rows_per_s = fleet.learning.escalation_share * sum(tower.compute_rate(("decisions_total",)) for tower in towers)
+        rates = sorted(tower.compute_rate(("decisions_total",)) for tower in towers)
+        if len(rates) > 1:  # One tower's counter must not decide the stage.
+            rates[-1] = rates[-2]
+        rows_per_s = fleet.learning.escalation_share * sum(rates)
         return checks.find_speed_problem(load, rows_per_s) or checks.find_slack_problem(
             load, baseline, rows_per_s, [tower.newest.round_trip_ms for tower in towers]
         )
@@ -174,8 +209,11 @@ class TrialEvaluator:
         """Return None if the machine has not measured both generations."""
         if not self._has_new_hub_model:
             return False
-        load, baseline = (machine.newest.loads.get(key) for key in (self.trial.generation, self.trial.baseline or 0))
+        load, baseline = map(machine.newest.loads.get, (self.trial.generation, self._get_baseline_number()))
         return checks.is_slower(load, baseline) if load and baseline and not baseline.error else None
+
+    def _get_baseline_number(self) -> int:
+        return self.baseline.manifest.number if self.baseline.manifest else 0
 
     def _select_towers(self, release: Release, reports: Reports) -> tuple[Reports, dict[str, NodeReports]]:
         """Return the connected towers with traffic to which `release` assigns the generation, and the others."""
@@ -217,24 +255,18 @@ class TrialEvaluator:
 
     def _list_escalation_checks(self, machines: Reports) -> dict[TowerCheck, set[str]]:
         """Return each check, with the towers whose missed escalations have another explanation."""
-        name, totals = "share of missed escalations", ("escalated_total", *checks.ESCALATION_FALLBACKS)
-        result: dict[TowerCheck, set[str]] = {
-            checks.DeadlineCheck(name, MAX_MISS_INCREASE, ("fallbacks_total:hub_error",), totals): set()
-        }
+        result: dict[TowerCheck, set[str]] = {_HUB_ERRORS: set()}
         exempt_ids = self.history.avalanche_ids | self.history.degraded_hub_member_ids
         if 2 * sum(self._is_slower(machine) is True for machine in machines.values()) > len(machines):
-            result[checks.DeadlineCheck(name, MAX_MISS_INCREASE, checks.ESCALATION_FALLBACKS, totals)] = exempt_ids
-        if self._has_new_hub_model and self.baseline:  # Its cost may depend on the rows, which a load does not measure.
-            queue_misses = ("escalation_misses_total:hub_queue",)
-            result[checks.SharedWorkerCheck(f"{name} (hub_queue)", MAX_MISS_INCREASE, queue_misses, totals)] = (
-                exempt_ids
-            )
+            result[_ALL_MISSES] = exempt_ids
+        if self._has_new_hub_model and self.baseline.manifest:
+            result[_QUEUE_MISSES] = exempt_ids  # Its cost may depend on the rows, which a load does not measure.
             result[_UNANSWERED] = self.history.avalanche_ids
         return result
 
     def _list_request_checks(self) -> list[TowerCheck]:
         """An error counts only if the generation can have caused it, so that a faulty client rejects nothing."""
-        manifest, baseline = self.manifest, self.baseline or self.manifest
+        manifest, baseline = self.manifest, self.baseline.manifest or self.manifest
         codes = []
         if manifest.feature_count != baseline.feature_count:
             codes.append("wrong_feature_count")
@@ -247,10 +279,11 @@ class TrialEvaluator:
             result.append(TowerCheck("share of failed requests", MAX_OUTAGE_INCREASE, ERROR_COUNTERS, REQUEST_COUNTERS))
             late = ("fallbacks_total:local_deadline", "client_errors_total:overloaded")
             result.append(checks.DeadlineCheck("share of late decisions", MAX_LATE_INCREASE, late, REQUEST_COUNTERS))
-        # Without control towers, drift would reject the learned generation that adapts to it. The core has already
-        # compared that generation with its parent on the same rows.
-        if manifest.kind != "learned" or self.trial.stage == "canary":
-            result.append(checks.LossCheck("log loss on reported outcomes", MAX_RELATIVE_LOSS_INCREASE))
+        # Without control towers, drift would reject the learned generation that adapts to it. A comparison with
+        # its parent on the same rows has no such bias.
+        if self.trial.stage == "canary" or not self.baseline.was_compared_by_core:
+            name = "log loss on reported outcomes"
+            result.append(checks.LossCheck(name, MAX_RELATIVE_LOSS_INCREASE, fleet_loss=self.baseline.fleet_loss))
         return result
 
     def _measure_controls(self, check: TowerCheck, reports: Reports) -> ControlGroup | None:
@@ -267,9 +300,10 @@ class TrialEvaluator:
 
     def _can_pass(self, tower: NodeReports) -> bool:
         """A new hub model needs an answer as evidence, unless the tower has escalated nothing."""
+        is_learned = self.baseline.is_learned_step
         return (
-            tower.report_count >= (2 if self.manifest.kind == "learned" else 3)  # A DeadlineCheck needs two intervals.
-            and tower.newest.generation_decisions >= self._min_decision_count
+            tower.report_count >= (2 if is_learned else 3)  # A DeadlineCheck needs two intervals.
+            and (tower.newest if is_learned else tower.previous).generation_decisions >= self._min_decision_count
             and not (self._has_new_hub_model and _UNANSWERED.measure_generation(tower).mean == 1)
         )
 
@@ -279,15 +313,12 @@ class TrialEvaluator:
         lost_count: int,
         passed: Reports,
         failed_count: int,
-        regressions: Mapping[TowerCheck, Mapping[str, tuple[float, float]]],
+        failure: str | None,
     ) -> Evidence:
         decision_count = sum(tower.newest.generation_decisions for tower in passed.values())
         counts = tower_count, len(passed), failed_count, decision_count
-        for check, by_tower in regressions.items():
-            if len(by_tower) > check.max_failed_share * tower_count and len(by_tower) >= min(2, tower_count):
-                actual, expected = map(statistics.median, zip(*by_tower.values(), strict=True))
-                description = f"the {check.name} is {actual:.3f}; expected about {expected:.3f}"
-                return Evidence("failed", f"on {len(by_tower)} of {tower_count} towers, {description}", *counts)
+        if failure:
+            return Evidence("failed", failure, *counts)
         description = f"{len(passed)} of {tower_count} towers with traffic have passed, with {decision_count} decisions"
         voter_count = tower_count
         if self.trial.stage == "canary":
@@ -296,6 +327,46 @@ class TrialEvaluator:
         if 2 * len(passed) > voter_count:
             return Evidence("passed", description, *counts)
         return Evidence("split" if len(passed) + failed_count == tower_count else "pending", description, *counts)
+
+
+def _count_stuck_towers(fleet: Fleet, inactive: Iterable[NodeReports], age_s: float) -> int:
+    """Count the towers of `inactive`, which do not run the generation, that the trial no longer waits for."""
+    timeout_s = fleet.release.canary_timeout_s
+    return sum(age_s >= timeout_s * (1 if _is_transferring(tower) else STALL_TIMEOUT_SHARE) for tower in inactive)
+
+
+def _find_failed_vote(regressions: Regressions, tower_count: int, stuck_count: int) -> str | None:
+    """A tower that cannot activate the generation says nothing in its favor, so it does not outvote a failure."""
+    voter_count = tower_count - stuck_count
+    for check, by_tower in regressions.items():
+        if len(by_tower) > check.max_failed_share * voter_count and len(by_tower) >= min(2, tower_count):
+            actual, expected = map(statistics.median, zip(*by_tower.values(), strict=True))
+            description = f"the {check.name} is {actual:.3f}; expected about {expected:.3f}"
+            return f"on {len(by_tower)} of {voter_count} towers, {description}"
+    return None
+
+
+def _find_weighted_failure(fleet: Fleet, regressions: Regressions, active: Reports, machines: Reports) -> str | None:
+    """Weight the misses that hubs cause by traffic. A single tower counts only if its hub has a busy worker."""
+    for check in (_HUB_ERRORS, _QUEUE_MISSES):
+        if not (by_tower := regressions.get(check)):
+            continue
+        if len(by_tower) == 1 and not _is_hub_busy(fleet, next(iter(by_tower)), machines):
+            continue
+        sizes = {key: check.measure_generation(tower).size for key, tower in active.items()}
+        excess = sum((actual - expected) * sizes[key] for key, (actual, expected) in by_tower.items())
+        if (increase := excess / sum(sizes.values())) > check.max_increase:
+            return f"the {check.name} rose by {increase:.3f} in total, on {len(by_tower)} of {len(active)} towers"
+    return None
+
+
+def _is_hub_busy(fleet: Fleet, tower_id: str, machines: Reports) -> bool:
+    return any(
+        (percent or 0) >= MIN_BUSY_WORKER_PERCENT
+        for machine in fleet.get_hub(tower_id).machines
+        if machine.id in machines
+        for percent in machines[machine.id].newest.worker_utilization_percents
+    )
 
 
 def _is_transferring(node: NodeReports) -> bool:

@@ -1,7 +1,9 @@
-"""Runs a new generation on the last requests of its predecessor (journal/release-trials.md)."""
+"""Compares a new generation with its predecessor on the same requests (journal/release-trials.md)."""
 
 import asyncio
+import contextlib
 from collections.abc import Generator
+from dataclasses import dataclass
 
 import numpy as np
 
@@ -13,43 +15,78 @@ from cellcascade.tower.decisions.recent_rows import AnsweredRow, RecentRows
 from cellcascade.tower.deltas.scoring import evaluate_rows
 from cellcascade.tower.deltas.tower_model import TowerModel
 
+_COMPARED_ROW_COUNT = 256
+_POLL_INTERVAL_S = 0.2
+
+
+@dataclass
+class _Comparison:
+    model: BackgroundObject[ServedModel]
+    previous_model: BackgroundObject[ServedModel]
+    decision_types: set[int]
+    """Those that both generations answer."""
+    previous_rows: list[AnsweredRow]
+    row_count: int = 0
+    increase: int = 0
+
 
 class RequestReplay:
-    """Tells a weak generation from an avalanche: only the generation raises the low-confidence share of equal rows."""
+    """Tells a weak generation from an avalanche: only the generation raises the low-confidence share of equal rows.
+
+    The new model runs on the last rows of the previous one. If those are too few, the previous model runs on new rows.
+    """
 
     def __init__(self, context: NodeContext) -> None:
         self.recent_rows = RecentRows()
         self._context = context
-        self._inputs: object = None
-        self._pending: tuple[TowerModel, list[AnsweredRow]] | None = None
+        self._active: TowerModel | None = None
+        self._pending: _Comparison | None = None
         self._activated = asyncio.Event()
 
     def start_replay(self, model: TowerModel) -> None:
-        """`model` has just been activated. It cannot replay the rows of a generation with other inputs."""
+        """`model` has just been activated. It cannot be compared with a generation that has other inputs."""
         self._context.metrics.update(replayed_rows=0, replayed_low_confidence_increase=0)
-        rows, self._pending = self.recent_rows.take_rows(), None
-        if self._inputs == model.schema.inputs:
-            requests = [row for row in rows if row.decision_type in model.class_counts]
-            self._pending = (model, requests) if requests else None
-        self._inputs = model.schema.inputs
+        rows, previous, self._active, self._pending = self.recent_rows.take_rows(), self._active, model, None
+        if previous is not None and _list_input_layouts(previous) == _list_input_layouts(model):
+            decision_types = model.class_counts.keys() & previous.class_counts.keys()
+            self._pending = _Comparison(model.background_copy, previous.background_copy, decision_types, rows)
         self._activated.set()
 
     async def run(self) -> None:
         while await self._activated.wait():
             self._activated.clear()
-            if pending := self._pending:
-                cpu_share = self._context.fleet.learning.training_cpu_share
-                try:
-                    increase = await run_long_job(cpu_share, _count_increase, pending[0].background_copy, pending[1])
-                except OSError:  # The background process has failed.
-                    continue
-                if pending is self._pending:
-                    metrics = self._context.metrics
-                    metrics.update(replayed_rows=len(pending[1]), replayed_low_confidence_increase=increase)
+            while self._pending is not None:
+                with contextlib.suppress(OSError):  # The background process has failed.
+                    await self._extend_comparison(self._pending)
+                await asyncio.sleep(_POLL_INTERVAL_S)
+
+    async def _extend_comparison(self, comparison: _Comparison) -> None:
+        rows, model, sign = comparison.previous_rows, comparison.model, 1
+        comparison.previous_rows = []
+        if not rows:
+            rows, model, sign = self.recent_rows.take_rows(), comparison.previous_model, -1
+        rows = [row for row in rows if row.decision_type in comparison.decision_types]
+        if not (rows := rows[: _COMPARED_ROW_COUNT - comparison.row_count]):
+            return
+        change = await run_long_job(self._context.fleet.learning.training_cpu_share, _count_change, model, rows)
+        if comparison is self._pending:
+            comparison.row_count += len(rows)
+            comparison.increase += sign * change
+            self._context.metrics.update(
+                replayed_rows=comparison.row_count, replayed_low_confidence_increase=max(comparison.increase, 0)
+            )
+            if comparison.row_count == _COMPARED_ROW_COUNT:
+                self._pending = None  # This frees the previous model.
 
 
-def _count_increase(model: BackgroundObject[ServedModel], requests: list[AnsweredRow]) -> Generator[None, None, int]:
-    decision_types, rows, previous_flags = zip(*requests, strict=True)
+def _list_input_layouts(model: TowerModel) -> list[object]:
+    """Defaults do not change what a row means."""
+    return [(item.name, item.dtype, item.shape, item.value_names) for item in model.schema.inputs]
+
+
+def _count_change(model: BackgroundObject[ServedModel], requests: list[AnsweredRow]) -> Generator[None, None, int]:
+    """Return how many more of `requests` have low confidence with `model` than they had when they were answered."""
+    decision_types, rows, answered_flags = zip(*requests, strict=True)
     features = np.frombuffer(b"".join(rows), np.float32).reshape(len(rows), -1)
     _, _, is_low = yield from evaluate_rows(model.value, np.array(decision_types, np.uint8), features)
-    return max(int(is_low.sum()) - previous_flags.count(True), 0)
+    return int(is_low.sum()) - answered_flags.count(True)

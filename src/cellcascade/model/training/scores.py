@@ -11,12 +11,16 @@ from numpy.typing import NDArray
 from cellcascade.model.serving.heads import compute_row_losses
 from cellcascade.model.spec import MAX_CLASS_COUNT, DecisionType, Floats, Head, LabelledRows
 
-_Counts = Annotated[tuple[Annotated[int, msgspec.Meta(ge=0, le=2**53)], ...], msgspec.Meta(max_length=MAX_CLASS_COUNT)]
+MAX_COUNT = 2**53
+MAX_LOSS_SUM = 1e18
+_Counts = Annotated[
+    tuple[Annotated[int, msgspec.Meta(ge=0, le=MAX_COUNT)], ...], msgspec.Meta(max_length=MAX_CLASS_COUNT)
+]
 
 
 class HeadScore(msgspec.Struct, frozen=True, array_like=True, gc=False):
     decision_type: DecisionType
-    loss_sum: Annotated[float, msgspec.Meta(ge=0, le=1e18)]
+    loss_sum: Annotated[float, msgspec.Meta(ge=0, le=MAX_LOSS_SUM)]
     label_counts: _Counts
     """The number of rows of each class."""
     correct_counts: _Counts
@@ -49,14 +53,14 @@ def score_answers(
 
 
 def merge_scores(parts: Iterable[Scores]) -> Scores:
-    """Return the scores of all the rows of `parts`."""
+    """Return the scores of all the rows of `parts`. Sums saturate, so that the result can be decoded."""
     groups: dict[DecisionType, list[HeadScore]] = {}
     for score in itertools.chain.from_iterable(parts):
         groups.setdefault(score.decision_type, []).append(score)
     return tuple(
         HeadScore(
             decision_type,
-            sum(score.loss_sum for score in group),
+            min(sum(score.loss_sum for score in group), MAX_LOSS_SUM),
             _add_counts([score.label_counts for score in group]),
             _add_counts([score.correct_counts for score in group]),
         )
@@ -83,4 +87,4 @@ def summarize_scores(scores: Scores) -> Quality | None:
 
 
 def _add_counts(parts: list[tuple[int, ...]]) -> tuple[int, ...]:
-    return tuple(sum([part[index] for part in parts if index < len(part)]) for index in range(max(map(len, parts))))
+    return tuple(min(sum(counts), MAX_COUNT) for counts in itertools.zip_longest(*parts, fillvalue=0))

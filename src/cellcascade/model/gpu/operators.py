@@ -53,6 +53,13 @@ def _gather_slices(data: Tensor, indices: Tensor, *, axis: int = 0) -> Tensor:
     return result.where(is_valid.reshape(indices.shape + (1,) * (data.ndim - axis - 1)), math.nan)
 
 
+def _divide_tensors(a: Tensor, b: Tensor) -> Tensor:
+    """On a CPU, the lowest integer divided by -1 would end the process."""
+    if a.is_floating_point():
+        return a / b
+    return (a * b).where(b == -1, a).div(b.where(b != -1, 1), rounding_mode="trunc")
+
+
 def _slice_tensor(data: Tensor, starts: list[int], ends: list[int], axes: Axes = None, steps: Axes = None) -> Tensor:
     for index, axis in enumerate(axes or range(len(starts))):
         start, end, step, size = starts[index], ends[index], steps[index] if steps else 1, data.shape[axis]
@@ -134,7 +141,7 @@ OPERATORS: dict[str, Callable[..., Any]] = {
     "Concat": lambda *inputs, axis: torch.cat(inputs, axis),
     "ConstantOfShape": lambda shape, *, value=None: (torch.zeros(()) if value is None else value[0]).expand(shape),
     "Conv": _convolve_tensor,
-    "Div": lambda a, b: a.div(b, rounding_mode=None if a.is_floating_point() else "trunc"),
+    "Div": _divide_tensors,
     "Einsum": lambda *inputs, equation: torch.einsum(equation.decode(), *inputs),
     "Elu": lambda x, *, alpha=1.0: functional.elu(x, alpha),
     "Equal": torch.eq,

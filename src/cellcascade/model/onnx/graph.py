@@ -56,6 +56,15 @@ def get_attributes(node: onnx.NodeProto) -> dict[str, Any]:
     return {attribute.name: helper.get_attribute_value(attribute) for attribute in node.attribute}
 
 
+def iterate_graphs(graph: onnx.GraphProto) -> Iterator[onnx.GraphProto]:
+    """Yield `graph` and then its subgraphs, each before its own subgraphs."""
+    yield graph
+    for node in graph.node:
+        for attribute in node.attribute:
+            if attribute.HasField("g"):
+                yield from iterate_graphs(attribute.g)
+
+
 def parse_graph(model: Model) -> onnx.ModelProto:
     assert model.graph is not None
     return onnx.load_model_from_string(model.graph)

@@ -24,12 +24,13 @@ from cellcascade.model.onnx.graph import (
     rename_values,
     select_outputs,
 )
+from cellcascade.model.onnx.sensitivity import find_sensitive_tensors
 from cellcascade.model.onnx.session import OnnxRuntimeError
 from cellcascade.model.onnx.training import list_dense_tensors
 from cellcascade.model.onnx.verification import verify_answers
 from cellcascade.model.schema import COLUMNS_PER_VALUE, LIMB_BITS, InputSpec, Schema, find_source_input
 from cellcascade.model.serving.runtime import load_runtime
-from cellcascade.model.spec import Head, Model
+from cellcascade.model.spec import Floats, Head, Model
 
 _MIN_PROBABILITY = np.array(1e-6, np.float32)
 _TIE_BREAK_LOGIT = np.array(2e-5, np.float32)
@@ -37,12 +38,17 @@ _MIN_OPSET_VERSION = 13
 
 
 def import_onnx_model(
-    files: Sequence[OnnxFile], trainable_patterns: Sequence[str], schema: Schema, for_hub: bool
+    files: Sequence[OnnxFile],
+    trainable_patterns: Sequence[str],
+    schema: Schema,
+    for_hub: bool,
+    features: Floats | None = None,
 ) -> Model:
     """Combine `files`, which read inputs of `schema` and answer different decision types, and verify the result.
 
     A pattern is a tensor name, a glob or a module name (`head` for `head.weight` and `head.bias`). Without patterns,
-    a tower model trains its dense layers; a hub model, or a model without such layers, gets a trainable adapter.
+    a tower model trains those of its dense layers that deltas can train, judged on the real rows `features` if given.
+    A hub model, or a model without such layers, gets a trainable adapter.
     """
     stops = [_find_columns(schema, file, item).stop for file in files for item in file.inputs]
     feature_count = schema.column_count if for_hub else max(stops)
@@ -59,21 +65,37 @@ def import_onnx_model(
     graph = helper.make_graph(nodes, "imported", [describe_matrix(FEATURES_NAME, feature_count)], [])
     needed_names = select_outputs(graph, [describe_matrix(LOGITS_NAME, logit_count)])
     tensors = {name: array for name, array in tensors.items() if name in needed_names}
-    trainable_names = _match_tensors(tensors, trainable_patterns)
-    if not trainable_names and not for_hub:
-        trainable_names = list_dense_tensors(graph, tensors)
-    if not trainable_names:
-        trainable_names = append_adapter(graph, tensors, schema.is_integer_column[:feature_count], logit_count)
     ir_version = max(onnx.IR_VERSION_2020_5_8, *(file.proto.ir_version for file in files))
     proto = helper.make_model(graph, opset_imports=_merge_opsets(files, opset_version), ir_version=ir_version)
-    model = build_model("onnx", feature_count, heads, tensors, trainable_names, proto.SerializeToString())
+    trainable_names = _match_tensors(tensors, trainable_patterns)
+    is_integer_column = schema.is_integer_column[:feature_count]
     try:
+        if not trainable_names and not for_hub:
+            trainable_names = _select_dense_tensors(proto, tensors, is_integer_column, features)
+        if not trainable_names:
+            trainable_names = append_adapter(proto.graph, tensors, is_integer_column, logit_count)
+        model = build_model("onnx", feature_count, heads, tensors, trainable_names, proto.SerializeToString())
         runtime = load_runtime(model)
     except OnnxRuntimeError as error:
         raise InputError(f"cannot convert {' and '.join(str(file.path) for file in files)}: {error}") from error
     for file in files:
         verify_answers(file, _pack_probe_rows(schema, file), heads, runtime)
     return model
+
+
+def _select_dense_tensors(
+    proto: onnx.ModelProto,
+    tensors: Mapping[str, NDArray[Any]],
+    is_integer_column: NDArray[np.bool_],
+    features: Floats | None,
+) -> set[str]:
+    """Return no tensor if only biases would remain, because an adapter learns more."""
+    names = list_dense_tensors(proto.graph, tensors)
+    if sensitive_names := find_sensitive_tensors(proto, tensors, names, is_integer_column, features):
+        names -= sensitive_names
+        if not any(node.op_type in ("Gemm", "MatMul") and node.input[1] in names for node in proto.graph.node):
+            return set()
+    return names
 
 
 def _find_columns(schema: Schema, file: OnnxFile, item: InputSpec) -> slice:

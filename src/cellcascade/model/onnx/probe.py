@@ -55,7 +55,7 @@ def run_probe(proto: onnx.ModelProto, tensors: Mapping[str, NDArray[Any]], input
                     "first axis (a recurrent or attention layer needs batch_first=True)"
                 )
             if array.dtype.kind == "f":
-                is_valid &= (array < np.inf).reshape(_GROUP_ROW_COUNT, -1).all(axis=1)
+                is_valid &= np.isfinite(array.reshape(_GROUP_ROW_COUNT, -1).max(axis=1))
         if is_valid.any():
             groups.append([array[is_valid] for array in (*values, *outputs)])
     if not groups:

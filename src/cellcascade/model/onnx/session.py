@@ -10,9 +10,10 @@ import numpy as np
 import onnx
 import onnxruntime
 from numpy.typing import NDArray
-from onnx import helper, numpy_helper
+from onnx import helper, inliner, numpy_helper
 
 from cellcascade.model.onnx.graph import FEATURES_NAME
+from cellcascade.model.onnx.guards import add_value_checks, guard_integer_division
 from cellcascade.model.spec import Floats, ModelSpec
 
 _MAX_INLINE_BYTES = 4096
@@ -32,8 +33,15 @@ class OnnxSession:
     nothing from that, so they are inputs, which it reads in place.
     """
 
-    def __init__(self, graph: onnx.ModelProto, tensors: Mapping[str, NDArray[Any]], thread_count: int = 1) -> None:
-        """Take ownership of `graph`."""
+    def __init__(
+        self,
+        graph: onnx.ModelProto,
+        tensors: Mapping[str, NDArray[Any]],
+        thread_count: int = 1,
+        has_value_checks: bool = False,
+    ) -> None:
+        """Take ownership of `graph`. With `has_value_checks`, the outputs of `add_value_checks` follow its own."""
+        graph = inliner.inline_local_functions(graph) if graph.functions else graph
         self._tables = {}
         constants = {}  # Passed beside the graph, because serializing them would hold the GIL.
         table_names = list_table_names(graph)
@@ -50,6 +58,9 @@ class OnnxSession:
                 )
                 placeholder.external_data.add(key="location", value="constants")
                 constants[name] = onnxruntime.OrtValue.ortvalue_from_numpy(np.ascontiguousarray(array))
+        if has_value_checks:
+            add_value_checks(graph)
+        guard_integer_division(graph)
         options = onnxruntime.SessionOptions()
         options.intra_op_num_threads = thread_count
         options.log_severity_level = _FATAL_LOG_SEVERITY
@@ -86,7 +97,8 @@ class OnnxRuntime:
     def __init__(
         self, spec: ModelSpec, graph: onnx.ModelProto, tensors: Mapping[str, NDArray[Any]], thread_count: int = 1
     ) -> None:
-        self._session = OnnxSession(graph, tensors, thread_count)
+        self._session = OnnxSession(graph, tensors, thread_count, has_value_checks=True)
+        self._row_axes: list[int | None] | None = None
         self._feature_count = spec.feature_count
         self._logit_count = spec.logit_count
 
@@ -95,12 +107,31 @@ class OnnxRuntime:
             return self._compute_slices(rows, _MAX_CALL_ROWS)
         shape = (len(rows), self._logit_count)
         try:
-            (logits,) = self._session.compute_outputs({FEATURES_NAME: rows[:, : self._feature_count]})
-            if logits.shape == shape:
+            logits, *checks = self._session.compute_outputs({FEATURES_NAME: rows[:, : self._feature_count]})
+            if logits.shape == shape and (not checks or self._mark_rejected_rows(rows, logits, checks)):
                 return logits
-        except OnnxRuntimeError:  # An operator rejected a value, such as an index. Only such rows fail.
+        except OnnxRuntimeError:  # An operator without a check rejected a value. Only such rows fail.
             pass
         return self._compute_slices(rows, (len(rows) + 1) // 2) if len(rows) > 1 else np.full(shape, np.nan, np.float32)
+
+    def _mark_rejected_rows(self, rows: Floats, logits: Floats, checks: list[NDArray[np.bool_]]) -> bool:
+        """Set the `logits` of the rows that fail one of `checks` to NaN. Return False if those rows are unknown."""
+        for index, is_invalid in enumerate(checks):
+            if is_invalid.any():
+                self._row_axes = self._row_axes or self._find_row_axes(rows[:1])
+                if (axis := self._row_axes[index]) is None or is_invalid.shape[axis] != len(rows):
+                    return False
+                logits[is_invalid.swapaxes(0, axis).reshape(len(rows), -1).any(axis=1)] = np.nan
+        return True
+
+    def _find_row_axes(self, row: Floats) -> list[int | None]:
+        """Return the axis of each check that has one element per row, if it is the only one that grows with them."""
+        inputs = ({FEATURES_NAME: row[:, : self._feature_count].repeat(count, axis=0)} for count in (1, 2))
+        row_axes: list[int | None] = []
+        for single, double in zip(*(self._session.compute_outputs(item)[1:] for item in inputs), strict=True):
+            axes = [axis for axis, size in enumerate(double.shape) if single.shape[axis : axis + 1] != (size,)]
+            row_axes.append(axes[0] if len(axes) == 1 and double.shape[axes[0]] == 2 else None)
+        return row_axes
 
     def _compute_slices(self, rows: Floats, slice_rows: int) -> Floats:
         starts = range(0, len(rows), slice_rows)

@@ -15,52 +15,110 @@ _DECIMAL_COMMAS = {
     ";": re.compile(r"\A([+-]?\d+),(\d+(?:[eE][+-]?\d+)?)\Z"),
     "\t": re.compile(r"\A([+-]?\d+),(?!\d{3}\Z)(\d+)\Z"),  # With tabs, 1,234 may be a thousands separator.
 }
+_NUMBER_PATTERNS = {
+    ".": re.compile(r"[+-]?(?:\d*(?:\.\d*)?(?:[eE][+-]?\d+)?|[1-9]\d{0,2}(?:,\d{3})+(?:\.\d*)?)"),
+    ",": re.compile(r"[+-]?(?:\d*(?:,\d*)?(?:[eE][+-]?\d+)?|[1-9]\d{0,2}(?:\.\d{3})+(?:,\d*)?)"),
+}
+"""By decimal mark. The other mark separates thousands."""
+_USUAL_DECIMAL_MARKS = {",": ".", ";": ","}
+"""By delimiter."""
 
 RowT = TypeVar("RowT")
 
 
-def read_table(
-    path: Path,
-    required_columns: Collection[str],
-    parse_row: Callable[[dict[str, str]], RowT],
-    aliases: Mapping[str, str] | None = None,
-) -> list[RowT]:
-    """Return `parse_row` of each row that is not empty. Its keys are the column names in lower snake case.
+class Table:
+    """The rows of a file that are not empty, by column names in lower snake case. The file is read once."""
 
-    The header is the first line that has `required_columns`. A ValueError of `parse_row` becomes an InputError
-    that names the file and the line. `aliases` maps other names to those of absent columns. In a file with
-    semicolons or tabs, a decimal comma becomes a point.
+    def __init__(self, path: Path, required_columns: Collection[str], aliases: Mapping[str, str] | None = None) -> None:
+        """The header is the first line that has `required_columns`. `aliases` maps other names to absent columns."""
+        try:
+            with path.open(encoding="utf-8-sig", newline="") as file:
+                self._lines = file.readlines()
+        except OSError as error:
+            raise InputError(f"cannot read {path}: {error.strerror}") from error
+        except UnicodeDecodeError as error:
+            raise InputError(f"{path} is not UTF-8 text: {error}") from error
+        self.path, self._aliases = path, aliases or {}
+        self._header_index, self.delimiter = _find_header(path, self._lines, required_columns, self._aliases)
+
+    def parse_rows(self, parse_row: Callable[[dict[str, str]], RowT]) -> list[RowT]:
+        """Return `parse_row` of each row. Its ValueError becomes an InputError that names the file and the line."""
+        lines, rows = self._lines[self._header_index :], []
+        reader = csv.reader(lines, delimiter=self.delimiter, skipinitialspace=True, strict=True)
+        try:
+            header = _normalize_header(next(reader), self._aliases)
+            while header and not header[-1]:
+                header.pop()
+            if repeated := sorted({name for name in header if name and header.count(name) > 1}):
+                raise ValueError(f"repeated columns: {', '.join(repeated)}")
+            for fields in reader:
+                if not any(values := [field.strip() for field in fields]):
+                    continue
+                if len(values) < len(header) or any(values[len(header) :]):
+                    raise ValueError(f"expected {len(header)} fields, found {len(values)}")
+                rows.append(parse_row(dict(zip(header, values, strict=False))))
+        except (ValueError, csv.Error) as error:
+            raise InputError(f"{self.path}, line {self._header_index + reader.line_num}: {error}") from error
+        if not rows:
+            raise InputError(f"{self.path} has no rows")
+        return rows
+
+    def parse_numeric_rows(
+        self, is_numeric_column: Callable[[str], bool], parse_row: Callable[[dict[str, str]], RowT]
+    ) -> list[RowT]:
+        """Like `parse_rows`, but the numbers in the numeric columns have a decimal point and no thousands separator.
+
+        All of them must have one format. Raise InputError if no number shows what a separator in another one means.
+        """
+        decimal_mark = self._find_decimal_mark(is_numeric_column)
+        pattern, other_mark = _NUMBER_PATTERNS[decimal_mark], "," if decimal_mark == "." else "."
+
+        def convert_row(row: dict[str, str]) -> RowT:
+            for name, text in row.items():
+                if ("," in text or other_mark in text) and is_numeric_column(name) and pattern.fullmatch(text):
+                    row[name] = text.replace(other_mark, "").replace(",", ".")
+            return parse_row(row)
+
+        return self.parse_rows(convert_row)
+
+    def _find_decimal_mark(self, is_numeric_column: Callable[[str], bool]) -> str:
+        proofs: dict[str, str] = {}  # By decimal mark, a number that is valid only with it.
+        ambiguous_numbers: dict[str, str] = {}  # By separator, a number that is valid with both marks.
+
+        def classify_numbers(row: dict[str, str]) -> None:
+            for name, text in row.items():
+                if ("," in text or "." in text) and is_numeric_column(name):
+                    marks = [mark for mark, pattern in _NUMBER_PATTERNS.items() if pattern.fullmatch(text)]
+                    if len(marks) == 2:
+                        ambiguous_numbers.setdefault(text[-4], f"{text!r} in column {name!r}")
+                    elif marks and marks[0] not in proofs:
+                        proofs[marks[0]] = f"{text!r} in column {name!r}"
+            if len(proofs) == 2:
+                raise ValueError(f"{proofs['.']} needs a decimal point, but {proofs[',']} a decimal comma; use one")
+
+        self.parse_rows(classify_numbers)
+        if proofs:
+            return next(iter(proofs))
+        usual_mark = _USUAL_DECIMAL_MARKS.get(self.delimiter)
+        if number := next((text for mark, text in ambiguous_numbers.items() if mark != usual_mark), None):
+            raise InputError(
+                f"{self.path}: {number} may have a decimal mark or a thousands separator; "
+                "save the numbers without thousands separators, and with more or fewer than three decimals"
+            )
+        return usual_mark or "."
+
+
+def read_table(
+    path: Path, required_columns: Collection[str], parse_row: Callable[[dict[str, str]], RowT]
+) -> list[RowT]:
+    """Return `Table.parse_rows` of a file whose numbers are too few to show their format.
+
+    In a file with semicolons or tabs, an unambiguous decimal comma becomes a point.
     """
-    try:
-        with path.open(encoding="utf-8-sig", newline="") as file:
-            lines = file.readlines()
-    except OSError as error:
-        raise InputError(f"cannot read {path}: {error.strerror}") from error
-    except UnicodeDecodeError as error:
-        raise InputError(f"{path} is not UTF-8 text: {error}") from error
-    header_index, delimiter = _find_header(path, lines, required_columns, aliases or {})
-    reader = csv.reader(lines[header_index:], delimiter=delimiter, skipinitialspace=True, strict=True)
-    rows = []
-    try:
-        header = _normalize_header(next(reader), aliases or {})
-        while header and not header[-1]:
-            header.pop()
-        if repeated := sorted({name for name in header if name and header.count(name) > 1}):
-            raise ValueError(f"repeated columns: {', '.join(repeated)}")
-        for fields in reader:
-            values = [field.strip() for field in fields]
-            if delimiter in _DECIMAL_COMMAS:
-                values = [_DECIMAL_COMMAS[delimiter].sub(r"\1.\2", value) for value in values]
-            if not any(values):
-                continue
-            if len(values) < len(header) or any(values[len(header) :]):
-                raise ValueError(f"expected {len(header)} fields, found {len(values)}")
-            rows.append(parse_row(dict(zip(header, values, strict=False))))
-    except (ValueError, csv.Error) as error:
-        raise InputError(f"{path}, line {header_index + reader.line_num}: {error}") from error
-    if not rows:
-        raise InputError(f"{path} has no rows")
-    return rows
+    table = Table(path, required_columns)
+    if (pattern := _DECIMAL_COMMAS.get(table.delimiter)) is None:
+        return table.parse_rows(parse_row)
+    return table.parse_rows(lambda row: parse_row({name: pattern.sub(r"\1.\2", text) for name, text in row.items()}))
 
 
 def _find_header(

@@ -9,7 +9,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from cellcascade.csv_table import read_table
+from cellcascade.csv_table import Table
 from cellcascade.errors import InputError
 
 MAX_FILL_S = 2
@@ -39,6 +39,7 @@ REQUIRED_COLUMNS = (
 )
 RECORDER_COLUMNS = {"level": "rsrp", "qual": "rsrq", "lterssi": "rssi", "nrxlev1": "nrxrsrp", "nqual1": "nrxrsrq"}
 """The recorder's own names of columns."""
+_NUMERIC_COLUMNS = {"node", "cellid", *map(str.lower, VALID_RANGES)}
 TIMESTAMP_PATTERN = re.compile(r"(\d{4})[./-](\d\d)[./-](\d\d)[_T ](\d\d)[.:](\d\d)[.:](\d\d)")
 
 
@@ -57,11 +58,8 @@ def list_trace_paths(directory: Path) -> list[Path]:
 
 def read_trace(path: Path) -> Trace:
     """Keep the last row of each second, and repeat it for at most MAX_FILL_S seconds that have no row."""
-    rows = read_table(
-        path,
-        REQUIRED_COLUMNS,
-        lambda row: (_parse_timestamp(row["timestamp"]), _parse_measurements(row)),
-        RECORDER_COLUMNS,
+    rows = Table(path, REQUIRED_COLUMNS, RECORDER_COLUMNS).parse_numeric_rows(
+        _NUMERIC_COLUMNS.__contains__, lambda row: (_parse_timestamp(row["timestamp"]), _parse_measurements(row))
     )
     return _resample_rows(dict(rows))
 

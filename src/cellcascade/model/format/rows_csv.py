@@ -1,11 +1,15 @@
 """Reads labelled rows from a CSV file."""
 
+import itertools
 import math
+import re
+from collections import Counter
 from pathlib import Path
 
 import numpy as np
 
-from cellcascade.csv_table import normalize_name, read_table
+from cellcascade.csv_table import Table, normalize_name
+from cellcascade.errors import InputError
 from cellcascade.model.schema import (
     IMPLICIT_INPUT_NAME,
     MAX_CLASS_COUNT,
@@ -20,43 +24,70 @@ _REQUIRED_COLUMNS = ("decision_type", "label")
 _DECISION_TYPES = {decision_type.label: decision_type for decision_type in DecisionType}
 
 
-def read_rows_csv(path: Path, schema: Schema | None = None) -> LabelledRows:
-    """Read `decision_type` (a name) and `label` (a class index or name). The other named columns are the values.
+class RowsFile:
+    """A file with the columns `decision_type` (a name), `label` (a class index or name) and the values.
 
-    A value that `schema` names comes from the column of that name. The other values take the other columns, in order.
+    A value that a schema names comes from the column of that name. The other values take the other columns, in order.
     """
-    return read_named_rows(path, schema)[0]
+
+    def __init__(self, path: Path) -> None:
+        self._table = Table(path, _REQUIRED_COLUMNS)
+        self._features: dict[tuple[InputSpec, ...] | None, tuple[Floats, tuple[str, ...]]] = {}
+
+    def parse_rows(self, schema: Schema | None) -> LabelledRows:
+        features = self.parse_features(schema)[0]
+        class_names = {output.name: output.class_names for output in schema.outputs} if schema else {}
+        labels_by_type: dict[DecisionType, set[str]] = {}
+
+        def parse_label(row: dict[str, str]) -> tuple[DecisionType, str]:
+            decision_type = _DECISION_TYPES.get(row["decision_type"].lower())
+            if decision_type is None:
+                raise ValueError(f"decision_type is {row['decision_type']!r}; expected {' or '.join(_DECISION_TYPES)}")
+            label = _normalize_label(row["label"], class_names.get(decision_type.label, ()))
+            labels_by_type.setdefault(decision_type, set()).add(label)
+            return decision_type, label
+
+        entries = self._table.parse_rows(parse_label)
+        try:
+            indices = {key: _map_labels(item, class_names.get(key.label, ())) for key, item in labels_by_type.items()}
+        except ValueError as error:
+            raise InputError(f"{self._table.path}: {error}") from error
+        labels = np.array([indices[decision_type][label] for decision_type, label in entries], np.uint8)
+        return LabelledRows(np.array([decision_type for decision_type, _ in entries], np.uint8), features, labels)
+
+    def parse_features(self, schema: Schema | None) -> tuple[Floats, tuple[str, ...]]:
+        """Return the rows of the inputs of `schema`, and the name of each value's column."""
+        inputs: list[tuple[InputSpec, list[str]]] = []
+
+        def parse_row(row: dict[str, str]) -> Floats:
+            if not inputs:
+                inputs.extend(_match_columns(schema, tuple(row)))
+            values = ([_parse_value(name, row[name], item.dtype) for name in names] for item, names in inputs)
+            return np.concatenate([item.pack_values([part])[0] for (item, _), part in zip(inputs, values, strict=True)])
+
+        if (key := schema.inputs if schema else None) not in self._features:
+            features = np.array(self._table.parse_numeric_rows(_is_feature_column, parse_row))
+            self._features[key] = features, tuple(name for _, names in inputs for name in names)
+        return self._features[key]
+
+
+def read_rows_csv(path: Path, schema: Schema | None = None) -> LabelledRows:
+    return RowsFile(path).parse_rows(schema)
 
 
 def read_named_rows(path: Path, schema: Schema | None = None) -> tuple[LabelledRows, tuple[str, ...]]:
     """Also return the name of each value's column."""
-    inputs: list[tuple[InputSpec, list[str]]] = []
-    class_names = {output.name: output.class_names for output in schema.outputs} if schema else {}
+    file = RowsFile(path)
+    return file.parse_rows(schema), file.parse_features(schema)[1]
 
-    def parse_row(row: dict[str, str]) -> tuple[DecisionType, Floats, int]:
-        decision_type = _DECISION_TYPES.get(row["decision_type"].lower())
-        if decision_type is None:
-            raise ValueError(f"decision_type is {row['decision_type']!r}; expected {' or '.join(_DECISION_TYPES)}")
-        if not inputs:
-            inputs.extend(_match_columns(schema, tuple(row)))
-        columns = [
-            item.pack_values([[_parse_value(name, row[name], item.dtype) for name in names]])[0]
-            for item, names in inputs
-        ]
-        return (
-            decision_type,
-            np.concatenate(columns),
-            _parse_label(row["label"], class_names.get(decision_type.label, ())),
-        )
 
-    decision_types, features, labels = zip(*read_table(path, _REQUIRED_COLUMNS, parse_row), strict=True)
-    rows = LabelledRows(np.array(decision_types, np.uint8), np.array(features), np.array(labels, np.uint8))
-    return rows, tuple(name for _, names in inputs for name in names)
+def _is_feature_column(name: str) -> bool:
+    return bool(name) and name not in _REQUIRED_COLUMNS
 
 
 def _match_columns(schema: Schema | None, header: tuple[str, ...]) -> list[tuple[InputSpec, list[str]]]:
     """Return each input with the names of its columns."""
-    columns = [name for name in header if name and name not in _REQUIRED_COLUMNS]
+    columns = list(filter(_is_feature_column, header))
     if not 1 <= len(columns) <= MAX_VALUE_COUNT:
         raise ValueError(f"expected 1 to {MAX_VALUE_COUNT} feature columns, found {len(columns)}")
     if schema is None:
@@ -65,22 +96,57 @@ def _match_columns(schema: Schema | None, header: tuple[str, ...]) -> list[tuple
     for item, names in named_columns.items():
         if not names and item.value_count == 1 and normalize_name(item.name) in columns:
             names.append(normalize_name(item.name))
+    use_counts = Counter(itertools.chain(*named_columns.values()))
+    readers: dict[str, InputSpec] = {}
+    for item, names in named_columns.items():
+        for index, name in enumerate(names):
+            if use_counts[name] > 1 and (prefixed_name := normalize_name(f"{item.name}_{name}")) in columns:
+                names[index] = prefixed_name
+            if names[index] in readers:
+                raise ValueError(
+                    f"inputs {readers[names[index]].name!r} and {item.name!r} would both read column {names[index]!r}; "
+                    f"name a column {normalize_name(f'{item.name}_{name}')}, or give the values distinct names"
+                )
+            readers[names[index]] = item
         if missing_names := [name for name in names if name not in columns]:
             raise ValueError(f"input {item.name!r} lacks the columns {', '.join(missing_names)}")
     value_count = sum(item.value_count for item in schema.inputs)
     if len(columns) != value_count and not all(named_columns.values()):
         raise ValueError(f"expected {value_count} feature columns, found {len(columns)}")
-    others = (name for name in columns if not any(name in names for names in named_columns.values()))
+    others = (name for name in columns if name not in readers)
     return [(item, names or [next(others) for _ in range(item.value_count)]) for item, names in named_columns.items()]
 
 
-def _parse_label(text: str, class_names: tuple[str, ...]) -> int:
+def _normalize_label(text: str, class_names: tuple[str, ...]) -> str:
+    """Return a class name or the digits of a class index."""
     if text in class_names:
-        return class_names.index(text)
-    class_count, digits = len(class_names) or MAX_CLASS_COUNT, text.removesuffix(".0")
-    if not digits.isdecimal() or int(digits) >= class_count:
+        return text
+    class_count, digits = len(class_names) or MAX_CLASS_COUNT, re.sub(r"[.,]0{1,2}\Z", "", text)
+    if (point_text := text.replace(",", ".")) in class_names:  # A spreadsheet saves the name 2.4 as 2,4.
+        return point_text
+    if digits not in class_names and (not digits.isdecimal() or int(digits) >= class_count):
         raise ValueError(f"label is {text!r}; expected an integer from 0 to {class_count - 1}, or a class name")
-    return int(digits)
+    return digits
+
+
+def _map_labels(labels: set[str], class_names: tuple[str, ...]) -> dict[str, int]:
+    """Return the class index of each of the `labels` of one decision type.
+
+    If a label is both the name of one class and the index of another, the other labels must show which it is.
+    """
+    by_name = {label: class_names.index(label) for label in labels if label in class_names}
+    class_count = len(class_names) or MAX_CLASS_COUNT
+    by_index = {label: int(label) for label in labels if label.isdecimal() and int(label) < class_count}
+    conflicts = sorted(label for label, index in by_name.items() if by_index.get(label, index) != index)
+    has_only_names, has_only_indices = by_name.keys() == labels, by_index.keys() == labels
+    if not conflicts or (has_only_names and (not has_only_indices or len(labels) == class_count)):
+        return by_index | by_name
+    if has_only_indices and not has_only_names:
+        return by_index
+    raise ValueError(
+        f"label {conflicts[0]!r} may be a class index or one of the class names {list(class_names)}; "
+        "use only names or only indices, and include a row of every class"
+    )
 
 
 def _parse_value(column: str, text: str, dtype: str) -> float:

@@ -32,6 +32,7 @@ COUNTER_NAMES = (
     *ERROR_COUNTERS,
     *MISS_COUNTERS,
     "model_failures_total",
+    "client_errors_total:protocol",
 )
 """Keys of `NodeContext.metrics`, in wire order. A change other than an append needs new method versions."""
 _COUNTER_INDICES = {name: index for index, name in enumerate(COUNTER_NAMES)}

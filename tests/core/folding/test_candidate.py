@@ -1,7 +1,9 @@
 import dataclasses
+import subprocess
 from types import SimpleNamespace
 from unittest import mock
 
+import numpy as np
 import pytest
 
 from cellcascade.background.jobs import run_to_completion
@@ -21,7 +23,7 @@ from cellcascade.generation.manifest import ModelRef
 from cellcascade.generation.model_store import save_model
 from cellcascade.model.format.files import read_model, write_model_pair
 from cellcascade.model.format.rows import allocate_rows, encode_rows
-from cellcascade.model.format.tensors import get_trainable_vector
+from cellcascade.model.format.tensors import build_model, get_trainable_vector
 from cellcascade.model.serving.mlp import create_mlp
 from cellcascade.model.training.calibration import calibrate_gates
 from cellcascade.model.training.evaluation import evaluate_pair
@@ -65,24 +67,44 @@ def test_both_models_recover_from_drift_through_reproducible_patches():
     assert len(decode_state(state).get_rows(pair)) == SETTINGS.recent_sample_rows
 
 
-@pytest.mark.parametrize("does_child_fail", [False, True])
-def test_large_round_has_the_same_result_in_a_child_process_or_after_its_failure(
-    tmp_path, monkeypatch, does_child_fail
-):
+def fold_in_child(tmp_path, monkeypatch):
+    """Return the result of `fold_batches`, which may not build a candidate in this process, and the expected one."""
     pair, disk = get_trained_pair(), FileDisk(tmp_path / "data")
-    blobs = BlobStore(FileDisk(tmp_path / "other") if does_child_fail else disk)
-    tower, hub = (ModelRef(save_model(blobs, model)) for model in (pair.tower, pair.hub))
+    tower, hub = (ModelRef(save_model(BlobStore(disk), model)) for model in (pair.tower, pair.hub))
     arguments = pair, sum_contents(pair, train_contents(pair, 1)), None, SETTINGS, 1
     monkeypatch.setattr(fold_process, "MIN_SAMPLE_COUNT", 4)
-    monkeypatch.setattr(fold_process, "build_candidate", build_in_thread := mock.Mock(wraps=build_candidate))
+    monkeypatch.setattr(fold_process, "build_candidate", mock.Mock(side_effect=AssertionError))
+    manifest = SimpleNamespace(tower=tower, hub=hub, gates=pair.gates)
+    return fold_process.fold_batches(disk, manifest, *arguments), build_candidate(*arguments)
 
-    actual = fold_process.fold_batches(disk, SimpleNamespace(tower=tower, hub=hub, gates=pair.gates), *arguments)
 
-    expected = build_candidate(*arguments)
-    assert build_in_thread.called == does_child_fail
+def crash_children(monkeypatch, crash_count):
+    run_process, commands = subprocess.run, [["sh", "-c", "kill -FPE $$"]] * crash_count
+
+    def run_command(command, **options):
+        return run_process(commands.pop() if commands else command, **options)
+
+    monkeypatch.setattr(subprocess, "run", run_command)
+
+
+@pytest.mark.parametrize("crash_count", [0, 1])
+def test_large_round_has_the_same_result_in_a_child_process_or_after_its_failure(tmp_path, monkeypatch, crash_count):
+    crash_children(monkeypatch, crash_count)
+
+    actual, expected = fold_in_child(tmp_path, monkeypatch)
+
     assert expected.hub_patch and dataclasses.replace(actual, pair=expected.pair) == expected
     assert actual.pair.gates == expected.pair.gates
     assert (actual.pair.tower.spec, actual.pair.hub.spec) == (expected.pair.tower.spec, expected.pair.hub.spec)
+
+
+def test_round_whose_rows_keep_crashing_the_child_is_folded_without_them_and_rejected(tmp_path, monkeypatch):
+    crash_children(monkeypatch, 2)
+
+    actual, expected = fold_in_child(tmp_path, monkeypatch)
+
+    assert "ended with signal 8" in actual.rejection and actual.receipt.entries == expected.receipt.entries
+    assert not decode_state(actual.state).rounds
 
 
 def test_harmful_delta_is_folded_with_a_smaller_step():
@@ -91,6 +113,37 @@ def test_harmful_delta_is_folded_with_a_smaller_step():
     candidate = build_candidate(pair, sum_contents(pair, [content], settings), None, settings, generation=0)
     assert 0 < candidate.receipt.step < 0.25
     assert len(candidate.receipt.entries) == 1
+
+
+@pytest.mark.parametrize("scale", [1e4, 1e8])
+def test_update_of_weights_on_unscaled_features_does_not_raise_the_loss(scale):
+    pair, rows = get_trained_pair(), draw_rows(500, seed=1)
+    rows.features[:, 0] = scale * np.sign(rows.features[:, 0])
+    name = next(name for name, array in pair.tower.tensors.items() if array.ndim == 2)
+    weights = pair.tower.tensors[name].copy()
+    weights[0] /= scale
+    tower = build_model("mlp", pair.tower.spec.feature_count, HEADS, pair.tower.tensors | {name: weights}, [name])
+    pair = dataclasses.replace(pair, tower=tower)
+    update = np.random.default_rng(0).normal(0, 0.01, tower.spec.parameter_count).astype(np.float32)
+    batch_sum = sum_contents(pair, [build_delta_content(1, 1, update, 1000, rows)])
+
+    candidate = build_candidate(pair, batch_sum, None, SETTINGS, generation=0)
+
+    before, after = (
+        evaluate_pair(dataclasses.replace(pair, tower=item), rows) for item in (tower, candidate.pair.tower)
+    )
+    assert after.tower_log_loss < before.tower_log_loss + 1e-4
+    assert candidate.rejection is None and candidate.receipt.step > 0
+
+
+def test_update_that_is_harmful_with_every_step_is_rejected(monkeypatch):
+    monkeypatch.setattr("cellcascade.core.folding.candidate.FALLBACK_STEPS", ())
+    pair, settings = get_trained_pair(), LearningSettings(clip_norm=100)
+    content = build_delta_content(
+        1, 1, np.full(pair.tower.spec.parameter_count, 5, np.float32), 1000, draw_rows(500, seed=1)
+    )
+    candidate = build_candidate(pair, sum_contents(pair, [content], settings), None, settings, generation=0)
+    assert "raises the log loss" in candidate.rejection and len(candidate.receipt.entries) == 1
 
 
 @pytest.mark.parametrize("state", [None, b"corrupt", encode_rows(allocate_rows(500, 9))], ids=["none", "bad", "wide"])

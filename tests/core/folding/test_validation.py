@@ -6,7 +6,7 @@ import pytest
 from cellcascade.background.jobs import run_to_completion
 from cellcascade.core.folding.candidate import build_candidate
 from cellcascade.core.validation.model_checks import validate_import, validate_learned_pair
-from cellcascade.core.validation.recent_rows import WeightedRows, decode_state, roll_back_samples
+from cellcascade.core.validation.recent_rows import decode_state, roll_back_samples, weight_equally
 from cellcascade.delta.content import build_delta_content
 from cellcascade.delta.sample import SampleOrigin
 from cellcascade.errors import InputError
@@ -71,7 +71,7 @@ def test_pair_with_an_untrained_hub_model_or_a_missing_decision_type_is_refused(
 
 
 def test_learned_pair_is_rejected_if_int8_has_become_inaccurate(tmp_path):
-    pairs, recent = [], WeightedRows(draw_rows(1000), np.ones(1000, np.float32))
+    pairs, recent = [], weight_equally(draw_rows(1000))
     for outlier_scale in (1, 1000):
         (directory := tmp_path / str(outlier_scale)).mkdir()
         pair = import_pair(directory, outlier_scale=outlier_scale)

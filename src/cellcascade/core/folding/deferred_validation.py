@@ -42,7 +42,13 @@ class DeferredValidator:
         samples, settings = await self._replica.read_samples(base), self._context.fleet.learning
         try:
             is_valid = await asyncio.to_thread(
-                validate_served_hub_model, pair, number, samples, queued_samples, settings
+                validate_served_hub_model,
+                pair,
+                number,
+                samples,
+                queued_samples,
+                settings,
+                len(self._context.fleet.towers),
             )
         except InputError as error:
             self._attempt = None

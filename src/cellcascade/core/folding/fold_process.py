@@ -3,16 +3,18 @@
 In a thread, the work on thousands of samples would take the GIL at each system call of the event loop.
 """
 
-import contextlib
+import copy
 import dataclasses
+import functools
 import os
 import pickle
 import subprocess
 import sys
-from typing import Any, BinaryIO, cast
+from typing import BinaryIO, cast
 
+from cellcascade.config.learning import LearningSettings
 from cellcascade.core.folding.candidate import Candidate, build_candidate
-from cellcascade.delta.merge import BatchSum
+from cellcascade.delta.merge import BatchSum, SampleSet
 from cellcascade.delta.patch import apply_patch
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.model_store import load_model
@@ -23,23 +25,49 @@ from cellcascade.storage.file_disk import FileDisk
 
 MIN_SAMPLE_COUNT = 1000
 """Fewer samples take less time than the start of a process."""
+_ATTEMPT_COUNT = 2
 
 
-def fold_batches(disk: Disk, manifest: Manifest, parent: ModelPair, batch_sum: BatchSum, *arguments: Any) -> Candidate:
-    """Return the result of `build_candidate`, which runs in this thread if the child fails. `disk` stores `parent`."""
-    if len(batch_sum.sample_set.samples) >= MIN_SAMPLE_COUNT and isinstance(disk, FileDisk):
-        with (
-            contextlib.suppress(OSError, subprocess.CalledProcessError),
-            open(os.memfd_create("round"), "w+b", 0) as file,
-        ):
-            _replace_content(file, (disk.root, manifest, batch_sum, arguments))
-            environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
-            subprocess.run([sys.executable, "-P", "-m", __name__], stdin=file, env=environment, check=True)
-            candidate, gates = cast(tuple[Candidate, tuple[Gate, ...]], pickle.load(file))
-            hub = parent.hub if candidate.hub_patch is None else apply_patch(parent.hub, candidate.hub_patch)
-            pair = ModelPair(apply_patch(parent.tower, candidate.tower_patch), hub, gates)
-            return dataclasses.replace(candidate, pair=pair)
-    return build_candidate(parent, batch_sum, *arguments)
+def fold_batches(
+    disk: Disk,
+    manifest: Manifest,
+    parent: ModelPair,
+    batch_sum: BatchSum,
+    state: bytes | None,
+    settings: LearningSettings,
+    generation: int,
+    trusted_rows: bytes | None = None,
+) -> Candidate:
+    """Return the result of `build_candidate`, or raise OSError. `disk` stores `parent`.
+
+    What has ended a child could end the core, so it is only repeated in a child. If it keeps doing so, the deltas are
+    folded without any labelled row, and the candidate is rejected.
+    """
+    if len(batch_sum.sample_set.samples) < MIN_SAMPLE_COUNT or not isinstance(disk, FileDisk):
+        return build_candidate(parent, batch_sum, state, settings, generation, trusted_rows)
+    run_child = functools.partial(_run_child, disk, manifest, parent)
+    for _ in range(_ATTEMPT_COUNT):
+        try:
+            return run_child(batch_sum, (state, settings, generation, trusted_rows))
+        except ChildProcessError as error:
+            rejection = f"the round's labelled rows cannot be evaluated: {error}"
+    deltas_only = copy.copy(batch_sum)
+    deltas_only.sample_set = SampleSet(0)
+    return dataclasses.replace(run_child(deltas_only, (None, settings, generation)), rejection=rejection)
+
+
+def _run_child(
+    disk: FileDisk, manifest: Manifest, parent: ModelPair, batch_sum: BatchSum, arguments: tuple[object, ...]
+) -> Candidate:
+    with open(os.memfd_create("round"), "w+b", 0) as file:
+        _replace_content(file, (disk.root, manifest, batch_sum, arguments))
+        environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
+        if code := subprocess.run([sys.executable, "-P", "-m", __name__], stdin=file, env=environment).returncode:
+            cause = f"signal {-code}" if code < 0 else f"exit status {code}"
+            raise ChildProcessError(f"the process that folds the round ended with {cause}")
+        candidate, gates = cast(tuple[Candidate, tuple[Gate, ...]], pickle.load(file))
+    hub = parent.hub if candidate.hub_patch is None else apply_patch(parent.hub, candidate.hub_patch)
+    return dataclasses.replace(candidate, pair=ModelPair(apply_patch(parent.tower, candidate.tower_patch), hub, gates))
 
 
 def _serve_request(file: BinaryIO) -> None:

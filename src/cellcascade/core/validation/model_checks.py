@@ -1,6 +1,7 @@
 """Decides whether a published or a learned pair may be released. Each check raises InputError with the reason."""
 
-from collections.abc import Mapping, Sequence
+import contextlib
+from collections.abc import Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,9 +15,12 @@ from cellcascade.core.validation.recent_rows import (
     decode_state,
     remove_outliers,
     weight_by_traffic,
+    weight_equally,
 )
+from cellcascade.core.validation.row_conversion import convert_rows
+from cellcascade.core.validation.senders import count_rows_outside_largest_sender, exclude_extreme_sender
 from cellcascade.errors import InputError
-from cellcascade.model.format.rows import allocate_rows, check_rows, decode_rows, select_rows
+from cellcascade.model.format.rows import allocate_rows, check_rows, decode_rows, encode_rows, select_rows
 from cellcascade.model.format.tensors import compute_spec_ref
 from cellcascade.model.hardware import measure_precision_loss
 from cellcascade.model.spec import Floats, LabelledRows, ModelPair
@@ -32,10 +36,11 @@ _MAX_PRECISION_ROWS = 4096
 _MAX_PRECISION_LIMIT_RATIO = 1.4
 """Allows for the sampling error of an estimate from 200 escalated rows."""
 _MIN_SERVED_ROWS = 100
-"""More than the default samples of three deltas, so that one tower's labels cannot reject an import."""
 _MIN_TRUSTED_ROW_LIMIT = 4096
 _PROBE_ROW_COUNT = 512
 _MIN_PERMUTED_CORRELATION = 0.6
+
+Mask = NDArray[np.bool_]
 
 
 def validate_import(
@@ -46,7 +51,8 @@ def validate_import(
     trusted_rows: bytes | None = None,
     is_learned: bool = False,
 ) -> bool:
-    """Check that `pair` can replace `current`, on the trusted and the recent rows. Return whether there were enough.
+    """Check that `pair` can replace `current`, on the trusted and the recent rows. Return whether enough of them
+    have the schema of `pair`.
 
     The hub model of a learned pair may lag its tower model after drift; its gates then limit the hub's weight.
     """
@@ -54,49 +60,75 @@ def validate_import(
     for head in current.tower.spec.heads if current else ():
         if head.decision_type not in [gate.decision_type for gate in pair.gates]:
             raise InputError(f"the pair has no {head.decision_type.label} output, so those requests would fail")
+    has_same_schema = current is None or current.schema.identity == pair.schema.identity
     if trusted_rows is not None:
-        rows = check_trusted_rows(trusted_rows, pair)
-        trusted = WeightedRows(rows, np.ones(len(rows), np.float32))
-        _compare_with_current(pair, current, trusted, "trusted", settings, is_learned)
-    recent = decode_state(state).get_rows(pair)[: _compute_import_row_limit(pair)]
-    if len(recent) >= MIN_CALIBRATION_ROWS:
-        _compare_with_current(pair, current, recent, "recent", settings, is_learned)
-    elif trusted_rows is None:
+        trusted = weight_equally(check_trusted_rows(trusted_rows, pair))
+        if current is not None and not has_same_schema:
+            _check_trusted_layout(trusted_rows, pair, current)
+        _check_on_rows(pair, trusted, "trusted", settings, is_learned)
+        if current is not None:
+            _compare_with_current(pair, current, trusted, _has_schema(trusted_rows, current), "trusted", settings)
+    learning_state, row_limit = decode_state(state), _compute_import_row_limit(pair)
+    recent = learning_state.get_rows(pair)[:row_limit]
+    if has_recent_rows := len(recent) >= MIN_CALIBRATION_ROWS:
+        _check_on_rows(pair, recent, "recent", settings, is_learned)
+    if current is not None:
+        current_rows = recent if has_same_schema else learning_state.get_rows(current)[:row_limit]
+        if len(current_rows) >= MIN_CALIBRATION_ROWS:
+            converted = _compare_with_current(pair, current, current_rows, True, "recent", settings)
+            if not has_recent_rows:
+                _check_on_rows(pair, converted, "recent", settings, is_learned)
+        elif has_recent_rows:
+            _compare_with_current(pair, current, recent, False, "recent", settings)
+    if not has_recent_rows and trusted_rows is None:
         rows = allocate_rows(_PROBE_ROW_COUNT, pair.hub.spec.feature_count)
         rows.features[:] = draw_probe_features(pair, len(rows))
         rows.features[: len(recent)] = recent.rows.features
         rows.decision_types[:] = np.resize([gate.decision_type for gate in pair.gates], len(rows))
         _check_class_order(pair, rows, PairAnswers(pair, rows))
-        return False
-    return True
+    return has_recent_rows or (trusted_rows is not None and has_same_schema)
 
 
 def validate_served_hub_model(
-    pair: ModelPair, generation: int, state: bytes | None, queued_samples: Sequence[bytes], settings: LearningSettings
+    pair: ModelPair,
+    generation: int,
+    state: bytes | None,
+    queued_samples: Sequence[bytes],
+    settings: LearningSettings,
+    tower_count: int,
 ) -> bool:
     """Check the hub model of the import `generation` on the samples since then. Return whether there were enough.
 
     It must also choose more wrong classes, because drift and wrong labels raise the more confident model's loss most.
+    If `tower_count` is above 1, the rows of one tower can neither fail nor pass it.
     """
     stored = LearningState(rounds=[item for item in decode_state(state).rounds if item.generation >= generation])
     queued = weight_by_traffic(remove_outliers(decode_samples(queued_samples, pair)), pair)
     stored.add_round(generation, queued, pair, _compute_import_row_limit(pair))
-    if not (rows := stored.get_rows(pair).rows):
+    if not (served := stored.get_rows(pair)):
         return False
+    rows, senders = served.rows, served.senders if tower_count > 1 else weight_equally(served.rows).senders
     answers, weights = PairAnswers(pair, rows), np.ones(len(rows), np.float32)  # No busy tower may decide it.
     errors = {
         name: (values.argmax(axis=1) != rows.labels).astype(np.float32)
         for name, values in answers.probabilities.items()
     }
+    excess = errors["hub"] - errors["tower"]
+
+    def is_hub_worse(mask: Mask) -> bool:
+        masks = mask, exclude_extreme_sender(senders, excess, mask)
+        return mask.sum() >= _MIN_SERVED_ROWS and all(
+            _is_hub_worse(losses, part, weights, settings) for part in masks for losses in (answers.losses, errors)
+        )
+
     for gate in pair.gates:
-        if (mask := rows.decision_types == gate.decision_type).sum() >= _MIN_SERVED_ROWS and all(
-            _is_hub_worse(losses, mask, weights, settings) for losses in (answers.losses, errors)
-        ):
+        mask = rows.decision_types == gate.decision_type
+        if is_hub_worse(mask) or is_hub_worse(mask := exclude_extreme_sender(senders, -excess, mask)):
             raise InputError(
                 f"the hub model is wrong on {errors['hub'][mask].mean():.0%} of {mask.sum()} reported "
                 f"{gate.decision_type.label} outcomes, and the tower model on {errors['tower'][mask].mean():.0%}"
             )
-    return len(rows) >= MIN_CALIBRATION_ROWS
+    return len(rows) >= MIN_CALIBRATION_ROWS and count_rows_outside_largest_sender(senders) >= _MIN_SERVED_ROWS
 
 
 def validate_learned_pair(pair: ModelPair, parent: ModelPair, recent: WeightedRows) -> None:
@@ -164,50 +196,97 @@ def _compute_import_row_limit(pair: ModelPair) -> int:
     return min(max(compute_row_limit(pair.tower, pair.hub), MIN_CALIBRATION_ROWS), _MAX_IMPORT_ROWS)
 
 
-def _is_hub_worse(
-    losses: Mapping[str, Floats], mask: NDArray[np.bool_], weights: Floats, settings: LearningSettings
-) -> bool:
+def _is_hub_worse(losses: dict[str, Floats], mask: Mask, weights: Floats, settings: LearningSettings) -> bool:
     limits = losses["tower"][mask] * (1 + settings.max_import_loss_increase)
     return compare_losses(losses["hub"][mask], limits, weights[mask]).is_significant
 
 
-def _compare_with_current(
-    pair: ModelPair,
-    current: ModelPair | None,
-    validation: WeightedRows,
-    source: str,
-    settings: LearningSettings,
-    is_learned: bool,
+def _has_schema(encoded_rows: bytes, pair: ModelPair) -> bool:
+    try:
+        decode_rows(encoded_rows, pair.schema)
+    except InputError:
+        return False
+    return True
+
+
+def _check_trusted_layout(trusted_rows: bytes, pair: ModelPair, current: ModelPair) -> None:
+    """The descendants of `pair` read the trusted rows unconverted, so their columns and labels must mean the same."""
+    if _has_schema(trusted_rows, pair):
+        return
+    rows = weight_equally(decode_rows(trusted_rows))
+    with contextlib.suppress(InputError):
+        _, converted = convert_rows(rows, current.schema, pair.schema)
+        if encode_rows(converted.rows) == encode_rows(rows.rows):
+            return
+    raise InputError("the trusted validation rows have other inputs or classes than the pair; clear or replace them")
+
+
+def _discount_extreme_sender(validation: WeightedRows, excess: Floats, mask: Mask) -> Mask:
+    """Return `mask` without the tower that adds most to `excess`, unless too few rows would remain."""
+    others = exclude_extreme_sender(validation.senders, excess * validation.weights, mask)
+    return others if others.sum() >= _MIN_SERVED_ROWS else mask
+
+
+def _has_excess(validation: WeightedRows, excess: Floats) -> bool:
+    """Return whether the weighted mean of `excess` is positive, and not because of one tower."""
+    mask = np.ones(len(validation), bool)
+    masks = mask, _discount_extreme_sender(validation, excess, mask)
+    return all(excess[part] @ validation.weights[part] > 0 for part in masks)
+
+
+def _check_on_rows(
+    pair: ModelPair, validation: WeightedRows, source: str, settings: LearningSettings, is_learned: bool
 ) -> None:
     rows, weights, description = validation.rows, validation.weights, f"{len(validation)} {source} rows"
     answers = PairAnswers(pair, rows)
     _check_class_order(pair, rows, answers)
-    if (share := np.average(answers.is_escalated, weights=weights)) > settings.max_import_escalation_share:
+    if _has_excess(validation, answers.is_escalated.astype(np.float32) - settings.max_import_escalation_share):
         raise InputError(
-            f"the pair escalates {share:.1%} of {description}; "
+            f"the pair escalates {np.average(answers.is_escalated, weights=weights):.1%} of {description}; "
             f"learning.max_import_escalation_share is {settings.max_import_escalation_share:.1%}"
         )
-    for gate in pair.gates:
+    for gate in () if is_learned else pair.gates:
         mask = rows.decision_types == gate.decision_type
-        if not is_learned and _is_hub_worse(answers.losses, mask, weights, settings):
+        masks = mask, _discount_extreme_sender(validation, answers.losses["hub"] - answers.losses["tower"], mask)
+        if all(_is_hub_worse(answers.losses, part, weights, settings) for part in masks):
             hub_loss, tower_loss = (answers.losses[name][mask].mean() for name in ("hub", "tower"))
             raise InputError(
                 f"the hub model has {gate.decision_type.label} log loss {hub_loss:.3f} on {description}, "
                 f"and the tower model {tower_loss:.3f}, so escalation would make decisions worse"
             )
-    if current is not None and (current.hub.spec.feature_count, current.hub.spec.heads) == (
-        pair.hub.spec.feature_count,
-        pair.hub.spec.heads,
-    ):
-        setting_name = "max_trusted_loss_increase" if source == "trusted" else "max_import_loss_increase"
-        loss, current_loss = (
-            np.average(item.losses["cascade"], weights=weights) for item in (answers, PairAnswers(current, rows))
+
+
+def _compare_with_current(
+    pair: ModelPair,
+    current: ModelPair,
+    validation: WeightedRows,
+    is_of_current: bool,
+    source: str,
+    settings: LearningSettings,
+) -> WeightedRows:
+    """Return the compared rows in the schema of `pair`. `validation` has it too, unless `is_of_current`."""
+    try:
+        if is_of_current:
+            current_rows, pair_rows = convert_rows(validation, current.schema, pair.schema)
+        else:
+            pair_rows, current_rows = convert_rows(validation, pair.schema, current.schema)
+        if len(pair_rows) < _MIN_SERVED_ROWS:
+            raise InputError(f"only {len(pair_rows)} rows have a class of both; expected {_MIN_SERVED_ROWS}")
+    except InputError as error:
+        raise InputError(
+            f"the pair cannot be compared with the current pair on the {source} rows: {error}. "
+            "Publish it with --skip-validation if that is intended"
+        ) from error
+    setting_name = "max_trusted_loss_increase" if source == "trusted" else "max_import_loss_increase"
+    losses = PairAnswers(pair, pair_rows.rows).losses["cascade"]
+    current_losses = PairAnswers(current, current_rows.rows).losses["cascade"]
+    if _has_excess(pair_rows, losses - current_losses * (1 + getattr(settings, setting_name))):
+        loss, current_loss = (np.average(item, weights=pair_rows.weights) for item in (losses, current_losses))
+        raise InputError(
+            f"the pair has log loss {loss:.3f} on {len(pair_rows)} {source} rows and the current pair "
+            f"{current_loss:.3f}; learning.{setting_name} is {getattr(settings, setting_name):.0%}"
         )
-        if loss > current_loss * (1 + getattr(settings, setting_name)):
-            raise InputError(
-                f"the pair has log loss {loss:.3f} on {description} and the current pair {current_loss:.3f}; "
-                f"learning.{setting_name} is {getattr(settings, setting_name):.0%}"
-            )
+    return pair_rows
 
 
 def _check_class_order(pair: ModelPair, rows: LabelledRows, answers: PairAnswers) -> None:

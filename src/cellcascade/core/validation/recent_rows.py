@@ -1,6 +1,7 @@
 """The labelled rows that the core keeps from recent rounds. Losing them only delays calibration and hub training."""
 
 import contextlib
+import zlib
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any, Literal
@@ -9,6 +10,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from cellcascade.core.validation.model_cost import compute_row_limit
 from cellcascade.delta.outliers import OutlierDetector, summarize_sample
 from cellcascade.delta.sample import Sample, decode_sample
 from cellcascade.errors import InputError
@@ -21,7 +23,9 @@ from cellcascade.model.format.rows import (
     select_rows,
 )
 from cellcascade.model.spec import Floats, LabelledRows, ModelPair
+from cellcascade.model.training.row_filter import mark_trainable_rows
 
+UNKNOWN_SENDER = 0
 _MAX_WEIGHT_TO_MEDIAN = 8
 
 
@@ -31,12 +35,18 @@ class WeightedRows:
 
     rows: LabelledRows
     weights: Floats
+    senders: NDArray[np.uint32]
+    """The CRC-32 of the ID of each row's tower, or UNKNOWN_SENDER."""
 
     def __len__(self) -> int:
         return len(self.weights)
 
     def __getitem__(self, index: slice | NDArray[Any]) -> "WeightedRows":
-        return WeightedRows(select_rows(self.rows, index), self.weights[index])
+        return WeightedRows(select_rows(self.rows, index), self.weights[index], self.senders[index])
+
+
+def weight_equally(rows: LabelledRows) -> WeightedRows:
+    return WeightedRows(rows, np.ones(len(rows), np.float32), np.full(len(rows), UNKNOWN_SENDER, np.uint32))
 
 
 class _RoundRows(msgspec.Struct, frozen=True):
@@ -44,6 +54,8 @@ class _RoundRows(msgspec.Struct, frozen=True):
     """The head when the round was folded."""
     rows: bytes
     weights: bytes
+    senders: bytes = b""
+    """Empty up to release 0.3."""
 
 
 class LearningState(msgspec.Struct):
@@ -65,8 +77,8 @@ class LearningState(msgspec.Struct):
         rounds, self.rounds = [(generation, new_rows), *self._decode_rounds(pair)], []
         for number, part in rounds:
             if part := part[:row_limit]:
-                weights = part.weights.astype("<f4").tobytes()
-                self.rounds.append(_RoundRows(number, encode_rows(part.rows, pair.schema), weights))
+                columns = part.weights.astype("<f4").tobytes(), part.senders.astype("<u4").tobytes()
+                self.rounds.append(_RoundRows(number, encode_rows(part.rows, pair.schema), *columns))
                 row_limit -= len(part)
 
     def get_rows(self, pair: ModelPair) -> WeightedRows:
@@ -79,7 +91,8 @@ class LearningState(msgspec.Struct):
             with contextlib.suppress(InputError):
                 rows = decode_rows(item.rows, schema)
                 check_rows(rows, pair.hub.spec)
-                rounds.append((item.generation, WeightedRows(rows, np.frombuffer(item.weights, "<f4"))))
+                senders = np.frombuffer(item.senders or bytes(len(item.weights)), "<u4")
+                rounds.append((item.generation, WeightedRows(rows, np.frombuffer(item.weights, "<f4"), senders)))
         return rounds
 
 
@@ -118,18 +131,34 @@ def remove_outliers(samples: Sequence[Sample]) -> list[Sample]:
     return [sample for sample, summary in zip(samples, summaries, strict=True) if not detector.explain_outlier(summary)]
 
 
+def remove_unanswered_rows(rows: WeightedRows, pair: ModelPair) -> WeightedRows:
+    """Remove the rows that a model of `pair` cannot evaluate. A costly model checks only the first rows."""
+    is_kept = np.ones(len(rows), bool)
+    for model, for_hub in ((pair.tower, False), (pair.hub, True)):
+        if checked := rows[: compute_row_limit(model)]:
+            is_kept[: len(checked)] &= mark_trainable_rows(model, checked.rows, for_hub)
+    return rows[is_kept]
+
+
 def weight_by_traffic(samples: Sequence[Sample], pair: ModelPair) -> WeightedRows:
     """Return the rows of `samples`. The limit on the weights keeps a client that repeats outcomes from dominating."""
     weights = np.array([max(sample.origin.outcome_count / len(sample.rows), 1) for sample in samples], np.float32)
     if samples:
         weights = np.minimum(weights, _MAX_WEIGHT_TO_MEDIAN * np.median(weights))
         weights /= weights.mean()
-    parts = [WeightedRows(rows, np.full(len(rows), weight)) for (_, rows), weight in zip(samples, weights, strict=True)]
+    parts = [
+        WeightedRows(
+            rows, np.full(len(rows), weight), np.full(len(rows), zlib.crc32(origin.tower_id.encode()), np.uint32)
+        )
+        for (origin, rows), weight in zip(samples, weights, strict=True)
+    ]
     return _concatenate_weighted_rows(parts, pair)
 
 
 def _concatenate_weighted_rows(parts: list[WeightedRows], pair: ModelPair) -> WeightedRows:
-    parts = parts or [WeightedRows(allocate_rows(0, pair.hub.spec.feature_count), np.zeros(0, np.float32))]
+    parts = parts or [weight_equally(allocate_rows(0, pair.hub.spec.feature_count))]
     return WeightedRows(
-        concatenate_rows([part.rows for part in parts]), np.concatenate([part.weights for part in parts])
+        concatenate_rows([part.rows for part in parts]),
+        np.concatenate([part.weights for part in parts]),
+        np.concatenate([part.senders for part in parts]),
     )

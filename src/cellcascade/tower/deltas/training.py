@@ -19,6 +19,7 @@ from cellcascade.generation.manifest import Manifest
 from cellcascade.model.format.rows import check_rows, select_rows
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import LabelledRows, Model
+from cellcascade.model.training.row_filter import select_trainable_rows
 from cellcascade.model.training.scores import Scores
 from cellcascade.model.training.update import (
     compute_update,
@@ -116,9 +117,13 @@ def _train_period(
     seed: int,
     origin: SampleOrigin,
 ) -> Generator[None, None, DeltaContent]:
+    served = served_model.value
+    rows = yield from select_trainable_rows(served.compute_logits, served.heads, rows, settings.batch_rows)
+    if not rows:
+        raise InputError(f"generation {generation} can evaluate none of the period's outcomes")
     rows = select_rows(rows, draw_permutation(Random(seed + 1), len(rows)))
     with np.errstate(over="raise", invalid="raise"):
-        origin = msgspec.structs.replace(origin, excess_loss=(yield from measure_excess_loss(served_model.value, rows)))
+        origin = msgspec.structs.replace(origin, excess_loss=(yield from measure_excess_loss(served, rows)))
         return (yield from train_delta(model, generation, lineage, rows, settings, seed, origin))
 
 

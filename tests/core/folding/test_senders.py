@@ -1,0 +1,63 @@
+"""The labelled rows of one tower decide no validation."""
+
+import dataclasses
+
+import msgspec
+import numpy as np
+import pytest
+
+from cellcascade.core.validation.model_checks import validate_import, validate_served_hub_model
+from cellcascade.core.validation.recent_rows import LearningState, weight_by_traffic
+from cellcascade.delta.sample import Sample, SampleOrigin, encode_sample
+from cellcascade.errors import InputError
+from cellcascade.model.format.rows import select_rows
+from cellcascade.model.training.evaluation import PairAnswers
+from cellcascade.model.training.pair import train_model_pair
+from tests.core.folding.test_candidate import SETTINGS
+from tests.model.synthetic import HEADS, draw_rows, get_trained_pair
+
+
+def draw_biased_sample(pair):
+    """Return rows on which the two models differ, labelled with the tower model's class."""
+    rows = draw_rows(20000, seed=9)
+    tower, hub = (PairAnswers(pair, rows).probabilities[name].argmax(axis=1) for name in ("tower", "hub"))
+    rows = dataclasses.replace(rows, labels=tower.astype(np.uint8))
+    return Sample(SampleOrigin("biased"), select_rows(rows, np.flatnonzero(tower != hub)[:600]))
+
+
+def draw_correct_samples(tower_count):
+    return [Sample(SampleOrigin(f"t{index}"), draw_rows(300, seed=index + 1)) for index in range(tower_count)]
+
+
+def encode_state(pair, samples):
+    state = LearningState()
+    state.add_round(2, weight_by_traffic(samples, pair), pair, 10000)
+    return msgspec.msgpack.encode(state)
+
+
+def validate_samples(pair, samples, is_stored, tower_count=6):
+    queued = [] if is_stored else [encode_sample(sample, pair.schema) for sample in samples]
+    state = encode_state(pair, samples) if is_stored else None
+    return validate_served_hub_model(pair, 2, state, queued, SETTINGS, tower_count)
+
+
+@pytest.mark.parametrize("is_stored", [False, True])
+@pytest.mark.parametrize("correct_count", [0, 2])
+def test_one_tower_cannot_fail_a_served_hub_model(correct_count, is_stored):
+    pair = get_trained_pair()
+    samples = [draw_biased_sample(pair), *draw_correct_samples(correct_count)]
+    assert validate_samples(pair, samples, is_stored) == bool(correct_count)
+
+
+def test_two_towers_or_the_only_tower_of_a_fleet_fail_an_untrained_hub_model():
+    untrained = train_model_pair(draw_rows(2000), HEADS, 6, step_count=0).hub
+    pair = dataclasses.replace(get_trained_pair(), hub=untrained)
+    for tower_count in (1, 2):
+        with pytest.raises(InputError, match="the hub model is wrong"):
+            validate_samples(pair, draw_correct_samples(tower_count), False, tower_count)
+
+
+def test_one_tower_cannot_refuse_an_import():
+    pair = get_trained_pair()
+    state = encode_state(pair, [draw_biased_sample(pair), *draw_correct_samples(2)])
+    assert validate_import(pair, pair, state, SETTINGS)

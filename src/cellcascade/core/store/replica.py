@@ -15,6 +15,7 @@ from cellcascade.core.store.interface import Record, Store
 from cellcascade.core.store.ledger import Ledger, decode_ledger
 from cellcascade.core.store.replicated_blobs import PIN_PROPOSAL, MissingBlobs, Proposal, ReplicatedBlobs
 from cellcascade.core.store.state import CoreState, Snapshot
+from cellcascade.core.store.verdicts import derive_verdicts
 from cellcascade.delta.records import Receipt
 from cellcascade.errors import InputError
 from cellcascade.generation.history import ReleaseRecord
@@ -166,7 +167,7 @@ class Replica:
         """Replace `base` with `state`, whose blobs are already replicated, or raise ConflictError."""
         for number in base.expired_tips:  # Logged first, because the process may end just after the commit.
             self._context.log.emit_event("branch_expired", generation=number, kept=state.release.branch_tips)
-        previous = self.snapshot.state
+        previous, state = self.snapshot.state, derive_verdicts(state, base.manifests)
         record = await self._store.swap_record("state", base.record, msgspec.msgpack.encode(state))
         if record is None:
             raise ConflictError(f"another commit replaced version {base.record.version} of the core state")

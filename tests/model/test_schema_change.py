@@ -74,3 +74,10 @@ def test_schema_that_does_not_fit_a_frame_is_refused(tmp_path):
     pair = ModelPair(model, model, ())
     with pytest.raises(InputError, match="Round action_costs"):
         inherit_schema(pair, pair.schema, read_schema_file(tmp_path / "schema.toml"))
+
+
+def test_first_class_names_keep_the_action_costs(tmp_path):
+    current = read_pair(tmp_path, 3, "outputs.handoff.action_costs = [[0, 1], [5, 0]]").schema
+    pair = read_pair(tmp_path, 3, 'outputs.handoff.classes = ["stay", "move"]')
+    pair = inherit_schema(pair, current, read_schema_file(tmp_path / "schema.toml"))
+    assert pair.schema.outputs == (OutputSpec("handoff", ("stay", "move"), COSTS),)

@@ -63,7 +63,8 @@ class AsyncTowerClient:
         )
         channel.next_request_id = call.request_ids.stop
         async with channel.send_request(request) as connection:
-            await connection.receive_records(call)
+            await connection.receive_records(call, until_answered=True)
+        await connection.receive_records(call, until_answered=False)  # The call's own deadline limits this wait.
         return connection.session.build_decisions(request, call)
 
     async def report_outcomes(self, decision_types: ArrayLike, features: Features, labels: ArrayLike) -> None:
@@ -173,11 +174,14 @@ class _Connection(asyncio.Protocol):
         self._statuses.append(status := asyncio.Future[Frame]())
         check_status(await status)
 
-    async def receive_records(self, call: PendingCall) -> None:
+    async def receive_records(self, call: PendingCall, until_answered: bool) -> None:
+        """Wait until `call` must return or, with `until_answered`, until each row has at least a provisional record."""
         wakeup = asyncio.Event()
         self._calls.update(dict.fromkeys(call.request_ids, (call, wakeup)))
         try:
             while (delay_s := (call.return_at_ns - time.monotonic_ns()) / 1e9) > 0 and not self.transport.is_closing():
+                if until_answered and delay_s < math.inf:
+                    return
                 timer = asyncio.get_running_loop().call_later(delay_s, wakeup.set) if delay_s < math.inf else None
                 wakeup.clear()
                 await wakeup.wait()

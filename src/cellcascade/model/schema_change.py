@@ -27,7 +27,9 @@ def inherit_declarations(schema: Schema, current: Schema) -> Schema:
     def inherit_output(item: OutputSpec) -> OutputSpec:
         other = current_outputs.get((item.name, len(item.class_names)), item)
         if item.has_class_names and item.class_names != other.class_names:
-            return item
+            if not _keeps_class_indices(schema, other):
+                return item
+            other = msgspec.structs.replace(other, class_names=item.class_names)  # The classes get their first names.
         return msgspec.structs.replace(other, action_costs=item.action_costs or other.action_costs)
 
     return Schema(tuple(map(inherit_input, schema.inputs)), tuple(map(inherit_output, schema.outputs)))

@@ -10,7 +10,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from cellcascade.client import AsyncTowerClient
+from cellcascade.client import AsyncTowerClient, FallbackReason, Source
 from cellcascade.protocol.client import (
     ErrorCode,
     FrameDecoder,
@@ -160,3 +160,38 @@ async def test_exception_in_a_step_does_not_strand_the_queued_rows(tower, monkey
     decider.decide_batch = fail_once
     (record,) = await asyncio.wait_for(tower.service.request_decisions(0, ROW[np.newaxis]), 10)
     assert record["generation"] == 1 and list(map(type, errors)) == [MemoryError]
+
+
+async def test_async_timeout_does_not_discard_a_provisional_record(tower):
+    await tower.activate_generation(1, threshold=2)
+    tower.held_responses = asyncio.Queue()
+    async with AsyncTowerClient(tower.socket_path, timeout_s=1) as client:
+        request = asyncio.create_task(client.request_decision(0, ROW))
+        await tower.held_responses.get()
+        await asyncio.sleep(1.1)
+        tower.now_ns += 58_000_000
+        assert (await request).reason == FallbackReason.TIMEOUT
+
+
+@pytest.mark.parametrize("is_new_connection", [False, True])
+async def test_request_without_an_issue_time_counts_a_stall_before_its_read(tower, is_new_connection):
+    async def request_row(connection, stall_ms):
+        connection.send(encode_requests(ROW[np.newaxis]))
+        tower.now_ns += stall_ms * 10**6
+        frames, decoder = [], FrameDecoder()
+        while not frames or frames[-1].kind != FrameKind.DECISIONS:
+            frames += decoder.decode_frames(await asyncio.get_running_loop().sock_recv(connection, 1 << 16))
+        return decode_decisions(frames[-1])["source"].item()
+
+    await tower.activate_generation(1, threshold=0)
+    socket_type = socket.SOCK_STREAM | socket.SOCK_NONBLOCK
+    with socket.socket(socket.AF_UNIX, socket_type) as first, socket.socket(socket.AF_UNIX, socket_type) as second:
+        first.connect(str(tower.socket_path))
+        await request_row(first, 0)
+        tower.now_ns += 10**9  # An idle time is no stall.
+        for _ in range(8):
+            await asyncio.sleep(0.003)
+        assert await request_row(first, 0) == Source.LOCAL
+        if is_new_connection:
+            second.connect(str(tower.socket_path))
+        assert await request_row(second if is_new_connection else first, 300) == Source.LOCAL_FALLBACK

@@ -90,3 +90,18 @@ def test_group_membership_gives_write_access(group_offset, mode, expected):
     user = pwd.getpwnam("nobody")
     status = SimpleNamespace(st_uid=1, st_gid=user.pw_gid + group_offset, st_mode=mode)
     assert peer_access.has_write_access(user.pw_uid, status) == expected
+
+
+@pytest.mark.xfail(reason="a server cannot read its clock and write in one step", raises=AssertionError, strict=True)
+async def test_stall_just_before_the_write_makes_the_answer_a_fallback(tower, post_rows, monkeypatch):
+    send_message = inference_api.ImmediateResponse.send_message
+
+    def send_after_stall(response, message):
+        tower.now_ns += 30_000_000
+        send_message(response, message)
+
+    await tower.activate_generation(1, threshold=0)
+    monkeypatch.setattr(inference_api, "_TCP_INFO", SimpleNamespace(size=56, unpack=lambda _: (0,)))
+    monkeypatch.setattr(inference_api.ImmediateResponse, "send_message", send_after_stall)
+    _, outputs = await post_rows(draw_features(1))
+    assert outputs["source"] == ["local_fallback"]

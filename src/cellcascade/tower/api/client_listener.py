@@ -21,6 +21,7 @@ from cellcascade.protocol.client import (
     encode_frame,
     get_decision_struct,
 )
+from cellcascade.tower.api.arrival_clock import ArrivalClock
 from cellcascade.tower.decisions.step_loop import StepLoop
 
 MAX_CONNECTION_COUNT = 1024
@@ -41,6 +42,7 @@ class ClientConnection:
         client_socket: socket.socket,
         on_closed: Callable[["ClientConnection"], None],
         get_time_ns: Callable[[], int],
+        arrival_clock: ArrivalClock,
     ) -> None:
         self.socket = client_socket
         self.is_readable = True
@@ -49,13 +51,18 @@ class ClientConnection:
         """False once responses can no longer reach the client."""
         self.poll_credit = 0
         self.last_active_ns = get_time_ns()
+        self.earliest_arrival_ns = self._empty_ns = arrival_clock.get_accept_bound_ns()
+        """The bytes of the last read arrived after this time, and those of the next after `_empty_ns`."""
         self.backlog: Iterator[int] | None = None
         """The unfinished work on the last read. Nothing more is read until it has finished."""
         self.has_reader = False
+        self.is_watched = False
+        """Whether the last read emptied the socket, and a reader has waited for its data since."""
         self.client_schema = ClientSchema()
         self.schema: Schema | None = None
         """The schema that was last announced to the client."""
         self._on_closed = on_closed
+        self._arrival_clock = arrival_clock
         self._get_time_ns = get_time_ns
         self._loop = asyncio.get_running_loop()
         self._decoder = FrameDecoder()
@@ -130,13 +137,17 @@ class ClientConnection:
             self._on_closed(self)
 
     def _read_bytes(self) -> bytes:
+        if self.is_watched:
+            self._empty_ns = max(self._empty_ns, self._arrival_clock.get_read_bound_ns())
+        self.earliest_arrival_ns, start_ns = self._empty_ns, self._get_time_ns()
         try:
             if data := self.socket.recv(_READ_BYTES):
-                self.last_active_ns = self._get_time_ns()
+                self.last_active_ns, self.is_watched = self._get_time_ns(), len(data) < _READ_BYTES
+                self._empty_ns = start_ns if self.is_watched else self._empty_ns
                 return data
             self.stop_reading()
         except BlockingIOError:
-            pass
+            self._empty_ns, self.is_watched = start_ns, True
         except OSError:
             self.close()
         return b""
@@ -166,8 +177,10 @@ class ClientListener:
         handle_frames: Callable[[ClientConnection, Iterator[FrameRun]], Iterator[int]],
         steps: StepLoop,
         get_time_ns: Callable[[], int],
+        arrival_clock: ArrivalClock,
     ) -> None:
         self._context = context
+        self._arrival_clock = arrival_clock
         self._socket_path = socket_path
         self._handle_frames = handle_frames
         self._steps = steps
@@ -185,9 +198,11 @@ class ClientListener:
                         self._context.log.emit_event("client_accept_failed", "warning", error=str(error))
                         await asyncio.sleep(_ACCEPT_RETRY_S)
                         continue
-                    connection = ClientConnection(client_socket, self._connections.remove, self._get_time_ns)
+                    connection = ClientConnection(
+                        client_socket, self._connections.remove, self._get_time_ns, self._arrival_clock
+                    )
                     self._connections.append(connection)
-                    self._schedule_connection(connection)
+                    loop.call_soon(self._handle_readable, connection)
                     if len(self._connections) > MAX_CONNECTION_COUNT:
                         self._disconnect_idle_client()
                         await asyncio.sleep(0)  # Lets that connection close before the next one opens.
@@ -240,6 +255,7 @@ class ClientListener:
         elif connection.has_reader and not needs_reader:
             asyncio.get_running_loop().remove_reader(connection.socket.fileno())
         connection.has_reader = needs_reader
+        connection.is_watched &= needs_reader
 
     def _serve_connection(self, connection: ClientConnection) -> None:
         if not connection.is_readable:

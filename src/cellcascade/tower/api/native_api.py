@@ -21,6 +21,7 @@ from cellcascade.protocol.client import (
     get_request_struct,
 )
 from cellcascade.tower.api.client_listener import MAX_STEP_ROWS, ClientConnection
+from cellcascade.tower.decisions.request_queue import Arrival
 from cellcascade.tower.row import DecisionSink
 
 MAX_CLIENT_SCHEMA_BYTES = 256 << 10
@@ -33,7 +34,7 @@ class Backend(Protocol):
     @property
     def active(self) -> ServedModel | None: ...
 
-    def queue_requests(self, feature_count: int, payload: bytes, sink: DecisionSink, arrival_ns: int) -> None: ...
+    def queue_requests(self, feature_count: int, payload: bytes, sink: DecisionSink, arrival: Arrival) -> None: ...
 
     def has_backlog(self, sink: DecisionSink) -> bool: ...
 
@@ -95,7 +96,7 @@ class NativeApi:
                 return
             records = build_requests(records["request_id"], records["issued_ns"], records["decision_type"], rows)
             width, payload = model.feature_count, records.tobytes()
-        self._service.queue_requests(width, payload, sink, connection.last_active_ns)
+        self._service.queue_requests(width, payload, sink, (connection.earliest_arrival_ns, connection.last_active_ns))
 
     def _add_outcomes(self, connection: ClientConnection, width: int, payload: bytes) -> tuple[ErrorCode, str]:
         model, client_schema = self._service.active, connection.client_schema

@@ -22,6 +22,7 @@ from cellcascade.protocol.client import (
 )
 from cellcascade.protocol.labelling import PendingCall, ResultT, get_fallback_reason, label_record, split_records
 from cellcascade.telemetry.escalations import EscalationAccount
+from cellcascade.tower.api.arrival_clock import ArrivalClock
 from cellcascade.tower.api.client_listener import ClientListener
 from cellcascade.tower.api.native_api import NativeApi
 from cellcascade.tower.decisions.decider import MAX_QUEUED_ROWS, Decider
@@ -48,11 +49,14 @@ class DecisionService:
         self._context = context
         self._on_outcomes = on_outcomes
         self._get_time_ns = get_time_ns
-        self._decider = Decider(context.metrics, self.replay.recent_rows, get_time_ns)
+        self._arrival_clock = clock = ArrivalClock(get_time_ns)
+        self._decider = Decider(context.metrics, self.replay.recent_rows, get_time_ns, clock.start)
         self.queue_requests, self.reject_requests = self._decider.queue_requests, self._decider.reject_requests
         self.count_errors, self.has_backlog = self._decider.count_errors, self._decider.has_backlog
         self._steps = StepLoop(context, link, self._decider, account, get_time_ns)
-        self._listener = ClientListener(context, socket_path, NativeApi(self).handle_frames, self._steps, get_time_ns)
+        self._listener = ClientListener(
+            context, socket_path, NativeApi(self).handle_frames, self._steps, get_time_ns, clock
+        )
         self._is_draining = False
 
     @property
@@ -67,6 +71,7 @@ class DecisionService:
         finally:
             monitor.cancel()
             self._steps.stop()
+            self._arrival_clock.stop()
 
     async def drain(self) -> None:
         """Answer new requests with NOT_READY, and return when every accepted request has its decision."""
@@ -142,7 +147,7 @@ class DecisionService:
         if len(features):
             pack, rows = get_request_struct(features.shape[1]).pack, enumerate(decision_types)
             requests = [pack(index, issued_ns, item, features[index].tobytes()) for index, item in rows]
-            self.queue_requests(features.shape[1], b"".join(requests), store_records, arrival_ns)
+            self.queue_requests(features.shape[1], b"".join(requests), store_records, (arrival_ns, arrival_ns))
             self._steps.request_step()
             await finished.wait()
         local_records = call.list_local_records()

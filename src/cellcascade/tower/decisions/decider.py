@@ -24,7 +24,7 @@ from cellcascade.protocol.client import (
 )
 from cellcascade.tower.decisions.model_health import ModelHealth
 from cellcascade.tower.decisions.recent_rows import RecentRows
-from cellcascade.tower.decisions.request_queue import Chunk, Request, RequestQueue
+from cellcascade.tower.decisions.request_queue import Arrival, Chunk, Request, RequestQueue
 from cellcascade.tower.row import ROW_LIFETIME_S, DecisionSink, UncertainRow
 
 MAX_QUEUED_ROWS = 8192
@@ -40,6 +40,7 @@ class Decider:
         metrics: defaultdict[str, float],
         recent_rows: RecentRows,
         get_time_ns: Callable[[], int],
+        on_missing_issue_time: Callable[[], None],
     ) -> None:
         """The rows that the active generation answers are appended to `recent_rows`."""
         self.active: ServedModel | None = None
@@ -54,12 +55,13 @@ class Decider:
         self._metrics = metrics
         self._recent_rows = recent_rows
         self._get_time_ns = get_time_ns
+        self._on_missing_issue_time = on_missing_issue_time
         self._queue = RequestQueue()
         self.has_backlog = self._queue.has_backlog
         with np.errstate(invalid="ignore"):  # Entering it for each batch would add 1.4% to the tower's CPU time.
             self._run_without_warnings = contextvars.copy_context().run
 
-    def queue_requests(self, feature_count: int, payload: bytes, sink: DecisionSink, arrival_ns: int) -> None:
+    def queue_requests(self, feature_count: int, payload: bytes, sink: DecisionSink, arrival: Arrival) -> None:
         model, requests = self.active, list(get_request_struct(feature_count).iter_unpack(payload))
         if model is None:
             code = ErrorCode.NOT_READY
@@ -70,7 +72,7 @@ class Decider:
         else:
             self.queued_row_count += len(requests)
             if requests:
-                self._queue.add_chunk((model, sink, arrival_ns, requests))
+                self._queue.add_chunk((model, sink, arrival, requests))
             return
         self.reject_requests(sink, [request[0] for request in requests], code)
 
@@ -117,15 +119,16 @@ class Decider:
 
     def _deliver_answers(self, chunk: Chunk, answers: list[TowerAnswer], uncertain_rows: list[UncertainRow]) -> int:
         """Send the final and the provisional records of `chunk` in one write, and return their number."""
-        model, sink, arrival_ns, requests = chunk
+        model, sink, (earliest_ns, arrival_ns), requests = chunk
         generation, class_counts, width = model.generation, model.class_counts, model.gate.class_count
         pack, records = get_decision_struct(width).pack, []
         failing_types = self.health.suspect_types if model is self.active else ()
         late_ns = self._get_time_ns() - LOCAL_DEADLINE_NS + LOCAL_MARGIN_NS
         for (request_id, issued_ns, decision_type, features), answer in zip(requests, answers, strict=True):
             values, confidence, action, is_low = answer
-            if not 0 < issued_ns < arrival_ns:
-                issued_ns = arrival_ns
+            if not 0 < issued_ns <= arrival_ns:
+                issued_ns = earliest_ns
+                self._on_missing_issue_time()
             if is_low:
                 source, reason, flags = _PROVISIONAL_LABEL
                 times_s = issued_ns / 1e9, arrival_ns / 1e9, issued_ns / 1e9 + ROW_LIFETIME_S

@@ -14,7 +14,9 @@ _TARGET_CALL_TIME_S = 0.005
 
 Request = tuple[int, int, int, bytes]
 """The ID, the issue time, the decision type and the features of a row."""
-Chunk = tuple[ServedModel, DecisionSink, int, list[Request]]
+Arrival = tuple[int, int]
+"""The earliest time at which rows can have arrived, and the time at which the tower read them."""
+Chunk = tuple[ServedModel, DecisionSink, Arrival, list[Request]]
 """Rows of one client, with the generation that was active at their arrival time."""
 
 
@@ -46,11 +48,11 @@ class RequestQueue:
         free_row_count = self._batch_row_limit
         while callers and free_row_count:
             sink, chunks = next(iter(callers.items()))
-            model, _, arrival_ns, requests = chunks[0]
+            model, _, arrival, requests = chunks[0]
             if batch and (model is not batch[0][0] or len(requests) > free_row_count):
                 break
             if len(requests) > free_row_count:
-                batch.append((model, sink, arrival_ns, requests[:free_row_count]))
+                batch.append((model, sink, arrival, requests[:free_row_count]))
                 del requests[:free_row_count]
             else:
                 batch.append(chunks.popleft())

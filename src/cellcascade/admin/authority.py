@@ -19,7 +19,9 @@ from cellcascade.link.identity.credentials import (
     IDENTITY_FILE,
     SIGNING_KEY_FILE,
     VERIFY_KEY_FILE,
+    format_serial,
     format_server_name,
+    get_common_name,
     read_key_file,
     write_private_file,
 )
@@ -29,7 +31,9 @@ from cellcascade.link.identity.keyring import (
     derive_verify_key,
     encode_signing_key,
     encode_verify_keys,
+    merge_verify_keys,
 )
+from cellcascade.settings.messages import Settings
 from cellcascade.storage.file_disk import sync_path
 
 CA_KEY_FILE = "ca.key"
@@ -63,6 +67,8 @@ class _Rotation(msgspec.Struct):
     signing: _KeyNumbers = msgspec.field(default_factory=_KeyNumbers)
     retired_keys: list[VerifyKey] = []
     step_count: int = 0
+    adopted_keys: dict[int, VerifyKey] = {}
+    """By number, the signing keys whose private parts are only in another copy of the directory."""
 
 
 class Authority:
@@ -83,26 +89,73 @@ class Authority:
         self._signing_keys = {
             number: read_key_file(_get_key_path(directory, SIGNING_KEY_FILE, number), decode_signing_key)
             for number in rotation.signing.list_trusted()
+            if number not in rotation.adopted_keys
+        }
+        self._verify_keys = {
+            number: rotation.adopted_keys.get(number) or derive_verify_key(self._signing_keys[number])
+            for number in rotation.signing.list_trusted()
         }
         self.certificate, self.key = self._certificates[rotation.ca.active], self._keys[rotation.ca.active]
-        self.signing_key = self._signing_keys[rotation.signing.active]
+        self.signing_key = self._signing_keys.get(rotation.signing.active)
         self.step_count = rotation.step_count
 
-    def encode_certificates(self) -> bytes:
-        return b"".join(map(_encode_certificate, self._certificates.values()))
+    def encode_certificates(self, include_retired: bool = False) -> bytes:
+        numbers = range(1, self._rotation.ca.oldest) if include_retired else ()
+        paths = (_get_key_path(self._directory, CA_CERTIFICATE_FILE, number) for number in numbers)
+        retired = [path.read_bytes() for path in paths if path.exists()]
+        return b"".join([*retired, *map(_encode_certificate, self._certificates.values())])
 
     def list_private_keys(self) -> list[ec.EllipticCurvePrivateKey]:
         return list(self._keys.values())
 
     def list_verify_keys(self) -> list[VerifyKey]:
         """Return the newest key first, because nodes try them in order."""
-        return [*self._rotation.retired_keys, *map(derive_verify_key, self._signing_keys.values())][::-1]
+        return [*self._rotation.retired_keys, *self._verify_keys.values()][::-1]
 
     def list_retired_names(self) -> list[str]:
         return [_format_authority_name(number) for number in range(1, self._rotation.ca.oldest)]
 
     def has_overlapping_keys(self) -> bool:
-        return len(self._keys) > 1 or len(self._signing_keys) > 1
+        return len(self._keys) > 1 or len(self._verify_keys) > 1
+
+    def has_keys(self, settings: Settings) -> bool:
+        """Return whether this directory knows every key and every retirement in `settings`."""
+        has_retirements = settings.retired_authorities.issubset(self.list_retired_names())
+        return has_retirements and not self._list_unknown_authorities(settings) and self._has_verify_keys(settings)
+
+    def _list_unknown_authorities(self, settings: Settings) -> list[str]:
+        known = x509.load_pem_x509_certificates(self.encode_certificates(include_retired=True))
+        certificates = x509.load_pem_x509_certificates(settings.authority_certificates)
+        return [get_common_name(certificate.subject) for certificate in certificates if certificate not in known]
+
+    def _has_verify_keys(self, settings: Settings) -> bool:
+        keys = self.list_verify_keys()
+        return merge_verify_keys(settings.verify_keys, keys) == keys
+
+    def adopt_keys(self, settings: Settings) -> None:
+        """Take over the rotation steps in `settings`. A signing key whose private part is missing gets a successor."""
+        if unknown_names := self._list_unknown_authorities(settings):
+            raise InputError(
+                f"{self._directory} lacks the private key of {unknown_names[0]!r}. Restore a backup from after `fleet "
+                "rotate ca`; without one, follow docs/fleet-changes.md#replace-a-deployment"
+            )
+        rotation, keys = self._rotation, settings.verify_keys[::-1]
+        rotation.ca.oldest = max(rotation.ca.oldest, len(settings.retired_authorities) + 1)
+        rotation.ca.active = max(rotation.ca.active, rotation.ca.oldest)
+        if not self._has_verify_keys(settings):
+            own_keys = {number: derive_verify_key(key) for number, key in self._signing_keys.items()}
+            rotation.retired_keys = [key for key in keys if key.last_generation is not None]
+            oldest = len(rotation.retired_keys) + 1
+            rotation.signing = _KeyNumbers(oldest, oldest, len(keys))
+            rotation.adopted_keys = {
+                number: keys[number - 1]
+                for number in rotation.signing.list_trusted()
+                if own_keys.get(number) != keys[number - 1]
+            }
+            if len(keys) in rotation.adopted_keys:
+                rotation.signing.newest += 1
+                _generate_key(self._directory, KeyKind.SIGNING, rotation.signing.newest)
+        self.finish_step()
 
     def has_rotated_signing_key(self) -> bool:
         return self._rotation.signing.active > 1
@@ -113,29 +166,31 @@ class Authority:
         if numbers.active == numbers.newest:
             numbers.newest += 1
             _generate_key(self._directory, kind, numbers.newest)
-            self._finish_step()
+            self.finish_step()
 
     def activate_new_keys(self) -> bool:
         """Return whether there was a key to activate."""
         pending = [item for item in (self._rotation.ca, self._rotation.signing) if item.active < item.newest]
         for numbers in pending:
             numbers.active = numbers.newest
-            self._finish_step()
+            self.finish_step()
         return bool(pending)
 
     def retire_old_keys(self, last_generation: int, last_sequence: int) -> None:
         ca, signing = self._rotation.ca, self._rotation.signing
-        paths = [_get_key_path(self._directory, CA_KEY_FILE, number) for number in range(ca.oldest, ca.active)]
         for number in range(signing.oldest, signing.active):
-            public_key_hex = derive_verify_key(self._signing_keys[number]).public_key_hex
+            public_key_hex = self._verify_keys[number].public_key_hex
             self._rotation.retired_keys.append(VerifyKey(public_key_hex, last_generation, last_sequence))
-            paths.append(_get_key_path(self._directory, SIGNING_KEY_FILE, number))
         ca.oldest, signing.oldest = ca.active, signing.active
-        self._finish_step()
-        for path in paths:
-            path.unlink()
+        self.finish_step()
 
-    def _finish_step(self) -> None:
+    def delete_retired_keys(self) -> None:
+        for name, numbers in ((CA_KEY_FILE, self._rotation.ca), (SIGNING_KEY_FILE, self._rotation.signing)):
+            for number in range(1, numbers.oldest):
+                _get_key_path(self._directory, name, number).unlink(missing_ok=True)
+
+    def finish_step(self) -> None:
+        """Store the rotation's state as a new step, which every node must confirm."""
         self._rotation.step_count += 1
         write_private_file(self._directory / ROTATION_FILE, msgspec.json.encode(self._rotation))
         self._load_keys()
@@ -146,7 +201,9 @@ class Authority:
         write_private_file(directory / CA_CERTIFICATE_FILE, self.encode_certificates(), is_durable=False)
         write_private_file(directory / VERIFY_KEY_FILE, encode_verify_keys(self.list_verify_keys()), is_durable=False)
         if is_site:
-            write_private_file(directory / SIGNING_KEY_FILE, encode_signing_key(self.signing_key))
+            # After `adopt_keys`, the newest key stands in for an active one whose private part is missing.
+            key = self.signing_key or self._signing_keys[self._rotation.signing.newest]
+            write_private_file(directory / SIGNING_KEY_FILE, encode_signing_key(key))
         else:
             (directory / SIGNING_KEY_FILE).unlink(missing_ok=True)
 
@@ -159,6 +216,7 @@ class Authority:
         *,
         is_site: bool = False,
         keep_key: bool = False,
+        serial: str | None = None,
     ) -> str:
         """Create or renew the credentials in `directory`, and return the certificate's serial number."""
         check_node_id(node_id)
@@ -174,7 +232,7 @@ class Authority:
             ]
         )
         certificate = (
-            _start_certificate(subject, key, validity_days, is_ca=False)
+            _start_certificate(subject, key, validity_days, serial or generate_serial(), is_ca=False)
             .issuer_name(self.certificate.subject)
             .add_extension(x509.SubjectAlternativeName([x509.DNSName(format_server_name(node_id))]), critical=False)
             .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
@@ -183,7 +241,7 @@ class Authority:
         )
         self.write_shared_keys(directory, is_site)
         write_private_file(identity_path, _encode_certificate(certificate) + _encode_key(key), is_durable=False)
-        return f"{certificate.serial_number:x}"
+        return format_serial(certificate)
 
     def issue_node_credentials(
         self, fleet: Fleet, node_id: str, credentials_directory: Path, validity_days: int = DEFAULT_VALIDITY_DAYS
@@ -214,6 +272,10 @@ def create_authority(directory: Path) -> Authority:
     return Authority(directory)
 
 
+def generate_serial() -> str:
+    return f"{x509.random_serial_number():x}"
+
+
 def read_json_file(path: Path, value_type: type[ValueT]) -> ValueT:
     """Return the default value of `value_type` if the file does not exist."""
     try:
@@ -229,7 +291,7 @@ def _generate_key(directory: Path, kind: KeyKind, number: int) -> None:
         return
     key = ec.generate_private_key(ec.SECP256R1())
     subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, _format_authority_name(number))])
-    builder = _start_certificate(subject, key, CA_VALIDITY_DAYS, is_ca=True)
+    builder = _start_certificate(subject, key, CA_VALIDITY_DAYS, generate_serial(), is_ca=True)
     certificate = builder.issuer_name(subject).sign(key, hashes.SHA256())
     write_private_file(_get_key_path(directory, CA_CERTIFICATE_FILE, number), _encode_certificate(certificate))
     write_private_file(_get_key_path(directory, CA_KEY_FILE, number), _encode_key(key))
@@ -244,7 +306,7 @@ def _format_authority_name(number: int) -> str:
 
 
 def _start_certificate(
-    subject: x509.Name, key: ec.EllipticCurvePrivateKey, validity_days: int, is_ca: bool
+    subject: x509.Name, key: ec.EllipticCurvePrivateKey, validity_days: int, serial: str, is_ca: bool
 ) -> x509.CertificateBuilder:
     usage = x509.KeyUsage(
         digital_signature=not is_ca,
@@ -261,7 +323,7 @@ def _start_certificate(
         x509.CertificateBuilder()
         .subject_name(subject)
         .public_key(key.public_key())
-        .serial_number(x509.random_serial_number())
+        .serial_number(int(serial, 16))
         .not_valid_before(VALIDITY_START)
         .not_valid_after(datetime.datetime.now(datetime.UTC) + datetime.timedelta(days=validity_days))
         .add_extension(x509.BasicConstraints(ca=is_ca, path_length=0 if is_ca else None), critical=True)

@@ -10,8 +10,9 @@ authority/           the keys that sign credentials and settings, and the list o
 
 import contextlib
 import fcntl
+import itertools
 import re
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any, TypeVar
@@ -21,16 +22,31 @@ import tomlkit
 from cryptography import x509
 
 from cellcascade.admin import CREDENTIALS_DIRECTORY, DEFAULT_OPERATOR_ID
-from cellcascade.admin.authority import DEFAULT_VALIDITY_DAYS, Authority, KeyKind, create_authority, read_json_file
-from cellcascade.admin.inventory import check_addresses
+from cellcascade.admin.authority import (
+    DEFAULT_VALIDITY_DAYS,
+    Authority,
+    KeyKind,
+    create_authority,
+    generate_serial,
+    read_json_file,
+)
+from cellcascade.admin.fleet_text import delete_tower_table
+from cellcascade.admin.inventory import DEFAULT_WATERMARK_DIRECTORY, check_addresses
 from cellcascade.admin.monitoring import render_prometheus_files
 from cellcascade.admin.systemd import render_drop_ins, render_units
 from cellcascade.admin.validation import check_fleet
 from cellcascade.config.fleet import Fleet, Hub, Role, check_node_id, load_fleet
 from cellcascade.config.migration import migrate_settings
 from cellcascade.errors import InputError
-from cellcascade.link.identity.credentials import IDENTITY_FILE, read_key_file
+from cellcascade.link.identity.credentials import (
+    IDENTITY_FILE,
+    format_serial,
+    get_common_name,
+    read_key_file,
+    replace_certificate,
+)
 from cellcascade.settings.encoding import encode_fleet
+from cellcascade.settings.messages import IssuedCertificate
 from cellcascade.storage.file_disk import FileDisk
 
 FLEET_FILE = "fleet.toml"
@@ -42,13 +58,6 @@ ISSUED_FILE = f"{AUTHORITY_DIRECTORY}/issued.v1.json"
 HUB_FILE_HEADER = b"# Generated. Edit the deployment's fleet.toml, and run `cellcascade fleet split`.\n"
 
 StateT = TypeVar("StateT")
-
-
-class IssuedCertificate(msgspec.Struct, frozen=True):
-    id: str
-    role: Role
-    serial: str
-    expiry: datetime
 
 
 def create_deployment(directory: Path, fleet: Fleet) -> None:
@@ -76,14 +85,33 @@ def migrate_fleet_file(path: Path) -> list[str]:
         document = tomlkit.parse(path.read_text(encoding="utf-8-sig"))
     except (tomlkit.exceptions.TOMLKitError, UnicodeDecodeError) as error:
         raise InputError(f"{path}: {error}") from error
-    if changes := migrate_settings(document):
+    if changes := migrate_settings(document) + _add_watermark_directories(document):
         FileDisk(path.parent).write_file(path.name, tomlkit.dumps(document).encode())
     return changes
+
+
+def _add_watermark_directories(document: Any) -> list[str]:
+    """Give core nodes and hub machines the default of `init`. Without it, a reboot of all of them stops towers."""
+    try:
+        nodes = [*document["cores"], *(machine for hub in document["hubs"] for machine in hub["machines"])]
+        nodes = [node for node in nodes if "watermark_directory" not in node]
+        for node in nodes:
+            node["watermark_directory"] = DEFAULT_WATERMARK_DIRECTORY
+    except (KeyError, TypeError):  # `load_fleet` names the malformed entry.
+        return []
+    change = f"Set watermark_directory = {DEFAULT_WATERMARK_DIRECTORY} for {len(nodes)} core nodes and hub machines."
+    return [f"{change} Install their drop-ins from systemd/."] if nodes else []
 
 
 def _check_whole_fleet(fleet: Fleet) -> None:
     check_addresses(fleet)
     check_fleet(fleet, fleet.cores_by_id)
+
+
+def _describe_certificate(certificate: x509.Certificate) -> IssuedCertificate:
+    role = Role(str(certificate.subject.get_attributes_for_oid(x509.NameOID.ORGANIZATIONAL_UNIT_NAME)[0].value))
+    holder_id = get_common_name(certificate.subject)
+    return IssuedCertificate(holder_id, role, format_serial(certificate), certificate.not_valid_after_utc)
 
 
 def _convert_to_tables(fleet: Fleet) -> Any:
@@ -123,20 +151,30 @@ class Deployment:
             self._issued = msgspec.json.decode(self._disk.read_file(ISSUED_FILE), type=list[IssuedCertificate])
         except msgspec.DecodeError as error:
             raise InputError(f"{fleet_path.parent / ISSUED_FILE}: {error}") from error
+        self._record_certificates({record.id for record in self._issued if record.is_pending})
 
     def add_tower(self, tower_id: str, hub_id: str, **settings: float | None) -> None:
-        self._check_unused(tower_id)
+        """A repeated call finishes an interrupted one."""
         entry = {"id": tower_id, "hub": hub_id} | {name: value for name, value in settings.items() if value is not None}
-        with self._edit_fleet() as document:
-            if "towers" not in document:
-                document["towers"] = tomlkit.aot()
-            document["towers"].append(entry)
+        listed = self.fleet.towers_by_id.get(tower_id)
+        newest = self._get_newest_records().get(tower_id)
+        has_certificate = newest and newest.serial not in self.fleet.revoked_certificates
+        if not listed or has_certificate or msgspec.structs.replace(listed, **entry) != listed:
+            self._check_unused(tower_id)
+            with self._edit_fleet() as document:
+                if "towers" not in document:
+                    document["towers"] = tomlkit.aot()
+                document["towers"].append(entry)
+        self.split_fleet()
         self.renew_credentials([tower_id])
 
     def remove_tower(self, tower_id: str) -> None:
         """Also revoke the tower's certificates, which would otherwise be valid again if its ID were reused."""
-        with self._edit_fleet() as document:
-            del document["towers"][self._get_tower_index(tower_id)]
+        index = self._get_tower_index(tower_id)
+        text = delete_tower_table(self.fleet_path.read_text(encoding="utf-8-sig"), index)
+        with self._edit_fleet(text) as document:
+            if text is None:
+                del document["towers"][index]
             self._add_revocations(document, self._list_serials(tower_id))
 
     def rehome_tower(self, tower_id: str, hub_id: str) -> None:
@@ -178,7 +216,7 @@ class Deployment:
     def find_expiring_ids(self, within_days: int) -> list[str]:
         """Return the holders whose unrevoked certificate expires `within_days`, and the nodes that never had one."""
         limit = datetime.now(UTC) + timedelta(days=within_days)
-        newest = {certificate.id: certificate for certificate in self._issued}
+        newest = self._get_newest_records()
         return [
             holder_id
             for holder_id in self._get_roles()
@@ -187,10 +225,14 @@ class Deployment:
         ]
 
     def list_unrevoked_node_ids(self) -> set[str]:
-        serials = {certificate.id: certificate.serial for certificate in self._issued}
+        serials = {holder_id: record.serial for holder_id, record in self._get_newest_records().items()}
         return {
             node_id for node_id in self.fleet.node_ids if serials.get(node_id) not in self.fleet.revoked_certificates
         }
+
+    def list_issued(self) -> Sequence[IssuedCertificate]:
+        """Return the records in the order of issue."""
+        return self._issued
 
     def get_holder_ids(self) -> dict[str, str]:
         """Return the holder of each certificate that was ever issued, by serial number."""
@@ -198,13 +240,59 @@ class Deployment:
 
     def read_certificates(self, holder_ids: Iterable[str]) -> dict[str, x509.Certificate]:
         """Return the unrevoked certificates in the credential directories of `holder_ids`."""
+        return {
+            holder_id: certificate
+            for holder_id, certificate in self._record_certificates(holder_ids, skip_invalid=False).items()
+            if format_serial(certificate) not in self.fleet.revoked_certificates
+        }
+
+    def _record_certificates(self, holder_ids: Iterable[str], skip_invalid: bool = True) -> dict[str, x509.Certificate]:
+        """Return the certificates in the credential directories. Record those that an interrupted command wrote."""
         certificates = {}
         for holder_id in holder_ids:
             if (path := self._credentials_directory / holder_id / IDENTITY_FILE).exists():
-                certificate = read_key_file(path, x509.load_pem_x509_certificate)
-                if f"{certificate.serial_number:x}" not in self.fleet.revoked_certificates:
-                    certificates[holder_id] = certificate
+                try:
+                    certificates[holder_id] = read_key_file(path, x509.load_pem_x509_certificate)
+                except InputError:
+                    if not skip_invalid:
+                        raise
+        self._add_records(map(_describe_certificate, certificates.values()))
         return certificates
+
+    def adopt_certificates(
+        self, records: Iterable[IssuedCertificate], certificates: Mapping[str, x509.Certificate]
+    ) -> list[str]:
+        """Add what another copy of the directory has issued. Return the nodes to which it gave new private keys.
+
+        Their credential directories are renamed, so that no renewal is issued for an obsolete key.
+        """
+        held, known_serials, superseded_ids = self._record_certificates(certificates), self.get_holder_ids(), []
+        new_certificates = {key: item for key, item in certificates.items() if format_serial(item) not in known_serials}
+        for holder_id in sorted(held.keys() & new_certificates.keys()):
+            if held[holder_id].public_key() != new_certificates[holder_id].public_key():
+                directory = self._credentials_directory / holder_id
+                directory.rename(directory.with_name(f"{holder_id}.superseded-{format_serial(held[holder_id])[:8]}"))
+                superseded_ids.append(holder_id)
+        # After an interruption, a recorded certificate is newer than the file if its record is the newest.
+        self._add_records([*records, *map(_describe_certificate, certificates.values())])
+        newest = self._get_newest_records()
+        for holder_id in held.keys() - superseded_ids:
+            if format_serial(certificate := certificates[holder_id]) == newest[holder_id].serial:
+                replace_certificate(self._credentials_directory / holder_id / IDENTITY_FILE, certificate)
+        return superseded_ids
+
+    def replace_fleet(self, fleet: Fleet) -> Path | None:
+        """Make `fleet` the fleet file. If that discards edits and comments, return the path of a copy with them."""
+        fields = ("settings_version", "revoked_certificates", "retired_authorities")
+        if msgspec.structs.replace(self.fleet, **{name: getattr(fleet, name) for name in fields}) == fleet:
+            self.adopt_revocations(fleet)
+            self.set_settings_version(fleet.settings_version)
+            return None
+        names = (f"{self.fleet_path.name}.before-pull-{number}" for number in itertools.count(1))
+        name = next(name for name in names if self._disk.get_size(name) is None)
+        self._disk.write_file(name, self.fleet_path.read_bytes())
+        self._write_fleet(tomlkit.dumps(_convert_to_tables(fleet)))
+        return self.fleet_path.with_name(name)
 
     def adopt_revocations(self, running: Fleet) -> None:
         """Keep what the core has revoked, even if the fleet file was edited or restored."""
@@ -238,6 +326,8 @@ class Deployment:
         holder_ids |= {holder_id for holder_id, certificate in certificates.items() if certificate.issuer != issuer}
         if len(self.authority.list_private_keys()) == 1 or not holder_ids:
             return is_activated
+        if not is_activated:  # Nodes may have confirmed the step of the interrupted call without these certificates.
+            self.authority.finish_step()
         self.renew_credentials(sorted(holder_ids))
         return True
 
@@ -247,6 +337,7 @@ class Deployment:
         self._write_retired_authorities()
 
     def update_shared_keys(self) -> None:
+        self.authority.delete_retired_keys()
         for holder_id in self.read_certificates(self._get_roles()):
             self.authority.write_shared_keys(self._credentials_directory / holder_id, holder_id in self.fleet.site_ids)
 
@@ -258,6 +349,11 @@ class Deployment:
 
     def check_fleet_file(self) -> None:
         _check_whole_fleet(self.fleet)
+        if names := self.fleet.retired_authorities.difference(self.authority.list_retired_names()):
+            raise InputError(
+                f"{self.fleet_path} lists {min(names)!r} in retired_authorities, but {AUTHORITY_DIRECTORY}/ has not "
+                "retired it. If that directory is an old copy, run `cellcascade fleet pull`; otherwise delete the entry"
+            )
 
     def split_fleet(self) -> None:
         """Write each hub's fleet file, and each node's systemd drop-in."""
@@ -284,11 +380,13 @@ class Deployment:
             self.changed_paths.append(self.fleet_path.parent / name)
 
     @contextlib.contextmanager
-    def _edit_fleet(self) -> Iterator[Any]:
-        """Yield the fleet file as a TOML document that keeps its comments, then validate it and replace the file."""
-        document = tomlkit.parse(self.fleet_path.read_text(encoding="utf-8-sig"))
+    def _edit_fleet(self, text: str | None = None) -> Iterator[Any]:
+        """Yield `text` or the fleet file as a TOML document that keeps its comments, then write it to the file."""
+        document = tomlkit.parse(text or self.fleet_path.read_text(encoding="utf-8-sig"))
         yield document
-        text = tomlkit.dumps(document)
+        self._write_fleet(tomlkit.dumps(document))
+
+    def _write_fleet(self, text: str) -> None:
         try:
             fleet = msgspec.toml.decode(text, type=Fleet)
         except msgspec.DecodeError as error:
@@ -301,30 +399,55 @@ class Deployment:
     def _issue_credentials(self, roles: dict[str, Role], validity_days: int, replace_keys: bool) -> None:
         expiry = datetime.now(UTC) + timedelta(days=validity_days)
         root = self._credentials_directory
+        if replace_keys:
+            self._record_certificates(roles)
         kept_ids = {} if replace_keys else self.read_certificates(roles)
-        try:
-            for holder_id, role in roles.items():
-                is_site, keep_key = holder_id in self.fleet.site_ids, holder_id in kept_ids
-                serial = self.authority.issue_credentials(
-                    root / holder_id, holder_id, role, validity_days, is_site=is_site, keep_key=keep_key
-                )
-                if not keep_key:
-                    self.new_key_paths.append(root / holder_id)
-                self._issued.append(IssuedCertificate(holder_id, role, serial, expiry))
-                self.changed_paths.append(root / holder_id)
-        finally:
-            self._disk.write_file(ISSUED_FILE, msgspec.json.encode(self._issued))
+        records = [IssuedCertificate(holder_id, role, generate_serial(), expiry) for holder_id, role in roles.items()]
+        self._add_records(msgspec.structs.replace(record, is_pending=True) for record in records)
+        for record in records:
+            self.authority.issue_credentials(
+                root / record.id,
+                record.id,
+                record.role,
+                validity_days,
+                is_site=record.id in self.fleet.site_ids,
+                keep_key=record.id in kept_ids,
+                serial=record.serial,
+            )
+            if record.id not in kept_ids:
+                self.new_key_paths.append(root / record.id)
+            self.changed_paths.append(root / record.id)
+        self._add_records(records)
+
+    def _add_records(self, records: Iterable[IssuedCertificate]) -> None:
+        """Store the records of unknown serial numbers, and those that complete a pending one."""
+        known = {record.serial: record for record in self._issued}
+        for record in records:
+            if record.serial not in known or known[record.serial].is_pending:
+                known[record.serial] = record
+        if (issued := list(known.values())) != self._issued:
+            self._disk.write_file(ISSUED_FILE, msgspec.json.encode(issued))
+            self._issued = issued
+
+    def _get_newest_records(self) -> dict[str, IssuedCertificate]:
+        return {record.id: record for record in self._issued if not record.is_pending}
 
     def _add_revocations(self, document: Any, added_serials: Iterable[str]) -> None:
-        serials = sorted(self.fleet.revoked_certificates.union(added_serials))
-        document["revoked_certificates"] = tomlkit.item(serials).multiline(True)
+        """Extend the array in place, which keeps the comments in it."""
+        serials = sorted(set(added_serials) - self.fleet.revoked_certificates)
+        if "revoked_certificates" not in document:
+            document["revoked_certificates"] = tomlkit.item(serials).multiline(True)
+        elif serials:
+            document["revoked_certificates"].multiline(True).extend(serials)
 
     def _list_serials(self, holder_id: str) -> list[str]:
+        check_node_id(holder_id)
+        self._record_certificates([holder_id])
         return [certificate.serial for certificate in self._issued if certificate.id == holder_id]
 
     def _get_roles(self) -> dict[str, Role]:
         return (
-            {certificate.id: certificate.role for certificate in self._issued if certificate.role is Role.OPERATOR}
+            {key: record.role for key, record in self._get_newest_records().items() if record.role is Role.OPERATOR}
             | dict.fromkeys(self.fleet.cores_by_id, Role.CORE)
             | dict.fromkeys(self.fleet.machines_by_id, Role.HUB)
             | dict.fromkeys(self.fleet.towers_by_id, Role.TOWER)

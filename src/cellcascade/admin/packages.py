@@ -1,20 +1,24 @@
 """Builds the signed settings of the core, of each hub's machines and of each hub's towers."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Set
+from collections.abc import Iterable, Sequence, Set
+from datetime import timedelta
 
 from cryptography.hazmat.primitives.serialization import Encoding
 from msgspec.structs import replace
 
 from cellcascade.admin.deployment import Deployment, extract_hub_part
-from cellcascade.config.fleet import Fleet, Hub, Tower
+from cellcascade.config.fleet import Fleet, Hub, Role, Tower
 from cellcascade.errors import InputError
 from cellcascade.link.datagram.frames import MAX_MESSAGE_BYTES
+from cellcascade.link.identity.credentials import format_serial
 from cellcascade.settings.encoding import encode_fleet, sign_settings
-from cellcascade.settings.messages import Package, Settings
+from cellcascade.settings.messages import IssuedCertificate, Package, Settings
 
 _MAX_TOWER_BODY_BYTES = MAX_MESSAGE_BYTES - 4096
 """The message also has the signatures and the tower's certificate."""
+_EXPIRY_TOLERANCE = timedelta(hours=1)
+"""A record's expiry precedes that of its certificate by the duration of the command that issued it."""
 
 
 def build_packages(
@@ -23,6 +27,7 @@ def build_packages(
     version: int,
     former_hubs: dict[str, set[str]],
     replaced_ids: Set[str] = frozenset(),
+    push_id: str = "",
 ) -> list[Package]:
     """Return one package for each hub, and then the core's. A tower's `former_hubs` forward its new hub's package."""
     authority, revoked = deployment.authority, fleet.revoked_certificates
@@ -34,7 +39,19 @@ def build_packages(
         for hub_id in former_hubs.get(tower.id, set()) - {tower.hub}:
             moving_towers[hub_id].append(tower)
 
-    def build_package(hub: Hub | None, reader_ids: Iterable[str], revoked_serials: frozenset[str]) -> Package:
+    records: defaultdict[str, list[IssuedCertificate]] = defaultdict(list)
+    for record in deployment.list_issued():
+        records[record.id].append(record)
+    revoked_machines = {
+        key: record.serial for key in fleet.machines_by_id for record in records[key] if record.serial in revoked
+    }
+
+    def build_package(
+        hub: Hub | None,
+        reader_ids: Sequence[str],
+        revoked_serials: frozenset[str],
+        issued: Iterable[IssuedCertificate] = (),
+    ) -> Package:
         part, moving = fleet, []
         if hub:
             part, moving = extract_hub_part(fleet, hub), [replace(tower, hub=hub.id) for tower in moving_towers[hub.id]]
@@ -49,15 +66,30 @@ def build_packages(
             retired_authorities=fleet.retired_authorities,
             authority_certificates=authority.encode_certificates(),
             verify_keys=authority.list_verify_keys(),
-            serials={node_id: f"{certificate.serial_number:x}" for node_id, certificate in held.items()},
+            serials={node_id: format_serial(certificate) for node_id, certificate in held.items()},
             departing_ids=frozenset(departing_ids.union(tower.id for tower in moving)),
+            push_id=push_id,
+            superseded_serials=frozenset(
+                record.serial
+                for node_id, certificate in held.items()
+                for record in records[node_id]
+                if record.serial != format_serial(certificate)
+                and record.expiry + _EXPIRY_TOLERANCE >= certificate.not_valid_after_utc
+            ),
+            revoked_machines={key: serial for key, serial in revoked_machines.items() if key in part.machines_by_id},
+            issued=list(issued),
         )
-        encoded = {node_id: certificate.public_bytes(Encoding.DER) for node_id, certificate in held.items()}
+        # A hub selects a tower's package by these keys, so a reader without a certificate needs an entry too.
+        encoded = {key: held[key].public_bytes(Encoding.DER) if key in held else b"" for key in reader_ids}
         return replace(sign_settings(settings, authority.list_private_keys()), certificates=encoded)
 
     def build_tower_package(hub: Hub, tower_ids: list[str]) -> Package:
-        """A tower authenticates only its hub's machines. A serial number of an unknown holder may be theirs."""
-        peer_ids = {None, *(machine.id for machine in hub.machines)}
+        """A tower authenticates only its hub's machines, and those of a former hub to which it may revert.
+
+        A serial number of an unknown holder may be theirs.
+        """
+        hub_ids = {hub.id}.union(*(former_hubs.get(tower_id, ()) for tower_id in tower_ids)) & fleet.hubs_by_id.keys()
+        peer_ids = {None, *(machine.id for hub_id in hub_ids for machine in fleet.hubs_by_id[hub_id].machines)}
         serials = frozenset(serial for serial in revoked if holder_ids.get(serial) in peer_ids)
         package = build_package(hub, tower_ids, serials)
         if len(package.body) > _MAX_TOWER_BODY_BYTES:
@@ -73,6 +105,14 @@ def build_packages(
         for tower in (*moving_towers[hub.id], *fleet.towers_by_hub_id[hub.id]):
             tower_ids[tower.hub].append(tower.id)
         forwarded = [build_tower_package(fleet.hubs_by_id[hub_id], ids) for hub_id, ids in tower_ids.items()]
-        return replace(build_package(hub, (machine.id for machine in hub.machines), revoked), forwarded=forwarded)
+        machine_ids = [machine.id for machine in hub.machines]
+        issued = (record for node_id in (*machine_ids, *tower_ids[hub.id]) for record in records[node_id])
+        return replace(build_package(hub, machine_ids, revoked, issued), forwarded=forwarded)
 
-    return [*map(build_hub_package, fleet.hubs), build_package(None, fleet.cores_by_id, revoked)]
+    core_records = (
+        record
+        for record in deployment.list_issued()
+        if fleet.get_role(record.id) not in (Role.HUB, Role.TOWER)
+        and (record.role in (Role.CORE, Role.OPERATOR) or record.serial not in revoked)
+    )
+    return [*map(build_hub_package, fleet.hubs), build_package(None, list(fleet.cores_by_id), revoked, core_records)]

@@ -1,40 +1,34 @@
 """Sends a deployment's settings down the tree, follows their progress, and reverts them if they cut nodes off."""
 
 import asyncio
+import secrets
 from collections import Counter
-from collections.abc import Awaitable, Callable, Collection, Iterable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
-from typing import TypeVar
 
-import msgspec
-
+from cellcascade.admin.core_calls import call_majority, call_nodes, format_errors
 from cellcascade.admin.core_client import CoreClient
-from cellcascade.admin.deployment import AUTHORITY_DIRECTORY, Deployment
+from cellcascade.admin.deployment import UNPUBLISHED_FILE, Deployment
 from cellcascade.admin.packages import build_packages
-from cellcascade.config.fleet import Fleet, Role
+from cellcascade.admin.pull import verify_core_package
+from cellcascade.admin.push_state import STATE_FILE, PushState, check_directory
+from cellcascade.config.fleet import Fleet, Hub, Role
 from cellcascade.errors import InputError
+from cellcascade.generation.manifest import Release
 from cellcascade.link.identity.keyring import encode_signing_key
-from cellcascade.link.rpc import CallError, Empty, Transport, UnreachableError
+from cellcascade.link.rpc import Empty, RejectedError, Transport, UnreachableError
 from cellcascade.settings import messages
 from cellcascade.settings.encoding import decode_fleet
+from cellcascade.settings.messages import CoreSettings, Settings
 from cellcascade.settings.revert import revert_fleet
 
-STATE_FILE = f"{AUTHORITY_DIRECTORY}/push.v1.json"
 PROGRESS_INTERVAL_S = 0.25
 MAX_LISTED_NODES = 10
+DRAINED_REPORT_TIMEOUT_S = 10.0
+"""A hub machine reports to each site within this time."""
 
-ResultT = TypeVar("ResultT")
 ProgressCallback = Callable[[int, Role, int, int], None]
 """Receives the version, a role, the number of its nodes that have confirmed the version, and the number awaited."""
-
-
-class _PushState(msgspec.Struct):
-    former_hubs: dict[str, set[str]] = {}
-    """The hubs that keep serving each moved tower, until it has confirmed its new one."""
-    key_step: int = 0
-    """The authority's last rotation step that was sent."""
-    key_step_version: int = 0
-    key_step_pending_ids: set[str] = set()
 
 
 @dataclass(frozen=True)
@@ -49,11 +43,19 @@ class PushResult:
 
 
 class Push:
-    def __init__(self, deployment: Deployment, transport: Transport, on_progress: ProgressCallback) -> None:
+    def __init__(
+        self,
+        deployment: Deployment,
+        transport: Transport,
+        on_progress: ProgressCallback,
+        discarded_hub_ids: Collection[str] = (),
+    ) -> None:
+        """The hubs in `discarded_hub_ids` may be removed with unfolded deltas."""
+        self._discarded_hub_ids = discarded_hub_ids
         self._deployment = deployment
         self._transport = transport
         self._on_progress = on_progress
-        self._state = deployment.read_state(STATE_FILE, _PushState)
+        self._state = deployment.read_state(STATE_FILE, PushState)
         self._progress: dict[str, messages.NodeProgress] = {}
         self._version = deployment.fleet.settings_version
         self._member_ids: set[str] = set()
@@ -63,10 +65,15 @@ class Push:
     async def push_settings(self, force: bool = False) -> PushResult:
         """Send the fleet file, then each further step of a move or a key rotation that all nodes are ready for."""
         deployment, state = self._deployment, self._state
-        previous = await self._read_running_fleet()
+        running = await self._read_core_settings()
+        previous = decode_fleet(running.fleet)
+        await self._check_removed_hubs(previous)
+        await self._read_progress()
         deployment.adopt_revocations(previous)
+        if state.key_step != deployment.authority.step_count:  # The command of that step may have been interrupted.
+            deployment.update_shared_keys()
         self._member_ids = deployment.list_unrevoked_node_ids()
-        serials = deployment.fleet.revoked_certificates - previous.revoked_certificates
+        serials = deployment.fleet.revoked_certificates - (previous.revoked_certificates - running.adopted_serials)
         self._replaced_ids = {key for serial, key in deployment.get_holder_ids().items() if serial in serials}
         for tower in deployment.fleet.towers:
             if (old := previous.towers_by_id.get(tower.id)) and old.hub != tower.hub:
@@ -90,27 +97,88 @@ class Push:
     async def retire_keys(self, force: bool) -> PushResult:
         deployment = self._deployment
         if not deployment.authority.has_overlapping_keys():
-            raise InputError("no key is being replaced; run `cellcascade fleet rotate` first")
+            if self._state.key_step == deployment.authority.step_count and not self._state.key_step_pending_ids:
+                raise InputError("no key is being replaced; run `cellcascade fleet rotate` first")
+            return await self.push_settings(force)  # An interrupted call has retired the keys only in the directory.
         pending_ids = (await self.push_settings(force)).rotation_pending_ids
         if pending_ids and not force:
             raise InputError(
                 f"these nodes still need the old keys: {self._describe_nodes(pending_ids)}. "
                 "Wait for them, or pass --force and copy their credentials to them"
             )
-        release = (await CoreClient(deployment.fleet, self._transport).get_status()).release
+        release = await self._read_current_release("no key was retired")
+        if release is None and not (deployment.fleet_path.parent / UNPUBLISHED_FILE).exists():
+            raise InputError(
+                "no key was retired, because the core has no generation, and backups may need the old signing key. "
+                "Run `cellcascade restore` or `cellcascade publish` first"
+            )
         deployment.retire_old_keys(*((release.head, release.sequence) if release else (0, 0)))
         await self._distribute_fleet(deployment.fleet, deployment.fleet)
         return self._summarize()
 
-    async def _read_running_fleet(self) -> Fleet:
-        """Read from a majority, so that even a deployment directory from a backup reuses no version."""
-        responses = await self._call_majority(
-            lambda core_id: self._transport.call_method(core_id, messages.GET_CORE_SETTINGS, Empty())
+    async def _read_current_release(self, consequence: str) -> Release | None:
+        """Raise InputError while the core may lack generations that hubs or backups hold."""
+        status = await CoreClient(self._deployment.fleet, self._transport).get_status()
+        if status.suspension:
+            raise InputError(f"{consequence}, because the core is recovering ({status.suspension}). Try again later")
+        return status.release
+
+    async def _read_core_settings(self) -> CoreSettings:
+        """Return the newest settings of a majority. Raise InputError if the deployment directory is behind them."""
+        deployment = self._deployment
+
+        async def read_settings(core_id: str) -> tuple[CoreSettings, Settings | None]:
+            response = await self._transport.call_method(core_id, messages.GET_CORE_SETTINGS, Empty())
+            return response, verify_core_package(deployment, response.package) if response.package else None
+
+        results, _ = await call_majority(deployment.fleet, read_settings)
+        # Only a core node of an earlier release states a version without its signed package.
+        signed = [(settings.version, response) for response, settings in results if settings]
+        version, newest = max(
+            signed or [(response.newest_version, response) for response, _ in results], key=lambda item: item[0]
         )
-        newest = max(responses, key=lambda response: response.newest_version)
-        await self._read_progress()
-        self._version = max(self._version, newest.newest_version, *(node.version for node in self._progress.values()))
-        return decode_fleet(newest.fleet)
+        candidates = [settings for _, settings in results if settings and settings.version == version]
+        check_directory(deployment, self._state, version, candidates)
+        return newest
+
+    async def _check_removed_hubs(self, previous: Fleet) -> None:
+        """Raise InputError if the push removes two machines of a hub that may hold acknowledged, unfolded deltas."""
+        fleet = self._deployment.fleet
+        if unknown_ids := sorted(set(self._discarded_hub_ids) - previous.hubs_by_id.keys()):
+            raise InputError(f"--discard-hub names {unknown_ids[0]!r}, which is not a hub of the running fleet")
+        for hub in previous.hubs:
+            kept = fleet.hubs_by_id[hub.id].machines if hub.id in fleet.hubs_by_id else ()
+            if hub.id in self._discarded_hub_ids or _has_majority(hub, {machine.id for machine in kept}):
+                continue
+            consequence = f"nothing was sent: hub {hub.id} cannot be removed"
+            if tower_ids := [tower.id for tower in previous.towers_by_hub_id[hub.id]]:
+                cause = f"it still accepts deltas from {format_list(tower_ids)}. Move or remove them in an earlier push"
+            elif not await self._wait_until_drained(hub):
+                cause = (
+                    "two of its machines must report that every acknowledged delta is folded and every tower has left. "
+                    "Push again after the next generation"
+                )
+            else:
+                await self._read_current_release(consequence)
+                continue
+            raise InputError(
+                f"{consequence}, because {cause}. If the hub is destroyed, `fleet push --discard-hub {hub.id}` gives "
+                "up its unfolded deltas"
+            )
+
+    async def _wait_until_drained(self, hub: Hub) -> bool:
+        """An acknowledged delta is on two machines, so any two without unfolded deltas prove that there is none."""
+        loop = asyncio.get_running_loop()
+        deadline_s = loop.time() + DRAINED_REPORT_TIMEOUT_S
+        while loop.time() < deadline_s:
+            views, _ = await call_nodes(
+                self._deployment.fleet.site_ids,
+                lambda site_id: self._transport.call_method(site_id, messages.LIST_DRAINED_MACHINES, Empty()),
+            )
+            if _has_majority(hub, {machine_id for view in views for machine_id in view}):
+                return True
+            await asyncio.sleep(PROGRESS_INTERVAL_S)
+        return False
 
     async def _distribute_fleet(self, fleet: Fleet, previous: Fleet) -> set[str]:
         """Return the nodes that were connected before, and have not confirmed the new version."""
@@ -141,7 +209,8 @@ class Push:
     async def _send_fleet(self, fleet: Fleet) -> None:
         deployment, state = self._deployment, self._state
         self._version += 1
-        packages = build_packages(deployment, fleet, self._version, state.former_hubs, self._replaced_ids)
+        push_id = state.push_ids[self._version] = secrets.token_hex(16)
+        packages = build_packages(deployment, fleet, self._version, state.former_hubs, self._replaced_ids, push_id)
         deployment.set_settings_version(self._version)
         if state.key_step != deployment.authority.step_count:
             state.key_step, state.key_step_version = deployment.authority.step_count, self._version
@@ -152,14 +221,19 @@ class Push:
             for package in packages:
                 await self._transport.call_method(core_id, messages.WRITE_SETTINGS, package, timeout_s=10.0)
 
-        await self._call_majority(write_packages)
+        _, errors = await call_majority(deployment.fleet, write_packages)
+        for core_id in errors.keys() & self._member_ids:
+            if isinstance(errors[core_id], RejectedError):  # Hubs may fetch another push's settings from that node.
+                raise InputError(f"{core_id} refused settings version {self._version}: {errors[core_id]}")
+        state.push_ids = {self._version: push_id}
+        deployment.write_state(STATE_FILE, state)
 
     async def _send_signing_key(self) -> None:
         """The private key goes only over the operator's own connections to the sites."""
         authority = self._deployment.authority
-        if authority.has_rotated_signing_key():
+        if authority.has_rotated_signing_key() and authority.signing_key:
             data = encode_signing_key(authority.signing_key)
-            _, errors = await _call_nodes(
+            _, errors = await call_nodes(
                 self._member_ids.intersection(self._deployment.fleet.site_ids),
                 lambda site_id: self._transport.call_method(site_id, messages.WRITE_SIGNING_KEY, data),
             )
@@ -167,7 +241,7 @@ class Push:
 
     async def _read_progress(self) -> None:
         """Merge the views of both sites, because a hub may reach only one."""
-        views, errors = await _call_nodes(
+        views, errors = await call_nodes(
             self._deployment.fleet.site_ids,
             lambda site_id: self._transport.call_method(site_id, messages.GET_PROGRESS, Empty()),
         )
@@ -175,13 +249,7 @@ class Push:
             entries = (entry for view in views for entry in view.items())
             self._progress = dict(sorted(entries, key=lambda entry: entry[1].version))
         elif not self._progress:
-            raise UnreachableError(f"no core site reports the fleet's state: {'; '.join(errors.values())}")
-
-    async def _call_majority(self, operation: Callable[[str], Awaitable[ResultT]]) -> list[ResultT]:
-        results, errors = await _call_nodes(self._deployment.fleet.cores_by_id, operation)
-        if len(results) <= len(errors):
-            raise UnreachableError(f"a push needs a majority of the core nodes: {'; '.join(errors.values())}")
-        return results
+            raise UnreachableError(f"no core site reports the fleet's state: {format_errors(errors)}")
 
     def _list_confirmed_ids(self) -> set[str]:
         return {node_id for node_id, node in self._progress.items() if node.version == self._version}
@@ -207,17 +275,5 @@ def format_list(items: Collection[str]) -> str:
     return ", ".join(sorted(items)[:MAX_LISTED_NODES]) + suffix
 
 
-async def _call_nodes(
-    node_ids: Iterable[str], operation: Callable[[str], Awaitable[ResultT]]
-) -> tuple[list[ResultT], dict[str, str]]:
-    """Return the results, and the error of each node that failed."""
-    results, errors = [], {}
-
-    async def call_node(node_id: str) -> None:
-        try:
-            results.append(await operation(node_id))
-        except CallError as error:
-            errors[node_id] = f"{node_id}: {error}"
-
-    await asyncio.gather(*map(call_node, node_ids))
-    return results, errors
+def _has_majority(hub: Hub, machine_ids: Collection[str]) -> bool:
+    return 2 * sum(machine.id in machine_ids for machine in hub.machines) > len(hub.machines)

@@ -21,11 +21,19 @@ from cellcascade.background.process import BackgroundProcess, current_process
 from cellcascade.config.fleet import Role
 from cellcascade.errors import InputError, get_first_error
 from cellcascade.link.identity.credentials import Credentials, load_credentials
+from cellcascade.link.identity.keyring import get_deployment_id
 from cellcascade.link.sockets import is_closed_tls_error
 from cellcascade.node.context import NodeContext
+from cellcascade.node.deployment_marker import claim_directory
 from cellcascade.node.limits import count_cores
 from cellcascade.node.log import EventLog
-from cellcascade.node.process import FleetFile, disable_huge_pages, limit_collection_pauses, open_data_directory
+from cellcascade.node.process import (
+    FleetFile,
+    disable_huge_pages,
+    limit_collection_pauses,
+    open_data_directory,
+    open_watermark_directory,
+)
 from cellcascade.settings.store import SettingsStore
 from cellcascade.storage.file_disk import FileDisk
 
@@ -95,15 +103,20 @@ def _create_node(role: Role, node_id: str, fleet_file: FleetFile, options: argpa
     credentials.check_holder(node_id)
     disk = open_data_directory(options.data / node_id)
     context = NodeContext(node_id, fleet_file.fleet, disk, EventLog(node_id))
-    context.archive = FileDisk(options.archive) if options.archive else None
+    if options.archive:
+        options.archive.mkdir(mode=0o700, parents=True, exist_ok=True)  # Deltas hold clients' rows.
+        context.archive = FileDisk(options.archive)
     try:
-        context.watermark = FileDisk((options.watermark_directory or options.run_directory) / node_id)
+        watermark = open_watermark_directory((options.watermark_directory or options.run_directory) / node_id)
     except OSError as error:
         raise InputError(
             f"cannot create the watermark: {error}; set --run-directory or --watermark-directory"
         ) from error
-    context.has_persistent_watermark = options.watermark_directory is not None
-    return context, credentials, SettingsStore(context, credentials, lambda fleet: check_fleet(fleet, [node_id]))
+    context.watermark, context.has_persistent_watermark = watermark, options.watermark_directory is not None
+    settings = SettingsStore(context, credentials, lambda fleet: check_fleet(fleet, [node_id]))
+    for directory in (disk, watermark):
+        claim_directory(directory, get_deployment_id(credentials.keyring.verify_keys))
+    return context, credentials, settings
 
 
 def _import_runner(role: Role, options: argparse.Namespace) -> NodeRunner:

@@ -21,7 +21,7 @@ from cellcascade.admin.deployment import (
 )
 from cellcascade.admin.inventory import DEFAULT_WATERMARK_DIRECTORY, EXAMPLE_INVENTORY_PATH, read_inventory
 from cellcascade.cli.options import DEFAULT_FLEET_PATH, CredentialsOption, FleetOption, JsonOption, print_result
-from cellcascade.cli.push import push_fleet, retire_keys, rotate_key, run_push
+from cellcascade.cli.push import pull_fleet, push_fleet, retire_keys, rotate_key, run_push
 from cellcascade.config.fleet import load_fleet
 
 LOCAL_INSTRUCTIONS = """\
@@ -60,6 +60,7 @@ Keep authority/ private, and back it up. docs/deployment.md has the details."""
 
 fleet_app = typer.Typer(help="Change the fleet's members and credentials, with no restart.", no_args_is_help=True)
 fleet_app.command("push")(push_fleet)
+fleet_app.command("pull")(pull_fleet)
 fleet_app.command("rotate")(rotate_key)
 fleet_app.command()(retire_keys)
 

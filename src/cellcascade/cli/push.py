@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+from collections.abc import Collection
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -33,13 +34,43 @@ ForceOption = Annotated[
 
 def push_fleet(
     force: ForceOption = False,
+    discard_hub: Annotated[
+        list[str] | None, typer.Option(metavar="HUB", help="Remove this destroyed hub, and lose its unfolded deltas.")
+    ] = None,
     fleet: FleetOption = DEFAULT_FLEET_PATH,
     credentials: CredentialsOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Send the fleet file, revocations and renewed certificates to all nodes. Revert settings that cut nodes off."""
     with open_deployment(fleet) as deployment:
-        run_push(deployment, credentials, as_json, force)
+        run_push(deployment, credentials, as_json, force, discarded_hub_ids=discard_hub or ())
+
+
+def pull_fleet(
+    fleet: FleetOption = DEFAULT_FLEET_PATH, credentials: CredentialsOption = None, as_json: JsonOption = False
+) -> None:
+    """Update an old copy of the deployment directory to the settings, certificates and keys that the fleet runs."""
+    from cellcascade.admin.pull import PullResult, pull_settings
+    from cellcascade.admin.push import format_list
+    from cellcascade.link.http.transport import HttpTransport
+
+    async def run_operation(deployment: Deployment) -> PullResult:
+        operator = load_operator_credentials(fleet, credentials)
+        async with HttpTransport.for_operator(deployment.fleet, operator) as transport:
+            return await pull_settings(deployment, transport)
+
+    with open_deployment(fleet) as deployment:
+        result = asyncio.run(run_operation(deployment))
+    lines = [f"The deployment directory has settings version {result.version}."]
+    if result.previous_fleet_path:
+        lines.append(f"{fleet} was replaced. Its comments and unpushed edits are in {result.previous_fleet_path}.")
+    if result.revoked_ids:
+        lines.append(f"Revoked here, and sent by the next push: {format_list(result.revoked_ids)}.")
+    if result.superseded_ids:
+        lines.append(f"These nodes have private keys that this directory lacks: {format_list(result.superseded_ids)}.")
+    if result.is_rotating:
+        lines.append("A key rotation is in progress. Run `cellcascade fleet push`, and later `fleet retire-keys`.")
+    print_result(as_json, result, "\n".join(lines))
 
 
 def rotate_key(
@@ -72,6 +103,7 @@ def run_push(
     as_json: bool,
     force: bool = False,
     is_retirement: bool = False,
+    discarded_hub_ids: Collection[str] = (),
 ) -> None:
     from cellcascade.admin.push import Push
     from cellcascade.link.http.transport import HttpTransport
@@ -92,7 +124,7 @@ def run_push(
 
     async def run_operation() -> "PushResult":
         async with HttpTransport.for_operator(deployment.fleet, credentials) as transport:
-            push = Push(deployment, transport, show_progress)
+            push = Push(deployment, transport, show_progress, discarded_hub_ids)
             return await (push.retire_keys if is_retirement else push.push_settings)(force)
 
     with progress:

@@ -1,6 +1,8 @@
 """A core node's part in distributing settings: it takes them from the operator, and keeps every hub's package."""
 
 import asyncio
+import contextlib
+import math
 
 from cellcascade.config.fleet import Role
 from cellcascade.core.fleet_status import FleetStatus
@@ -9,13 +11,17 @@ from cellcascade.link.rpc import Empty, Peer, RejectedError, RetryLaterError, Ro
 from cellcascade.node.context import NodeContext
 from cellcascade.settings import messages
 from cellcascade.settings.encoding import decode_settings, encode_fleet
-from cellcascade.settings.messages import CORE_SCOPE, NodeProgress, Package, Settings
+from cellcascade.settings.messages import CORE_SCOPE, NodeProgress, Package, Settings, VersionQuery
 from cellcascade.settings.store import PROBLEM_CONDITIONS, SettingsStore
 from cellcascade.settings.sync import SettingsSync
 from cellcascade.storage.file_disk import FileDisk
 from cellcascade.storage.record_file import read_record, write_record
 
 HUB_PACKAGE_DIRECTORY = "hub-settings.v1"
+PUSH_IDLE_S = 10.0
+"""A push writes the hubs' packages before the core's own. It counts as interrupted after this time without a write."""
+MAX_DRAINED_AGE_S = 20.0
+"""A hub machine polls each site at least every 9 s."""
 
 
 class CoreSettingsService(SettingsSync):
@@ -29,11 +35,21 @@ class CoreSettingsService(SettingsSync):
         self._directory = store.credentials.directory / HUB_PACKAGE_DIRECTORY
         self._hub_packages: dict[str, Package] = {}
         self._hub_versions: dict[str, int] = {}
+        self._write_time = -math.inf
+        self._adopted_version = 0
+        self._drained_reports: dict[str, tuple[float, int]] = {}
+        """By machine ID, the time and the `drained_version` of its last query."""
         if self._directory.is_dir():
-            disk = FileDisk(self._directory)
+            disk = FileDisk(self._directory, is_read_only=True)
             for hub_id in disk.list_files(""):
-                if package := read_record(disk, hub_id, Package):
-                    self._hub_packages[hub_id], self._hub_versions[hub_id] = package, decode_settings(package).version
+                with contextlib.suppress(OSError):  # A peer or the hub supplies the package again.
+                    if package := read_record(disk, hub_id, Package):
+                        version = decode_settings(package).version
+                        self._hub_packages[hub_id], self._hub_versions[hub_id] = package, version
+        if newest := self._get_newest_package():
+            store.restore_revocations(decode_settings(newest))
+        router.add_handler(messages.OFFER_SETTINGS, self._handle_offer)
+        router.add_handler(messages.LIST_DRAINED_MACHINES, self._list_drained_machines)
         router.add_handler(messages.WRITE_SETTINGS, self._write_settings)
         router.add_handler(messages.WRITE_SIGNING_KEY, self._write_signing_key)
         router.add_handler(messages.GET_CORE_SETTINGS, self._get_core_settings)
@@ -42,13 +58,74 @@ class CoreSettingsService(SettingsSync):
     def _get_version(self, scope: str) -> int:
         return self._store.get_version() if scope == CORE_SCOPE else self._hub_versions.get(scope, 0)
 
-    async def _list_versions(self, peer: Peer, request: Empty) -> dict[str, int]:
+    def _get_newest_version(self) -> int:
+        return max([self._store.get_version(), *self._hub_versions.values()])
+
+    def _get_package(self, scope: str) -> Package | None:
+        return self._store.package if scope == CORE_SCOPE else self._hub_packages.get(scope)
+
+    def _get_newest_package(self) -> Package | None:
+        return self._get_package(max([CORE_SCOPE, *self._hub_versions], key=self._get_version))
+
+    def _check_caller(self, peer: Peer) -> None:
+        if peer.role is Role.HUB and self._context.node_id not in self._context.fleet.site_ids:
+            raise RejectedError(f"{self._context.node_id} is a witness, which serves no hub")
+
+    async def _list_versions(self, peer: Peer, request: VersionQuery) -> dict[str, int]:
+        self._check_caller(peer)
         fleet = self._context.fleet
-        scopes = [CORE_SCOPE, *fleet.hubs_by_id] if peer.role is Role.CORE else [fleet.get_hub(peer.node_id).id]
-        return {scope: self._get_version(scope) for scope in scopes}
+        if peer.role is not Role.HUB:
+            return {scope: self._get_version(scope) for scope in (CORE_SCOPE, *self._hub_versions)}
+        if request.drained_version is None:
+            self._drained_reports.pop(peer.node_id, None)
+        else:
+            self._drained_reports[peer.node_id] = asyncio.get_running_loop().time(), request.drained_version
+        hub_id = fleet.get_hub(peer.node_id).id
+        return {hub_id: self._get_version(hub_id)}
+
+    async def _list_drained_machines(self, peer: Peer, request: Empty) -> list[str]:
+        """A report under earlier settings does not count, because later ones may give the hub a tower."""
+        fleet, oldest_time = self._context.fleet, asyncio.get_running_loop().time() - MAX_DRAINED_AGE_S
+        return [
+            machine_id
+            for machine_id, (time, version) in self._drained_reports.items()
+            if machine_id in fleet.machines_by_id
+            and time >= oldest_time
+            and version >= self._get_version(fleet.get_hub(machine_id).id)
+        ]
 
     async def _read_package(self, peer: Peer, scope: str) -> Package:
+        self._check_caller(peer)
         return self._hub_packages.get(scope) or await super()._read_package(peer, scope)
+
+    async def _handle_offer(self, peer: Peer, package: Package) -> Empty:
+        """Revocations apply first, so that a full disk does not delay them."""
+        self._check_caller(peer)
+        settings = await asyncio.to_thread(self._store.verify_package, package)
+        if settings.scope != (hub_id := self._context.fleet.get_hub(peer.node_id).id):
+            raise RejectedError(f"{peer.node_id} offered the settings of {settings.scope}; expected {hub_id}")
+        await self._adopt_trust(settings)
+        await self._accept_package(package)
+        return Empty()
+
+    async def _adopt_trust(self, settings: Settings) -> None:
+        async with self._install_lock:
+            if settings.version > self._adopted_version:
+                await self._store.adopt_trust(settings)
+                self._adopted_version = settings.version
+
+    async def _maintain_store(self) -> None:
+        """Adopt the trust of a hub's newer package. During a push, that could revoke the operator who sends it."""
+        await super()._maintain_store()
+        version, explanation = self._get_newest_version(), None
+        own_version = max(self._store.get_version(), self._context.fleet.settings_version)
+        if version > own_version and asyncio.get_running_loop().time() > self._write_time + PUSH_IDLE_S:
+            if version > self._adopted_version and (package := self._get_newest_package()):
+                await self._adopt_trust(decode_settings(package))
+            explanation = (
+                f"a hub has settings version {version}, and this node {own_version}; run `cellcascade fleet push`"
+            )
+        self._context.set_condition("settings_outdated", explanation)
 
     async def _install_package(self, package: Package, settings: Settings) -> None:
         if settings.hub_id is None:
@@ -58,8 +135,15 @@ class CoreSettingsService(SettingsSync):
             self._hub_packages[settings.hub_id], self._hub_versions[settings.hub_id] = package, settings.version
 
     async def _write_settings(self, peer: Peer, package: Package) -> Empty:
+        self._write_time = asyncio.get_running_loop().time()
         await self._accept_package(package)
-        if package == self._store.package:
+        settings = decode_settings(package)
+        if (stored := self._get_package(settings.scope)) is None or stored.body != package.body:
+            raise RejectedError(
+                f"settings version {settings.version} conflicts with version {self._get_version(settings.scope)} from "
+                "another copy of the deployment directory; run `cellcascade fleet pull`, and repeat the change"
+            )
+        if settings.hub_id is None:
             if problem := self._context.conditions.get("settings_not_stored"):
                 raise RetryLaterError(problem)
             version = self._store.get_version()
@@ -74,13 +158,21 @@ class CoreSettingsService(SettingsSync):
             raise RejectedError("the signing key is malformed") from error
         if node_id not in self._context.fleet.site_ids or derive_verify_key(key) not in credentials.keyring.verify_keys:
             raise RejectedError(f"{node_id} is not a site whose settings list this signing key")
-        await asyncio.to_thread(credentials.install_signing_key, key)
+        keyring = credentials.keyring
+        newer_keys = keyring.verify_keys[: keyring.verify_keys.index(derive_verify_key(key))]
+        if not (keyring.signing_key and derive_verify_key(keyring.signing_key) in newer_keys):
+            await asyncio.to_thread(credentials.install_signing_key, key)
         self._store.update_conditions()
         return Empty()
 
     async def _get_core_settings(self, peer: Peer, request: Empty) -> messages.CoreSettings:
-        version = max([self._store.get_version(), *self._hub_versions.values()])
-        return messages.CoreSettings(version, encode_fleet(self._context.fleet))
+        newest = self._get_newest_package()
+        return messages.CoreSettings(
+            self._get_newest_version(),
+            encode_fleet(self._context.fleet),
+            Package(newest.body, newest.signatures) if newest else None,
+            self._store.get_adopted_serials(),
+        )
 
     async def _get_progress(self, peer: Peer, request: Empty) -> dict[str, NodeProgress]:
         progress = {}

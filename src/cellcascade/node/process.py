@@ -60,6 +60,15 @@ def open_data_directory(directory: Path) -> FileDisk:
     return disk
 
 
+def open_watermark_directory(directory: Path) -> FileDisk:
+    """Exclude the daemon's group, whose members are the clients. A file system without modes refuses the change."""
+    directory.parent.mkdir(mode=0o755, parents=True, exist_ok=True)
+    disk = FileDisk(directory)
+    with contextlib.suppress(PermissionError):
+        directory.chmod(0o700)
+    return disk
+
+
 def disable_huge_pages() -> None:
     """Use only small pages. Clearing a huge page can occupy a CPU for milliseconds, and cannot be preempted."""
     ctypes.CDLL(None).prctl(_PR_SET_THP_DISABLE, *map(ctypes.c_ulong, (1, 0, 0, 0)))

@@ -1,5 +1,6 @@
 """The signed settings, and the calls that carry them from the operator to every node."""
 
+from datetime import datetime
 from typing import Literal
 
 import msgspec
@@ -10,6 +11,15 @@ from cellcascade.link.rpc import Empty, Method, Priority
 
 CORE_SCOPE = "_core"
 """A scope names the readers of a package: the core nodes, or, by its ID, one hub. No hub ID has an underscore."""
+
+
+class IssuedCertificate(msgspec.Struct, frozen=True, omit_defaults=True):
+    id: str
+    role: Role
+    serial: str
+    expiry: datetime
+    is_pending: bool = False
+    """The serial number is recorded before the certificate is written. An interrupted command may not have done so."""
 
 
 class Settings(msgspec.Struct, frozen=True, kw_only=True):
@@ -27,6 +37,14 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     """The serial number of the current certificate of each of the scope's nodes."""
     departing_ids: frozenset[str]
     """The nodes in `fleet` that are revoked or replaced, or are moving to another hub."""
+    push_id: str = ""
+    """Random. It distinguishes equal versions from different copies of the deployment directory."""
+    superseded_serials: frozenset[str] = frozenset()
+    """Earlier certificates of the nodes in `serials` that do not expire before their current ones."""
+    revoked_machines: dict[str, str] = {}
+    """For each hub machine in `fleet` that was ever revoked or replaced, its newest revoked serial number."""
+    issued: list[IssuedCertificate] = []
+    """For `fleet pull`. A hub's machines get the records of that hub's nodes, and the core those of other holders."""
 
     @property
     def scope(self) -> str:
@@ -48,6 +66,15 @@ class CoreSettings(msgspec.Struct, frozen=True):
     newest_version: int
     fleet: bytes
     """The fleet that the node runs."""
+    package: Package | None = None
+    """A package of `newest_version`, which proves that version."""
+    adopted_serials: frozenset[str] = frozenset()
+    """The revocations in `fleet` that came from other settings than its addresses."""
+
+
+class VersionQuery(msgspec.Struct, frozen=True, omit_defaults=True):
+    drained_version: int | None = None
+    """The settings version of a hub machine whose hub has no tower and no unfolded delta; otherwise None."""
 
 
 class NodeProgress(msgspec.Struct, frozen=True, array_like=True):
@@ -56,9 +83,12 @@ class NodeProgress(msgspec.Struct, frozen=True, array_like=True):
     problem: str | None
 
 
-LIST_SETTINGS = Method("settings.list.v1", Empty, dict[str, int], (Role.TOWER, Role.HUB, Role.CORE))
+LIST_SETTINGS = Method("settings.list.v1", VersionQuery, dict[str, int], tuple(Role))
 """Returns the version of each scope that the caller needs."""
-READ_SETTINGS = Method("settings.read.v1", str, Package, (Role.TOWER, Role.HUB, Role.CORE), Priority.SYNC)
+READ_SETTINGS = Method("settings.read.v1", str, Package, tuple(Role), Priority.SYNC)
+OFFER_SETTINGS = Method("settings.offer.v1", Package, Empty, (Role.HUB,), Priority.SYNC)
+"""Returns a hub's package to a core site that has lost it."""
+LIST_DRAINED_MACHINES = Method("settings.drained.v1", Empty, list[str], (Role.OPERATOR,))
 WRITE_SETTINGS = Method("settings.write.v1", Package, Empty, (Role.OPERATOR,))
 WRITE_SIGNING_KEY = Method("settings.signing_key.v1", bytes, Empty, (Role.OPERATOR,))
 GET_CORE_SETTINGS = Method("settings.core.v1", Empty, CoreSettings, (Role.OPERATOR,))

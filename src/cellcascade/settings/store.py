@@ -5,8 +5,8 @@ They are stored with the node's credentials, so an old or empty data disk undoes
 
 import asyncio
 import contextlib
-from collections.abc import Callable
-from typing import Literal
+from collections.abc import Callable, Set
+from typing import Literal, TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -14,15 +14,21 @@ from msgspec.structs import replace
 from cellcascade.config.fleet import Fleet, Role
 from cellcascade.errors import InputError
 from cellcascade.link.identity.credentials import SIGNING_KEY_FILE, Credentials
+from cellcascade.link.identity.keyring import get_deployment_id
 from cellcascade.node.context import NodeContext
+from cellcascade.node.deployment_marker import check_deployment_id
 from cellcascade.settings.encoding import decode_fleet, decode_settings, verify_settings
 from cellcascade.settings.messages import CORE_SCOPE, Package, Settings
 from cellcascade.settings.revert import revert_fleet
+from cellcascade.settings.revocations import REVOCATIONS_FILE, Revocations
 from cellcascade.storage.file_disk import FileDisk
 from cellcascade.storage.record_file import read_record, write_record
 
 STATE_FILE = "settings"
 PROBLEM_CONDITIONS = ("settings_reverted", "settings_not_stored", "certificate_not_installed")
+LISTENER_SETTINGS = ("host", "port", "http_host", "http_port", "worker_count")
+
+RecordT = TypeVar("RecordT")
 
 
 class _StoredState(msgspec.Struct, frozen=True):
@@ -30,6 +36,9 @@ class _StoredState(msgspec.Struct, frozen=True):
     confirmed: Settings | None
     """The newest settings that passed their trial."""
     format_version: Literal[1] = 1
+    awaited_roles: frozenset[Role] = frozenset()
+    revert_reason: str | None = "the node has no record of their trial"
+    """Why `newest` last failed its trial. The default applies to the files of earlier releases."""
 
 
 class SettingsStore:
@@ -43,16 +52,38 @@ class SettingsStore:
         self._check_fleet = check_fleet
         self._file_fleet = context.fleet
         self._listener = _describe_listener(context)
-        self._is_reverted = False
-        state = None
-        if (credentials.directory / STATE_FILE).exists():
-            state = read_record(FileDisk(credentials.directory), STATE_FILE, _StoredState)
+        deployment_id = get_deployment_id(credentials.keyring.verify_keys)
+        self._stored_state = state = self._read_record(STATE_FILE, _StoredState)
+        self._stored_revocations = self._read_record(REVOCATIONS_FILE, Revocations) or Revocations(deployment_id)
+        check_deployment_id(credentials.directory, self._stored_revocations.deployment_id, deployment_id)
+        self._revocations = self._stored_revocations.merge_source(self._file_fleet)
         self.package = state.newest if state else None
         self._newest = decode_settings(state.newest) if state else None
         self._confirmed = state.confirmed if state else None
+        self._signed_version = 0
+        self._trust_settings: Settings | None = None
+        """The newest settings of any scope that this process has received."""
+        self._is_reverted = False
+        self._revert_reason: str | None = None
+        self.awaited_roles = state.awaited_roles if state else frozenset()
+        """The roles that the next trial of the newest settings awaits, whichever were in contact before it."""
+        if self._newest:
+            self.restore_revocations(self._newest)
+        if state and state.revert_reason and self.needs_trial():
+            self._revert_reason = state.revert_reason
+            self._apply_revert(state.revert_reason)
         self._update_context()
         self._listener = _describe_listener(context)  # The daemon binds its sockets with the stored settings.
         self.update_conditions()
+
+    def _read_record(self, name: str, record_type: type[RecordT]) -> RecordT | None:
+        """A node that ran without a file that it failed to read would accept revoked certificates."""
+        try:
+            return read_record(FileDisk(self.credentials.directory, is_read_only=True), name, record_type)
+        except OSError as error:
+            raise InputError(
+                f"cannot read {self.credentials.directory / name}, which holds revocations: {error}"
+            ) from error
 
     def get_version(self) -> int:
         return self._newest.version if self._newest else 0
@@ -64,7 +95,12 @@ class SettingsStore:
         return self._newest.departing_ids if self._newest else frozenset()
 
     def needs_trial(self) -> bool:
-        return self._newest != self._confirmed and not self._is_reverted
+        return self.get_version() > (self._confirmed.version if self._confirmed else 0) and not self._is_reverted
+
+    def get_adopted_serials(self) -> frozenset[str]:
+        """Return the revocations that are neither in the fleet file nor in this node's own newest settings."""
+        serials = self._revocations.revoked_certificates - self._file_fleet.revoked_certificates
+        return serials - self._newest.revoked_certificates if self._newest else serials
 
     def verify_package(self, package: Package) -> Settings:
         return verify_settings(package, self.credentials.ca_path.read_bytes())
@@ -74,7 +110,7 @@ class SettingsStore:
         if fleet.get_role(self._context.node_id) != self.role:
             log.emit_event("fleet_rejected", "error", reason="the file no longer lists this node")
             return
-        self._file_fleet = fleet
+        self._file_fleet, self._revocations = fleet, self._revocations.merge_source(fleet)
         self._update_context()
         if fleet.settings_version >= self.get_version():
             log.emit_event("fleet_reloaded")
@@ -82,21 +118,50 @@ class SettingsStore:
             reason = f"the file's settings_version is {fleet.settings_version}; the node has {self.get_version()}"
             log.emit_event("fleet_rejected", "error", reason=reason)
 
-    async def install_package(self, package: Package, settings: Settings) -> None:
+    async def install_package(
+        self, package: Package, settings: Settings, awaited_roles: Set[Role] = frozenset()
+    ) -> None:
         """Apply the verified `settings`. Their revocations, keys and certificate are final; the rest is on trial."""
-        self.package, self._newest, self._is_reverted = package, settings, False
-        await self._save_state()
-        self._update_context()
+        self.package, self._newest, self._is_reverted, self._revert_reason = package, settings, False, None
+        self.awaited_roles = frozenset(awaited_roles)
+        await self.adopt_trust(settings)
         self._context.log.emit_event("settings_applied", version=settings.version)
 
+    async def adopt_trust(self, settings: Settings) -> None:
+        """Apply the revocations and keys of the verified `settings`, which may be those of another scope."""
+        self._revocations = self._revocations.merge_source(settings)
+        if self._trust_settings is None or settings.version >= self._trust_settings.version:
+            self._trust_settings = settings
+        await self._save_state()
+        self.restore_revocations(settings)
+
+    def restore_revocations(self, settings: Settings) -> None:
+        """Apply the revocations of `settings`, which this node has stored."""
+        check_deployment_id(
+            self.credentials.directory, get_deployment_id(settings.verify_keys), self._revocations.deployment_id
+        )
+        self._revocations = self._revocations.merge_source(settings)
+        self._signed_version = max(self._signed_version, settings.version)
+        self._update_context()
+
+    async def record_trial(self, awaited_roles: Set[Role]) -> None:
+        """Store the roles that the trial awaits, because a restarted process has no earlier contacts."""
+        self.awaited_roles = frozenset(awaited_roles)
+        await self._save_state()
+
     async def confirm_settings(self) -> None:
-        self._confirmed = self._newest
+        self._confirmed, self._revert_reason, self.awaited_roles = self._newest, None, frozenset()
         await self._save_state()
         self._update_context()
         self._context.set_condition("settings_reverted", None)
         self._context.log.emit_event("settings_confirmed", version=self._context.settings_version)
 
-    def revert_settings(self, reason: str) -> None:
+    async def revert_settings(self, reason: str, missing_roles: Set[Role]) -> None:
+        self._revert_reason, self.awaited_roles = reason, frozenset(missing_roles)
+        await self._save_state()
+        self._apply_revert(reason)
+
+    def _apply_revert(self, reason: str) -> None:
         self._is_reverted = True
         self._update_context()
         self._context.set_condition("settings_reverted", f"settings version {self.get_version()}: {reason}")
@@ -109,28 +174,50 @@ class SettingsStore:
             self._update_context()
         return was_reverted
 
+    def has_unsaved_changes(self) -> bool:
+        has_problem = bool(self._context.conditions.keys() & {"settings_not_stored", "certificate_not_installed"})
+        return has_problem or self._revocations != self._stored_revocations
+
+    async def save_changes(self) -> None:
+        await self._save_state()
+        self.update_conditions()
+
     async def _save_state(self) -> None:
         problem = None
         try:
             self._context.set_condition("certificate_not_installed", await asyncio.to_thread(self._write_files))
-        except OSError as error:
+        except (OSError, ValueError) as error:  # ValueError: a credential file is being copied.
             problem = f"{error}; the daemon must be able to write to {self.credentials.directory}"
         self._context.set_condition("settings_not_stored", problem)
 
     def _write_files(self) -> str | None:
         """Return why the certificate was not installed. The state is written last, so a crash repeats the rest."""
-        package, settings, credentials, node_id = self.package, self._newest, self.credentials, self._context.node_id
-        assert package and settings
+        credentials, revocations, trust = self.credentials, self._revocations, self._trust_settings
         problem = None
-        if settings.version >= self._file_fleet.settings_version:  # Otherwise the copied credentials are newer.
-            credentials.install_trust(settings.authority_certificates, settings.verify_keys)
+        if trust and trust.version >= self._file_fleet.settings_version:  # Otherwise the copied credentials are newer.
+            credentials.install_trust(trust.authority_certificates, trust.verify_keys, revocations.retired_authorities)
             if self._is_witness():
                 credentials.install_signing_key(None)
-            serial = settings.serials.get(node_id)
-            if serial and not credentials.install_certificate(package.certificates.get(node_id, b""), serial):
-                problem = f"certificate {serial} is not for this node's key; copy credentials/{node_id} to the node"
-        write_record(FileDisk(credentials.directory), STATE_FILE, _StoredState(package, self._confirmed))
+        if self.get_version() >= self._file_fleet.settings_version:
+            problem = self._install_certificate()
+        if revocations != self._stored_revocations:
+            write_record(FileDisk(credentials.directory), REVOCATIONS_FILE, revocations)
+            self._stored_revocations = revocations
+        if self.package:
+            state = _StoredState(self.package, self._confirmed, 1, self.awaited_roles, self._revert_reason)
+            if state != self._stored_state:
+                write_record(FileDisk(credentials.directory), STATE_FILE, state)
+                self._stored_state = state
         return problem
+
+    def _install_certificate(self) -> str | None:
+        package, settings, node_id = self.package, self._newest, self._context.node_id
+        if not (package and settings and (serial := settings.serials.get(node_id))):
+            return None
+        certificate = package.certificates.get(node_id, b"")
+        if self.credentials.install_certificate(certificate, serial, settings.superseded_serials):
+            return None
+        return f"certificate {serial} is not for this node's key; copy credentials/{node_id} to the node"
 
     def _is_witness(self) -> bool:
         return self.role is Role.CORE and self._context.node_id not in self._context.fleet.site_ids
@@ -140,17 +227,20 @@ class SettingsStore:
         try:
             fleet = self._select_fleet()
         except InputError as error:
-            self.revert_settings(str(error))
+            self._apply_revert(str(error))
             return
-        sources: list[Fleet | Settings] = [self._file_fleet, self._newest or self._file_fleet]
         merged = replace(
             fleet,
-            revoked_certificates=fleet.revoked_certificates.union(*(item.revoked_certificates for item in sources)),
-            retired_authorities=fleet.retired_authorities.union(*(item.retired_authorities for item in sources)),
+            revoked_certificates=self._revocations.revoked_certificates,
+            retired_authorities=self._revocations.retired_authorities,
         )
         if merged != context.fleet:  # Components recompute their plans for each new object.
             context.set_fleet(merged)
         context.settings_version = self._confirmed.version if self._confirmed else 0
+        # A hub machine can prove only a signed version to the core. A core node's file has all revocations.
+        context.revocations_version = max(
+            self._signed_version, self._file_fleet.settings_version if self.role is Role.CORE else 0
+        )
         self.update_conditions()
 
     def update_conditions(self) -> None:
@@ -172,9 +262,20 @@ class SettingsStore:
         with contextlib.suppress(InputError):
             fleet = self._load_fleet(self._confirmed)
             newest = self._load_fleet(self._newest)
-            if self.role is not Role.TOWER:  # The newest settings of a moved tower do not list its previous hub.
-                fleet = revert_fleet(fleet, newest, self.get_departing_ids())
+            node_id = self._context.node_id
+            # The newest settings of a moved tower do not list its previous hub.
+            if self.role is not Role.TOWER or fleet.get_hub(node_id).id == newest.get_hub(node_id).id:
+                fleet = revert_fleet(fleet, newest, self._list_replaced_ids(fleet))
         return fleet
+
+    def _list_replaced_ids(self, previous: Fleet) -> frozenset[str]:
+        """Return the machines that were revoked after `previous`, also by a version that this node has missed."""
+        source = previous if previous is self._file_fleet else self._confirmed
+        assert source and self._newest
+        machines = self._newest.revoked_machines.items()
+        return self.get_departing_ids().union(
+            machine_id for machine_id, serial in machines if serial not in source.revoked_certificates
+        )
 
     def _load_fleet(self, settings: Settings | None) -> Fleet:
         """A fleet file of the same version was edited after the push, so it takes precedence."""
@@ -189,6 +290,4 @@ class SettingsStore:
 
 def _describe_listener(context: NodeContext) -> str:
     node = context.fleet.get_node(context.node_id)
-    return ", ".join(
-        f"{name} {getattr(node, name)}" for name in ("host", "port", "worker_count") if hasattr(node, name)
-    )
+    return ", ".join(f"{name} {getattr(node, name)}" for name in LISTENER_SETTINGS if hasattr(node, name))

@@ -7,10 +7,10 @@ import itertools
 from cellcascade.config.fleet import Role
 from cellcascade.errors import InputError
 from cellcascade.generation.waiting import SYNC_ERRORS, consume_event
-from cellcascade.link.rpc import CallError, Empty, Peer, RetryLaterError, Router, Transport
+from cellcascade.link.rpc import CallError, Peer, RetryLaterError, Router, Transport
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import FailureLog
-from cellcascade.settings.messages import LIST_SETTINGS, READ_SETTINGS, Package, Settings
+from cellcascade.settings.messages import LIST_SETTINGS, OFFER_SETTINGS, READ_SETTINGS, Package, Settings, VersionQuery
 from cellcascade.settings.store import SettingsStore
 
 POLL_INTERVAL_COUNT = 2
@@ -30,8 +30,7 @@ class SettingsSync:
         self._store = store
         self._contact_times = router.call_times
         """When each node last called this one, or answered it."""
-        self._missing_roles: dict[int, set[Role]] = {}
-        """The version whose trial failed last, and the roles that were not in contact during it."""
+        self._start_time = asyncio.get_running_loop().time()
         self._install_lock = asyncio.Lock()
         self._installed = asyncio.Event()
         router.add_handler(LIST_SETTINGS, self._list_versions)
@@ -48,7 +47,7 @@ class SettingsSync:
     def _get_version(self, scope: str) -> int:
         return self._store.get_version()
 
-    async def _list_versions(self, peer: Peer, request: Empty) -> dict[str, int]:
+    async def _list_versions(self, peer: Peer, request: VersionQuery) -> dict[str, int]:
         """Towers get new settings only after this machine's own trial."""
         version = self._context.offered_settings_version if peer.role is Role.TOWER else self._store.get_version()
         return {self._store.get_scope(): version}
@@ -79,6 +78,7 @@ class SettingsSync:
         for poll_index in itertools.count(context.random.randrange(12)):
             interval_s = SETTLING_S / 4 if store.needs_trial() else self._get_interval_s()
             await asyncio.sleep(interval_s * context.random.uniform(0.9, 1.1))
+            await self._maintain_store()
             distribution = context.fleet.distribution
             is_idle_tower = (
                 store.role is Role.TOWER
@@ -92,14 +92,29 @@ class SettingsSync:
                 except SYNC_ERRORS as error:
                     failures.record_failure(error)
 
+    async def _maintain_store(self) -> None:
+        if self._store.has_unsaved_changes():
+            async with self._install_lock:
+                await self._store.save_changes()
+
+    def _build_query(self) -> VersionQuery:
+        context, store = self._context, self._store
+        is_idle_hub = store.role is Role.HUB and not context.fleet.towers_by_hub_id[store.get_scope()]
+        return VersionQuery(store.get_version() if is_idle_hub and not context.has_unfolded_deltas() else None)
+
     async def _poll_source(self, source_id: str) -> None:
         send_time = asyncio.get_running_loop().time()
         timeout_s = self._context.fleet.distribution.poll_timeout_s * 2
-        versions = await self._transport.call_method(source_id, LIST_SETTINGS, Empty(), timeout_s)
+        versions = await self._transport.call_method(source_id, LIST_SETTINGS, self._build_query(), timeout_s)
         self._contact_times[source_id] = send_time
         for scope, version in versions.items():
             if version > self._get_version(scope):
                 await self._accept_package(await self._transport.call_method(source_id, READ_SETTINGS, scope))
+            elif version < self._get_version(scope) and self._is_site_of_hub(source_id) and self._store.package:
+                await self._transport.call_method(source_id, OFFER_SETTINGS, self._store.package)
+
+    def _is_site_of_hub(self, source_id: str) -> bool:
+        return self._store.role is Role.HUB and source_id in self._context.fleet.site_ids
 
     async def _accept_package(self, package: Package) -> None:
         settings = await asyncio.to_thread(self._store.verify_package, package)
@@ -112,8 +127,21 @@ class SettingsSync:
             if self._store.role is not Role.TOWER or settings.hub_id is None:
                 raise InputError(f"received the settings of {settings.scope}; expected {self._store.get_scope()}")
             await asyncio.sleep(2 * self._get_interval_s())  # The new hub learns about this tower first.
-        await self._store.install_package(package, settings)
+        await self._store.install_package(package, settings, {Role.CORE} if self._must_await_core(settings) else set())
         self._installed.set()
+
+    def _must_await_core(self, settings: Settings) -> bool:
+        """A hub machine can get `settings` from a LAN peer while the absence of contact with the core proves nothing.
+
+        That is the case just after its start, and while earlier settings cut it off.
+        """
+        fleet = self._context.fleet
+        window_start_time = asyncio.get_running_loop().time() - fleet.distribution.settings_trial_s / 2
+        return self._store.role is Role.HUB and any(
+            Role.CORE in self._store.awaited_roles
+            or self._contact_times.get(site_id, self._start_time) >= window_start_time
+            for site_id in set(fleet.site_ids) - settings.departing_ids
+        )
 
     async def _run_trials(self) -> None:
         """Repeat a failed trial, because an outage may have failed it. Back off while the old settings work."""
@@ -127,8 +155,9 @@ class SettingsSync:
                     context.offered_settings_version = version
                 self._installed.clear()
                 await consume_event(self._installed, backoff_factor * trial_s)
-                missing = self._missing_roles.get(version, set()) - {Role.TOWER}
-                is_suspect = version == store.get_version() and missing <= self._list_contact_roles(start_time)
+                is_suspect = version == store.get_version() and store.awaited_roles <= self._list_contact_roles(
+                    start_time
+                )
                 backoff_factor = 2 * backoff_factor if store.repeat_trial() and is_suspect else 1
             while store.needs_trial():
                 await self._run_trial(trial_s)
@@ -138,10 +167,11 @@ class SettingsSync:
         loop, store = asyncio.get_running_loop(), self._store
         async with self._install_lock:
             version, start_time = store.get_version(), loop.time()
-        missing = {Role.HUB} if store.role is Role.TOWER else self._list_contact_roles(start_time - trial_s / 2)
-        tower_window_s = TOWER_SILENCE_POLL_COUNT * self._context.fleet.distribution.poll_interval_s
-        missing -= {Role.TOWER} - self._list_contact_roles(start_time - tower_window_s)
-        missing |= self._missing_roles.get(version, set()) - {Role.TOWER}  # An outage must not pass a second trial.
+            missing = {Role.HUB} if store.role is Role.TOWER else self._list_contact_roles(start_time - trial_s / 2)
+            tower_window_s = TOWER_SILENCE_POLL_COUNT * self._context.fleet.distribution.poll_interval_s
+            missing -= {Role.TOWER} - self._list_contact_roles(start_time - tower_window_s)
+            missing |= store.awaited_roles  # Neither an outage nor a restart may pass a trial.
+            await store.record_trial(missing)
         while missing and loop.time() < start_time + trial_s and store.get_version() == version:
             await asyncio.sleep(SETTLING_S / 4)
             missing -= self._list_contact_roles(start_time + SETTLING_S)
@@ -149,8 +179,8 @@ class SettingsSync:
             if store.get_version() != version or not store.needs_trial():
                 return
             if missing:
-                self._missing_roles = {version: missing}
-                store.revert_settings(f"no contact with a {' or '.join(sorted(missing))} node within {trial_s:g} s")
+                reason = f"no contact with a {' or '.join(sorted(missing))} node within {trial_s:g} s"
+                await store.revert_settings(reason, missing - {Role.TOWER})
             else:
                 await store.confirm_settings()
 

@@ -6,7 +6,7 @@ import os
 import ssl
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar
@@ -25,6 +25,7 @@ from cellcascade.link.identity.keyring import (
     decode_verify_keys,
     encode_signing_key,
     encode_verify_keys,
+    merge_verify_keys,
 )
 from cellcascade.link.rpc import Peer, RejectedError
 from cellcascade.storage.file_disk import sync_path
@@ -43,6 +44,35 @@ _parse_certificate_time = functools.lru_cache(maxsize=1024)(ssl.cert_time_to_sec
 def format_server_name(node_id: str) -> str:
     """Return the DNS name in the certificate of `node_id`. TLS verifies this name, whatever address is dialed."""
     return f"{node_id}.node.cellcascade.internal"
+
+
+def format_serial(certificate: x509.Certificate) -> str:
+    return f"{certificate.serial_number:x}"
+
+
+def get_common_name(name: x509.Name) -> str:
+    return str(name.get_attributes_for_oid(x509.NameOID.COMMON_NAME)[0].value)
+
+
+def replace_certificate(identity_path: Path, certificate: x509.Certificate) -> bool:
+    """Return False, and change nothing, if `certificate` is not for the private key in `identity_path`."""
+    identity = identity_path.read_bytes()
+    if certificate.public_key() != x509.load_pem_x509_certificate(identity).public_key():
+        return False
+    private_key = identity.partition(ssl.PEM_FOOTER.encode())[2].lstrip()
+    write_private_file(identity_path, certificate.public_bytes(Encoding.PEM) + private_key)
+    return True
+
+
+def decode_certificate(data: bytes, serial: str, authority_certificates: bytes) -> x509.Certificate | None:
+    """Return the DER certificate in `data` if one of the PEM `authority_certificates` issued it as `serial`."""
+    for authority in x509.load_pem_x509_certificates(authority_certificates):
+        with contextlib.suppress(ValueError, InvalidSignature):
+            certificate = x509.load_der_x509_certificate(data)
+            certificate.verify_directly_issued_by(authority)
+            if format_serial(certificate) == serial:
+                return certificate
+    return None
 
 
 def read_key_file(path: Path, decode: Callable[[bytes], KeyT]) -> KeyT:
@@ -88,10 +118,21 @@ class Credentials:
         if x509.NameAttribute(x509.NameOID.COMMON_NAME, node_id) not in self.read_certificate().subject:
             raise InputError(f"the certificate in {self.identity_path} was not issued to {node_id}")
 
-    def install_trust(self, authority_certificates: bytes, verify_keys: list[VerifyKey]) -> None:
-        self.keyring.verify_keys = verify_keys
-        write_private_file(self.directory / VERIFY_KEY_FILE, encode_verify_keys(verify_keys))
-        write_private_file(self.ca_path, authority_certificates)
+    def install_trust(
+        self, authority_certificates: bytes, verify_keys: list[VerifyKey], retired_names: Container[str]
+    ) -> None:
+        """Add the given authorities and keys to those in the directory. Only a retirement ends the trust in one."""
+        keyring, key_path = self.keyring, self.directory / VERIFY_KEY_FILE
+        keyring.verify_keys = merge_verify_keys(keyring.verify_keys, verify_keys)
+        with contextlib.suppress(ValueError):  # A malformed file is replaced.
+            keyring.verify_keys = merge_verify_keys(decode_verify_keys(key_path.read_bytes()), keyring.verify_keys)
+        write_private_file(key_path, encode_verify_keys(keyring.verify_keys))
+        authorities = x509.load_pem_x509_certificates(authority_certificates)
+        with contextlib.suppress(ValueError):
+            authorities = x509.load_pem_x509_certificates(self.ca_path.read_bytes()) + authorities
+        trusted = [item for item in dict.fromkeys(authorities) if get_common_name(item.subject) not in retired_names]
+        if trusted:
+            write_private_file(self.ca_path, b"".join(item.public_bytes(Encoding.PEM) for item in trusted))
 
     def install_signing_key(self, signing_key: Ed25519PrivateKey | None) -> None:
         if signing_key is None:
@@ -100,18 +141,20 @@ class Credentials:
             write_private_file(self.directory / SIGNING_KEY_FILE, encode_signing_key(signing_key))
         self.keyring.signing_key = signing_key
 
-    def install_certificate(self, certificate_der: bytes, serial: str) -> bool:
-        """Replace the certificate if a trusted authority issued it, as `serial`, for this holder's private key."""
+    def install_certificate(self, certificate_der: bytes, serial: str, superseded_serials: Container[str]) -> bool:
+        """Install the certificate `serial` unless it is expired, or older than the current one.
+
+        It is newer if it expires later, or if `superseded_serials` has the current one. Return False if it is not from
+        a trusted authority, or is newer but not for this holder's private key.
+        """
         current = self.read_certificate()
-        for authority in x509.load_pem_x509_certificates(self.ca_path.read_bytes()):
-            with contextlib.suppress(ValueError, InvalidSignature):
-                certificate = x509.load_der_x509_certificate(certificate_der)
-                certificate.verify_directly_issued_by(authority)
-                if f"{certificate.serial_number:x}" == serial and certificate.public_key() == current.public_key():
-                    private_key = self.identity_path.read_bytes().partition(ssl.PEM_FOOTER.encode())[2].lstrip()
-                    write_private_file(self.identity_path, certificate.public_bytes(Encoding.PEM) + private_key)
-                    return True
-        return False
+        if format_serial(current) == serial:
+            return True
+        if (certificate := decode_certificate(certificate_der, serial, self.ca_path.read_bytes())) is None:
+            return False
+        expiry = certificate.not_valid_after_utc
+        is_newer = expiry > current.not_valid_after_utc or format_serial(current) in superseded_serials
+        return not is_newer or expiry.timestamp() < time.time() or replace_certificate(self.identity_path, certificate)
 
     def get_client_context(self) -> ssl.SSLContext:
         """Return a context with the certificate that is on disk now."""

@@ -43,6 +43,20 @@ def derive_verify_key(signing_key: Ed25519PrivateKey) -> VerifyKey:
     return VerifyKey(signing_key.public_key().public_bytes_raw().hex())
 
 
+def get_deployment_id(verify_keys: list[VerifyKey]) -> str:
+    """The first signing key identifies a deployment, because a retired key stays in the list."""
+    return verify_keys[-1].public_key_hex
+
+
+def merge_verify_keys(current: list[VerifyKey], offered: list[VerifyKey]) -> list[VerifyKey]:
+    """Return `offered`, with the keys and the retirements of `current` that it lacks. Lists are newest first."""
+    keys = {key.public_key_hex: key for key in reversed(offered)}
+    for key in reversed(current):
+        if key.public_key_hex not in keys or keys[key.public_key_hex].last_generation is None:
+            keys[key.public_key_hex] = key
+    return list(reversed(keys.values()))
+
+
 def encode_signing_key(signing_key: Ed25519PrivateKey) -> bytes:
     return f"{signing_key.private_bytes_raw().hex()}\n".encode()
 

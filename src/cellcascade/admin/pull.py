@@ -1,0 +1,148 @@
+"""Brings an old copy of the deployment directory up to the signed settings that the core holds."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from cryptography import x509
+from msgspec.structs import replace
+
+from cellcascade.admin.core_calls import call_majority
+from cellcascade.admin.deployment import Deployment
+from cellcascade.admin.push_state import STATE_FILE, PushState
+from cellcascade.config.fleet import Fleet
+from cellcascade.errors import InputError
+from cellcascade.link.identity.credentials import decode_certificate, format_serial
+from cellcascade.link.rpc import Empty, RejectedError, Transport
+from cellcascade.settings import messages
+from cellcascade.settings.encoding import decode_fleet, verify_settings
+from cellcascade.settings.messages import CORE_SCOPE, Package, Settings
+
+
+@dataclass(frozen=True)
+class PullResult:
+    version: int
+    previous_fleet_path: str | None = None
+    """Where the replaced fleet file is, if it differed."""
+    revoked_ids: tuple[str, ...] = ()
+    """The holders that this directory has revoked, and the fleet has not."""
+    superseded_ids: tuple[str, ...] = ()
+    """The nodes whose private keys have changed."""
+    is_rotating: bool = False
+
+
+async def pull_settings(deployment: Deployment, transport: Transport) -> PullResult:
+    """Adopt the members, settings, certificates and keys of the fleet. A repeated call finishes an interrupted one."""
+    authority, state = deployment.authority, deployment.read_state(STATE_FILE, PushState)
+    running, packages = await _read_packages(deployment, transport)
+    all_settings = sorted((settings for settings, _ in packages.values()), key=lambda settings: settings.version)
+    own_version = deployment.fleet.settings_version
+    newest = all_settings[-1] if all_settings else None
+    if newest is None or newest.version < min(own_version, min(state.push_ids, default=own_version)):
+        raise InputError(
+            f"the core has settings version {newest.version if newest else 0}, and {deployment.fleet_path} has "
+            f"{own_version}; there is nothing to pull. Run `cellcascade fleet push`"
+        )
+    if newest.version <= own_version and state.has_signed(newest) and authority.has_keys(newest):
+        return PullResult(newest.version)
+    fleet = _merge_fleets(
+        decode_fleet(packages[CORE_SCOPE][0].fleet) if CORE_SCOPE in packages else running, all_settings
+    )
+    holder_ids = deployment.get_holder_ids()
+    unsent_serials = deployment.fleet.revoked_certificates - fleet.revoked_certificates
+    revoked_ids = {holder_ids[serial] for serial in unsent_serials & holder_ids.keys()}
+    authority.adopt_keys(newest)
+    certificates = dict(_list_certificates(deployment, [package for _, package in packages.values()]))
+    issued = [record for settings in all_settings for record in settings.issued]
+    superseded_ids = deployment.adopt_certificates(issued, certificates)
+    serials = {record.serial for record in issued if record.id in revoked_ids}
+    serials.update(format_serial(certificates[holder_id]) for holder_id in revoked_ids & certificates.keys())
+    fleet = replace(
+        fleet,
+        settings_version=max(newest.version, own_version),
+        revoked_certificates=fleet.revoked_certificates | unsent_serials | serials,
+        retired_authorities=frozenset(authority.list_retired_names()),
+    )
+    previous_path = deployment.replace_fleet(fleet)
+    deployment.update_shared_keys()
+    # No rotation step counts as confirmed. This write is last, because it permits pushes.
+    deployment.write_state(
+        STATE_FILE,
+        PushState(_find_former_hubs(fleet, all_settings), key_step=-1, push_ids={newest.version: newest.push_id}),
+    )
+    return PullResult(
+        newest.version,
+        str(previous_path) if previous_path else None,
+        tuple(sorted(revoked_ids)),
+        tuple(superseded_ids),
+        authority.has_overlapping_keys(),
+    )
+
+
+async def _read_packages(
+    deployment: Deployment, transport: Transport
+) -> tuple[Fleet, dict[str, tuple[Settings, Package]]]:
+    """Return the fleet that the core runs, and the newest verified package of each scope."""
+    packages: dict[str, tuple[Settings, Package]] = {}
+
+    async def read_core(core_id: str) -> bytes:
+        for scope, version in (
+            await transport.call_method(core_id, messages.LIST_SETTINGS, messages.VersionQuery())
+        ).items():
+            if version > (packages[scope][0].version if scope in packages else 0):
+                package = await transport.call_method(core_id, messages.READ_SETTINGS, scope)
+                settings = verify_core_package(deployment, package)
+                if settings.scope not in packages or settings.version > packages[settings.scope][0].version:
+                    packages[settings.scope] = settings, package
+        return (await transport.call_method(core_id, messages.GET_CORE_SETTINGS, Empty())).fleet
+
+    fleets, _ = await call_majority(deployment.fleet, read_core)
+    return decode_fleet(fleets[0]), packages
+
+
+def verify_core_package(deployment: Deployment, package: Package) -> Settings:
+    """Raise RejectedError, so that a core node with an invalid package counts as failed."""
+    try:
+        return verify_settings(package, deployment.authority.encode_certificates(include_retired=True))
+    except InputError as error:
+        raise RejectedError(f"this deployment directory cannot verify its settings: {error}") from error
+
+
+def _merge_fleets(fleet: Fleet, all_settings: list[Settings]) -> Fleet:
+    """Apply the hubs' settings that are newer than `fleet`, as after an interrupted push or a restore of the core."""
+    hubs, towers, base_version = dict(fleet.hubs_by_id), dict(fleet.towers_by_id), fleet.settings_version
+    revoked = fleet.revoked_certificates.union(*(settings.revoked_certificates for settings in all_settings))
+    for settings in all_settings:
+        if settings.hub_id and settings.version > base_version:
+            fleet = decode_fleet(settings.fleet)
+            hubs |= fleet.hubs_by_id
+            towers = {
+                key: tower for key, tower in towers.items() if tower.hub != settings.hub_id or key in fleet.towers_by_id
+            }
+            for tower in fleet.towers:  # A former hub also lists a tower that is moving.
+                if tower.id not in settings.departing_ids or towers.get(tower.id, tower).hub == settings.hub_id:
+                    towers[tower.id] = tower
+    return replace(fleet, hubs=tuple(hubs.values()), towers=tuple(towers.values()), revoked_certificates=revoked)
+
+
+def _list_certificates(deployment: Deployment, packages: list[Package]) -> Iterator[tuple[str, x509.Certificate]]:
+    """Yield each node's certificates, oldest version first."""
+    parts = [part for package in packages for part in (package, *package.forwarded)]
+    verified = sorted(
+        ((verify_core_package(deployment, part), part) for part in parts), key=lambda item: item[0].version
+    )
+    for settings, part in verified:
+        for node_id, serial in settings.serials.items():
+            data = part.certificates.get(node_id, b"")
+            if certificate := decode_certificate(data, serial, settings.authority_certificates):
+                yield node_id, certificate
+
+
+def _find_former_hubs(fleet: Fleet, all_settings: list[Settings]) -> dict[str, set[str]]:
+    former_hubs: defaultdict[str, set[str]] = defaultdict(set)
+    for settings in all_settings:
+        if settings.hub_id in fleet.hubs_by_id:
+            for tower in decode_fleet(settings.fleet).towers:
+                if (current := fleet.towers_by_id.get(tower.id)) and current.hub != tower.hub:
+                    former_hubs[tower.id].update((tower.hub, current.hub))
+    return dict(former_hubs)

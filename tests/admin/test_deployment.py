@@ -4,8 +4,10 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from cellcascade.admin.deployment import create_deployment, open_deployment
+from cellcascade.admin.authority import KeyKind
+from cellcascade.admin.deployment import create_deployment, migrate_fleet_file, open_deployment
 from cellcascade.admin.inventory import EXAMPLE_INVENTORY_PATH, read_inventory
+from cellcascade.cli.options import call_core
 from cellcascade.config.fleet import load_fleet
 from cellcascade.config.links import LinkSettings
 from cellcascade.errors import InputError
@@ -145,3 +147,50 @@ def test_concurrent_changes_are_all_kept(fleet_path):
     with ThreadPoolExecutor(4) as executor:
         list(executor.map(add_tower, range(8)))
     assert len(load_fleet(fleet_path).towers) == 10
+
+
+@pytest.mark.parametrize("removed_id", ["tower-1", "tower-2"])
+@pytest.mark.parametrize("routes", ["", '[towers.routes]\nhub-1-a = "127.0.0.9"\n'])
+def test_removing_a_tower_keeps_the_comments_around_its_entry(fleet_path, removed_id, routes):
+    head, first, second = fleet_path.read_text().split("[[towers]]")
+    second, _, tail = second.partition("\n\n")
+    fleet_path.write_text(
+        f'revoked_certificates = [\n  "ab",  # stolen\n]\n{head}# first\n[[towers]]{first}{routes}# second\n'
+        f"[[towers]]{second}\n{routes}\n# tunnel\n[links]\nmtu_bytes = 1400\n\n{tail}"
+    )
+    with open_deployment(fleet_path) as deployment:
+        deployment.remove_tower(removed_id)
+    text, (tower,) = fleet_path.read_text(), load_fleet(fleet_path).towers
+    assert all(comment in text for comment in ("# stolen", "# first", "# second", "# tunnel\n[links]"))
+    assert tower.id != removed_id and len(tower.routes) == bool(routes)
+    assert f'[[towers]]\nid = "{tower.id}"' in text.partition("# first" if tower.id == "tower-1" else "# second")[2]
+
+
+def test_a_tower_is_removed_from_an_array_of_inline_tables(fleet_path):
+    towers = '{ id = "tower-1", hub = "hub-1" },\n  # microwave\n  { id = "tower-2", hub = "hub-1" },'
+    fleet_path.write_text(f"towers = [\n  {towers}\n]\n{fleet_path.read_text().partition('[[towers]]')[0]}")
+    with open_deployment(fleet_path) as deployment:
+        deployment.remove_tower("tower-1")
+    assert list(load_fleet(fleet_path).towers_by_id) == ["tower-2"] and "# microwave" in fleet_path.read_text()
+
+
+def test_revocation_covers_a_certificate_that_an_earlier_release_did_not_record(fleet_path, deployment):
+    serial = deployment.authority.issue_node_credentials(FLEET, "tower-1", fleet_path.parent / "credentials")
+    deployment.revoke_credentials("tower-1")
+    assert serial in load_fleet(fleet_path).revoked_certificates
+
+
+def test_migration_gives_cores_and_hub_machines_a_watermark_directory(fleet_path):
+    lines = fleet_path.read_text().splitlines(keepends=True)
+    fleet_path.write_text("".join(line for line in lines if not line.startswith("watermark_directory")))
+    assert "for 4 core nodes and hub machines" in migrate_fleet_file(fleet_path)[0]
+    assert load_fleet(fleet_path) == FLEET and not migrate_fleet_file(fleet_path)
+
+
+def test_an_operator_learns_at_once_that_its_certificate_is_retired(fleet_path, deployment):
+    old = shutil.copytree(fleet_path.parent / "credentials" / "operator", fleet_path.parent / "old")
+    deployment.add_key(KeyKind.CA)
+    deployment.activate_new_keys()
+    deployment.retire_old_keys(0, 0)
+    with pytest.raises(InputError, match="retired authority 'cellcascade CA'; get these credentials again"):
+        call_core(fleet_path, old, lambda client: client.get_status())

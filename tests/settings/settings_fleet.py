@@ -8,6 +8,7 @@ from functools import partial
 import tomlkit
 
 from cellcascade.admin.deployment import create_deployment, open_deployment
+from cellcascade.admin.pull import pull_settings
 from cellcascade.admin.push import Push
 from cellcascade.config.distribution import DistributionSettings
 from cellcascade.config.fleet import CoreNode, Fleet, Hub, HubMachine, Role, Tower, load_fleet
@@ -86,10 +87,21 @@ class SettingsFleet:
         yield document
         self.fleet_path.write_text(tomlkit.dumps(document))
 
+    async def call_core(self, core_id, method, request, holder_id="operator"):
+        credentials = load_credentials(self.directory / "credentials" / holder_id)
+        async with HttpTransport.for_operator(load_fleet(self.fleet_path), credentials) as transport:
+            return await transport.call_method(core_id, method, request)
+
+    async def pull(self):
+        with open_deployment(self.fleet_path) as deployment:
+            credentials = load_credentials(self.fleet_path.parent / "credentials" / "operator")
+            async with HttpTransport.for_operator(deployment.fleet, credentials) as transport:
+                return await pull_settings(deployment, transport)
+
     async def push(self, change=lambda deployment: None, operation=Push.push_settings, force=False):
         with open_deployment(self.fleet_path) as deployment:
             change(deployment)
-            credentials = load_credentials(self.directory / "credentials" / "operator")
+            credentials = load_credentials(self.fleet_path.parent / "credentials" / "operator")
             async with HttpTransport.for_operator(deployment.fleet, credentials) as transport:
                 return await operation(Push(deployment, transport, lambda *progress: None), force)
 

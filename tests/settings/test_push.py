@@ -1,8 +1,12 @@
 import asyncio
+import shutil
 
 import pytest
 
+from cellcascade.admin import push
 from cellcascade.admin.authority import KeyKind
+from cellcascade.admin.deployment import open_deployment
+from cellcascade.admin.packages import build_packages
 from cellcascade.admin.push import Push
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Release
@@ -10,8 +14,8 @@ from cellcascade.generation.signing import sign_record, verify_record
 from cellcascade.generation.waiting import cancel_tasks
 from cellcascade.link.http.transport import HttpTransport
 from cellcascade.link.identity.credentials import load_credentials
-from cellcascade.link.rpc import CallError, Empty
-from cellcascade.settings.messages import GET_PROGRESS
+from cellcascade.link.rpc import CallError, Empty, RejectedError
+from cellcascade.settings.messages import GET_PROGRESS, LIST_SETTINGS, READ_SETTINGS, WRITE_SETTINGS
 from tests.local_fleet import format_host
 from tests.settings.settings_fleet import RELEASE, run_fleet
 from tests.waiting import wait_until
@@ -137,3 +141,70 @@ async def test_keys_rotate_once_every_node_trusts_them_and_the_old_ones_are_then
         async with HttpTransport.for_operator(fleet.contexts["b"].fleet, old_credentials) as transport:
             with pytest.raises(CallError):
                 await transport.call_method("b", GET_PROGRESS, Empty())
+
+
+async def test_a_restored_core_adopts_the_revocations_and_keys_of_its_hubs(tmp_path):
+    async with run_fleet(tmp_path) as fleet:
+        core_ids = ("a", "b", "witness")
+        image = shutil.copytree(tmp_path / "nodes", tmp_path / "image")
+        await fleet.push(lambda deployment: (deployment.add_operator("old"), deployment.add_key(KeyKind.SIGNING)))
+        result = await fleet.push(lambda deployment: deployment.revoke_credentials("old"), Push.retire_keys)
+        for core_id in core_ids:
+            await fleet.stop_node(core_id)
+        for core_id in core_ids:
+            shutil.rmtree(tmp_path / "nodes" / core_id)
+            shutil.copytree(image / core_id, tmp_path / "nodes" / core_id)
+            fleet.start_node(core_id)
+        await wait_until(lambda: all("settings_outdated" in fleet.contexts[key].conditions for key in core_ids))
+        for core_id in core_ids:
+            assert fleet.contexts[core_id].revocations_version == result.version
+            with pytest.raises(RejectedError, match="is revoked"):
+                await fleet.call_core(core_id, GET_PROGRESS, Empty(), "old")
+        assert "signing_key_retired" in fleet.contexts["a"].conditions
+        await fleet.push()
+        await wait_until(lambda: not any(fleet.contexts[key].conditions for key in core_ids))
+
+
+async def test_a_hub_is_removed_only_without_towers_and_unfolded_deltas(tmp_path, monkeypatch):
+    async with run_fleet(tmp_path) as fleet:
+        text = fleet.fleet_path.read_text()
+        with fleet.edit_fleet_file() as document:
+            del document["hubs"][0], document["towers"]
+        with pytest.raises(InputError, match=r"east cannot be removed.* deltas from fixed, mobile"):
+            await fleet.push()
+        fleet.fleet_path.write_text(text)
+        with fleet.edit_fleet_file() as document:
+            del document["hubs"][1]
+        fleet.contexts["west-a"].has_unfolded_deltas = lambda: False
+        with monkeypatch.context() as patch, pytest.raises(InputError, match=r"is folded.*--discard-hub west"):
+            patch.setattr(push, "DRAINED_REPORT_TIMEOUT_S", 2)
+            await fleet.push()
+        fleet.contexts["west-b"].has_unfolded_deltas = lambda: False
+        assert (await fleet.push()).confirmed_count == 8
+
+
+async def test_an_old_directory_without_node_credentials_pulls_and_moves_a_tower(tmp_path):
+    async with run_fleet(tmp_path / "current") as fleet:
+        old = shutil.copytree(fleet.directory, tmp_path / "old", ignore=shutil.ignore_patterns("nodes", "mobile"))
+        await fleet.push(lambda deployment: deployment.add_key(KeyKind.SIGNING))
+        fleet.fleet_path = old / "fleet.toml"
+        with pytest.raises(InputError, match="out of date"):
+            await fleet.push()
+        await fleet.pull()
+        await fleet.push(lambda deployment: deployment.rehome_tower("mobile", "west"))
+        assert fleet.contexts["mobile"].fleet.get_hub("mobile").id == "west"
+        await fleet.push(operation=Push.retire_keys)
+        assert fleet.stores["a"].credentials.keyring.can_sign()
+
+
+async def test_a_core_node_refuses_a_concurrent_push_and_the_witness_refuses_hubs(tmp_path):
+    async with run_fleet(tmp_path) as fleet:
+        with open_deployment(fleet.fleet_path) as deployment:
+            first, second = (build_packages(deployment, deployment.fleet, 1, {}, push_id=key)[0] for key in "xy")
+        for _ in range(2):
+            await fleet.call_core("a", WRITE_SETTINGS, first)
+        with pytest.raises(RejectedError, match="another copy of the deployment directory"):
+            await fleet.call_core("a", WRITE_SETTINGS, second)
+        for method, request in ((LIST_SETTINGS, Empty()), (READ_SETTINGS, "east")):
+            with pytest.raises(RejectedError, match="serves no hub"):
+                await fleet.call_core("witness", method, request, "east-a")

@@ -1,6 +1,7 @@
 """The options and the core connection that operator commands share."""
 
 import asyncio
+import re
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -10,12 +11,15 @@ import msgspec
 import typer
 
 from cellcascade.admin import CREDENTIALS_DIRECTORY, DEFAULT_OPERATOR_ID
+from cellcascade.config.fleet import Fleet, load_fleet_without_towers
 from cellcascade.link.identity.credentials import Credentials, load_credentials
+from cellcascade.link.rpc import UnreachableError
 
 if TYPE_CHECKING:
     from cellcascade.admin.core_client import CoreClient
 
 DEFAULT_FLEET_PATH = Path("fleet.toml")
+_TLS_REFUSAL = re.compile("CERTIFICATE_VERIFY_FAILED|UNKNOWN_CA|Connection reset by peer|Server disconnected")
 
 FleetOption = Annotated[Path, typer.Option("--fleet", envvar="CELLCASCADE_FLEET", help="The fleet file.")]
 CredentialsOption = Annotated[
@@ -43,24 +47,35 @@ def print_result(as_json: bool, value: object, text: str) -> None:
         print(text)
 
 
-def load_operator_credentials(fleet_path: Path, directory: Path | None) -> Credentials:
-    return load_credentials(directory or fleet_path.parent / CREDENTIALS_DIRECTORY / DEFAULT_OPERATOR_ID)
+@contextmanager
+def open_operator_credentials(fleet: Fleet, fleet_path: Path, directory: Path | None) -> Iterator[Credentials]:
+    """Name the credentials in an error of TLS, because an operator's copy of `fleet` may lack a retirement too."""
+    credentials = load_credentials(directory or fleet_path.parent / CREDENTIALS_DIRECTORY / DEFAULT_OPERATOR_ID)
+    credentials.check_certificate(fleet)
+    try:
+        yield credentials
+    except UnreachableError as error:
+        if not _TLS_REFUSAL.search(str(error)):
+            raise
+        raise UnreachableError(
+            f"{error}. A core node also does this if the credentials in {credentials.directory} predate "
+            "`fleet rotate ca` or belong to another deployment; if so, get them again"
+        ) from error
 
 
 def call_core(
     fleet_path: Path, credentials_directory: Path | None, operation: "Callable[[CoreClient], Awaitable[ResultT]]"
 ) -> ResultT:
     from cellcascade.admin.core_client import connect_core
-    from cellcascade.config.fleet import load_fleet_without_towers
 
     fleet = load_fleet_without_towers(fleet_path)
-    credentials = load_operator_credentials(fleet_path, credentials_directory)
 
-    async def run_operation() -> ResultT:
+    async def run_operation(credentials: Credentials) -> ResultT:
         async with connect_core(fleet, credentials) as client:
             return await operation(client)
 
-    return asyncio.run(run_operation())
+    with open_operator_credentials(fleet, fleet_path, credentials_directory) as credentials:
+        return asyncio.run(run_operation(credentials))
 
 
 @contextmanager

@@ -17,7 +17,7 @@ from cellcascade.cli.options import (
     CredentialsOption,
     FleetOption,
     JsonOption,
-    load_operator_credentials,
+    open_operator_credentials,
     print_result,
 )
 from cellcascade.config.fleet import Role
@@ -55,9 +55,9 @@ def pull_fleet(
     from cellcascade.link.http.transport import HttpTransport
 
     async def run_operation(deployment: Deployment) -> PullResult:
-        operator = load_operator_credentials(fleet, credentials)
-        async with HttpTransport.for_operator(deployment.fleet, operator) as transport:
-            return await pull_settings(deployment, transport)
+        with open_operator_credentials(deployment.fleet, fleet, credentials) as operator:
+            async with HttpTransport.for_operator(deployment.fleet, operator) as transport:
+                return await pull_settings(deployment, transport)
 
     with open_deployment(fleet) as deployment:
         result = asyncio.run(run_operation(deployment))
@@ -109,7 +109,7 @@ def run_push(
     from cellcascade.link.http.transport import HttpTransport
 
     deployment.check_fleet_file()
-    credentials, console = load_operator_credentials(deployment.fleet_path, credentials_path), Console(stderr=True)
+    console = Console(stderr=True)
     columns = (TextColumn("{task.description}"), BarColumn(), MofNCompleteColumn(), TimeElapsedColumn())
     progress = Progress(*columns, console=console, transient=True, disable=not console.is_terminal)
     task_ids = {role: progress.add_task(label, total=None) for role, label in ROLE_LABELS.items()}
@@ -123,9 +123,10 @@ def run_push(
             console.print(line)
 
     async def run_operation() -> "PushResult":
-        async with HttpTransport.for_operator(deployment.fleet, credentials) as transport:
-            push = Push(deployment, transport, show_progress, discarded_hub_ids)
-            return await (push.retire_keys if is_retirement else push.push_settings)(force)
+        with open_operator_credentials(deployment.fleet, deployment.fleet_path, credentials_path) as credentials:
+            async with HttpTransport.for_operator(deployment.fleet, credentials) as transport:
+                push = Push(deployment, transport, show_progress, discarded_hub_ids)
+                return await (push.retire_keys if is_retirement else push.push_settings)(force)
 
     with progress:
         result = asyncio.run(run_operation())

@@ -118,6 +118,17 @@ class Credentials:
         if x509.NameAttribute(x509.NameOID.COMMON_NAME, node_id) not in self.read_certificate().subject:
             raise InputError(f"the certificate in {self.identity_path} was not issued to {node_id}")
 
+    def check_certificate(self, fleet: Fleet) -> None:
+        """Raise InputError if TLS would refuse the certificate. The peer then only resets the connection."""
+        certificate = self.read_certificate()
+        if (issuer := get_common_name(certificate.issuer)) in fleet.retired_authorities:
+            problem = f"is from the retired authority {issuer!r}; get these credentials again"
+        elif certificate.not_valid_after_utc.timestamp() < time.time():
+            problem = f"expired on {certificate.not_valid_after_utc:%Y-%m-%d}; run `cellcascade fleet renew`"
+        else:
+            return
+        raise InputError(f"the certificate in {self.identity_path} {problem}")
+
     def install_trust(
         self, authority_certificates: bytes, verify_keys: list[VerifyKey], retired_names: Container[str]
     ) -> None:

@@ -1,0 +1,141 @@
+"""What a push refuses, and how an old deployment directory is brought up to date."""
+
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from cellcascade.admin.authority import KeyKind
+from cellcascade.admin.push import Push
+from cellcascade.config.fleet import load_fleet
+from cellcascade.errors import InputError
+from cellcascade.link.identity.credentials import format_serial, load_credentials
+from cellcascade.link.rpc import UnreachableError
+from cellcascade.settings.messages import CORE_SCOPE
+from tests.certificates import read_certificate
+
+
+def read_serial(directory, holder_id):
+    return format_serial(read_certificate(directory / "credentials" / holder_id))
+
+
+async def rotate_key(core, kind):
+    await core.push(lambda deployment: deployment.add_key(kind))
+    await core.push(operation=Push.retire_keys)
+
+
+@pytest.mark.parametrize("old_name", ["", "fleet.toml", "authority"])
+async def test_a_directory_with_an_old_part_sends_nothing(core, old_name):
+    await core.push()
+    old = core.copy_directory("old")
+    await core.push(lambda deployment: deployment.renew_credentials(["tower-1"]))
+    if old_name == "fleet.toml":
+        shutil.copytree(core.directory / "authority", old / "authority", dirs_exist_ok=True)
+    elif old_name == "authority":
+        shutil.copy(core.directory / "fleet.toml", old)
+    with pytest.raises(InputError, match=r"out of date: the fleet has settings version 2.*fleet pull"):
+        await core.push(lambda deployment: deployment.revoke_credentials("tower-1"), old)
+    assert core.get_settings().version == 2
+
+
+async def test_failed_pushes_do_not_let_an_old_directory_overtake_the_fleet(core):
+    old, core.accepts_writes = core.copy_directory("old"), False
+    for _ in range(2):
+        with pytest.raises(UnreachableError):
+            await core.push(directory=old)
+    core.accepts_writes = True
+    await core.push(lambda deployment: deployment.add_tower("added", "hub-1"))
+    with pytest.raises(InputError, match="another copy of this directory pushed it"):
+        await core.push(directory=old)
+
+
+async def test_the_current_directory_pushes_to_a_restored_core_and_does_not_pull_from_it(core):
+    await core.push()
+    old_packages = dict(core.packages)
+    await core.push(lambda deployment: deployment.add_tower("added", "hub-1"))
+    core.packages = old_packages
+    with pytest.raises(InputError, match="nothing to pull"):
+        await core.pull(core.directory)
+    assert (await core.push()).version == 3 and "added" in core.get_fleet().towers_by_id
+
+
+@pytest.mark.parametrize("is_core_restored", [False, True])
+async def test_a_pulled_directory_keeps_the_members_and_revokes_every_certificate(core, is_core_restored):
+    await core.push()
+    old, core_package, serials = core.copy_directory("old"), core.packages[CORE_SCOPE], set()
+    for _ in range(2):
+        await core.push(lambda deployment: deployment.renew_credentials(["tower-1", "tower-2"]))
+        serials.add(read_serial(core.directory, "tower-1"))
+    await core.push(lambda deployment: deployment.replace_machine("hub-1-a", "127.0.0.99"))
+    await core.push(lambda deployment: deployment.add_tower("added", "hub-1"))
+    expected = core.get_fleet()
+    if is_core_restored:
+        core.packages[CORE_SCOPE] = core_package
+    with pytest.raises(InputError, match="out of date"):
+        await core.push(lambda deployment: deployment.revoke_credentials("tower-1"), old)
+    result = await core.pull(old)
+    assert (result.revoked_ids, result.superseded_ids) == (("tower-1",), ("hub-1-a",))
+    assert "added" not in load_fleet(old / result.previous_fleet_path).towers_by_id
+    assert (await core.push(directory=old)).version == 6
+    fleet = core.get_fleet()
+    assert (fleet.hubs, fleet.towers) == (expected.hubs, expected.towers)
+    assert fleet.revoked_certificates > expected.revoked_certificates | serials
+    assert read_serial(old, "tower-2") == read_serial(core.directory, "tower-2")
+
+
+async def test_a_pulled_directory_revokes_an_operator_that_another_copy_added(core):
+    old = core.copy_directory("old")
+    await core.push(lambda deployment: deployment.add_operator("second"))
+    assert (await core.pull(old)).previous_fleet_path is None
+    await core.push(lambda deployment: deployment.revoke_credentials("second"), old)
+    assert core.get_settings().revoked_certificates == {read_serial(core.directory, "second")}
+
+
+async def test_a_pulled_directory_replaces_a_signing_key_that_it_lacks(core):
+    old = core.copy_directory("old")
+    await rotate_key(core, KeyKind.SIGNING)
+    lost_key, retired_key = core.get_settings().verify_keys
+    assert (await core.pull(old)).is_rotating
+    await core.push(directory=old)
+    new_key, *other_keys = core.get_settings().verify_keys
+    assert other_keys == [lost_key, retired_key]
+    await core.push(directory=old, operation=Push.retire_keys)
+    assert core.get_settings().verify_keys == [
+        new_key,
+        replace(lost_key, last_generation=5, last_sequence=9),
+        retired_key,
+    ]
+    assert load_credentials(old / "credentials" / "core-1").keyring.can_sign()
+
+
+async def test_a_pull_needs_the_key_of_the_current_authority(core):
+    before = core.copy_directory("before")
+    await core.push(lambda deployment: deployment.add_key(KeyKind.CA))
+    during = core.copy_directory("during")
+    with pytest.raises(InputError, match="lacks the private key of 'cellcascade CA 2'"):
+        await core.pull(before)
+    await core.push(operation=Push.retire_keys)
+    expected = core.get_settings()
+    await core.pull(during)
+    await core.push(directory=during)
+    assert core.get_settings().authority_certificates == expected.authority_certificates
+    assert core.get_settings().retired_authorities == {"cellcascade CA"}
+
+
+async def test_a_reported_version_is_never_adopted(core):
+    core.reported_versions["tower-2"] = 2**48
+    assert (await core.push(lambda deployment: deployment.revoke_credentials("tower-2"))).version == 1
+    assert load_fleet(core.directory / "fleet.toml").settings_version == 1
+
+
+@pytest.mark.parametrize(
+    ("changes", "message"), [({"suspension": "waiting for hub-1"}, "recovering"), ({"release": None}, "no generation")]
+)
+async def test_keys_are_not_retired_while_the_core_may_lack_generations(core, changes, message):
+    (core.directory / "unpublished").unlink()
+    await core.push(lambda deployment: deployment.add_key(KeyKind.SIGNING))
+    core.status = replace(core.status, **changes)
+    with pytest.raises(InputError, match=f"no key was retired.*{message}"):
+        await core.push(operation=Push.retire_keys)
+    await core.push()
+    assert [key.last_generation for key in core.get_settings().verify_keys] == [None, None]

@@ -22,9 +22,13 @@ class Revocations(msgspec.Struct, frozen=True):
     format_version: Literal[1] = 1
 
     def merge_source(self, source: RevocationSource) -> "Revocations":
-        """Return the union with the revocations of a fleet file or of signed settings."""
-        return Revocations(
+        """Return the union with the revocations of a fleet file or of signed settings.
+
+        An unchanged result is the same object, which makes later comparisons cheap.
+        """
+        merged = Revocations(
             self.deployment_id,
             self.revoked_certificates | source.revoked_certificates,
             self.retired_authorities | source.retired_authorities,
         )
+        return self if merged == self else merged

@@ -1,19 +1,43 @@
 """Copies the core's retained generations to a directory, and back."""
 
+import contextlib
+import fcntl
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
 from cellcascade.admin.core_client import CoreClient
 from cellcascade.errors import InputError
 from cellcascade.generation.recovery_messages import READ_BACKUP_INDEX, RESTORE_BACKUP, BackupIndex
 from cellcascade.generation.transfer import BlobUnavailableError, PeerSource, download_blob
 from cellcascade.generation.upload import compute_disk_timeout_s, upload_blob
-from cellcascade.link.rpc import Empty, RetryLaterError
-from cellcascade.storage.blob_ref import compute_blob_ref
-from cellcascade.storage.blob_store import BlobStore
+from cellcascade.link.rpc import Empty, RetryLaterError, UnreachableError
+from cellcascade.storage.blob_store import BlobStore, MissingBlobError, UnreadableBlobError
 from cellcascade.storage.disk import Disk
+from cellcascade.storage.file_disk import FileDisk
 from cellcascade.storage.record_file import read_record, write_record
 
 INDEX_NAME = "backup-index"
 """Written last, so a directory with this file holds a complete backup."""
+LOCK_NAME = "backup-lock"
+"""Written first, so a directory without this file is not a backup, whatever names its files have."""
 INDEX_TIMEOUT_S = 60.0
+
+
+@contextlib.contextmanager
+def lock_backup_directory(directory: Path) -> Iterator[Disk]:
+    """Yield the disk of a new or interrupted backup, which no other process is writing, or raise InputError."""
+    names = {path.name for path in directory.glob("*")}
+    if names and LOCK_NAME not in names:
+        raise InputError(f"{directory} already contains {min(names)}; name a new directory")
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)  # The samples hold clients' rows.
+    with (directory / LOCK_NAME).open("ab") as lock_file:
+        try:
+            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError as error:
+            raise InputError(f"another `backup` is writing to {directory}; end it, or name a new directory") from error
+        if (directory / INDEX_NAME).exists():
+            raise InputError(f"{directory} already contains {INDEX_NAME}; name a new directory")
+        yield FileDisk(directory)
 
 
 async def write_backup(client: CoreClient, disk: Disk) -> BackupIndex:
@@ -36,22 +60,35 @@ async def write_backup(client: CoreClient, disk: Disk) -> BackupIndex:
     return index
 
 
-async def restore_backup(client: CoreClient, disk: Disk) -> list[int]:
-    """Upload the blobs that the core lacks, and return the backup's generations that it now retains."""
+async def restore_backup(client: CoreClient, disk: Disk, on_wait: Callable[[str], None] | None = None) -> list[int]:
+    """Upload the blobs that the core lacks, and return the backup's generations that it now retains.
+
+    This waits for a recovering core without a timeout. `on_wait` receives what the core is waiting for.
+    """
     if (index := read_record(disk, INDEX_NAME, BackupIndex)) is None:
         raise InputError(f"the backup is incomplete: its file {INDEX_NAME} is missing or corrupt")
     timeout_s = INDEX_TIMEOUT_S + compute_disk_timeout_s(sum(ref.size_bytes for ref in index.blobs))
+    blobs = BlobStore(disk, is_archive=True)
 
     async def upload_missing(site_id: str) -> list[int] | None:
         progress = await client.transport.call_method(site_id, RESTORE_BACKUP, index, timeout_s)
         for ref in progress.missing:
-            name = f"blobs/{ref.sha256}"
-            if disk.get_size(name) is None or compute_blob_ref(data := disk.map_file(name)) != ref:
-                raise InputError(f"the backup is damaged: its file {name} is missing or corrupt")
+            try:
+                data = blobs.map_blob(ref)
+            except UnreadableBlobError as error:
+                raise InputError(f"the backup is unreadable: {error}") from error
+            except MissingBlobError as error:
+                raise InputError(f"the backup is damaged: its file blobs/{ref.sha256} is missing or corrupt") from error
             await upload_blob(client.transport, site_id, ref, data)
         return progress.generations
 
     await client.get_status()
-    while (generations := await client.run_on_leader(upload_missing)) is None:
-        pass
-    return generations
+    while True:
+        try:
+            if (generations := await client.run_on_leader(upload_missing)) is not None:
+                return generations
+        except UnreachableError:
+            if (suspension := (await client.get_status()).suspension) is None:
+                raise
+            if on_wait:
+                on_wait(suspension)

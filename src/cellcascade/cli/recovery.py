@@ -17,7 +17,7 @@ from cellcascade.cli.options import (
 )
 from cellcascade.errors import InputError
 from cellcascade.generation.recovery_messages import EXCLUDE_HUBS, Exclusion, RecoveryStatus
-from cellcascade.storage.file_disk import TEMPORARY_DIRECTORY, FileDisk
+from cellcascade.storage.file_disk import FileDisk
 
 if TYPE_CHECKING:
     from cellcascade.admin.core_client import CoreClient
@@ -33,12 +33,10 @@ def back_up_core(
     as_json: JsonOption = False,
 ) -> None:
     """Copy the state and the retained generations of the running core to a directory."""
-    from cellcascade.admin.backup import write_backup
+    from cellcascade.admin.backup import lock_backup_directory, write_backup
 
-    if names := {path.name for path in directory.glob("*")} - {"blobs", "partial", TEMPORARY_DIRECTORY}:
-        raise InputError(f"{directory} already contains {min(names)}; name a new directory")
-    directory.mkdir(mode=0o700, parents=True, exist_ok=True)  # The samples hold clients' rows.
-    index = call_core(fleet, credentials, lambda client: write_backup(client, FileDisk(directory)))
+    with lock_backup_directory(directory) as disk:
+        index = call_core(fleet, credentials, lambda client: write_backup(client, disk))
     size_bytes = sum(ref.size_bytes for ref in index.blobs)
     text = f"Wrote generations {_format_list(index.generations)} to {directory} ({size_bytes / 1e6:,.1f} MB)."
     print_result(as_json, {"generations": index.generations, "size_bytes": size_bytes}, text)
@@ -53,8 +51,11 @@ def restore_core(
     """Load a backup into the running core. A newer generation stays released."""
     from cellcascade.admin.backup import restore_backup
 
+    def report_wait(suspension: str) -> None:
+        typer.echo(f"The restore continues after the core's recovery: {suspension}", err=True)
+
     async def restore_generations(client: "CoreClient") -> tuple[list[int], int | None]:
-        generations = await restore_backup(client, FileDisk(directory, is_read_only=True))
+        generations = await restore_backup(client, FileDisk(directory, is_read_only=True), report_wait)
         release = (await client.get_status()).release
         return generations, release.released if release else None
 

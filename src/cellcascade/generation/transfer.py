@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import math
 from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Protocol
 
 from cellcascade.background.jobs import run_job
+from cellcascade.config.fleet import Role
 from cellcascade.generation.manifest import Signed
 from cellcascade.generation.messages import (
     READ_BLOB,
@@ -142,14 +144,22 @@ async def _repair_blocks(blobs: BlobStore, source: ChunkSource, ref: BlobRef) ->
         await run_job(blobs.repair_partial, ref.sha256, offset, data)
 
 
-def add_blob_handler(router: Router, blobs: BlobStore) -> None:
-    """Serve READ_BLOB from `blobs`."""
+def add_blob_handler(
+    router: Router,
+    blobs: BlobStore,
+    check_absent: Callable[[str], None] | None = None,
+    caller_roles: tuple[Role, ...] = READ_BLOB.caller_roles,
+) -> None:
+    """Serve READ_BLOB from `blobs`. `check_absent` may raise an error instead of the answer that a blob is absent."""
 
     async def read_blob(peer: Peer, request: BlobRequest) -> BlobChunk:
         read_range = blobs.read_checksums if request.part is BlobPart.CHECKSUMS else blobs.read_range
-        return BlobChunk(await asyncio.to_thread(read_range, request.sha256, request.offset, request.length))
+        data = await asyncio.to_thread(read_range, request.sha256, request.offset, request.length)
+        if data is None and check_absent:
+            check_absent(request.sha256)
+        return BlobChunk(data)
 
-    router.add_handler(READ_BLOB, read_blob)
+    router.add_handler(dataclasses.replace(READ_BLOB, caller_roles=caller_roles), read_blob)
 
 
 def add_manifest_handler(router: Router, get_signed_manifest: Callable[[int], Signed | None]) -> None:

@@ -1,6 +1,7 @@
 """Content-addressed files, verified against their hashes."""
 
 import contextlib
+import errno
 import hashlib
 import itertools
 import re
@@ -17,6 +18,7 @@ CHECKSUM_BLOCK_BYTES = 64 << 10
 CHECKSUM_BYTES = 4
 MIN_MAPPED_BYTES = 1 << 20
 """Smaller blobs are copied, which costs no file descriptor and isolates the reader from later damage to the file."""
+RESERVE_BYTES = 256 << 20
 MAX_POSTPONED_COLLECTION_COUNT = 8
 """After this many consecutive collections, a read error counts as permanent, and no longer lets the disk fill."""
 
@@ -56,6 +58,13 @@ class BlobStore:
         if ref.sha256 in self._block_checksums and self._has_size(ref):
             return True
         return self.verify_blob(ref.sha256)
+
+    def has_file(self, sha256: str) -> bool:
+        """Return whether the blob may have a file. If `has_blob` is False, that file is unreadable, and not lost."""
+        try:
+            return self.disk.get_size(f"blobs/{sha256}") is not None
+        except OSError:
+            return True
 
     def verify_blob(self, sha256: str) -> bool:
         """Hash the file even if it was verified before, delete it if it is corrupt, and return whether it is intact."""
@@ -133,6 +142,14 @@ class BlobStore:
         if ref.sha256 not in self.read_errors and self._has_size(ref):
             return 0
         return max(0, ref.size_bytes - self.get_partial_size(ref.sha256))
+
+    def check_free_space(self, refs: Iterable[BlobRef]) -> None:
+        """Raise OSError unless the missing bytes of `refs` fit, and leave as many again, up to RESERVE_BYTES."""
+        missing_bytes = sum(map(self.count_missing_bytes, set(refs)))
+        reserve_bytes = min(missing_bytes, RESERVE_BYTES)
+        if missing_bytes + reserve_bytes > max(free_bytes := self.get_free_bytes(), 0):
+            needed = f"{missing_bytes:,} more bytes and a reserve of {reserve_bytes:,}"
+            raise OSError(errno.ENOSPC, f"No space left for {needed}; the disk has {free_bytes:,} free")
 
     def get_partial_size(self, sha256: str) -> int:
         try:

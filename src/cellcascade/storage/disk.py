@@ -1,12 +1,19 @@
 """The disk interface of all protocol code. A directory and the simulator's virtual disk implement it."""
 
 import errno
+from collections.abc import Iterable
 from typing import Protocol
 
 
 def is_resource_error(error: OSError) -> bool:
     """Return whether the process lacked descriptors or memory, which says nothing about the file that it used."""
     return error.errno in (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
+
+
+def describe_read_errors(errors: Iterable[str], plural_noun: str) -> str | None:
+    """Return the explanation of a condition for the files that have `errors`, or None if there are none."""
+    errors = list(errors)
+    return f"unreadable {plural_noun} are kept and retried ({len(errors)}): {errors[0]}" if errors else None
 
 
 class Disk(Protocol):

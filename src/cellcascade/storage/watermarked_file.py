@@ -38,7 +38,8 @@ class WatermarkedFile(Generic[RecordT]):
         self._record_type = record_type
         self._random = random
         self._stamp = 0
-        self._loaded_stamp = 0
+        self._stored_stamp = 0
+        """The stamp of the record in the file. After an interrupted write, `_stamp` is its predecessor's."""
 
     def read_record(self) -> RecordT | None:
         """Set `freshness`, and return the record as `record_file.read_record` does."""
@@ -48,7 +49,7 @@ class WatermarkedFile(Generic[RecordT]):
             self.freshness = Freshness.UNKNOWN
         elif stamp in stamped.stamps:
             self.freshness, self._stamp = Freshness.CURRENT, stamp
-        self._loaded_stamp = stamped.stamps[0]
+        self._stored_stamp = stamped.stamps[0]
         try:
             return msgspec.msgpack.decode(stamped.record, type=self._record_type)
         except msgspec.DecodeError as error:
@@ -59,18 +60,19 @@ class WatermarkedFile(Generic[RecordT]):
         stamp = self._random.getrandbits(63)
         stamps = (stamp, self._stamp) if is_current and self.freshness is Freshness.CURRENT else (stamp,)
         write_record(self._disk, self._name, _StampedRecord(stamps, msgspec.Raw(msgspec.msgpack.encode(record))))
+        self._stored_stamp = stamp
         if is_current:
             write_record(self._watermark, self._watermark_name, stamp)
             self.freshness, self._stamp = Freshness.CURRENT, stamp
 
     def sync_record(self) -> None:
-        """Make the CURRENT record that `read_record` returned durable, without using space on its disk."""
+        """Make the stored CURRENT record durable, without using space on its disk."""
         self._disk.sync_file(self._name)
-        if self._stamp == self._loaded_stamp:
+        if self._stamp == self._stored_stamp:
             self._watermark.sync_file(self._watermark_name)
         else:  # Its writer was killed before it wrote the watermark.
-            write_record(self._watermark, self._watermark_name, self._loaded_stamp)
-            self._stamp = self._loaded_stamp
+            write_record(self._watermark, self._watermark_name, self._stored_stamp)
+            self._stamp = self._stored_stamp
 
     def clear_watermark(self) -> None:
         """Make the stored record count as UNKNOWN after a restart."""

@@ -53,6 +53,36 @@ async def test_corrupt_outbox_file_does_not_block_later_deltas(cluster, is_resta
         node.restart()
     await reconnect_tower(cluster)
     assert list_bases(cluster, "delta_acknowledged") == [10]
+    assert [event["reason"] for event in cluster.list_events("delta_discarded")] == ["unreadable"]
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@run_on_cluster
+async def test_unreadable_outbox_file_blocks_no_delta_and_is_sent_later(cluster, is_restarted):
+    await seal_while_disconnected(cluster, [9, 10])
+    node = cluster.nodes["t0"]
+    node.disk.unreadable_names.add(min(node.disk.files))
+    if is_restarted:
+        node.restart()
+    cluster.network.blocked_pairs.clear()
+    await asyncio.sleep(PERIOD_S)
+    assert list_bases(cluster, "delta_acknowledged") == [10]
+    assert "Input/output error" in node.context.conditions["deltas_unreadable"]
+
+    node.disk.unreadable_names.clear()
+    await reconnect_tower(cluster)
+    assert list_bases(cluster, "delta_acknowledged") == [9, 10]
+    assert not node.context.conditions
+
+
+@run_on_cluster
+async def test_failing_archive_is_reported_and_stops_no_delta(cluster):
+    node = cluster.nodes["t0"]
+    node.archive.is_full = True
+    await cluster.senders["t0"].seal_delta(build_content(10))
+    await reconnect_tower(cluster)
+    assert list_bases(cluster, "delta_acknowledged") == [10]
+    assert "No space" in node.context.conditions["archive_failed"]
 
 
 @run_on_cluster

@@ -60,7 +60,7 @@ class Importer:
         while True:
             job = await self._queue.get()
             try:
-                with self._leadership.resign_on_disk_error():
+                with self._leadership.resign_on_disk_error(), self._replica.blobs.hold_import(job.request.request_id):
                     await self._import_pair(job.request, job.operator_id)
                 self._replica.blobs.unpin_import(job.request.request_id)
             except (CallError, InputError, OSError) as error:
@@ -128,10 +128,11 @@ class Importer:
     async def _commit_pair(self, base: Snapshot, pair: ModelPair, request: PublishRequest, operator_id: str) -> None:
         blobs = self._replica.blobs
         samples, is_validated = await self._replica.read_samples(base), False
-        if base.released is not None and not request.skip_validation:
+        if not request.skip_validation:
             if samples is None and base.state.samples is not None and blobs.has_peers:
                 samples = await blobs.read_blob(base.state.samples)
-            current, trusted_rows = await blobs.load_pair(base.released), await self._replica.read_validation_rows(base)
+            current = await blobs.load_pair(base.released) if base.released else None
+            trusted_rows = await self._replica.read_validation_rows(base)
             settings = self._context.fleet.learning
             is_validated = await asyncio.to_thread(validate_import, pair, current, samples, settings, trusted_rows)
         pair = await asyncio.to_thread(validate_import_precision, pair, samples, request.skip_validation)

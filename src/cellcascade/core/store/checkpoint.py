@@ -17,6 +17,7 @@ from cellcascade.storage.record_file import read_record
 from cellcascade.storage.watermarked_file import Freshness, WatermarkedFile
 
 CHECKPOINT_NAME = "checkpoint"
+UNREADABLE_CONDITION = "checkpoint_unreadable"
 EPOCH_ORIGIN_UNIX_S = 1_767_225_600
 """2026-01-01."""
 MAX_CLOCK_EPOCH = 1 << 30
@@ -47,18 +48,43 @@ def select_first_state(checkpoints: Sequence[Checkpoint], quorum_size: int, unix
 class CheckpointFile:
     def __init__(self, context: NodeContext) -> None:
         self._file = WatermarkedFile(context.disk, context.watermark, CHECKPOINT_NAME, Checkpoint, context.random)
-        core_ids = tuple(sorted(context.fleet.cores_by_id))
-        stored = self._file.read_record() or Checkpoint(Record(), 0, core_ids)
-        freshness = min(self._file.freshness, stored.state.freshness)
-        if stored.core_ids != core_ids:
-            freshness = min(freshness, Freshness.UNKNOWN)
-        self.checkpoint = Checkpoint(replace(stored.state, freshness=freshness), stored.promised_epoch, core_ids)
+        self._context = context
+        self.checkpoint = Checkpoint(Record(freshness=Freshness.OUTDATED), 0, tuple(sorted(context.fleet.cores_by_id)))
+        self.is_unreadable = True
+        """The file may hold the newest state, so only the committed state of a live quorum may replace it."""
+        with contextlib.suppress(OSError):
+            self._read_checkpoint()
         self._lock = threading.Lock()
         """A write continues in its thread after its caller is cancelled."""
         self._request_count = 0
 
+    async def load_checkpoint(self) -> None:
+        """Read the file again if it was unreadable, or raise OSError."""
+        if self.is_unreadable:
+            try:
+                await asyncio.to_thread(self._read_checkpoint)
+            except OSError as error:
+                self._context.set_condition(UNREADABLE_CONDITION, f"cannot read the checkpoint: {error}")
+                raise
+            self._context.set_condition(UNREADABLE_CONDITION, None)
+
+    async def sync_checkpoint(self) -> None:
+        """Make the CURRENT checkpoint that was loaded durable, without using space, or raise OSError."""
+        await asyncio.to_thread(self._file.sync_record)
+
+    def _read_checkpoint(self) -> None:
+        core_ids = self.checkpoint.core_ids
+        stored = self._file.read_record() or self.checkpoint
+        freshness = min(self._file.freshness, stored.state.freshness)
+        if stored.core_ids != core_ids:
+            freshness = min(freshness, Freshness.UNKNOWN)
+        self.checkpoint = Checkpoint(replace(stored.state, freshness=freshness), stored.promised_epoch, core_ids)
+        self.is_unreadable = False
+
     async def save_checkpoint(self, state: Record | None = None, promised_epoch: int = 0) -> None:
         """Store the checkpoint with the given changes, or raise OSError. Calls must not overlap."""
+        if state is None:
+            await self.load_checkpoint()
         self._request_count = request_index = self._request_count + 1
 
         def write_checkpoint() -> None:
@@ -67,13 +93,14 @@ class CheckpointFile:
                     old = self.checkpoint
                     new = Checkpoint(state or old.state, max(promised_epoch, old.promised_epoch), old.core_ids)
                     self._file.write_record(new, new.state.freshness is Freshness.CURRENT)
-                    self.checkpoint = new
+                    self.checkpoint, self.is_unreadable = new, False
 
         await asyncio.to_thread(write_checkpoint)
+        self._context.set_condition(UNREADABLE_CONDITION, None)
 
     async def import_old_store(self, context: NodeContext, data_directory: Path) -> None:
         """Adopt the state of a release without checkpoint files: from `etcd/checkpoint` or `core.sqlite`."""
-        if context.disk.get_size(CHECKPOINT_NAME) is not None:
+        if self.is_unreadable or context.disk.get_size(CHECKPOINT_NAME) is not None:
             return
         states = [read_record(context.disk, "etcd/checkpoint", Record) or Record()]
         if (path := data_directory / "core.sqlite").exists():

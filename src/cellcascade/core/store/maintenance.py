@@ -6,16 +6,17 @@ import dataclasses
 import msgspec
 
 from cellcascade.core.polling import repeat_step
+from cellcascade.core.store.archiver import Archiver
+from cellcascade.core.store.interface import StoreUnavailableError
 from cellcascade.core.store.replica import LOST_VALIDATION_ROWS, Replica
 from cellcascade.core.store.replicated_blobs import list_audit_blobs, list_generation_blobs
 from cellcascade.core.store.state import Snapshot
-from cellcascade.generation.manifest import Signed
-from cellcascade.generation.signing import compute_manifest_hash
+from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.transfer import BlobUnavailableError
 from cellcascade.link.rpc import CallError, RetryLaterError
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.blob_ref import BlobRef
-from cellcascade.storage.disk import Disk
+from cellcascade.storage.disk import describe_read_errors
 from cellcascade.storage.watermarked_file import Freshness
 
 SCRUB_INTERVAL_S = 6 * 3600
@@ -27,9 +28,9 @@ class Maintenance:
         self._context = context
         self._replica = replica
         self._blobs = replica.blobs
-        self._completed_inputs: tuple[int, int, int] | None = None
-        """The state version, pin count and lost blob count of the last pass that left nothing missing."""
-        self._archived_numbers: set[int] = set()
+        self._completed_inputs: tuple[int, ...] | None = None
+        """The state version and the change counters of the last pass that left nothing missing."""
+        self._archiver = Archiver(context, replica.blobs)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -37,6 +38,7 @@ class Maintenance:
                 repeat_step(self._context, self._synchronize_disk, "core_sync_failed", self._wait_for_commit)
             )
             tasks.create_task(repeat_step(self._context, self._scrub_blobs, "scrub_failed"))
+            tasks.create_task(self._archiver.run())
 
     async def _wait_for_commit(self, timeout_s: float) -> None:
         """Archive a generation at once, so that a loss of the core's disks leaves no gap in the archive."""
@@ -46,18 +48,31 @@ class Maintenance:
         )
 
     async def _synchronize_disk(self) -> None:
-        snapshot = await self._replica.read_snapshot()
-        inputs = (snapshot.record.version, self._blobs.pin_count, self._blobs.local.lost_blob_count)
+        await self._blobs.expire_imports()
+        await self._retry_unreadable_blobs()
+        try:
+            snapshot = await self._replica.read_snapshot()
+        except StoreUnavailableError:  # The store may lack space for its checkpoint or its log.
+            await self._blobs.reclaim_space()
+            raise
+        counters = self._blobs.pin_count, self._blobs.local.lost_blob_count, self._archiver.finished_count
+        inputs, is_collected = (snapshot.record.version, *counters), True
         if inputs == self._completed_inputs or (snapshot.head and snapshot.record.freshness is not Freshness.CURRENT):
             return
         if snapshot.head is not None:  # Without a head, the blobs on disk are pre-seeded or await a recovery.
             await self._collect_garbage(snapshot)
             await self._repair_blobs(snapshot)
-            await self._collect_garbage(snapshot)
+            is_collected = await self._collect_garbage(snapshot)
         self._context.set_condition("commands_lost", "; ".join(await self._list_lost_commands(snapshot)) or None)
         if self._completed_inputs is None:
             self._context.log.emit_event("recovery_finished", generation=snapshot.state.release.head)
-        self._completed_inputs = inputs
+        self._completed_inputs = inputs if is_collected else ()
+
+    async def _retry_unreadable_blobs(self) -> None:
+        local = self._blobs.local
+        if local.read_errors:
+            await asyncio.to_thread(local.retry_unreadable_blobs)
+        self._context.set_condition("blobs_unreadable", describe_read_errors(local.read_errors.values(), "blobs"))
 
     async def _list_lost_commands(self, snapshot: Snapshot) -> list[str]:
         """Describe the operator's commands whose data the core has lost with its disks."""
@@ -70,25 +85,27 @@ class Maintenance:
             problems.append(f"the pinned generations {numbers} are lost; run `cellcascade restore` or `unpin`")
         return problems
 
-    async def _collect_garbage(self, snapshot: Snapshot) -> None:
-        """Do nothing while a spec is missing, because its tensors would look unreferenced."""
-        manifests = [snapshot.manifests[number] for number in snapshot.state.retained]
-        spec_refs = [model.spec for manifest in manifests for model in (manifest.tower, manifest.hub)]
-        lost_blob_count = self._blobs.local.lost_blob_count
-        if await self._blobs.list_missing(spec_refs):
-            return
+    async def _collect_garbage(self, snapshot: Snapshot) -> bool:
+        """Return whether the next pass may omit the collection.
+
+        Nothing is deleted while a spec is missing or unreadable, because its tensors would look unreferenced.
+        """
+        retained = [snapshot.manifests[number] for number in snapshot.state.retained]
+        manifests = retained + await self._archiver.track_generations(snapshot)
+        lost_blob_count, retained_specs = self._blobs.local.lost_blob_count, _list_specs(retained)
+        for ref in await self._blobs.list_missing(_list_specs(manifests)):
+            if ref in retained_specs or self._blobs.local.has_file(ref.sha256):
+                return True
         refs = await asyncio.to_thread(
             lambda: [ref for manifest in manifests for ref in list_generation_blobs(self._blobs.local, manifest)]
         )
-        if self._blobs.local.lost_blob_count == lost_blob_count:
-            await self._blobs.collect_garbage(snapshot.record.version, [*refs, *list_state_blobs(snapshot)])
+        if self._blobs.local.lost_blob_count != lost_blob_count:
+            return False
+        return await self._blobs.collect_garbage(snapshot.record.version, [*refs, *list_state_blobs(snapshot)])
 
     async def _repair_blobs(self, snapshot: Snapshot) -> None:
-        """Fetch every missing blob, newest generation first, and archive each generation once it is complete."""
+        """Fetch every missing blob, newest generation first."""
         missing = await self._fetch_missing(list_state_blobs(snapshot))
-        self._archived_numbers &= set(snapshot.state.retained)
-        is_witness = self._context.fleet.cores_by_id[self._context.node_id].witness
-        archive = None if is_witness else self._context.archive
         for number in reversed(snapshot.state.retained):
             manifest = snapshot.manifests[number]
             await self._fetch_missing([manifest.tower.spec, manifest.hub.spec])
@@ -96,14 +113,14 @@ class Maintenance:
             failed = await self._fetch_missing(refs)
             optional = list_audit_blobs(manifest) if number < snapshot.state.min_generation else []
             missing |= {ref: error for ref, error in failed.items() if ref not in optional}
-            if archive is not None and not failed and number not in self._archived_numbers:
-                await asyncio.to_thread(self._write_archive, archive, number, snapshot.signed_manifests[number], refs)
-                self._archived_numbers.add(number)
+            self._archiver.update_requested.set()
         self._context.metrics["missing_blobs"] = len(missing)
         if missing and await self._replica.read_snapshot() is not snapshot:
             raise RetryLaterError("a commit replaced the state, so the peers may have collected the missing blobs")
         for error in missing.values():
             if not self._blobs.is_loss(error):
+                if not self._blobs.has_peers:  # The hubs' copy may replace an unreadable file.
+                    await self._recover_models(snapshot)
                 raise RetryLaterError(f"cannot fetch {len(missing)} blobs of retained generations: {error}")
         if missing:
             self._context.log.emit_event("blobs_lost", "warning", blob_count=len(missing))
@@ -135,18 +152,14 @@ class Maintenance:
                 tasks.create_task(fetch_blobs())
         return failed
 
-    def _write_archive(self, archive: Disk, number: int, signed: Signed, refs: list[BlobRef]) -> None:
-        name = f"manifests/{number}.{compute_manifest_hash(signed)}"
-        if archive.get_size(name) is None:
-            for ref in refs:
-                if archive.get_size(f"blobs/{ref.sha256}") is None:
-                    archive.write_file(f"blobs/{ref.sha256}", self._blobs.local.map_blob(ref))
-            archive.write_file(name, msgspec.msgpack.encode(signed))
-
     async def _scrub_blobs(self) -> None:
         await asyncio.sleep(SCRUB_INTERVAL_S)
         for sha256 in await asyncio.to_thread(self._context.disk.list_files, "blobs"):
             await asyncio.to_thread(self._blobs.local.verify_blob, sha256)
+
+
+def _list_specs(manifests: list[Manifest]) -> set[BlobRef]:
+    return {model.spec for manifest in manifests for model in (manifest.tower, manifest.hub)}
 
 
 def list_state_blobs(snapshot: Snapshot) -> list[BlobRef]:

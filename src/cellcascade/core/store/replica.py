@@ -15,6 +15,7 @@ from cellcascade.core.store.interface import Record, Store
 from cellcascade.core.store.ledger import Ledger, decode_ledger
 from cellcascade.core.store.replicated_blobs import PIN_PROPOSAL, MissingBlobs, Proposal, ReplicatedBlobs
 from cellcascade.core.store.state import CoreState, Snapshot
+from cellcascade.core.store.state_codec import decode_state, encode_state
 from cellcascade.delta.records import Receipt
 from cellcascade.errors import InputError
 from cellcascade.generation.history import ReleaseRecord
@@ -167,7 +168,7 @@ class Replica:
         for number in base.expired_tips:  # Logged first, because the process may end just after the commit.
             self._context.log.emit_event("branch_expired", generation=number, kept=state.release.branch_tips)
         previous = self.snapshot.state
-        record = await self._store.swap_record("state", base.record, msgspec.msgpack.encode(state))
+        record = await self._store.swap_record("state", base.record, encode_state(state))
         if record is None:
             raise ConflictError(f"another commit replaced version {base.record.version} of the core state")
         for number in state.recovered:
@@ -200,6 +201,7 @@ class Replica:
     async def _handle_proposal(self, peer: Peer, proposal: Proposal) -> MissingBlobs:
         if proposal.base_version > self.snapshot.record.version:
             await self.read_snapshot()  # A node that cannot read the state could never collect these blobs.
+        await asyncio.to_thread(self.blobs.local.check_free_space, proposal.refs)
         await self.blobs.pin_proposal(proposal)
         return MissingBlobs(await self.blobs.list_missing(proposal.refs))
 
@@ -280,7 +282,7 @@ class Replica:
             await self._follow_keyring()
             return
         await self.blobs.protect_version(record.version)
-        state = msgspec.msgpack.decode(record.value, type=CoreState) if record.value else CoreState()
+        state = decode_state(record.value)
         try:
             snapshot = await self.build_snapshot(record, state)
         except CallError as error:

@@ -1,16 +1,26 @@
 """The core's blobs: copied to a second node before a commit, fetched on demand, and protected from collection."""
 
 import asyncio
+import contextlib
+import errno
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
 
 import msgspec
 
 from cellcascade.config.fleet import Role
 from cellcascade.core.store.hub_source import HubSource
+from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.model_store import list_model_blobs, load_model
-from cellcascade.generation.transfer import BlobUnavailableError, PeerSource, add_blob_handler, download_blob
+from cellcascade.generation.transfer import (
+    BlobUnavailableError,
+    ChunkSource,
+    PeerSource,
+    add_blob_handler,
+    download_blob,
+)
 from cellcascade.generation.upload import (
     UPLOAD_BLOB,
     compute_disk_timeout_s,
@@ -23,10 +33,20 @@ from cellcascade.link.upload import UploadChunk, UploadProgress
 from cellcascade.model.spec import ModelPair
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.blob_ref import BlobRef
-from cellcascade.storage.blob_store import BlobStore, MissingBlobError
+from cellcascade.storage.blob_store import RESERVE_BYTES, BlobStore, MissingBlobError
 
 MAX_PINNED_PROPOSALS = 16
 MAX_PINNED_IMPORTS = 3
+IMPORT_IDLE_TIMEOUT_S = 600.0
+_NO_SPACE_ERRNOS = (errno.ENOSPC, errno.EDQUOT)
+
+
+@dataclass
+class _ImportPin:
+    refs: frozenset[BlobRef]
+    missing_bytes: int
+    expiry_s: float
+    """The pin ends then, unless `missing_bytes` has changed."""
 
 
 class Proposal(msgspec.Struct, frozen=True):
@@ -70,7 +90,7 @@ class ReplicatedBlobs:
     def __init__(self, context: NodeContext, transport: Transport, router: Router) -> None:
         self.local = BlobStore(context.disk)
         self.pin_count = 0
-        """Rises with each pin, which may have displaced an older one."""
+        """Rises whenever a pin may have ended."""
         self._context = context
         self._transport = transport
         self._peer_ids = list_peer_ids(context)
@@ -79,26 +99,42 @@ class ReplicatedBlobs:
         self._unreachable_ids: set[str] = set()
         self._source = PeerSource(transport, self._peer_ids, self._unreachable_ids)
         self._proposals: deque[Proposal] = deque(maxlen=MAX_PINNED_PROPOSALS)
-        self._imports: dict[str, frozenset[BlobRef]] = {}
+        self._imports: dict[str, _ImportPin] = {}
+        self._held_refs: list[frozenset[BlobRef]] = []
         self._collection_lock = asyncio.Lock()
         self._loading_version = 0
-        add_blob_handler(router, self.local)
+        is_witness = context.fleet.cores_by_id[context.node_id].witness
+        add_blob_handler(router, self.local, self._check_absent, (Role.CORE,) if is_witness else tuple(Role))
         router.add_handler(UPLOAD_BLOB, self._handle_upload)
 
     async def fetch_blob(self, ref: BlobRef) -> None:
         """Download `ref` from the other core nodes, unless this node holds it."""
-        await download_blob(self.local, self._source, ref)
+        await self._download_blob(self._source, ref)
+
+    async def _download_blob(self, source: ChunkSource, ref: BlobRef) -> None:
+        if self.has_peers:  # A node with a smaller disk than the leader's must keep space for its checkpoint.
+            await asyncio.to_thread(self.local.check_free_space, [ref])
+        try:
+            await download_blob(self.local, source, ref)
+        except CallError:
+            self.check_readable([ref])
+            raise
 
     def is_loss(self, error: Exception) -> bool:
         """Return whether `fetch_blob` raised `error` because every other core node lacks the blob."""
         is_absent = isinstance(error, BlobUnavailableError) and not self._unreachable_ids
-        return is_absent or not self.has_peers
+        has_no_source = not self.has_peers and isinstance(error, CallError)
+        return is_absent or (has_no_source and not isinstance(error, UnreadableCopyError))
 
     def check_readable(self, refs: Iterable[BlobRef]) -> None:
         """Raise RetryLaterError if one of the missing `refs` has a file that is unreadable, and so is not lost."""
         for ref in refs:
-            if error := self.local.read_errors.get(ref.sha256):
-                raise UnreadableCopyError(f"{self._context.node_id} cannot read blob {ref.sha256}: {error}")
+            self._check_absent(ref.sha256)
+
+    def _check_absent(self, sha256: str) -> None:
+        if self.local.has_file(sha256):
+            error = self.local.read_errors.get(sha256, "try again")
+            raise UnreadableCopyError(f"{self._context.node_id} cannot read blob {sha256}: {error}")
 
     async def read_blob(self, ref: BlobRef) -> bytes:
         try:
@@ -113,9 +149,9 @@ class ReplicatedBlobs:
         if fleet.hubs and not self.has_peers:
             source = HubSource(fleet, self._transport, list(fleet.machines_by_id))
         for model in (manifest.tower, manifest.hub):
-            await download_blob(self.local, source, model.spec)
+            await self._download_blob(source, model.spec)
         for ref in await self.list_missing(await asyncio.to_thread(list_essential_blobs, self.local, manifest)):
-            await download_blob(self.local, source, ref)
+            await self._download_blob(source, ref)
 
     async def load_pair(self, manifest: Manifest) -> ModelPair:
         await self.fetch_generation(manifest)
@@ -133,28 +169,70 @@ class ReplicatedBlobs:
                 self.pin_count += 1
 
     async def pin_import(self, request_id: str, refs: Iterable[BlobRef]) -> None:
-        """Protect the blobs that an operator uploads, until `unpin_import` or until newer imports displace them."""
+        """Protect the blobs that are about to arrive, or raise InputError if they would fill the disk.
+
+        The pin ends with `unpin_import`, when newer imports displace it, or when it is neither repeated nor has
+        received data for IMPORT_IDLE_TIMEOUT_S.
+        """
+        refs = frozenset(refs)
+        try:
+            await asyncio.to_thread(self.local.check_free_space, refs)
+        except OSError as error:
+            self._refuse_imports([request_id], error)
+            raise
+        pin = await self._create_import_pin(refs)
         async with self._collection_lock:
             others = [item for item in self._imports.items() if item[0] != request_id]
-            self._imports = dict([*others, (request_id, frozenset(refs))][-MAX_PINNED_IMPORTS:])
+            self._imports = dict([*others, (request_id, pin)][-MAX_PINNED_IMPORTS:])
             self.pin_count += 1
 
     def unpin_import(self, request_id: str) -> None:
-        self._imports.pop(request_id, None)
+        if self._imports.pop(request_id, None):
+            self.pin_count += 1
+
+    @contextlib.contextmanager
+    def hold_import(self, request_id: str) -> Iterator[None]:
+        """Protect the pinned blobs of `request_id` during the block, even if their pin ends."""
+        refs = pin.refs if (pin := self._imports.get(request_id)) else frozenset()
+        self._held_refs.append(refs)
+        try:
+            yield
+        finally:
+            self._held_refs.remove(refs)
+            self.pin_count += 1
+
+    async def expire_imports(self) -> None:
+        for request_id, pin in list(self._imports.items()):
+            if asyncio.get_running_loop().time() > pin.expiry_s:
+                renewed = await self._create_import_pin(pin.refs)
+                if renewed.missing_bytes != pin.missing_bytes:
+                    pin.missing_bytes, pin.expiry_s = renewed.missing_bytes, renewed.expiry_s
+                elif self._imports.get(request_id) is pin:
+                    self.unpin_import(request_id)
+
+    async def _create_import_pin(self, refs: frozenset[BlobRef]) -> _ImportPin:
+        missing_bytes = await asyncio.to_thread(lambda: sum(map(self.local.count_missing_bytes, refs)))
+        return _ImportPin(refs, missing_bytes, asyncio.get_running_loop().time() + IMPORT_IDLE_TIMEOUT_S)
+
+    async def reclaim_space(self) -> None:
+        """On a nearly full disk, delete the partial blobs that are not pinned. This is safe without the state."""
+        async with self._collection_lock:
+            if await asyncio.to_thread(self.local.get_free_bytes) < RESERVE_BYTES:
+                await asyncio.to_thread(self.local.delete_partials, self._get_pinned_refs())
 
     async def protect_version(self, version: int) -> None:
         """Keep a collection for an earlier version of the state from deleting the blobs that `version` names."""
         async with self._collection_lock:
             self._loading_version = version
 
-    async def collect_garbage(self, version: int, referenced: Iterable[BlobRef]) -> None:
-        """Delete every blob that is neither pinned nor `referenced` by version `version` of the state."""
+    async def collect_garbage(self, version: int, referenced: Iterable[BlobRef]) -> bool:
+        """Delete every blob that is neither pinned nor `referenced` by version `version`, or return False."""
         async with self._collection_lock:
             if version < self._loading_version:
-                return
+                return False
             undecided = [proposal for proposal in self._proposals if proposal.base_version >= version]
             self._proposals = deque(undecided, MAX_PINNED_PROPOSALS)
-            await asyncio.to_thread(self.local.collect_garbage, self._get_pinned_refs().union(referenced))
+            return await asyncio.to_thread(self.local.collect_garbage, self._get_pinned_refs().union(referenced))
 
     async def replicate_proposal(self, proposal: Proposal) -> None:
         """Return once one other node has pinned and synced the blobs. The slower node fetches them after the commit."""
@@ -185,7 +263,21 @@ class ReplicatedBlobs:
     async def _handle_upload(self, peer: Peer, chunk: UploadChunk[BlobRef]) -> UploadProgress[None]:
         if chunk.header not in self._get_pinned_refs():
             raise RetryLaterError(f"no pending commit or import names blob {chunk.header.sha256}")
-        return await asyncio.to_thread(store_chunk, self.local, chunk)
+        try:
+            return await asyncio.to_thread(store_chunk, self.local, chunk)
+        except OSError as error:
+            if error.errno in _NO_SPACE_ERRNOS:  # A quota, or another writer, has used up the reserve.
+                await asyncio.to_thread(self.local.discard_partial, chunk.header.sha256)
+            self._refuse_imports([key for key, pin in self._imports.items() if chunk.header in pin.refs], error)
+            raise
+
+    def _refuse_imports(self, request_ids: list[str], error: OSError) -> None:
+        """If the disk is full, end the pins and raise InputError. A retry would upload the deleted blobs forever."""
+        if request_ids and error.errno in _NO_SPACE_ERRNOS:
+            for request_id in request_ids:
+                self.unpin_import(request_id)
+            raise InputError(f"{self._context.node_id} cannot store the blobs: {error.strerror}") from error
 
     def _get_pinned_refs(self) -> frozenset[BlobRef]:
-        return frozenset().union(*self._imports.values(), *(proposal.refs for proposal in self._proposals))
+        pinned = (item.refs for items in (self._imports.values(), self._proposals) for item in items)
+        return frozenset().union(*self._held_refs, *pinned)

@@ -29,6 +29,7 @@ from cellcascade.link.rpc import CallError, Method, Peer, RetryLaterError, Route
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import FailureLog
 from cellcascade.storage.blob_ref import compute_blob_ref
+from cellcascade.storage.disk import is_resource_error
 
 FETCH_CONCURRENCY = 8
 MAX_VOTABLE_ID_COUNT = 100_000
@@ -175,10 +176,22 @@ class DeltaReplica:
             await asyncio.sleep(self._context.fleet.deltas.repair_interval_s * self._context.random.uniform(0.1, 0.5))
 
     async def _load_state(self) -> None:
-        await self._store.load_verdicts()
+        try:
+            await self._store.load_verdicts()
+        except OSError as error:  # The table may be intact, so it counts as missing only if the peers can restore it.
+            if is_resource_error(error) or not await self._can_peers_restore_verdicts():
+                raise
+            self._context.log.emit_event("verdicts_unreadable", "warning", error=str(error))
         await self._store.adopt_files()
         if self._store.has_watermark():
             self._votable_ids = None
+
+    async def _can_peers_restore_verdicts(self) -> bool:
+        try:
+            states = [await self._call_peer(peer_id, READ_STATE, StateRequest({})) for peer_id in self.get_peers()]
+        except CallError:
+            return False
+        return not any(state.is_outdated for state in states)
 
     async def _recover_state(self) -> None:
         """Restore from both peers what the disk lacks or may lack."""
@@ -220,7 +233,10 @@ class DeltaReplica:
         verdicts.raise_horizon(horizon)
 
     def _get_max_horizon(self) -> int:
-        return min([self.max_horizon, *self.list_upload_bases()])
+        """An unreadable copy may be intact, so no machine may pass it as it passes a delta without any copy."""
+        entries = self._store.verdicts.open_entries
+        unreadable_bases = [entries[key].base_generation for key in self._store.read_errors if key in entries]
+        return min([self.max_horizon, *self.list_upload_bases(), *unreadable_bases])
 
     async def _read_live_peers(self, deltas: dict[DeltaId, Incarnations]) -> dict[str, ReplicaState]:
         if not self.loaded.is_set() or not (states := await self._reads.submit_item(deltas)):
@@ -357,6 +373,7 @@ class DeltaReplica:
             max_horizon=max_horizon,
             verdicts=verdicts,
             copies=copies,
+            is_outdated=store.is_outdated(),
         )
 
     async def _handle_read_copy(self, peer: Peer, request: CopyRequest) -> BlobChunk:

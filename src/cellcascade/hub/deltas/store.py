@@ -15,6 +15,7 @@ from cellcascade.link.rpc import RetryLaterError
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import FailureLog
 from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
+from cellcascade.storage.disk import describe_read_errors
 from cellcascade.storage.record_file import read_record
 from cellcascade.storage.watermarked_file import Freshness, WatermarkedFile
 
@@ -29,6 +30,8 @@ class DeltaStore:
         self.copies: dict[DeltaId, BlobRef] = {}
         """The durable copies, least recently verified first."""
         self.copies_revision = 0
+        self.read_errors: dict[DeltaId, str] = {}
+        """The open deltas whose files cannot be read. They are not in `copies`, but may be intact, and are kept."""
         self.lineages: dict[DeltaId, int] = {}
         """The lineage of each delta that this process has stored and not yet deleted."""
         self.screening = TowerScreening(context.conditions)
@@ -48,15 +51,22 @@ class DeltaStore:
         scrubbed_revisions = None
         while True:
             await asyncio.sleep(self._context.fleet.deltas.repair_interval_s)
+            await self._retry_unreadable_files()
             if (revisions := (self.verdicts.revision, self.copies_revision)) != scrubbed_revisions:
                 with contextlib.suppress(OSError):
-                    await self.delete_files()
-                    scrubbed_revisions = revisions
+                    if await self.delete_files():
+                        scrubbed_revisions = revisions
             if self.copies:
                 await self.read_copy(next(iter(self.copies)))
             self._context.metrics["unfolded_deltas"] = len(self.copies)
 
+    async def _retry_unreadable_files(self) -> None:
+        for delta_id in list(self.read_errors):
+            await self._adopt_file(delta_id)
+        self._context.set_condition("deltas_unreadable", describe_read_errors(self.read_errors.values(), "deltas"))
+
     async def load_verdicts(self) -> None:
+        """Raise OSError if the table cannot be read."""
         verdicts = await asyncio.to_thread(self._file.read_record)
         if verdicts is None:
             old = await asyncio.to_thread(read_record, self._context.disk, VERDICTS_V1_NAME, VerdictTableV1)
@@ -66,6 +76,10 @@ class DeltaStore:
     def has_watermark(self) -> bool:
         """Return whether a restarted process would take the stored table as current."""
         return self._file.freshness is Freshness.CURRENT
+
+    def is_outdated(self) -> bool:
+        """Return whether the table that this process loaded was missing, corrupt or old, and is not recovered yet."""
+        return self._file.freshness is Freshness.OUTDATED
 
     async def set_watermark(self) -> None:
         """Cover this and every later version of `verdicts` with the watermark."""
@@ -91,10 +105,14 @@ class DeltaStore:
         self.screening.screen_delta(data)  # So that it also sees the deltas that a peer admitted.
 
     async def read_copy(self, delta_id: DeltaId) -> bytes | None:
-        """Return the verified copy. A corrupt one is removed from `copies`, so that it is repaired."""
+        """Return the verified copy. A corrupt or unreadable one is removed from `copies`, so that it is repaired."""
         if (payload := self.copies.get(delta_id)) is None:
             return None
-        data = await asyncio.to_thread(self._read_verified_file, delta_id, payload)
+        try:
+            data = await asyncio.to_thread(self._read_verified_file, delta_id, payload)
+        except OSError as error:
+            self._record_read_error(delta_id, error)
+            return None
         if self.copies.get(delta_id) == payload:
             del self.copies[delta_id]
             if data is None:
@@ -108,25 +126,40 @@ class DeltaStore:
         """Return part of a copy without verifying it, or None if there is no copy."""
         try:
             return await asyncio.to_thread(self._context.disk.read_file, f"{COPY_DIRECTORY}/{delta_id}", offset, length)
-        except FileNotFoundError:
+        except OSError:
+            await self.read_copy(delta_id)  # This classifies the error.
             return None
 
     async def adopt_files(self) -> None:
         """Add to `copies` the intact files that an earlier process left for the open entries."""
         for delta_id in list(self.verdicts.open_entries):
-            if (payload := self.get_missing_payload(delta_id)) is None:
-                continue
-            data = await asyncio.to_thread(self._read_verified_file, delta_id, payload)
-            if data is not None:
-                # The earlier process may have been killed between its rename and the directory's fsync.
-                await asyncio.to_thread(self._context.disk.sync_file, f"{COPY_DIRECTORY}/{delta_id}")
-                self._add_copy(delta_id, payload, data)
+            await self._adopt_file(delta_id)
 
-    async def delete_files(self, include_orphans: bool = False) -> None:
-        """Delete the files of refused, folded and expired deltas.
+    async def _adopt_file(self, delta_id: DeltaId) -> None:
+        async with self._copy_locks.setdefault(delta_id, asyncio.Lock()):
+            try:
+                payload = self.get_missing_payload(delta_id)
+                if payload and (data := await asyncio.to_thread(self._read_verified_file, delta_id, payload)):
+                    # The earlier process may have been killed between its rename and the directory's fsync.
+                    await asyncio.to_thread(self._context.disk.sync_file, f"{COPY_DIRECTORY}/{delta_id}")
+                    self._add_copy(delta_id, payload, data)
+                self.read_errors.pop(delta_id, None)
+            except OSError as error:
+                self._record_read_error(delta_id, error)
 
-        An orphan is a file that is not in `copies`. Recovery deletes it after the last `adopt_files`.
+    def _record_read_error(self, delta_id: DeltaId, error: OSError) -> None:
+        if delta_id not in self.read_errors:
+            self._context.log.emit_event("delta_copy_unreadable", "warning", delta_id=str(delta_id), error=str(error))
+        self.read_errors[delta_id] = str(error)
+        if self.copies.pop(delta_id, None):
+            self.copies_revision += 1
+
+    async def delete_files(self, include_orphans: bool = False) -> bool:
+        """Delete the files of refused, folded and expired deltas. Return False if the disk kept one.
+
+        An orphan is a file that is in neither `copies` nor `read_errors`. Recovery deletes it after `adopt_files`.
         """
+        is_complete = True
         for name in await asyncio.to_thread(self._context.disk.list_files, COPY_DIRECTORY):
             try:
                 delta_id = parse_delta_id(name)
@@ -137,13 +170,20 @@ class DeltaStore:
                 is_obsolete = (
                     self._is_current if state is DeltaState.UNKNOWN else delta_id not in self.verdicts.open_entries
                 )
-                if is_obsolete or (include_orphans and delta_id not in self.copies):
+                if is_obsolete or (
+                    include_orphans and delta_id not in self.copies and delta_id not in self.read_errors
+                ):
                     self.copies.pop(delta_id, None)
                     self.lineages.pop(delta_id, None)
-                    await asyncio.to_thread(self._context.disk.delete_file, f"{COPY_DIRECTORY}/{name}")
+                    try:
+                        await asyncio.to_thread(self._context.disk.delete_file, f"{COPY_DIRECTORY}/{name}")
+                    except OSError:
+                        is_complete = False
+        return is_complete
 
     def _add_copy(self, delta_id: DeltaId, payload: BlobRef, data: bytes) -> None:
         self.copies[delta_id] = payload
+        self.read_errors.pop(delta_id, None)
         self.lineages[delta_id] = msgspec.msgpack.decode(data, type=Delta).content.lineage
         self.copies_revision += 1
         self._context.log.emit_event("delta_stored", delta_id=str(delta_id), sha256=payload.sha256)
@@ -165,8 +205,9 @@ class DeltaStore:
         return True
 
     def _read_verified_file(self, delta_id: DeltaId, payload: BlobRef) -> bytes | None:
+        """Return None if the file is missing or corrupt. Raise OSError if it cannot be read."""
         try:
             data = self._context.disk.read_file(f"{COPY_DIRECTORY}/{delta_id}")
-        except OSError:
+        except FileNotFoundError:
             return None
         return data if compute_blob_ref(data) == payload else None

@@ -7,6 +7,7 @@ import msgspec
 
 from cellcascade.delta.records import DeltaContent, RefusalReason
 from cellcascade.delta.upload import LIST_INCARNATIONS, UPLOAD_DELTA
+from cellcascade.generation.waiting import consume_event
 from cellcascade.link.rpc import CallError, Empty, Transport, UnreachableError
 from cellcascade.link.upload import UploadChunk, UploadProgress, upload_payload
 from cellcascade.node.context import NodeContext
@@ -42,8 +43,9 @@ class DeltaSender:
                     await self._outbox.load_entries()
                     is_loaded = True
                 while not self._outbox.entries:
-                    self._delta_sealed.clear()
-                    await self._delta_sealed.wait()
+                    retry_delay_s = self._context.fleet.deltas.max_retry_delay_s
+                    await consume_event(self._delta_sealed, retry_delay_s if self._outbox.read_errors else None)
+                    await self._outbox.retry_unreadable_files()
                 await self._send_next_delta()
                 self._failure_count = 0
                 failures.record_success()
@@ -92,7 +94,11 @@ class DeltaSender:
         progress = await send_chunk(0, b"")
         reason = progress.result
         if progress.next_offset is not None:
-            payload = await self._outbox.read_payload(entry)
+            try:
+                payload = await self._outbox.read_payload(entry)
+            except OSError as error:
+                await self._outbox.defer_entry(entry, error)
+                return
             if payload is None:
                 await self._outbox.remove_entry(entry, "discarded", reason="unreadable")
                 return

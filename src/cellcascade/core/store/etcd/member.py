@@ -31,6 +31,7 @@ class EtcdMember:
         connector = aiohttp.UnixConnector(f"{socket_directory}/{CLIENT_SOCKET_NAME}")
         self._session = aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout(REQUEST_TIMEOUT_S))
         self._membership_lock = asyncio.Lock()
+        shutil.rmtree(log_directory, ignore_errors=True)  # On a full disk, the checkpoint needs the space.
 
     async def aclose(self) -> None:
         await self._session.close()
@@ -45,6 +46,7 @@ class EtcdMember:
             flags[1] = f"--initial-cluster-token={'-'.join(bootstrap.nonces)}"
         async with run_etcd(self._node_id, self._log_directory, self._socket_directory, flags) as etcd:
             yield etcd.describe_exit
+        await asyncio.to_thread(shutil.rmtree, self._log_directory, ignore_errors=True)
 
     async def read_record(self, key: Key) -> Record:
         response = await self._post_request("kv/range", {"key": _encode_key(key)})

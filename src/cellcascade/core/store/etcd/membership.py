@@ -58,7 +58,7 @@ class Stopped(msgspec.Struct, frozen=True, tag=True):
 
     nonce: str
     checkpoint: Checkpoint | None = None
-    """None while the node cannot write to its disk."""
+    """None while the node cannot use its disk, or its member fails to start."""
 
     def get_freshness(self) -> Freshness:
         return self.checkpoint.state.freshness if self.checkpoint else Freshness.OUTDATED

@@ -9,6 +9,7 @@ from cellcascade.core.store.etcd.membership import (
     GET_MEMBER_STATUS,
     MEMBER_COUNT,
     REPLACE_MEMBER,
+    STALL_TIMEOUT_FACTOR,
     Bootstrap,
     Member,
     Running,
@@ -28,7 +29,9 @@ from cellcascade.node.context import NodeContext
 from cellcascade.storage.watermarked_file import Freshness
 
 STATUS_TIMEOUT_S = 1.5
+MAX_FAILED_START_COUNT = 2
 QUORUM_CONDITION = "awaiting_core_nodes"
+FAILURE_CONDITION = "etcd_failed"
 
 
 class EtcdSupervisor:
@@ -45,6 +48,7 @@ class EtcdSupervisor:
         self._context = context
         self._transport = transport
         self._member = member
+        self._file = file
         self._get_unix_time_s = get_unix_time_s
         self._poll_interval_s = 0.4 * context.fleet.release.heartbeat_interval_s
         self._peer_timeout_s = max(STATUS_TIMEOUT_S, context.fleet.release.leader_timeout_s / 2)
@@ -57,6 +61,8 @@ class EtcdSupervisor:
         self._is_rebuild_requested = False
         self._restart_delay_s = 0.0
         self._stall_count = 0
+        self._failed_start_count = 0
+        """How many members in a row have exited before they had a quorum."""
         router.add_handler(GET_MEMBER_STATUS, self._get_status)
         router.add_handler(REPLACE_MEMBER, self._replace_member)
 
@@ -71,28 +77,46 @@ class EtcdSupervisor:
                     reason = str(error)
                 self._set_status(Stopped(""))
                 self._context.log.emit_event("etcd_stopped", "warning", reason=reason)
+                if self._failed_start_count >= MAX_FAILED_START_COUNT:
+                    # Each cluster that counts on this node fails, so let the others form one without it.
+                    self._context.set_condition(FAILURE_CONDITION, " ".join(reason.split())[-300:])
+                    self._failed_start_count -= 1
+                    await asyncio.sleep(2 * STALL_TIMEOUT_FACTOR * self._peer_timeout_s)
                 await asyncio.sleep(self._restart_delay_s)
                 self._restart_delay_s = min(2 * self._restart_delay_s + self._poll_interval_s, self._peer_timeout_s)
 
     async def _wait_for_cluster(self) -> Bootstrap | None:
         """Return the new cluster to start, or None once a live quorum has added a member for this node."""
-        checkpoint = await self.store.freeze_checkpoint()  # A node with a full disk must not disturb the membership.
+        try:
+            checkpoint = (
+                await self.store.freeze_checkpoint()
+            )  # A node with a full disk must not disturb the membership.
+        except OSError:
+            if self._file.is_unreadable and await self._join_quorum(self._peer_statuses):
+                return None
+            raise
         self._set_status(own_status := Stopped(f"{self._context.random.getrandbits(64):016x}", checkpoint))
         loop, node_id = asyncio.get_running_loop(), self._context.node_id
         while True:
             statuses = {node_id: own_status, **self._peer_statuses}
             if bootstrap := find_started_bootstrap(own_status.nonce, statuses):
                 return bootstrap
-            for peer_id in list_quorum_nodes(statuses):
-                with contextlib.suppress(CallError):
-                    await self._transport.call_method(peer_id, REPLACE_MEMBER, Empty(), 4 * self._peer_timeout_s)
-                    return None
+            if await self._join_quorum(statuses):
+                return None
             if bootstrap := propose_bootstrap(node_id, statuses, self._get_unix_time_s()):
                 is_complete = len(bootstrap.nonces) == MEMBER_COUNT or bootstrap.state.freshness is Freshness.CURRENT
                 if (is_complete or loop.time() > self._startup_end_s) and await self._are_stopped(statuses):
                     return bootstrap
             self._set_status(own_status)
             await asyncio.sleep(self._poll_interval_s)
+
+    async def _join_quorum(self, statuses: Statuses) -> bool:
+        """Return whether a live quorum has added a member for this node."""
+        for peer_id in list_quorum_nodes(statuses):
+            with contextlib.suppress(CallError):
+                await self._transport.call_method(peer_id, REPLACE_MEMBER, Empty(), 4 * self._peer_timeout_s)
+                return True
+        return False
 
     async def _are_stopped(self, statuses: Statuses) -> bool:
         """Poll the stopped peers again. Unchanged nonces prove that all were stopped at one instant."""
@@ -106,7 +130,7 @@ class EtcdSupervisor:
             await self.store.freeze_checkpoint(bootstrap.state.epoch)
         self._context.log.emit_event("etcd_started", cluster="new" if bootstrap else "existing")
         detector = StallDetector(bootstrap, self._peer_timeout_s, self._stall_count)
-        self._is_rebuild_requested = False
+        self._is_rebuild_requested = has_had_quorum = False
         async with self._member.run_member(bootstrap) as get_exit_reason:
             while (exit_reason := get_exit_reason()) is None and not self._is_rebuild_requested:
                 await asyncio.sleep(self._poll_interval_s)
@@ -124,8 +148,11 @@ class EtcdSupervisor:
                         return "the member cannot regain a quorum"
                 else:
                     self._set_status(Running(True, bootstrap))
-                    self._restart_delay_s, self._stall_count = 0.0, 0
+                    self._restart_delay_s, self._stall_count, self._failed_start_count = 0.0, 0, 0
+                    self._context.set_condition(FAILURE_CONDITION, None)
+                    has_had_quorum = True
                     detector.reset_timer()
+        self._failed_start_count += exit_reason is not None and not has_had_quorum
         return exit_reason or "a returning node may hold a newer state"
 
     def _set_status(self, status: Stopped | Running) -> None:
@@ -139,7 +166,7 @@ class EtcdSupervisor:
         text = f"no quorum: waiting for {' or '.join(key for key in self._peer_ids if key not in statuses)}"
         for node_id, other in statuses.items():
             if isinstance(other, Stopped) and other.get_freshness() is Freshness.OUTDATED:
-                text += f"; the disk of {node_id} is empty, old or full"
+                text += f"; the disk of {node_id} is empty, old, full or failing"
         self._context.conditions[QUORUM_CONDITION] = text
 
     async def _watch_peer(self, peer_id: str) -> None:
@@ -163,6 +190,9 @@ class EtcdSupervisor:
 
     async def _replace_member(self, peer: Peer, request: Empty) -> Empty:
         if (await self.store.checkpoint_state()).freshness is not Freshness.CURRENT:
+            status = await self._poll_peer(peer.node_id)
+            if isinstance(status, Stopped) and status.checkpoint is None:
+                raise RetryLaterError(f"{peer.node_id} has no checkpoint to offer, and must wait for the recovery")
             self._is_rebuild_requested = True
             raise RetryLaterError(f"the cluster starts again with the checkpoint of {peer.node_id}")
         await self._member.replace_member(peer.node_id)

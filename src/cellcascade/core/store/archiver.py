@@ -1,0 +1,103 @@
+"""Copies each committed generation to a site's `--archive`."""
+
+import asyncio
+import contextlib
+from functools import partial
+
+import msgspec
+
+from cellcascade.core.polling import repeat_step
+from cellcascade.core.store.replicated_blobs import ReplicatedBlobs, list_generation_blobs
+from cellcascade.core.store.state import Snapshot
+from cellcascade.generation.manifest import Manifest, Signed
+from cellcascade.generation.signing import compute_manifest_hash
+from cellcascade.generation.waiting import SYNC_ERRORS, consume_event
+from cellcascade.node.context import NodeContext
+from cellcascade.storage.blob_store import BlobStore, MissingBlobError
+from cellcascade.storage.record_file import read_record, write_record
+
+QUEUE_DIRECTORY = "unarchived"
+"""The manifests that the archive has refused. After a restart, the state may no longer list them."""
+
+
+class Archiver:
+    """Runs beside repair and garbage collection, so that a failing or hanging archive delays neither."""
+
+    def __init__(self, context: NodeContext, blobs: ReplicatedBlobs) -> None:
+        self.finished_count = 0
+        """Rises when a generation stops being pending, so that its blobs may be garbage."""
+        self.update_requested = asyncio.Event()
+        self._context = context
+        self._blobs = blobs
+        is_witness = context.fleet.cores_by_id[context.node_id].witness
+        self._archive = None if is_witness or not context.archive else BlobStore(context.archive, is_archive=True)
+        self._pending: dict[str, Signed] = {}
+        """By the file name of the manifest in the archive."""
+        self._listed_names: set[str] = set()
+        self._retained_numbers: set[int] = set()
+
+    async def run(self) -> None:
+        if self._archive:
+            step, wait = partial(self._archive_pending, self._archive), partial(consume_event, self.update_requested)
+            await repeat_step(self._context, step, "archive_failed", wait)
+
+    async def track_generations(self, snapshot: Snapshot) -> list[Manifest]:
+        """Queue the new generations of `snapshot`, and return all those whose blobs the archive may still need."""
+        if self._archive is None:
+            return []
+        signed_manifests = {
+            f"{number}.{compute_manifest_hash(signed)}": signed for number, signed in snapshot.signed_manifests.items()
+        }
+        if not self._listed_names:
+            self._pending |= await asyncio.to_thread(self._read_queue)
+        # A generation that was incomplete when it expired can be retained again, for example by a restore.
+        new_numbers = set(snapshot.state.retained) - self._retained_numbers
+        for number, (name, signed) in zip(snapshot.signed_manifests, signed_manifests.items(), strict=True):
+            if name not in self._listed_names or number in new_numbers:
+                self._pending[name] = signed
+        self._listed_names, self._retained_numbers = set(signed_manifests), set(snapshot.state.retained)
+        self.update_requested.set()
+        return [msgspec.msgpack.decode(signed.body, type=Manifest) for signed in self._pending.values()]
+
+    def _read_queue(self) -> dict[str, Signed]:
+        disk = self._context.disk
+        names = disk.list_files(QUEUE_DIRECTORY)
+        return {name: signed for name in names if (signed := read_record(disk, f"{QUEUE_DIRECTORY}/{name}", Signed))}
+
+    async def _archive_pending(self, archive: BlobStore) -> None:
+        for name, signed in reversed(list(self._pending.items())):
+            try:
+                if await asyncio.to_thread(self._archive_generation, archive, name, signed):
+                    del self._pending[name]
+                    self.finished_count += 1
+            except SYNC_ERRORS as error:
+                problem = f"{len(self._pending)} generations stay on this disk until they are archived: {error}"
+                self._context.set_condition("archive_failed", problem)
+                await asyncio.to_thread(self._write_queue, dict(self._pending))
+                raise
+        self._context.set_condition("archive_failed", None)
+
+    def _write_queue(self, pending: dict[str, Signed]) -> None:
+        disk = self._context.disk
+        with contextlib.suppress(OSError):  # The next attempt repeats the write.
+            for name in sorted(pending.keys() - set(disk.list_files(QUEUE_DIRECTORY))):
+                write_record(disk, f"{QUEUE_DIRECTORY}/{name}", pending[name])
+
+    def _archive_generation(self, archive: BlobStore, name: str, signed: Signed) -> bool:
+        """Return False while the generation awaits a blob. Nothing fetches the blobs of one that is not retained."""
+        local, manifest = self._blobs.local, msgspec.msgpack.decode(signed.body, type=Manifest)
+        refs = list_generation_blobs(local, manifest)
+        if missing := [ref for ref in refs if not local.has_blob(ref)]:
+            if manifest.number in self._retained_numbers or any(local.has_file(ref.sha256) for ref in missing):
+                return False
+        elif archive.disk.get_size(f"manifests/{name}") is None:
+            if refs != list_generation_blobs(local, manifest):  # A spec has just arrived.
+                return False
+            for ref in refs:
+                if not archive.has_blob(ref):
+                    if not local.verify_blob(ref.sha256):
+                        raise MissingBlobError(f"blob {ref.sha256} of generation {manifest.number} is damaged")
+                    archive.write_blob(local.map_blob(ref))
+            archive.disk.write_file(f"manifests/{name}", msgspec.msgpack.encode(signed))
+        self._context.disk.delete_file(f"{QUEUE_DIRECTORY}/{name}")
+        return True

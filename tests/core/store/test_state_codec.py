@@ -1,0 +1,43 @@
+import msgspec
+import pytest
+
+from cellcascade.core.store.state import CoreState
+from cellcascade.core.store.state_codec import MAX_STATE_BYTES, decode_state, encode_state
+from cellcascade.errors import InputError
+from cellcascade.generation.history import ReleaseRecord
+from cellcascade.model.spec import DecisionType
+from cellcascade.model.training.scores import HeadScore
+from tests.core.virtual_core import run_on_core
+
+
+def build_record(generation, counts):
+    scores = (HeadScore(DecisionType.HANDOFF, 1.0, counts, counts),)
+    return ReleaseRecord(generation=generation, timestamp_seconds=0.0, kind="import", cause="", tower_scores=scores)
+
+
+@pytest.mark.parametrize("encode", [msgspec.msgpack.encode, encode_state])
+def test_only_scores_above_their_limit_are_omitted(encode):
+    valid, invalid = build_record(1, (5,)), build_record(2, (2**54,))
+    state = decode_state(encode(CoreState(paused=True, history=(valid, invalid))))
+    assert state == CoreState(paused=True, history=(valid, msgspec.structs.replace(invalid, tower_scores=())))
+
+
+def test_oldest_scores_are_omitted_from_a_state_above_the_size_limit():
+    history = tuple(build_record(number, (2**40,) * 255) for number in range(1, 257))
+    data = encode_state(CoreState(history=history))
+    assert len(data) <= MAX_STATE_BYTES
+    decoded = msgspec.msgpack.decode(data, type=CoreState).history
+    assert len(decoded) == 256 and not decoded[0].tower_scores and decoded[-100:] == history[-100:]
+
+
+@pytest.mark.parametrize(
+    ("changes", "message"),
+    [({"paused": 2}, "could not read back"), ({"collector_id": "x" * MAX_STATE_BYTES}, "the limit is 700,000")],
+)
+@run_on_core(core_ids=("east",))
+async def test_state_that_cannot_be_stored_or_read_is_not_committed(core, changes, message):
+    replica = core.services["east"].replica
+    base = await replica.read_snapshot()
+    with pytest.raises(InputError, match=message):
+        await replica.commit_state(base, msgspec.structs.replace(base.state, **changes))
+    assert (await replica.read_snapshot()).record == base.record

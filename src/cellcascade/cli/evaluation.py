@@ -37,30 +37,35 @@ def evaluate_models(
     """Score a generation's tower model, hub model and cascade on labelled rows."""
     from cellcascade.config.fleet import load_fleet
     from cellcascade.config.learning import LearningSettings
-    from cellcascade.model.format.files import read_model_pair
     from cellcascade.model.format.rows import check_rows
-    from cellcascade.model.format.rows_csv import read_rows_csv
+    from cellcascade.model.format.rows_csv import RowsFile
     from cellcascade.model.format.schema_file import read_schema_file
-    from cellcascade.model.publication import calibrate_pair, inherit_schema, prepare_model_pair
+    from cellcascade.model.publication import calibrate_pair, declare_schema, load_model_pair
+    from cellcascade.model.schema import Schema
     from cellcascade.model.training.evaluation import PairAnswers
     from cellcascade.model.training.scores import summarize_scores
 
-    if tower and hub and generation is None:
-        settings = load_fleet(fleet).learning if fleet.exists() or fleet != DEFAULT_FLEET_PATH else LearningSettings()
-        schema_file = read_schema_file(schema)
-        pair = prepare_model_pair(*read_model_pair(tower, hub, schema_file=schema_file), settings)
+    def fetch_schema() -> Schema | None:
         try:
-            if fleet.exists() and (current := call_core(fleet, credentials, lambda client: client.fetch_schema())):
-                pair = inherit_schema(pair, current, schema_file)
+            return call_core(fleet, credentials, lambda client: client.fetch_schema()) if fleet.exists() else None
         except CallError as error:
             typer.echo(f"warning: scoring without the fleet's class names and action costs: {error}", err=True)
-        if calibration_rows:
-            pair = calibrate_pair(pair, read_rows_csv(calibration_rows, pair.schema), settings)
-    elif tower or hub:
+            return None
+
+    if (tower or hub) and not (tower and hub and generation is None):
         raise InputError("give either a generation, or both --tower and --hub")
+    settings = load_fleet(fleet).learning if fleet.exists() or fleet != DEFAULT_FLEET_PATH else LearningSettings()
+    schema_file, rows_file = read_schema_file(schema), RowsFile(rows_path)
+    calibration_file = None if calibration_rows is None else RowsFile(calibration_rows)
+    if tower and hub:
+        pair, _ = load_model_pair(tower, hub, schema_file, calibration_file or rows_file, settings, fetch_schema)
     else:
-        pair = call_core(fleet, credentials, lambda client: client.fetch_models(generation))
-    rows = read_rows_csv(rows_path, pair.schema)
+        pair = declare_schema(
+            call_core(fleet, credentials, lambda client: client.fetch_models(generation)), schema_file
+        )
+    if calibration_file:
+        pair = calibrate_pair(pair, calibration_file.parse_rows(pair.schema), settings)
+    rows = rows_file.parse_rows(pair.schema)
     check_rows(rows, pair.hub.spec)
     answers = PairAnswers(pair, rows)
     qualities = {

@@ -36,7 +36,9 @@ class FileFormat(StrEnum):
 
 
 SchemaOption = Annotated[Path | None, typer.Option(help="A TOML file with names, defaults and action costs.")]
-CalibrationRowsOption = Annotated[Path | None, typer.Option(help=f"Rows that set the gates. {_ROWS_HELP}")]
+CalibrationRowsOption = Annotated[
+    Path | None, typer.Option(help=f"Rows that verify the models and set the gates. {_ROWS_HELP}")
+]
 OutputOption = Annotated[Path, typer.Option("--output", help="Directory for the tower and hub model files.")]
 
 
@@ -97,7 +99,7 @@ def publish_models(
     tower: Annotated[list[str], typer.Option(metavar="FILE", help=_MODEL_HELP)],
     hub: Annotated[list[str], typer.Option(metavar="FILE", help=_MODEL_HELP)],
     tower_trainable: Annotated[
-        list[str] | None, typer.Option(metavar="NAME", help=_TRAINABLE_HELP, show_default="all dense layers")
+        list[str] | None, typer.Option(metavar="NAME", help=_TRAINABLE_HELP, show_default="the dense layers")
     ] = None,
     hub_trainable: Annotated[
         list[str] | None, typer.Option(metavar="NAME", help=_TRAINABLE_HELP, show_default="a linear adapter")
@@ -111,7 +113,7 @@ def publish_models(
     hub_precision: Annotated[Literal["float32", "int8", "float16"] | None, typer.Option(show_default=_BY_COST)] = None,
     hub_device: Annotated[Literal["cpu", "gpu"] | None, typer.Option(show_default=_BY_COST)] = None,
     skip_validation: Annotated[
-        bool, typer.Option("--skip-validation", help="Commit the pair without a test on recent outcomes.")
+        bool, typer.Option("--skip-validation", help="Commit the pair without a test on labelled rows.")
     ] = False,
     skip_canary: Annotated[bool, typer.Option("--skip-canary", help="Release to all towers at once.")] = False,
     fleet: FleetOption = DEFAULT_FLEET_PATH,
@@ -122,23 +124,31 @@ def publish_models(
     from cellcascade.admin.hardware import describe_hardware, select_pair_hardware
     from cellcascade.config.fleet import load_fleet
     from cellcascade.model import publication
-    from cellcascade.model.format.files import read_model_pair
-    from cellcascade.model.format.rows_csv import read_rows_csv
+    from cellcascade.model.format.rows_csv import RowsFile
     from cellcascade.model.format.schema_file import read_schema_file
     from cellcascade.model.spec import ModelPair
 
     settings, schema_file = load_fleet(fleet), read_schema_file(schema)
     with _create_progress() as progress:
         task = progress.add_task("Checking the models", total=None)
-        models = read_model_pair(tower, hub, tower_trainable or (), hub_trainable or (), schema_file)
-        pair = publication.prepare_model_pair(*models, settings.learning)
-        if current := call_core(fleet, credentials, lambda client: client.fetch_schema()):
-            pair = publication.inherit_schema(pair, current, schema_file)
-        rows = None if calibration_rows is None else read_rows_csv(calibration_rows, pair.schema)
+        rows_file = None if calibration_rows is None else RowsFile(calibration_rows)
+        pair, current = publication.load_model_pair(
+            tower,
+            hub,
+            schema_file,
+            rows_file,
+            settings.learning,
+            lambda: call_core(fleet, credentials, lambda client: client.fetch_schema()),
+            tower_trainable or (),
+            hub_trainable or (),
+        )
+        rows = None if rows_file is None else rows_file.parse_rows(pair.schema)
         if current and not allow_breaking_schema:
             pair = publication.ensure_compatible_schema(pair, current, rows)
         if rows is not None:
             pair = publication.calibrate_pair(pair, rows, settings.learning)
+            if not skip_validation:
+                publication.check_predictive_power(pair, rows)
         progress.update(task, description="Timing the models")
         hardware = select_pair_hardware(settings, pair, rows, tower_precision, hub_precision, hub_device)
         pair = ModelPair(hardware.tower.model, hardware.hub.model, pair.gates)

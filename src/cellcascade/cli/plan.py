@@ -35,6 +35,8 @@ def show_plan(
 
     if bool(tower) != bool(hub):
         raise InputError("give both --tower and --hub, or neither")
+    if schema and not tower:
+        raise InputError("--schema applies to the files of --tower and --hub")
     settings = load_fleet(fleet)
     if tower and hub:
         pair = prepare_model_pair(*read_model_pair(tower, hub, schema_file=read_schema_file(schema)), settings.learning)

@@ -6,9 +6,11 @@ import numpy as np
 
 from cellcascade.errors import InputError
 from cellcascade.model.format.tensors import replace_spec
+from cellcascade.model.onnx.float16_emulation import emulate_float16
 from cellcascade.model.onnx.quantization import find_quantizable_layers
+from cellcascade.model.onnx.session import OnnxRuntime
 from cellcascade.model.serving.cost import HUB_CALL_S, ModelCost, measure_cost, rotate_cpus
-from cellcascade.model.serving.runtime import RuntimeOptions, build_graph, load_runtime
+from cellcascade.model.serving.runtime import Runtime, RuntimeOptions, build_graph, load_runtime
 from cellcascade.model.spec import Device, LabelledRows, Model, ModelPair, Precision
 from cellcascade.model.training.pair import draw_probe_features
 from cellcascade.model.training.precision import LIMITS_TEXT, PrecisionLoss, ReferenceAnswers
@@ -75,7 +77,12 @@ def measure_precision_loss(pair: ModelPair, for_hub: bool, rows: LabelledRows) -
     """Compare one model of `pair`, in its serving precision, with float32. A GPU's rounding is emulated."""
     model = pair.hub if for_hub else pair.tower
     reference = ReferenceAnswers(pair, rows, load_runtime(_reset_hardware(model), for_hub), for_hub)
-    return reference.compare_logits(load_runtime(model, for_hub, _EMULATED_GPU).compute_logits(reference.rows.features))
+    runtime: Runtime
+    if model.spec.precision == "float16":
+        runtime = OnnxRuntime(model.spec, *emulate_float16(*build_graph(model)))
+    else:
+        runtime = load_runtime(model, for_hub)
+    return reference.compare_logits(runtime.compute_logits(reference.rows.features))
 
 
 class _Selector:
@@ -115,8 +122,8 @@ class _Selector:
     def select_gpu(self, cpu: Selection) -> Selection:
         exact = replace_spec(self._model, device="gpu")
         reduced, notes = replace_spec(exact, precision="float16"), cpu.notes
+        load_runtime(exact, self._for_hub, _EMULATED_GPU)  # Refuses unsupported operators.
         if self._requirement.precision == "float32":
-            load_runtime(exact, self._for_hub, _EMULATED_GPU)  # Refuses unsupported operators.
             return Selection(exact, cpu.cost, notes)
         return Selection(reduced if self._check_accuracy(reduced, "float16", notes) else exact, cpu.cost, notes)
 

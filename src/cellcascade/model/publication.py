@@ -1,13 +1,18 @@
 """Turns the model files that an operator publishes into a checked, calibrated pair."""
 
+import functools
+import itertools
+from collections.abc import Callable, Sequence
+
 import msgspec
 import numpy as np
 
 from cellcascade.config.learning import LearningSettings
 from cellcascade.errors import InputError
 from cellcascade.model.client_schema import check_announcement_size
-from cellcascade.model.format.files import LoadedModel
+from cellcascade.model.format.files import LoadedModel, read_model_pair
 from cellcascade.model.format.rows import check_rows
+from cellcascade.model.format.rows_csv import RowsFile
 from cellcascade.model.format.schema_file import SchemaFile
 from cellcascade.model.format.tensors import attach_schema
 from cellcascade.model.onnx.adapter import fit_adapter_scaling
@@ -17,12 +22,42 @@ from cellcascade.model.schema_change import add_missing_defaults, inherit_declar
 from cellcascade.model.serving.mlp import INPUT_OFFSET_NAME
 from cellcascade.model.spec import DecisionType, Gate, LabelledRows, ModelPair
 from cellcascade.model.training.calibration import MIN_CALIBRATION_ROWS, calibrate_gates
+from cellcascade.model.training.evaluation import compute_model_probabilities, is_better_than_constant
 from cellcascade.model.training.pair import check_model_pair
 
 MAX_TOWER_GRAPH_BYTES = 2 << 20
 """Parsing a graph holds the GIL for about 5 ms per MiB, at every generation. Trees are part of the graph."""
 
 _DEFAULT_THRESHOLD = 0.05
+
+
+def load_model_pair(
+    tower_sources: Sequence[str],
+    hub_sources: Sequence[str],
+    schema_file: SchemaFile,
+    rows_file: RowsFile | None,
+    settings: LearningSettings,
+    fetch_schema: Callable[[], Schema | None],
+    tower_patterns: Sequence[str] = (),
+    hub_patterns: Sequence[str] = (),
+) -> tuple[ModelPair, Schema | None]:
+    """Return the pair, verified also on `rows_file`, and the fleet's current schema, from which it has inherited."""
+    fetch_schema = functools.cache(fetch_schema)
+
+    def read_rows(schema: Schema) -> LabelledRows:
+        assert rows_file is not None
+        current = fetch_schema()
+        schema = schema_file.apply_to_inputs(inherit_declarations(schema, current)) if current else schema
+        return rows_file.parse_unlabelled_rows(schema)
+
+    arguments = tower_sources, hub_sources, tower_patterns, hub_patterns, schema_file
+    models = read_model_pair(*arguments, read_rows if rows_file else None)
+    pair = prepare_model_pair(*models, settings)
+    if current := fetch_schema():
+        pair = inherit_schema(pair, current, schema_file)
+        for loaded in models:
+            loaded.check_value_names(pair.schema)
+    return pair, current
 
 
 def prepare_model_pair(tower: LoadedModel, hub: LoadedModel, settings: LearningSettings) -> ModelPair:
@@ -56,6 +91,14 @@ def inherit_schema(pair: ModelPair, current: Schema, schema_file: SchemaFile) ->
     return _replace_schema(pair, schema_file.apply_to(inherit_declarations(pair.schema, current)))
 
 
+def declare_schema(pair: ModelPair, schema_file: SchemaFile) -> ModelPair:
+    """Apply `schema_file` to a pair that has been published."""
+    if any(table.kind or table.hub_kind for table in schema_file.outputs.values()):
+        raise InputError("kind and hub_kind in the --schema file apply to model files, not to a generation")
+    schema_file.check_names(pair.schema, "the generation's models")
+    return _replace_schema(pair, schema_file.apply_to(pair.schema))
+
+
 def ensure_compatible_schema(pair: ModelPair, current: Schema, rows: LabelledRows | None) -> ModelPair:
     """Give new features their mean as a default. Raise InputError if a client of `current` would still break."""
     means = pair.hub.tensors.get(INPUT_OFFSET_NAME) if pair.hub.spec.kind == "mlp" else None
@@ -74,7 +117,28 @@ def ensure_compatible_schema(pair: ModelPair, current: Schema, rows: LabelledRow
 def calibrate_pair(pair: ModelPair, rows: LabelledRows, settings: LearningSettings) -> ModelPair:
     _check_calibration_rows(rows, pair)
     tower, hub = (fit_adapter_scaling(model, rows.features) for model in (pair.tower, pair.hub))
-    return ModelPair(tower, hub, calibrate_gates(tower, hub, rows, settings.escalation_share))
+    return ModelPair(
+        tower, hub, calibrate_gates(tower, hub, rows, settings.escalation_share, min_row_count=MIN_CALIBRATION_ROWS)
+    )
+
+
+def check_predictive_power(pair: ModelPair, rows: LabelledRows) -> None:
+    """Raise InputError if a model's own, uncalibrated answers are no better than a constant on the labelled `rows`."""
+    answers = {
+        role: compute_model_probabilities(model, (), rows, for_hub=role == "hub")
+        for role, model in (("tower", pair.tower), ("hub", pair.hub))
+    }
+    for head, (role, probabilities) in itertools.product(pair.hub.spec.heads, answers.items()):
+        mask = (rows.decision_types == head.decision_type) & ~np.isnan(probabilities).any(axis=1)
+        labels = rows.labels[mask]
+        if len(set(labels.tolist())) > 1 and not is_better_than_constant(probabilities[mask], labels):
+            raise InputError(
+                f"the {role} model is no better than a constant on {len(labels):,} {head.decision_type.label} "
+                f"calibration rows: its accuracy is {(probabilities[mask].argmax(axis=1) == labels).mean():.1%}, and "
+                f"the commonest label has {np.bincount(labels).max() / len(labels):.1%}. Compare the exported file "
+                "with its framework, and check the order of the classes and of the columns. "
+                "--skip-validation omits this test"
+            )
 
 
 def _replace_schema(pair: ModelPair, schema: Schema) -> ModelPair:

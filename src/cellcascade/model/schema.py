@@ -11,7 +11,7 @@ import textwrap
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from functools import cached_property
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
 import msgspec
 import numpy as np
@@ -96,6 +96,13 @@ class InputSpec(msgspec.Struct, frozen=True, omit_defaults=True):
         limbs[:, :, :-1] &= (1 << LIMB_BITS) - 1
         return limbs.astype(np.float32).reshape(len(array), array.shape[1] * limb_count)
 
+    def unpack_values(self, columns: NDArray[np.float32]) -> NDArray[Any]:
+        """The inverse of `pack_values`, for all values of the input."""
+        if self.dtype == "float32":
+            return columns.reshape(-1, *self.shape)
+        limbs = columns.astype(np.int64).reshape(-1, *self.shape, COLUMNS_PER_VALUE[self.dtype])
+        return np.asarray((limbs << LIMB_BITS * np.arange(limbs.shape[-1])).sum(axis=-1), self.dtype)
+
 
 class OutputSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     name: Name
@@ -172,10 +179,14 @@ class Schema(msgspec.Struct, frozen=True, dict=True):
 def find_source_input(inputs: Sequence[InputSpec], item: InputSpec, model_input_count: int) -> InputSpec | None:
     """Return which of `inputs` feeds a model's input `item`. The name of a model's only input need not match."""
     matches = [other for other in inputs if other.name == item.name]
-    if model_input_count == 1 and not any(map(item.has_element_type_of, matches)):
-        matches = list(filter(item.is_reshape_of, inputs)) or list(filter(item.has_element_type_of, inputs)) or matches
+    fitting = [other for other in inputs if item.is_reshape_of(other) or item.has_element_type_of(other)]
+    if model_input_count == 1 and not any(other in fitting for other in matches):
+        matches = [other for other in fitting if item.value_count <= other.value_count] or fitting or matches
     if len(matches) > 1:
-        raise InputError(f"input {item.name!r} could be any of {[other.name for other in matches]}; rename it")
+        raise InputError(
+            f"input {item.name!r} ({item}) could read any of {[other.name for other in matches]}; export the model "
+            "with that input's name, which is `input_names` in PyTorch and `initial_types` in skl2onnx and onnxmltools"
+        )
     return matches[0] if matches else None
 
 

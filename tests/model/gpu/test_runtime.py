@@ -8,9 +8,11 @@ from cellcascade.errors import InputError
 from cellcascade.model.format.files import read_model
 from cellcascade.model.format.tensors import build_model, replace_spec
 from cellcascade.model.gpu.device import open_gpu_device
+from cellcascade.model.onnx.float16_emulation import emulate_float16
 from cellcascade.model.onnx.graph import FEATURES_NAME
 from cellcascade.model.onnx.mlp_graph import GraphBuilder
-from cellcascade.model.serving.runtime import RuntimeOptions, load_runtime
+from cellcascade.model.onnx.session import OnnxRuntime
+from cellcascade.model.serving.runtime import RuntimeOptions, build_graph, load_runtime
 from cellcascade.model.spec import DecisionType, Head
 
 torch = pytest.importorskip("torch")
@@ -173,3 +175,23 @@ def test_unsupported_operator_is_refused_by_name(operator, inputs, message):
     builder.add_node(operator, FEATURES_NAME, *inputs)
     with pytest.raises(InputError, match=message):
         load_on_gpu(finish_model(builder), "cpu")
+
+
+def test_float16_emulation_has_the_rounding_of_the_gpu_runtime(device):
+    builder, random = GraphBuilder(), np.random.default_rng(0)
+    scales = np.diag(np.float32(10 ** random.uniform(-7, 0, 128)))  # Some operands are subnormal in float16.
+    hidden = builder.add_node("MatMul", FEATURES_NAME, np.tile(np.eye(32, dtype=np.float32), 4) @ scales)
+    builder.add_node("Gemm", hidden, np.float32(random.normal(size=(128, 128)) / scales.diagonal()), transB=1)
+    model = finish_model(builder, 128)
+    actual = load_on_gpu(model, device, "float16").compute_logits(FEATURES)
+    emulated = OnnxRuntime(model.spec, *emulate_float16(*build_graph(model))).compute_logits(FEATURES)
+    assert (
+        np.abs(emulated - actual).mean() < 0.01 * np.abs(load_runtime(model).compute_logits(FEATURES) - actual).mean()
+    )
+
+
+def test_lowest_integer_divided_by_minus_one_wraps_around(device):
+    from cellcascade.model.gpu.operators import OPERATORS
+
+    dividends, divisors = (torch.tensor(values, device=device) for values in ([-(2**63), 5, -7], [-1, -1, 2]))
+    assert OPERATORS["Div"](dividends, divisors).tolist() == [-(2**63), -5, -3]

@@ -1,22 +1,24 @@
 """Model files that operators publish and export: ONNX and safetensors."""
 
-from collections.abc import Sequence
+import contextlib
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
 import numpy as np
+import onnx
 import safetensors
 import safetensors.numpy
 
 from cellcascade.errors import InputError
 from cellcascade.model.format.schema_file import SchemaFile, merge_schemas
 from cellcascade.model.format.tensors import attach_schema, build_model
-from cellcascade.model.onnx.exporter import write_onnx_file
-from cellcascade.model.onnx.file import OnnxFile, read_onnx_file
-from cellcascade.model.onnx.importer import import_onnx_model
-from cellcascade.model.schema import InputSpec, Schema
-from cellcascade.model.spec import DecisionType, Gate, Model, ModelPair, ModelSpec
+from cellcascade.model.onnx.exporter import get_data_path, write_onnx_file
+from cellcascade.model.onnx.file import OnnxFile, OnnxSource, probe_onnx_source, read_onnx_source
+from cellcascade.model.onnx.importer import import_onnx_model, unpack_file_inputs
+from cellcascade.model.schema import InputSpec, Schema, find_source_input
+from cellcascade.model.spec import DecisionType, Gate, LabelledRows, Model, ModelPair, ModelSpec
 
 _METADATA_KEY = "cellcascade"
 _GRAPH_TENSOR_NAME = "cellcascade.graph"
@@ -37,16 +39,26 @@ class LoadedModel:
     """The files and their inputs, for error messages."""
     gates: tuple[Gate, ...] = ()
     """The gates with which the model was exported, if any."""
+    own_inputs: tuple[InputSpec, ...] = ()
+    """The inputs that an exported file states. They may be only the start of the pair's."""
+
+    def check_value_names(self, schema: Schema) -> None:
+        """Raise InputError if `schema` has other names for values that the file names."""
+        for item in self.own_inputs:
+            source = find_source_input(schema.inputs, item, len(self.own_inputs))
+            if source is not None and not item.is_prefix_of(source):
+                raise InputError(f"{self.description} is {item}, which does not match {source.name!r}, {source}")
 
 
 class _ModelSource:
     """One model, from a single `FILE`, or from one ONNX file for each decision type, given as `TYPE=FILE`."""
 
-    def __init__(self, sources: Sequence[str], schema_file: SchemaFile, for_hub: bool) -> None:
+    def __init__(self, sources: Sequence[str], for_hub: bool) -> None:
         paths = dict(_parse_source(source) for source in sources)
         if len(paths) != len(sources) or (None in paths and len(paths) > 1):
             raise InputError(f"expected one FILE, or one TYPE=FILE for each decision type; got {', '.join(sources)}")
         self._for_hub = for_hub
+        self._sources: list[OnnxSource] = []
         self._files: list[OnnxFile] = []
         self._stored_model: Model | None = None
         self._metadata: _Metadata | None = None
@@ -55,41 +67,62 @@ class _ModelSource:
             schema = self._stored_model.resolve_schema(self._stored_model.spec.feature_count)
             self.schemas = {f"the input of {paths[None]}": schema}
             return
-        kinds = schema_file.get_output_kinds(for_hub)
-        self._files = [read_onnx_file(path, decision_type, kinds) for decision_type, path in paths.items()]
-        self.schemas = {file.describe_inputs(): file.create_schema() for file in self._files}
-        properties = {entry.key: entry.value for entry in self._files[0].proto.metadata_props}
+        self._sources = [read_onnx_source(path, decision_type) for decision_type, path in paths.items()]
+        self.schemas = {file.describe_inputs(): Schema(file.inputs, ()) for file in self._sources}
+        properties = {entry.key: entry.value for entry in self._sources[0].proto.metadata_props}
         if None in paths and _METADATA_KEY in properties:
             self._metadata = _decode_metadata(properties, paths[None])
             if self._metadata.schema is not None:
                 self.schemas = dict.fromkeys(self.schemas, self._metadata.schema)
-        inputs = [file.inputs[0] for file in self._files if len(file.inputs) == 1]
+        inputs = [file.inputs[0] for file in self._sources if len(file.inputs) == 1]
         if any(str(item) != str(inputs[0]) and not item.is_reshape_of(inputs[0]) for item in inputs):
-            shapes = (f"{file.describe_inputs()} is {file.inputs[0]}" for file in self._files)
+            shapes = (f"{file.describe_inputs()} is {file.inputs[0]}" for file in self._sources)
             raise InputError(f"the files of one model must read the same features, but {' and '.join(shapes)}")
 
-    def load_model(self, schema: Schema, trainable_patterns: Sequence[str] = ()) -> LoadedModel:
+    def probe_files(self, schema_file: SchemaFile, schema: Schema, rows: LabelledRows | None) -> None:
+        """Run the ONNX files, also on the `rows` of `schema`, and add their outputs to `self.schemas`."""
+        for source in self._sources:
+            real_rows = None
+            if rows is not None and (mask := np.isin(rows.decision_types, list(source.score_names))).any():
+                real_rows = unpack_file_inputs(schema, source, rows.features[mask])
+            file = probe_onnx_source(source, schema_file.get_output_kinds(self._for_hub), self._for_hub, real_rows)
+            self._files.append(file)
+            if self._metadata is None or self._metadata.schema is None:
+                self.schemas[file.describe_inputs()] = file.create_schema()
+
+    def load_model(self, schema: Schema, trainable_patterns: Sequence[str], rows: LabelledRows | None) -> LoadedModel:
         """Return the model that reads rows of `schema`, which includes the inputs of `self.schemas`."""
         description, model = ", ".join(self.schemas), self._stored_model
         if model is None:
             patterns = trainable_patterns or _list_trainable_names(self._metadata)
-            model = import_onnx_model(self._files, patterns, schema, self._for_hub)
+            model = import_onnx_model(self._files, patterns, schema, self._for_hub, rows.features if rows else None)
         elif trainable_patterns:
             raise InputError("a safetensors file defines its trainable tensors; they can be chosen for ONNX files only")
         else:
             own = self.schemas[description]
+            sources = [find_source_input(schema.inputs, item, len(own.inputs)) for item in own.inputs]
+            if sources != list(schema.inputs[: len(sources)]):
+                raise InputError(
+                    f"{description} reads the start of a row, but {list(own.column_slices)} is not first in "
+                    f"{list(schema.column_slices)}; reorder the inputs of the other model, or export this one as ONNX"
+                )
             is_prefix = all(map(InputSpec.is_prefix_of, own.inputs, schema.inputs))
             if not is_prefix or ((self._for_hub or len(own.inputs) > 1) and own.column_slices != schema.column_slices):
                 raise InputError(f"{description} does not match the other model's, {list(schema.column_slices)}")
         if schema != model.resolve_schema(schema.inputs[0].value_count):
             model = attach_schema(model, schema)
-        return LoadedModel(model, description, self._metadata.gates if self._metadata else ())
+        if self._metadata is None:
+            return LoadedModel(model, description)
+        own_inputs = self._metadata.schema.inputs if self._metadata.schema else ()
+        (loaded := LoadedModel(model, description, self._metadata.gates, own_inputs)).check_value_names(schema)
+        return loaded
 
 
 def read_model(sources: Sequence[str], trainable_patterns: Sequence[str] = ()) -> LoadedModel:
     """Read a model with the schema of its own files."""
-    source = _ModelSource(sources, SchemaFile(), for_hub=False)
-    return source.load_model(merge_schemas(source.schemas), trainable_patterns)
+    source = _ModelSource(sources, for_hub=False)
+    source.probe_files(SchemaFile(), merge_schemas(source.schemas), None)
+    return source.load_model(merge_schemas(source.schemas), trainable_patterns, None)
 
 
 def read_model_pair(
@@ -98,19 +131,28 @@ def read_model_pair(
     tower_patterns: Sequence[str] = (),
     hub_patterns: Sequence[str] = (),
     schema_file: SchemaFile | None = None,
+    read_rows: Callable[[Schema], LabelledRows] | None = None,
 ) -> tuple[LoadedModel, LoadedModel]:
-    """Return the tower model and the hub model, with one schema from their files and from `schema_file`."""
+    """Return the tower model and the hub model, with one schema from their files and from `schema_file`.
+
+    `read_rows` returns real rows for the inputs of a schema. They join the test rows; their labels are not used.
+    """
     schema_file = schema_file or SchemaFile()
-    tower = _ModelSource(tower_sources, schema_file, for_hub=False)
-    hub = _ModelSource(hub_sources, schema_file, for_hub=True)
-    schema = schema_file.apply_to(merge_schemas(hub.schemas | tower.schemas))
-    return tower.load_model(schema, tower_patterns), hub.load_model(schema, hub_patterns)
+    tower, hub = _ModelSource(tower_sources, for_hub=False), _ModelSource(hub_sources, for_hub=True)
+    schema = merge_schemas(hub.schemas | tower.schemas)
+    schema_file.check_names(schema, "the model files")
+    rows = read_rows(schema_file.apply_to_inputs(schema)) if read_rows else None
+    for source in (tower, hub):
+        source.probe_files(schema_file, schema, rows)
+    schema_file.check_names(schema := merge_schemas(hub.schemas | tower.schemas), "the model files")
+    schema = schema_file.apply_to(schema)
+    return tower.load_model(schema, tower_patterns, rows), hub.load_model(schema, hub_patterns, rows)
 
 
 def get_output_paths(directory: Path, file_format: str) -> list[Path]:
-    """Return the paths of the tower and hub files. Raise InputError if one exists."""
+    """Return the paths of the tower and hub files. Raise InputError if one, or its data file, exists."""
     paths = [directory / f"{role}.{file_format}" for role in ("tower", "hub")]
-    for path in paths:
+    for path in (*paths, *map(get_data_path, paths)):
         if path.exists():
             raise InputError(f"{path} already exists")
     return paths
@@ -125,7 +167,10 @@ def write_model_pair(pair: ModelPair, directory: Path, file_format: str) -> list
         for path, model in models.items():
             metadata = _Metadata(model.spec, pair.gates, model.schema)
             write_file(model, path, {_METADATA_KEY: msgspec.json.encode(metadata).decode()})
-    except (OSError, safetensors.SafetensorError) as error:
+    except (OSError, safetensors.SafetensorError, onnx.checker.ValidationError) as error:
+        for path in (*models, *map(get_data_path, models)):  # They would make the next attempt fail.
+            with contextlib.suppress(OSError):
+                path.unlink()
         raise InputError(f"cannot write to {directory}: {error}") from error
     return list(models)
 

@@ -40,9 +40,7 @@ class RowsFile:
         labels_by_type: dict[DecisionType, set[str]] = {}
 
         def parse_label(row: dict[str, str]) -> tuple[DecisionType, str]:
-            decision_type = _DECISION_TYPES.get(row["decision_type"].lower())
-            if decision_type is None:
-                raise ValueError(f"decision_type is {row['decision_type']!r}; expected {' or '.join(_DECISION_TYPES)}")
+            decision_type = _parse_decision_type(row)
             label = _normalize_label(row["label"], class_names.get(decision_type.label, ()))
             labels_by_type.setdefault(decision_type, set()).add(label)
             return decision_type, label
@@ -54,6 +52,11 @@ class RowsFile:
             raise InputError(f"{self._table.path}: {error}") from error
         labels = np.array([indices[decision_type][label] for decision_type, label in entries], np.uint8)
         return LabelledRows(np.array([decision_type for decision_type, _ in entries], np.uint8), features, labels)
+
+    def parse_unlabelled_rows(self, schema: Schema) -> LabelledRows:
+        """Return rows whose labels are 0, for a `schema` whose classes are not known yet."""
+        decision_types = np.array(self._table.parse_rows(_parse_decision_type), np.uint8)
+        return LabelledRows(decision_types, self.parse_features(schema)[0], np.zeros_like(decision_types))
 
     def parse_features(self, schema: Schema | None) -> tuple[Floats, tuple[str, ...]]:
         """Return the rows of the inputs of `schema`, and the name of each value's column."""
@@ -79,6 +82,12 @@ def read_named_rows(path: Path, schema: Schema | None = None) -> tuple[LabelledR
     """Also return the name of each value's column."""
     file = RowsFile(path)
     return file.parse_rows(schema), file.parse_features(schema)[1]
+
+
+def _parse_decision_type(row: dict[str, str]) -> DecisionType:
+    if (decision_type := _DECISION_TYPES.get(row["decision_type"].lower())) is None:
+        raise ValueError(f"decision_type is {row['decision_type']!r}; expected {' or '.join(_DECISION_TYPES)}")
+    return decision_type
 
 
 def _is_feature_column(name: str) -> bool:

@@ -7,7 +7,7 @@ import msgspec
 
 from cellcascade.config.section import Section, load_toml
 from cellcascade.errors import InputError
-from cellcascade.model.onnx.output_kind import OutputKind
+from cellcascade.model.onnx.output_kind import DeclaredKind, OutputKind
 from cellcascade.model.schema import IMPLICIT_INPUT_NAME, InputSpec, Name, OutputSpec, Schema, find_source_input
 from cellcascade.model.spec import DecisionType
 
@@ -32,13 +32,37 @@ class SchemaFile(Section, frozen=True):
     inputs: dict[str, _InputTable] = {}
     outputs: dict[str, _OutputTable] = {}
 
-    def get_output_kinds(self, for_hub: bool) -> dict[str, OutputKind | None]:
-        return {name: (table.hub_kind if for_hub else None) or table.kind for name, table in self.outputs.items()}
+    def get_output_kinds(self, for_hub: bool) -> dict[str, DeclaredKind]:
+        return {
+            name: DeclaredKind(table.hub_kind) if for_hub and table.hub_kind else DeclaredKind(table.kind, for_hub)
+            for name, table in self.outputs.items()
+        }
+
+    def check_names(self, schema: Schema, description: str) -> None:
+        """Raise InputError if a declaration contradicts a name in `schema`, which is that of `description`."""
+        conflicts = [
+            (f"inputs.{item.name}.names", self.inputs.get(item.name, _InputTable()).names, item.value_names)
+            for item in schema.inputs
+        ] + [
+            (f"outputs.{item.name}.classes", self.outputs.get(item.name, _OutputTable()).classes, item.class_names)
+            for item in schema.outputs
+            if item.has_class_names
+        ]
+        for key, declared, names in conflicts:
+            if declared is not None and names and declared != names:
+                raise InputError(
+                    f"{key} is {list(declared)}, but {description} name them {list(names)}. Remove the key or copy "
+                    "that list; defaults and action_costs follow its order"
+                )
+
+    def apply_to_inputs(self, schema: Schema) -> Schema:
+        _check_table_names("inputs", self.inputs, [item.name for item in schema.inputs])
+        return Schema(tuple(map(self._apply_input, schema.inputs)), schema.outputs)
 
     def apply_to(self, schema: Schema) -> Schema:
-        _check_table_names("inputs", self.inputs, [item.name for item in schema.inputs])
+        inputs = self.apply_to_inputs(schema).inputs
         _check_table_names("outputs", self.outputs, [item.name for item in schema.outputs])
-        return Schema(tuple(map(self._apply_input, schema.inputs)), tuple(map(self._apply_output, schema.outputs)))
+        return Schema(inputs, tuple(map(self._apply_output, schema.outputs)))
 
     def _apply_input(self, item: InputSpec) -> InputSpec:
         table = self.inputs.get(item.name, _InputTable())
@@ -82,8 +106,14 @@ def _merge_inputs(schemas: Mapping[str, Schema]) -> tuple[InputSpec, ...]:
                 raise InputError(
                     f"{description} is {item}, which is not the start of {source}, {descriptions[source.name]}"
                 )
-            elif source.is_float_vector and item.is_reshape_of(source) and len(merged) == 1:
-                merged[0], descriptions[item.name] = item, description
+            elif item.value_count == source.value_count:
+                is_shaped = source.is_float_vector and item.is_reshape_of(source) and len(merged) == 1
+                merged[merged.index(source)] = combined = msgspec.structs.replace(
+                    item if is_shaped else source,
+                    value_names=source.value_names or item.value_names,
+                    defaults=source.defaults or item.defaults,
+                )
+                descriptions.setdefault(combined.name, description)
     if len(merged) == 1 and merged[0].is_float_vector:
         return (msgspec.structs.replace(merged[0], name=IMPLICIT_INPUT_NAME),)  # Exporters choose arbitrary names.
     return tuple(merged)
@@ -100,8 +130,9 @@ def _merge_outputs(schemas: Mapping[str, Schema]) -> tuple[OutputSpec, ...]:
                     f"the model with {description} has the {item.name} classes {list(item.class_names)}, "
                     f"but the other model has {list(other.class_names)}"
                 )
-            if item.has_class_names and not other.has_class_names and len(item.class_names) == len(other.class_names):
-                merged[item.name] = msgspec.structs.replace(other, class_names=item.class_names)
+            if len(item.class_names) == len(other.class_names):
+                class_names = (other if other.has_class_names else item).class_names
+                merged[item.name] = OutputSpec(item.name, class_names, other.action_costs or item.action_costs)
     return tuple(merged[decision_type.label] for decision_type in DecisionType if decision_type.label in merged)
 
 

@@ -5,9 +5,7 @@ import math
 import torch
 from torch import Tensor
 
-_MIN_SCALE = 1e-30
-_MAX_WEIGHT = 2.0**15
-"""Near the largest float16 value, so that small weights keep their precision."""
+from cellcascade.model.onnx.float16_emulation import MAX_HALF_WEIGHT, MIN_HALF_SCALE
 
 
 class HalfProduct:
@@ -18,14 +16,14 @@ class HalfProduct:
     """
 
     def __init__(self, weight: Tensor) -> None:
-        self._weight_scale = max(float(weight.abs().amax()) / _MAX_WEIGHT, _MIN_SCALE)
+        self._weight_scale = max(float(weight.abs().amax()) / MAX_HALF_WEIGHT, MIN_HALF_SCALE)
         self._weight = (weight / self._weight_scale).half()
         if not weight.is_cuda:  # PyTorch has no such kernel for CPUs. A product of two float16 values is exact.
             self._weight = self._weight.float()
 
     def __call__(self, values: Tensor, bias: Tensor | None = None) -> Tensor:
         rows = values.reshape(-1, values.shape[-1])
-        row_scales = torch.linalg.vector_norm(rows, math.inf, 1, keepdim=True).clamp_min_(_MIN_SCALE)
+        row_scales = torch.linalg.vector_norm(rows, math.inf, 1, keepdim=True).clamp_min_(MIN_HALF_SCALE)
         rounded = torch.div(rows, row_scales, out=torch.empty_like(rows, dtype=torch.float16))
         if rows.is_cuda:
             product = torch.mm(rounded, self._weight, out_dtype=torch.float32)

@@ -15,11 +15,10 @@ from torch import Tensor
 from cellcascade.errors import InputError
 from cellcascade.model.gpu.half_product import HalfProduct
 from cellcascade.model.gpu.operators import OPERATORS, TENSOR_INPUT_COUNTS
+from cellcascade.model.onnx.float16_emulation import MIN_HALF_WIDTH
 from cellcascade.model.onnx.graph import FEATURES_NAME, LOGITS_NAME
 
 _MIN_OPSET_VERSION = 13
-_MIN_HALF_WIDTH = 128
-"""Narrower layers, which include those that read raw features or write logits, cost little and stay in float32."""
 
 
 class _Node(NamedTuple):
@@ -93,7 +92,7 @@ class ProgramCompiler:
             weight = self._constants.get(inputs[1])
             is_plain = (attributes.get("alpha", 1), attributes.get("beta", 1), attributes.get("transA", 0)) == (1, 1, 0)
             is_matrix = weight is not None and weight.ndim == 2 and weight.dtype == torch.float32
-            if weight is not None and is_plain and is_matrix and min(weight.shape) >= _MIN_HALF_WIDTH:
+            if weight is not None and is_plain and is_matrix and min(weight.shape) >= MIN_HALF_WIDTH:
                 weight = weight.to(self._device)
                 product = HalfProduct(weight.T if attributes.get("transB") else weight)
                 return _Node(operator, product, [inputs[0], *inputs[2:]], outputs)

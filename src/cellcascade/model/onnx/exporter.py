@@ -1,10 +1,11 @@
 """Writes a model as a self-contained ONNX file."""
 
+import math
 from pathlib import Path
 
 import numpy as np
 import onnx
-from onnx import helper, numpy_helper
+from onnx import external_data_helper, helper, numpy_helper
 
 from cellcascade.model.onnx.graph import (
     FEATURES_NAME,
@@ -19,6 +20,7 @@ from cellcascade.model.serving.runtime import build_graph
 from cellcascade.model.spec import Model
 
 _MAX_EMBEDDED_BYTES = 1 << 30  # Protocol Buffers limits a message to 2 GiB.
+_MIN_EXTERNAL_VALUE_COUNT = 256
 
 
 def write_onnx_file(model: Model, path: Path, metadata: dict[str, str]) -> None:
@@ -39,8 +41,15 @@ def write_onnx_file(model: Model, path: Path, metadata: dict[str, str]) -> None:
         start += head.class_count
     helper.set_model_props(proto, metadata)
     graph.initializer.extend(numpy_helper.from_array(array, name) for name, array in tensors.items())
-    is_large = sum(array.nbytes for array in tensors.values()) > _MAX_EMBEDDED_BYTES
-    onnx.save(proto, path, save_as_external_data=is_large, location=f"{path.name}.data")
+    if sum(array.nbytes for array in tensors.values()) > _MAX_EMBEDDED_BYTES:
+        for tensor in graph.initializer:  # `save_as_external_data` would look for the file in the working directory.
+            if math.prod(tensor.dims) >= _MIN_EXTERNAL_VALUE_COUNT:
+                external_data_helper.set_external_data(tensor, get_data_path(path).name)
+    onnx.save(proto, path)
+
+
+def get_data_path(path: Path) -> Path:
+    return path.with_name(f"{path.name}.data")
 
 
 def _replace_inputs(proto: onnx.ModelProto, model: Model) -> None:

@@ -1,7 +1,8 @@
 """Reads a user's ONNX file, and determines its inputs and the meaning of its outputs."""
 
+import contextlib
 import copy
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -13,9 +14,10 @@ from numpy.typing import NDArray
 from onnx import TensorProto, numpy_helper
 
 from cellcascade.errors import InputError
-from cellcascade.model.onnx.graph import extract_tensors, get_attributes, select_outputs
-from cellcascade.model.onnx.output_kind import OutputAnalyzer, OutputKind
-from cellcascade.model.onnx.probe import Probe, run_probe
+from cellcascade.model.onnx.external_data import check_external_paths, embed_external_data
+from cellcascade.model.onnx.graph import extract_tensors, get_attributes, iterate_graphs, select_outputs
+from cellcascade.model.onnx.output_kind import DeclaredKind, OutputAnalyzer, OutputKind
+from cellcascade.model.onnx.probe import Arrays, Probe, run_probe
 from cellcascade.model.schema import MAX_CLASS_COUNT, InputSpec, InputType, OutputSpec, Schema, create_output
 from cellcascade.model.spec import DecisionType, Head
 
@@ -24,6 +26,8 @@ _INPUT_TYPES: dict[int, InputType] = {TensorProto.INT32: "int32", TensorProto.IN
 _INPUT_TYPES |= dict.fromkeys(_FLOAT_TYPES, "float32")
 _LABEL_TYPES = (TensorProto.INT32, TensorProto.INT64, TensorProto.BOOL, TensorProto.STRING)
 _PROBABILITY_TOLERANCE = 2e-3
+_VOTING_OPERATORS = ("TreeEnsembleClassifier", "TreeEnsembleRegressor", "TreeEnsemble", "TopK")
+_BATCH_SCALED_OPERATORS = ("DynamicQuantizeLinear", "DynamicQuantizeMatMul", "DynamicQuantizeLSTM")
 
 
 @dataclass(frozen=True)
@@ -46,60 +50,88 @@ class OnnxOutput:
 
 
 @dataclass(frozen=True)
-class OnnxFile:
+class OnnxSource:
+    """What a file states before it has run."""
+
     path: Path
     proto: onnx.ModelProto
     """The graph without `tensors`."""
     tensors: dict[str, NDArray[Any]]
     inputs: tuple[InputSpec, ...]
-    outputs: list[OnnxOutput]
-    probe: Probe
+    score_names: dict[DecisionType, str]
+    label_name: str | None
+    class_names: tuple[str, ...]
 
     def describe_inputs(self) -> str:
-        labels = " and ".join(output.head.decision_type.label for output in self.outputs)
+        labels = " and ".join(decision_type.label for decision_type in self.score_names)
         return f"{labels} input {', '.join(repr(item.name) for item in self.inputs)} of {self.path}"
+
+
+@dataclass(frozen=True)
+class OnnxFile(OnnxSource):
+    outputs: list[OnnxOutput]
+    probe: Probe
 
     def create_schema(self) -> Schema:
         return Schema(self.inputs, tuple(output.create_spec() for output in self.outputs))
 
 
-def read_onnx_file(
-    path: Path, decision_type: DecisionType | None, declared_kinds: Mapping[str, OutputKind | None]
-) -> OnnxFile:
+def read_onnx_source(path: Path, decision_type: DecisionType | None) -> OnnxSource:
     """Read a model for `decision_type`, or, if that is None, a model whose outputs are named after decision types."""
-    try:
+    with _translate_errors(path):
         proto, tensors = _load_file(path)
         inputs = Schema(tuple(map(_describe_input, proto.graph.input)), outputs=()).inputs
         score_names = _find_outputs(proto.graph, decision_type)
         label_name, class_names = _find_label_output(proto.graph), _find_class_names(proto.graph)
         output_names = [*score_names.values(), *filter(None, [label_name])]
         needed_names = select_outputs(proto.graph, [onnx.ValueInfoProto(name=name) for name in output_names])
-        tensors = {name: array for name, array in tensors.items() if name in needed_names}
-        probe = run_probe(proto, tensors, inputs)
+        for node in (node for graph in iterate_graphs(proto.graph) for node in graph.node):
+            if node.op_type in _BATCH_SCALED_OPERATORS:
+                raise InputError(
+                    f"{node.op_type} has one scale for a batch, so an answer depends on the other rows; "
+                    "export the model without dynamic quantization"
+                )
+    tensors = {name: array for name, array in tensors.items() if name in needed_names}
+    return OnnxSource(path, proto, tensors, inputs, score_names, label_name, class_names)
+
+
+def probe_onnx_source(
+    source: OnnxSource, declared_kinds: Mapping[str, DeclaredKind], for_hub: bool, real_rows: Arrays | None
+) -> OnnxFile:
+    """Run the file, also on `real_rows` if given, and determine the meaning of its outputs."""
+    with _translate_errors(source.path):
+        probe = run_probe(source.proto, source.tensors, source.inputs, real_rows)
         outputs = [
-            _describe_output(proto.graph, probe, name, item, declared_kinds.get(item.label), label_name, class_names)
-            for item, name in score_names.items()
+            _describe_output(source, probe, item, declared_kinds.get(item.label, DeclaredKind()), for_hub)
+            for item in source.score_names
         ]
+        if real_rows is None and (name := source.label_name):
+            is_constant = len(set(probe.outputs[name].ravel().tolist())) == 1
+            if is_constant and not OutputAnalyzer(source.proto.graph).is_predicted_class(name):
+                raise InputError(
+                    f"the label {name!r} is the same on all test rows, so it cannot be compared with the scores; "
+                    "give --calibration-rows"
+                )
+    return OnnxFile(**vars(source), outputs=outputs, probe=probe)
+
+
+@contextlib.contextmanager
+def _translate_errors(path: Path) -> Iterator[None]:
+    try:
+        yield
     except InputError as error:
         raise InputError(f"{path}: {error}") from error
     except OSError as error:
         raise InputError(f"cannot read {error.filename or path}: {error.strerror}") from error
     except Exception as error:  # The errors of Protocol Buffers and ONNX have no narrower common base.
         raise InputError(f"{path} is not a model that ONNX Runtime can run: {error}") from error
-    return OnnxFile(path, proto, tensors, inputs, outputs, probe)
 
 
 def _load_file(path: Path) -> tuple[onnx.ModelProto, dict[str, NDArray[Any]]]:
     proto = onnx.load(path, format="protobuf", load_external_data=False)
-    for entry in (entry for tensor in proto.graph.initializer for entry in tensor.external_data):
-        for name in (entry.value, *Path(entry.value).parents[:-1]) if entry.key == "location" else ():
-            if (link := path.parent / name).is_symlink():
-                raise InputError(
-                    f"its external data is behind the symbolic link {link}, which ONNX does not follow; "
-                    f"replace the link with a copy of {link.resolve()}"
-                )
+    check_external_paths(proto, path.parent)
     tensors = extract_tensors(proto.graph, path.parent)
-    onnx.load_external_data_for_model(proto, str(path.parent))
+    embed_external_data(proto, path.parent)
     # Only a copy releases the memory of the extracted tensors.
     return onnx.inliner.inline_local_functions(proto) if proto.functions else copy.deepcopy(proto), tensors
 
@@ -166,15 +198,12 @@ def _find_outputs(graph: onnx.GraphProto, decision_type: DecisionType | None) ->
 
 
 def _describe_output(
-    graph: onnx.GraphProto,
-    probe: Probe,
-    name: str,
-    decision_type: DecisionType,
-    declared_kind: OutputKind | None,
-    label_name: str | None,
-    class_names: tuple[str, ...],
+    source: OnnxSource, probe: Probe, decision_type: DecisionType, declaration: DeclaredKind, for_hub: bool
 ) -> OnnxOutput:
+    graph, name = source.proto.graph, source.score_names[decision_type]
+    label_name, class_names, declared_kind = source.label_name, source.class_names, declaration.kind
     scores, analyzer = probe.outputs[name], OutputAnalyzer(graph)
+    setting = f"{'hub_kind' if for_hub else 'kind'} in [outputs.{decision_type.label}] of the --schema file"
     column_count = scores[0].size
     if not 1 <= column_count <= MAX_CLASS_COUNT or column_count != max(scores.shape[1:], default=1):
         raise InputError(
@@ -183,7 +212,7 @@ def _describe_output(
         )
     if column_count == 1 and declared_kind is None and analyzer.is_log_probability(name):
         raise InputError(f"output {name!r} is the logarithm of one probability; export the probability or its logit")
-    kind = _select_kind(name, scores.reshape(len(scores), -1), analyzer.infer_kind(name), declared_kind, decision_type)
+    kind = _select_kind(name, scores.reshape(len(scores), -1), analyzer.infer_kind(name), declaration, setting)
     head, classifier = Head(decision_type, max(column_count, 2)), analyzer.find_classifier(name)
     is_svm = classifier is not None and classifier.op_type == "SVMClassifier"
     positive_column = 0 if column_count == 1 else None
@@ -197,15 +226,18 @@ def _describe_output(
         raise InputError(
             "an SVC with probability=True can predict another class than its most probable one; export "
             "CalibratedClassifierCV(SVC(), ensemble=False), or, to serve the most probable class, set "
-            f'kind = "probabilities" in [outputs.{decision_type.label}] of the --schema file'
+            f'{setting} to "probabilities"'
         )
     has_label_tie_break = False
     if label_name is not None:
         labels = probe.get_class_indices(label_name, class_names)
         # The label of an SVC with more classes resolves tied votes by class order, and its scores by confidence.
         has_votes = column_count > 2 and any(node.op_type == "SVMClassifier" for node in graph.node)
-        has_ties = kind == "probabilities" and column_count > 1 and (labels != scores.argmax(axis=-1).ravel()).any()
-        has_label_tie_break = bool(has_ties or (has_votes and kind == "logits"))
+        # Tied votes differ by rounding, which decides the label but does not survive the logarithm.
+        has_ties = any(node.op_type in _VOTING_OPERATORS for node in graph.node) or (
+            column_count > 1 and (labels != scores.argmax(axis=-1).ravel()).any()
+        )
+        has_label_tie_break = bool(has_ties if kind == "probabilities" else has_votes)
     class_names = class_names if len(class_names) == head.class_count else ()
     return OnnxOutput(name, head, kind, positive_column, label_name, class_names, has_label_tie_break)
 
@@ -214,22 +246,30 @@ def _select_kind(
     name: str,
     scores: NDArray[Any],
     inferred: OutputKind | None,
-    declared: OutputKind | None,
-    decision_type: DecisionType,
+    declaration: DeclaredKind,
+    setting: str,
 ) -> OutputKind:
-    """The declaration or else the operators decide. The values in `scores` can only contradict them."""
-    is_distribution = (np.abs(scores - 0.5) <= 0.5 + _PROBABILITY_TOLERANCE).all() and (
+    """The declaration or else the operators decide. A declaration cannot overrule both the operators and `scores`."""
+    is_in_range = (np.abs(scores - 0.5) <= 0.5 + _PROBABILITY_TOLERANCE).all()
+    is_distribution = is_in_range and (
         scores.shape[1] == 1 or np.allclose(scores.sum(axis=1), 1, atol=_PROBABILITY_TOLERANCE)
     )
+    if (declared := declaration.kind) == "logits" and inferred == "probabilities" and is_in_range:
+        raise InputError(
+            f'output {name!r} holds probabilities, but is declared as "logits"; set {setting} to "probabilities". '
+            "kind applies to both models, unless hub_kind gives the hub model's"
+        )
     kind = declared or inferred
-    if kind is None or (declared is None and kind == "logits" and is_distribution):
+    is_confirmed = declared is not None and not (declaration.is_inherited and inferred is None)
+    if kind is None or (kind == "logits" and is_distribution and not is_confirmed):
         raise InputError(
             f"the operators do not show whether output {name!r} holds logits or probabilities; set "
-            f'kind = "logits" or "probabilities" in [outputs.{decision_type.label}] of the --schema file'
+            f'{setting} to "logits" or "probabilities"'
         )
     if kind == "probabilities" and not is_distribution:
         raise InputError(
             f"output {name!r} holds probabilities that are negative or do not sum to 1 in each row; "
             "export the logits, or their softmax over the classes"
+            + (f'. If it holds logits, set {setting} to "logits"' if declared else "")
         )
     return kind

@@ -4,7 +4,7 @@ A stored graph has the input FEATURES_NAME and the output LOGITS_NAME, and refer
 """
 
 import copy
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from onnx import helper, numpy_helper
 
 from cellcascade.model.format.tensors import TENSOR_DTYPES
+from cellcascade.model.onnx.external_data import check_self_contained
 from cellcascade.model.spec import Model
 
 FEATURES_NAME = "cellcascade/features"
@@ -65,9 +66,27 @@ def iterate_graphs(graph: onnx.GraphProto) -> Iterator[onnx.GraphProto]:
                 yield from iterate_graphs(attribute.g)
 
 
+def is_dense_layer(node: onnx.NodeProto, tensors: Mapping[str, NDArray[Any]]) -> bool:
+    """Whether `node` is a plain product of its first input and a float32 matrix in `tensors`."""
+    if node.op_type not in ("Gemm", "MatMul") or (weight := tensors.get(node.input[1])) is None:
+        return False
+    attributes = get_attributes(node)
+    is_plain = (attributes.get("alpha", 1), attributes.get("beta", 1), attributes.get("transA", 0)) == (1, 1, 0)
+    return is_plain and weight.ndim == 2 and weight.dtype == np.float32
+
+
+def replace_nodes(graph: onnx.GraphProto, nodes: NodeList) -> None:
+    """`nodes` holds the nodes of `graph`, and any new ones."""
+    if len(nodes) > len(graph.node):
+        copies = onnx.GraphProto(node=nodes)
+        graph.ClearField("node")
+        graph.node.extend(copies.node)
+
+
 def parse_graph(model: Model) -> onnx.ModelProto:
     assert model.graph is not None
-    return onnx.load_model_from_string(model.graph)
+    check_self_contained(proto := onnx.load_model_from_string(model.graph))
+    return proto
 
 
 def describe_matrix(name: str, column_count: int | None) -> onnx.ValueInfoProto:

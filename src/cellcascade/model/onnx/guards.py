@@ -10,7 +10,14 @@ import numpy as np
 import onnx
 from onnx import TensorProto, helper, numpy_helper, shape_inference
 
-from cellcascade.model.onnx.graph import FEATURES_NAME, NodeList, get_attributes, get_opset_version, iterate_graphs
+from cellcascade.model.onnx.graph import (
+    FEATURES_NAME,
+    NodeList,
+    get_attributes,
+    get_opset_version,
+    iterate_graphs,
+    replace_nodes,
+)
 
 _MIN_OPSET_VERSION = 9  # It adds Where.
 _WIDE_INTEGER_TYPES = (TensorProto.INT32, TensorProto.INT64)
@@ -40,7 +47,7 @@ def guard_integer_division(proto: onnx.ModelProto) -> None:
                     for name in node.input
                 ]
             nodes.append(node)
-        _replace_nodes(graph, nodes)
+        replace_nodes(graph, nodes)
 
 
 def add_value_checks(proto: onnx.ModelProto) -> None:
@@ -71,7 +78,7 @@ def add_value_checks(proto: onnx.ModelProto) -> None:
             check_name = nodes.add_node("Less", match_counts, np.ones((), np.float32))
         if check_name is not None:
             graph.output.append(helper.make_tensor_value_info(check_name, TensorProto.BOOL, None))
-    _replace_nodes(graph, nodes)
+    replace_nodes(graph, nodes)
 
 
 def _add_index_check(nodes: NodeList, node: onnx.NodeProto) -> str:
@@ -110,11 +117,3 @@ def _find_constants(graph: onnx.GraphProto) -> dict[str, TensorProto]:
 
 def _may_contain(constants: Mapping[str, TensorProto], name: str, value: int) -> bool:
     return name not in constants or bool((numpy_helper.to_array(constants[name]) == value).any())
-
-
-def _replace_nodes(graph: onnx.GraphProto, nodes: NodeList) -> None:
-    """`nodes` holds the nodes of `graph`, and any new ones."""
-    if len(nodes) > len(graph.node):
-        copies = onnx.GraphProto(node=nodes)
-        graph.ClearField("node")
-        graph.node.extend(copies.node)

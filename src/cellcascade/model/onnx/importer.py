@@ -13,7 +13,7 @@ from onnx import TensorProto, helper, version_converter
 from cellcascade.errors import InputError
 from cellcascade.model.format.tensors import build_model
 from cellcascade.model.onnx.adapter import append_adapter
-from cellcascade.model.onnx.file import OnnxFile, OnnxOutput
+from cellcascade.model.onnx.file import OnnxFile, OnnxOutput, OnnxSource
 from cellcascade.model.onnx.graph import (
     FEATURES_NAME,
     LOGITS_NAME,
@@ -24,6 +24,7 @@ from cellcascade.model.onnx.graph import (
     rename_values,
     select_outputs,
 )
+from cellcascade.model.onnx.probe import Arrays
 from cellcascade.model.onnx.sensitivity import find_sensitive_tensors
 from cellcascade.model.onnx.session import OnnxRuntimeError
 from cellcascade.model.onnx.training import list_dense_tensors
@@ -32,7 +33,9 @@ from cellcascade.model.schema import COLUMNS_PER_VALUE, LIMB_BITS, InputSpec, Sc
 from cellcascade.model.serving.runtime import load_runtime
 from cellcascade.model.spec import Floats, Head, Model
 
-_MIN_PROBABILITY = np.array(1e-6, np.float32)
+_MIN_PROBABILITY = 1e-6
+_MAX_ADDED_PROBABILITY = 2e-5
+"""The sum over the classes of what keeps the logarithm of each probability finite."""
 _TIE_BREAK_LOGIT = np.array(2e-5, np.float32)
 _MIN_OPSET_VERSION = 13
 
@@ -98,7 +101,12 @@ def _select_dense_tensors(
     return names
 
 
-def _find_columns(schema: Schema, file: OnnxFile, item: InputSpec) -> slice:
+def unpack_file_inputs(schema: Schema, file: OnnxSource, features: Floats) -> Arrays:
+    """Return the inputs of `file` that the rows `features` of `schema` hold."""
+    return {item.name: item.unpack_values(features[:, _find_columns(schema, file, item)]) for item in file.inputs}
+
+
+def _find_columns(schema: Schema, file: OnnxSource, item: InputSpec) -> slice:
     source = find_source_input(schema.inputs, item, len(file.inputs))
     assert source is not None
     return slice(start := schema.column_slices[source.name].start, start + item.column_count)
@@ -174,9 +182,12 @@ def _add_logits(nodes: NodeList, name: str, row_shape: tuple[int, ...], output: 
         if output.kind == "probabilities":
             negative = nodes.add_node("Sub", np.ones((), np.float32), name)
         else:
-            negative = nodes.add_node("Mul", name, np.zeros((), np.float32))
+            negative = nodes.add_node("ConstantOfShape", nodes.add_node("Shape", name))  # A logit may be -inf.
         name = nodes.add_node("Concat", negative, name, axis=1)
-    return name if output.kind == "logits" else nodes.add_node("Log", nodes.add_node("Add", name, _MIN_PROBABILITY))
+    if output.kind == "logits":
+        return name
+    floor = np.array(min(_MIN_PROBABILITY, _MAX_ADDED_PROBABILITY / output.head.class_count), np.float32)
+    return nodes.add_node("Log", nodes.add_node("Add", nodes.add_node("Relu", name), floor))  # 1 - p can be negative.
 
 
 def _add_tie_break(nodes: NodeList, logits: str, label: str, output: OnnxOutput) -> None:

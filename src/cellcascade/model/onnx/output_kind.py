@@ -1,7 +1,7 @@
 """Infers from a graph's operators whether an output holds logits or probabilities."""
 
 import functools
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import numpy as np
 import onnx
@@ -12,6 +12,7 @@ from cellcascade.model.onnx.graph import get_attributes
 OutputKind = Literal["logits", "probabilities"]
 
 _COPY_OPERATORS = ("Identity", "Cast")
+_LABEL_COPY_OPERATORS = ("Reshape", "Flatten", "Squeeze", "Unsqueeze", "Concat", *_COPY_OPERATORS)
 _PROBABILITY_OPERATORS = ("Softmax", "Hardmax", "Sigmoid", "HardSigmoid", "Exp", "Equal")
 _CLASSIFIER_OPERATORS = ("LinearClassifier", "SVMClassifier", "TreeEnsembleClassifier")
 _REGRESSOR_OPERATORS = ("LinearRegressor", "SVMRegressor", "TreeEnsembleRegressor", "TreeEnsemble")
@@ -22,6 +23,12 @@ _SELECTION_OPERATORS = (
 """Their output has the kind of their first input."""
 _COMBINATION_OPERATORS = ("Concat", "Add", "Sub", "Mul", "Div", "Sum", "Mean", "Where")
 _CONSTANT_OPERATORS = ("Constant", "ConstantOfShape")
+
+
+class DeclaredKind(NamedTuple):
+    kind: OutputKind | None = None
+    is_inherited: bool = False
+    """Whether the hub model has `kind` only because the tower model does."""
 
 
 class OutputAnalyzer:
@@ -48,6 +55,13 @@ class OutputAnalyzer:
         return node.op_type == "LogSoftmax" or (
             node.op_type == "Log" and self._find_producer(node.input[0]).op_type != "Div"
         )
+
+    def is_predicted_class(self, name: str) -> bool:
+        """Whether an ArgMax or a classifier node selects the label `name`, as opposed to a threshold, for example."""
+        node = self._find_producer(name, _LABEL_COPY_OPERATORS)
+        if node.op_type in ("ArrayFeatureExtractor", "Gather"):  # It maps class indices to labels.
+            node = self._find_producer(node.input[1], _LABEL_COPY_OPERATORS)
+        return node.op_type in ("ArgMax", *_CLASSIFIER_OPERATORS)
 
     def _find_source_kinds(self, name: str) -> set[OutputKind | None]:
         """Return the kinds of the values that `name` selects from or combines. A constant has none."""

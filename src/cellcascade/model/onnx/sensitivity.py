@@ -5,6 +5,7 @@ a million turns that error into a large change of the logits, whatever the learn
 """
 
 import copy
+import itertools
 import math
 from collections.abc import Callable, Collection, Mapping
 from typing import Any
@@ -23,8 +24,10 @@ _MAX_SENSITIVITY = 8.0
 _STEP_NORM = 1e-3
 _MAX_LOGIT_RANGE = 8.0  # The logarithm of a smaller probability is mostly rounding error.
 _ROW_COUNT = 64
-_ROW_QUANTILE = 0.75
-_FEATURE_SCALES = (1e6, 1e3, 1.0)
+_ROW_QUANTILE = 0.9
+_FEATURE_SCALES = (1.0, 1e3, 1e6)
+_BASE_ROW_DEVIATIONS = (0.0, 0.3, 1.0, 1.0)
+"""One row may saturate the model."""
 _MIN_LOGIT_CHANGE = 1e-3
 _SCALE_PRESERVING_OPERATORS = (
     *("Add", "Sub", "Cast", "Identity", "Dropout", "Imputer", "ArrayFeatureExtractor", "Gather", "Slice", "Split"),
@@ -91,14 +94,16 @@ def _find_unscaled_layers(graph: onnx.GraphProto) -> dict[str, str]:
 
 def _estimate_feature_scales(compute_logits: Callable[[Floats], Floats], feature_count: int) -> Floats:
     """Return, for each feature, the least of _FEATURE_SCALES to which the logits respond, or else 1."""
-    row, scales = np.random.default_rng(0).random((1, feature_count), np.float32), np.ones(feature_count, np.float32)
-    reference = compute_logits(row)
-    for scale in _FEATURE_SCALES:
-        for start in range(0, feature_count, _ROW_COUNT):
-            part = scales[start : start + _ROW_COUNT]
-            steps = np.float32(scale) * np.eye(len(part), feature_count, start, np.float32)
-            part[_measure_changes(compute_logits(row + steps), reference, math.inf) > _MIN_LOGIT_CHANGE] = scale
-    return scales
+    rows = np.random.default_rng(0).standard_normal((len(_BASE_ROW_DEVIATIONS), 1, feature_count), np.float32)
+    rows *= np.array(_BASE_ROW_DEVIATIONS, np.float32).reshape(-1, 1, 1)
+    scales, steps = np.zeros(feature_count, np.float32), np.eye(feature_count, dtype=np.float32)
+    for scale, row in itertools.product(_FEATURE_SCALES, rows):
+        reference, unknown_indices = compute_logits(row), np.flatnonzero(scales == 0)
+        for start in range(0, len(unknown_indices), _ROW_COUNT):
+            indices = unknown_indices[start : start + _ROW_COUNT]
+            changes = _measure_changes(compute_logits(row + scale * steps[indices]), reference, math.inf)
+            scales[indices[changes > _MIN_LOGIT_CHANGE]] = scale
+    return np.maximum(scales, 1)
 
 
 def _measure_changes(logits: Floats, reference: Floats, logit_range: float = _MAX_LOGIT_RANGE) -> Floats:

@@ -114,6 +114,13 @@ class OnnxRuntime:
             pass
         return self._compute_slices(rows, (len(rows) + 1) // 2) if len(rows) > 1 else np.full(shape, np.nan, np.float32)
 
+    def compute_substituted_logits(self, rows: Floats) -> Floats:
+        """Return the logits of `rows`, with a valid value instead of each index or category that the graph rejects."""
+        try:
+            return self._session.compute_outputs({FEATURES_NAME: rows[:, : self._feature_count]})[0]
+        except OnnxRuntimeError:
+            return self.compute_logits(rows)
+
     def _mark_rejected_rows(self, rows: Floats, logits: Floats, checks: list[NDArray[np.bool_]]) -> bool:
         """Set the `logits` of the rows that fail one of `checks` to NaN. Return False if those rows are unknown."""
         for index, is_invalid in enumerate(checks):

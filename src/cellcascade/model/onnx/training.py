@@ -15,7 +15,7 @@ from cellcascade.errors import InputError
 from cellcascade.model.format.rows import allocate_rows
 from cellcascade.model.format.tensors import get_trainable_vector, split_trainable_vector
 from cellcascade.model.onnx.gradients import GRADIENT_RULES, Array, NodeCall, compute_input_gradient
-from cellcascade.model.onnx.graph import FEATURES_NAME, LOGITS_NAME, parse_graph, select_outputs
+from cellcascade.model.onnx.graph import FEATURES_NAME, LOGITS_NAME, is_dense_layer, parse_graph, select_outputs
 from cellcascade.model.onnx.session import OnnxRuntimeError, OnnxSession
 from cellcascade.model.serving.heads import HeadSoftmax
 from cellcascade.model.spec import Floats, LabelledRows, Model
@@ -28,9 +28,9 @@ def list_dense_tensors(graph: onnx.GraphProto, tensors: Mapping[str, Array]) -> 
     """Return the weights and biases of the dense and LayerNormalization layers that `train_graph` can train."""
     names: set[str] = set()
     blocked_names: set[str] = set()  # The values that feed an operator without a gradient.
-    products = {node.output[0] for node in graph.node if _is_dense(node, tensors)}
+    products = {node.output[0] for node in graph.node if is_dense_layer(node, tensors)}
     for node in reversed(graph.node):
-        is_dense = _is_dense(node, tensors)
+        is_dense = is_dense_layer(node, tensors)
         if node.op_type == "Shape":
             continue
         if blocked_names.intersection(node.output) or not (is_dense or node.op_type in GRADIENT_RULES):
@@ -46,15 +46,21 @@ def check_trainable_tensors(model: Model) -> None:
     rows.decision_types[:] = model.spec.heads[0].decision_type
     try:
         with np.errstate(all="ignore"):
-            for _ in train_graph(model, split_trainable_vector(model.spec, get_trainable_vector(model)), [rows], 0):
+            parameters = split_trainable_vector(model.spec, get_trainable_vector(model))
+            for _ in train_graph(model, parameters, [rows], 0, has_test_rows=True):
                 pass
     except (InputError, OnnxRuntimeError) as error:
         raise InputError(f"{error}; choose other trainable tensors, or set a trainer plug-in") from error
 
 
 def train_graph(
-    model: Model, parameters: dict[str, Floats], batches: Iterable[LabelledRows], learning_rate: float
+    model: Model,
+    parameters: dict[str, Floats],
+    batches: Iterable[LabelledRows],
+    learning_rate: float,
+    has_test_rows: bool = False,
 ) -> Iterator[None]:
+    """With `has_test_rows`, valid values replace the indices and categories that the frozen nodes would reject."""
     if not parameters:
         return
     proto, tensors = parse_graph(model), model.tensors | parameters
@@ -67,11 +73,12 @@ def train_graph(
         {name for node in nodes for name in node.inputs} - {*variable_names, *tensors, FEATURES_NAME, ""}
     )
     needed_names = select_outputs(proto.graph, [onnx.ValueInfoProto(name=name) for name in body_names])
-    body = OnnxSession(proto, {name: tensors[name] for name in needed_names & tensors.keys()}) if body_names else None
+    body_tensors = {name: tensors[name] for name in needed_names & tensors.keys()}
+    body = OnnxSession(proto, body_tensors, has_value_checks=has_test_rows) if body_names else None
     softmax = HeadSoftmax(model.spec.heads)
     for batch in batches:
         values: dict[str, Array] = {FEATURES_NAME: batch.features[:, : model.spec.feature_count]}
-        values.update(zip(body_names, body.compute_outputs(values) if body else (), strict=True))
+        values.update(zip(body_names, body.compute_outputs(values) if body else (), strict=False))
         values |= tensors | {"": _OMITTED_INPUT}
         for item in nodes:
             values.update(zip(item.outputs, (yield from item.run_forward(values)), strict=True))
@@ -172,12 +179,4 @@ def _select_node_class(
 ) -> type[_Node]:
     if node.op_type == "Gather" and node.input[0] in parameters and not any(axis.i for axis in node.attribute):
         return _EmbeddingNode
-    return _DenseNode if _is_dense(node, tensors) else _Node
-
-
-def _is_dense(node: onnx.NodeProto, tensors: Mapping[str, Array]) -> bool:
-    if node.op_type not in ("Gemm", "MatMul") or (weight := tensors.get(node.input[1])) is None:
-        return False
-    attributes = {attribute.name: helper.get_attribute_value(attribute) for attribute in node.attribute}
-    is_plain = (attributes.get("alpha", 1), attributes.get("beta", 1), attributes.get("transA", 0)) == (1, 1, 0)
-    return is_plain and weight.ndim == 2 and weight.dtype == np.float32
+    return _DenseNode if is_dense_layer(node, tensors) else _Node

@@ -6,6 +6,7 @@ import numpy as np
 
 from cellcascade.model.format.row_encoding import RowCodec
 from cellcascade.model.format.rows import MAX_FEATURE_MAGNITUDE, has_bounded_norm
+from cellcascade.model.onnx.session import OnnxRuntime
 from cellcascade.model.serving.gate import ConfidenceGate
 from cellcascade.model.serving.runtime import Runtime, load_runtime
 from cellcascade.model.spec import Floats, Gate, Model
@@ -42,3 +43,9 @@ class ServedModel:
             return self._runtime.compute_logits(features)
         is_valid = (np.abs(features) <= MAX_FEATURE_MAGNITUDE).all(axis=1, keepdims=True)
         return np.where(is_valid, self._runtime.compute_logits(np.where(is_valid, features, 0)), np.nan)
+
+    def compute_test_logits(self, features: Floats) -> Floats:
+        """Evaluate synthetic rows, whose values need not be among the categories or indices that the model knows."""
+        if isinstance(self._runtime, OnnxRuntime):
+            return self._runtime.compute_substituted_logits(features)
+        return self.compute_logits(features)

@@ -6,6 +6,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from cellcascade.errors import InputError
 from cellcascade.model.format.rows import select_rows
 from cellcascade.model.serving.gate import ConfidenceGate
 from cellcascade.model.serving.heads import HeadSoftmax, compute_row_losses
@@ -14,6 +15,7 @@ from cellcascade.model.spec import Floats, Gate, LabelledRows, Model, ModelPair
 from cellcascade.model.training.evaluation import MIN_COMPARISON_ROWS, compare_losses
 from cellcascade.model.training.mlp import compute_input_scaling
 from cellcascade.model.training.precision import fit_row_encodings
+from cellcascade.model.training.row_filter import mark_answered_rows
 
 MIN_CALIBRATION_ROWS = 400
 """For each decision type. With 400 rows, a 5% escalation share has a standard error of 1.1 points."""
@@ -24,7 +26,8 @@ The highest leaves the tower enough weight to limit the harm of drift that the c
 _TEMPERATURES: list[float] = np.geomspace(0.25, 8, 81).tolist()
 _MIN_BLEND_ROWS = 64
 _MAX_ESCALATED_LOSS_INCREASE = 0.01
-_MAX_SCORER_FEATURE_COUNT = 256  # The scorer is part of every manifest.
+_MAX_SCORER_FEATURE_COUNT = 256  # The scorer is part of every manifest. Only ties justify a wider one.
+_MAX_RELATIVE_SHARE_ERROR = 0.2
 _MIN_SCORER_GAIN_RATIO = 1.1
 _SCORER_RIDGE = 30.0
 _SCORER_ITERATION_COUNT = 10
@@ -37,18 +40,26 @@ def calibrate_gates(
     escalation_share: float,
     weights: Floats | None = None,
     previous_gates: Sequence[Gate] = (),
+    min_row_count: int = 0,
 ) -> tuple[Gate, ...]:
     """Return gates that minimize log loss and escalate `escalation_share` of each decision type's weighted rows.
 
     With fewer than MIN_CALIBRATION_ROWS rows, a previous gate keeps its temperatures and selection. A decision type
-    with neither rows nor a previous gate never escalates.
+    with neither rows nor a previous gate never escalates. Raise InputError if both models answer fewer than
+    `min_row_count` rows of a decision type.
     """
     fitters, gates = (
         _create_fitters(tower, hub, rows, np.ones(len(rows), np.float32) if weights is None else weights),
         [],
     )
     for gate in previous_gates or [Gate(head.decision_type, 0.0, 1.0, 1.0) for head in tower.spec.heads]:
-        if fitter := fitters.get(gate.decision_type):
+        fitter = fitters.get(gate.decision_type)
+        if (row_count := fitter.row_count if fitter else 0) < min_row_count:
+            raise InputError(
+                f"calibration needs {min_row_count} {gate.decision_type.label} rows, but the models answer only "
+                f"{row_count}; the others give NaN or infinite outputs, or have an unknown index or category"
+            )
+        if fitter:
             if not previous_gates or fitter.row_count >= MIN_CALIBRATION_ROWS:
                 gate = fitter.fit_selection(fitter.fit_temperatures(gate), escalation_share)
             if increases := fitter.estimate_loss_increases(gate):
@@ -74,13 +85,14 @@ def _create_fitters(tower: Model, hub: Model, rows: LabelledRows, weights: Float
     """Return a fitter for each decision type that has a row which both models answer."""
     tower_logits = compute_all_logits(tower, rows.features)
     hub_logits = compute_all_logits(hub, rows.features, for_hub=True)
-    is_finite = np.isfinite(tower_logits).all(axis=1) & np.isfinite(hub_logits).all(axis=1)
+    is_answered = mark_answered_rows(hub.spec.heads, tower_logits, rows.decision_types)
+    is_answered &= mark_answered_rows(hub.spec.heads, hub_logits, rows.decision_types)
     return {
         head.decision_type: _GateFitter(
             hub, select_rows(rows, mask), weights[mask], tower_logits[mask], hub_logits[mask]
         )
         for head in hub.spec.heads
-        if (mask := is_finite & (rows.decision_types == head.decision_type)).any()
+        if (mask := is_answered & (rows.decision_types == head.decision_type)).any()
     }
 
 
@@ -114,18 +126,30 @@ class _GateFitter:
         """
         tower, hub, margins = self._evaluate_gate(replace(gate, scorer=b""))
         divergences = np.maximum((hub * np.log((hub + 1e-6) / (tower + 1e-6))).sum(axis=1), 1e-9) * self._weights
-        scorers = [b"", gate.scorer]
         is_held_out = np.arange(len(margins)) % 3 == 0
-        if len(margins) >= MIN_CALIBRATION_ROWS and len(self._is_integer_column) <= _MAX_SCORER_FEATURE_COUNT:
-            arrays = self._rows.features * ~self._is_integer_column, divergences, (1.001 - margins) * self._weights
-            scorers.append(_fit_scorer(*(array[~is_held_out] for array in arrays)))
-        highest_gain = -1.0
-        for scorer in dict.fromkeys(scorers):
+        highest_gain, share = -1.0, 0.0
+
+        def try_scorer(scorer: bytes) -> None:
+            nonlocal gate, highest_gain, share
             confidence = self._evaluate_gate(replace(gate, scorer=scorer))[2]
-            threshold = float(np.quantile(confidence, escalation_share, weights=self._weights, method="inverted_cdf"))
+            threshold = _find_threshold(confidence, self._weights, escalation_share)
+            scorer_share = float(np.average(confidence < threshold, weights=self._weights))
             gain = float(divergences[is_held_out & (confidence < threshold)].sum())
-            if gain > highest_gain * _MIN_SCORER_GAIN_RATIO:
-                gate, highest_gain = replace(gate, scorer=scorer, threshold=threshold), gain
+            misses, missed = (_misses_share(value, escalation_share) for value in (scorer_share, share))
+            if highest_gain < 0 or (gain > highest_gain * _MIN_SCORER_GAIN_RATIO if misses == missed else missed):
+                gate, highest_gain, share = replace(gate, scorer=scorer, threshold=threshold), gain, scorer_share
+
+        def fit_scorer(features: Floats) -> bytes:
+            arrays = features, divergences, (1.001 - margins) * self._weights
+            return _fit_scorer(*(array[~is_held_out] for array in arrays))
+
+        for scorer in dict.fromkeys([b"", gate.scorer]):
+            try_scorer(scorer)
+        if len(margins) >= MIN_CALIBRATION_ROWS:
+            if len(self._is_integer_column) <= _MAX_SCORER_FEATURE_COUNT:
+                try_scorer(fit_scorer(self._rows.features * ~self._is_integer_column))
+            if _misses_share(share, escalation_share):  # Only a scorer separates equal margins, as those of a tree.
+                try_scorer(fit_scorer(self._rows.features))
         return gate
 
     def estimate_loss_increases(self, gate: Gate) -> dict[float, float]:
@@ -159,6 +183,18 @@ class _GateFitter:
         applied_gate, decision_types = ConfidenceGate(self._heads, [gate]), self._rows.decision_types
         tower, confidence, _ = applied_gate.evaluate_tower(self._tower_logits, decision_types, self._rows.features)
         return tower, applied_gate.compute_hub_probabilities(self._hub_logits, decision_types), confidence
+
+
+def _find_threshold(confidence: Floats, weights: Floats, escalation_share: float) -> float:
+    """Rows of equal confidence escalate together, if that is nearer to `escalation_share` than none of them."""
+    quantile = np.float32(np.quantile(confidence, escalation_share, weights=weights, method="inverted_cdf"))
+    lower, upper = (np.average(mask, weights=weights) for mask in (confidence < quantile, confidence <= quantile))
+    includes_ties = _misses_share(lower, escalation_share) and upper - escalation_share < escalation_share - lower
+    return float(np.nextafter(quantile, np.float32(2)) if includes_ties else quantile)
+
+
+def _misses_share(share: float, escalation_share: float) -> bool:
+    return abs(share - escalation_share) > _MAX_RELATIVE_SHARE_ERROR * escalation_share
 
 
 def _fit_scorer(features: Floats, targets: Floats, exposures: Floats) -> bytes:

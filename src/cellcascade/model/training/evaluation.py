@@ -90,3 +90,20 @@ def compare_losses(losses: Floats, reference_losses: Floats, weights: Floats) ->
     differences, shares = losses - reference_losses, weights / weights.sum()
     increase = float(differences @ shares)
     return LossComparison(increase, float(np.linalg.norm((differences - increase) * shares)))
+
+
+def is_better_than_constant(probabilities: Floats, labels: NDArray[np.uint8]) -> bool:
+    """Return whether the log loss or the mean recall is significantly better than that of the best constant answer.
+
+    A model that was trained with class weights has a poor log loss, and one for rare classes may never choose them.
+    """
+    label_counts = np.bincount(labels)
+    constant_losses = -np.log(label_counts[labels] / len(labels)).astype(np.float32)
+    if compare_losses(
+        constant_losses, compute_row_losses(probabilities, labels), np.ones_like(constant_losses)
+    ).is_significant:
+        return True
+    correct_counts = np.bincount(labels, probabilities.argmax(axis=1) == labels)
+    row_counts = label_counts[label_counts > 0]
+    recalls = correct_counts[label_counts > 0] / row_counts
+    return bool(recalls.sum() - 1 > 2 * np.sqrt((recalls * (1 - recalls) / row_counts).sum()))

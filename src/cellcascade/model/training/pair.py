@@ -8,7 +8,8 @@ from cellcascade.errors import InputError
 from cellcascade.model.format.rows import check_rows, select_rows
 from cellcascade.model.serving.mlp import INPUT_OFFSET_NAME, INPUT_SCALE_NAME, create_mlp
 from cellcascade.model.serving.runtime import load_runtime
-from cellcascade.model.spec import Floats, Head, LabelledRows, Model, ModelPair
+from cellcascade.model.serving.served_model import ServedModel
+from cellcascade.model.spec import Floats, Gate, Head, LabelledRows, Model, ModelPair
 from cellcascade.model.training.calibration import calibrate_gates
 from cellcascade.model.training.fitting import fit_mlp
 
@@ -67,8 +68,8 @@ def check_model_pair(pair: ModelPair) -> None:
         if not 0 < gate.hub_weight <= 1:
             raise InputError(f"the {gate.decision_type.label} gate's hub_weight is {gate.hub_weight}; expected (0, 1]")
     rows = np.random.default_rng(0).random((3, hub.feature_count), np.float32)  # Valid as indices too.
-    _check_output(pair.tower, rows, for_hub=False)
-    _check_output(pair.hub, rows, for_hub=True)
+    _check_output(pair.tower, pair.gates, rows, for_hub=False)
+    _check_output(pair.hub, pair.gates, rows, for_hub=True)
 
 
 def draw_probe_features(pair: ModelPair, row_count: int) -> Floats:
@@ -79,17 +80,20 @@ def draw_probe_features(pair: ModelPair, row_count: int) -> Floats:
     return np.where(pair.schema.is_integer_column, np.float32(0), rows)
 
 
-def _check_output(model: Model, rows: Floats, for_hub: bool) -> None:
+def _check_output(model: Model, gates: Sequence[Gate], rows: Floats, for_hub: bool) -> None:
     role = "hub" if for_hub else "tower"
     try:
-        logits = load_runtime(model, for_hub).compute_logits(rows)
+        logits = ServedModel(0, rows.shape[1], gates, model, for_hub, load_runtime(model, for_hub)).compute_test_logits(
+            rows
+        )
     except Exception as error:  # The errors of ONNX Runtime have no narrower common base.
         raise InputError(f"the {role} model does not run: {error}") from error
     expected_shape = (len(rows), model.spec.logit_count)
     if logits.shape != expected_shape or logits.dtype != np.float32:
         raise InputError(f"the {role} model returns {logits.dtype} {logits.shape}; expected float32 {expected_shape}")
     trainable = (model.tensors[tensor.name] for tensor in model.spec.tensors if tensor.trainable)
-    if not all(np.isfinite(array).all() for array in (logits, *trainable)):
+    # A logit of -inf excludes a class. Synthetic rows may exclude all of them.
+    if not ((logits < np.inf).all() and all(np.isfinite(array).all() for array in trainable)):
         raise InputError(f"the {role} model has NaN or infinite weights or outputs")
 
 

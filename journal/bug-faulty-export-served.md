@@ -1,0 +1,14 @@
+# An export that was no better than a constant was served
+
+A known limit, which a model that tested imported models showed on daemons. onnxmltools exports LightGBM's `rf` mode wrongly.
+`publish` had 2,000 labelled rows on which the file always chose one class, and did not look at the result.
+
+**Fix.** Each model must beat the best constant on the calibration rows by two standard errors, in log loss or in mean recall.
+Neither measure suffices alone: class weights make the log loss poor, and a model for a rare class may never choose it.
+Accuracy fails for both. The log loss is that of the file's own probabilities: with a fitted temperature, this export
+beat the constant although it never chose the other class. `--skip-validation` omits the test.
+
+**Cost.** A very weak model needs more rows or that option. Without labelled rows, or if the faulty file is better than a
+constant, `publish` still cannot know the framework's answers.
+
+**Test.** `test_faulty_export_that_is_no_better_than_a_constant_is_refused` in `tests/model/onnx/test_probe.py`.

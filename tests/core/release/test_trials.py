@@ -134,6 +134,7 @@ async def test_generation_that_fails_on_hub_machines_reaches_no_tower(core, load
     await core.client.publish_models(build_pair(1))
 
     assert expected in (await wait_for_verdict(core)).reason
+    await wait_until(lambda: len(list_stages(core)) >= 3)  # The follower may load the commit before the leader logs it.
     assert list_stages(core) == [(1, "all"), (2, "hubs"), (3, "all")] and not fleet.towers_by_generation[2]
 
 

@@ -13,17 +13,17 @@ _MAX_ROWS = 4096
 
 
 def validate_import_precision(pair: ModelPair, state: bytes | None, skip_validation: bool) -> ModelPair:
-    """Return `pair` with a validated row encoding. Raise InputError if its int8 arithmetic exceeds the limits."""
+    """Return `pair` with a validated row encoding. Raise InputError if its reduced precision exceeds the limits."""
     rows = decode_state(state).get_rows(pair)[:_MAX_ROWS].rows
     if len(rows) < MIN_CALIBRATION_ROWS:
         return pair
     for role, model in (("tower", pair.tower), ("hub", pair.hub)):
-        if model.spec.precision == "int8" and not skip_validation:
+        if model.spec.precision != "float32" and not skip_validation:
             loss = measure_precision_loss(pair, role == "hub", rows)
             if not loss.limit_ratio <= 1:
                 raise InputError(
-                    f"on the fleet's recent rows, int8 in the {role} model {loss}; {LIMITS_TEXT}. "
-                    f"Publish it with --{role}-precision float32"
+                    f"on the fleet's recent rows, {model.spec.precision} in the {role} model {loss}; "
+                    f"{LIMITS_TEXT}. Publish it with --{role}-precision float32"
                 )
     if all(gate.row_encoding for gate in pair.gates):
         return pair

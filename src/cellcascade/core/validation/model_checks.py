@@ -142,12 +142,12 @@ def validate_learned_pair(pair: ModelPair, parent: ModelPair, recent: WeightedRo
                 raise InputError(f"the {name} model has NaN outputs for {is_nan.sum()} of {len(rows)} recent rows")
     rows = recent[:_MAX_PRECISION_ROWS].rows
     for role, model in (("tower", pair.tower), ("hub", pair.hub)):
-        if model.spec.precision == "int8" and len(rows) >= MIN_CALIBRATION_ROWS:
+        if model.spec.precision != "float32" and len(rows) >= MIN_CALIBRATION_ROWS:
             loss = measure_precision_loss(pair, role == "hub", rows)
             if loss.limit_ratio > _MAX_PRECISION_LIMIT_RATIO and (
                 loss.limit_ratio > measure_precision_loss(parent, role == "hub", rows).limit_ratio
             ):
-                raise InputError(f"int8 in the {role} model {loss}; {LIMITS_TEXT}")
+                raise InputError(f"{model.spec.precision} in the {role} model {loss}; {LIMITS_TEXT}")
 
 
 def validate_on_trusted_rows(

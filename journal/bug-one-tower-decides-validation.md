@@ -14,6 +14,8 @@ Stored rows carry a checksum of their tower's ID. A failure must also hold witho
 pass needs 100 rows from other towers than the largest sender. A refusal at `publish` follows the same rule if the others have 100
 rows.
 
+A first version counted rows without a tower ID as independent, which let one tower pose as several. They now count for no tower.
+
 ## Cost
 
 4 bytes for each stored row. If only one tower of several reports outcomes, the deferred validation reaches no result.

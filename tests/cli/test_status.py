@@ -1,4 +1,5 @@
 import asyncio
+import json
 from types import SimpleNamespace
 
 import pytest
@@ -40,5 +41,25 @@ def test_status_without_a_leader_lists_the_problems_and_fails(capsys):
 
 
 def test_disconnected_tower_has_unknown_values(capsys):
-    status.show_status("TOWER-1")
+    with pytest.raises(UnreachableError):
+        status.show_status("TOWER-1")
     assert set(capsys.readouterr().out.splitlines()[1].split()) == {"tower-1-0", "disconnected", "?"}
+
+
+def test_query_is_answered_by_the_leader(monkeypatch, capsys):
+    sites = [FleetSummarizer(build_fleet(), {}, {})]
+    state = NodeState(*[encode(build_report(1, {}, generation=7))] * 2)
+
+    async def get_status():
+        sites.insert(0, FleetSummarizer(build_fleet(), {"tower-0-0": state}, {}))
+
+    async def call_leader(method, request):
+        return sites[0].list_towers(request.id)
+
+    client = SimpleNamespace(get_status=get_status, call_leader=call_leader)
+    monkeypatch.setattr(status, "call_core", lambda fleet, credentials, operation: asyncio.run(operation(client)))
+
+    status.show_status("hub-0", as_json=True)
+
+    towers = json.loads(capsys.readouterr().out)["towers"]
+    assert [(tower["generation"], tower["outbox_deltas"]) for tower in towers] == [(7, 0), (None, None)]

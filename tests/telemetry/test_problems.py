@@ -1,6 +1,12 @@
+import math
+
+import msgspec
 from msgspec.msgpack import encode
 
-from cellcascade.telemetry.problems import list_problems
+from cellcascade.core.dashboard.fleet_metrics import list_hub_samples
+from cellcascade.core.fleet_status import HubTotals
+from cellcascade.generation.operator_messages import CoreStatus
+from cellcascade.telemetry.problems import build_status_document, list_problems
 from cellcascade.telemetry.summarizer import FleetSummarizer, NodeState
 from tests.telemetry.support import build_fleet, build_report
 
@@ -12,3 +18,15 @@ def test_protocol_errors_of_clients_count_as_failed_requests():
     problems = list_problems(None, FleetSummarizer(build_fleet(), states, {}).summarize_fleet())
 
     assert "Failed requests: hub-0 (100.0%, protocol)" in [problem.text for problem in problems]
+
+
+def test_figures_of_a_hub_in_an_outage_and_of_unread_state_are_unknown():
+    summary = FleetSummarizer(build_fleet(), {}, {}).summarize_fleet()
+
+    document = msgspec.to_builtins(build_status_document(CoreStatus("core-a", None, False, 0, "recovering"), summary))
+
+    hub, towers = document["fleet"]["hubs"][0], document["fleet"]["hubs"][0]["towers"]
+    figures = {hub["access_budget_ratio"], hub["core_budget_ratio"], document["core"]["queued_delta_count"]}
+    assert figures | {towers["max_budget_ratio"], towers["outbox_deltas"], towers["traffic"]["link_mbps"]} == {None}
+    samples = [item for item in list_hub_samples(summary.hubs[0], HubTotals(), 1) if "budget_ratio" in item[0]]
+    assert len(samples) == 3 and all(math.isnan(item[1]) for item in samples)

@@ -225,3 +225,19 @@ async def test_request_does_not_wait_for_the_renewal_of_a_summary_that_has_just_
         status._summary_time_s -= age_s
         renewed, concurrent = await asyncio.gather(status.get_summary(100), status.get_summary(100))
         assert renewed is not previous and concurrent is (previous if is_reused else renewed)
+
+
+async def test_hub_reports_follow_the_sites_of_the_fleet_file():
+    fleet = build_fleet(telemetry=TelemetrySettings(report_interval_s=0.02))
+    site, router = CoreSite(fleet, "core-b"), Router()
+    context = create_context(msgspec.structs.replace(fleet, cores=fleet.cores[:1]), "hub-0-a")
+    hub = HubTelemetry(context, DirectTransport(Peer("hub-0-a", Role.HUB), {"core-b": site.router}), router)
+    tower = DirectTransport(Peer("tower-0-0", Role.TOWER), {"hub-0-a": router})
+    async with run_components(hub):
+        await asyncio.sleep(0.1)  # core-a is unreachable.
+
+        context.set_fleet(msgspec.structs.replace(fleet, cores=fleet.cores[1:2]))
+
+        await wait_until(lambda: "hub-0-a" in site.status.get_connected_nodes())
+        await tower.call_method("hub-0-a", REPORT_TOWER, build_report(1, {}))
+        await wait_until(site.status.count_connected_towers)

@@ -20,7 +20,7 @@ from cellcascade.generation.operator_messages import CoreStatus
 from cellcascade.link.rpc import CallError, Empty, UnreachableError
 from cellcascade.model.training.scores import Quality
 from cellcascade.telemetry.escalations import BUCKET_BOUNDS_MS, STAGES, StageTime
-from cellcascade.telemetry.problems import build_status_document, list_problems
+from cellcascade.telemetry.problems import build_node_document, build_status_document, has_read_state, list_problems
 from cellcascade.telemetry.summary import (
     GET_FLEET_SUMMARY,
     LIST_TOWERS,
@@ -51,29 +51,31 @@ def show_status(
     as_json: JsonOption = False,
 ) -> None:
     """Show the fleet's problems, the release state and the health of each hub."""
+    request = None if query is None else TowerQuery(query)
 
-    def print_status(core: CoreStatus | None, summary: FleetSummary) -> None:
-        print_result(as_json, build_status_document(core, summary), _format_status(core, summary))
+    async def print_report(client: "CoreClient", core: CoreStatus | None) -> None:
+        """Any site answers these calls, from the reports that reach it."""
+        if request is None:
+            summary = await client.call_leader(GET_FLEET_SUMMARY, Empty())
+            print_result(as_json, build_status_document(core, summary), _format_status(core, summary))
+        else:
+            nodes = await client.call_leader(LIST_TOWERS, request)
+            print_result(as_json, build_node_document(nodes), _format_nodes(nodes))
 
     async def report_status(client: "CoreClient") -> None:
         try:
             async with asyncio.timeout(None if as_json else LEADER_TIMEOUT_S):
-                core = await client.get_status()
+                core = await client.get_status()  # Later calls start at the leader.
         except (CallError, TimeoutError) as error:
             with contextlib.suppress(CallError, TimeoutError):
                 async with asyncio.timeout(LEADER_TIMEOUT_S):
-                    print_status(None, await client.call_leader(GET_FLEET_SUMMARY, Empty()))  # Any site answers it.
+                    await print_report(client, None)
             if isinstance(error, CallError):
                 raise
             raise UnreachableError(f"no core site has answered as the leader for {LEADER_TIMEOUT_S:g} s") from error
-        print_status(core, await client.call_leader(GET_FLEET_SUMMARY, Empty()))
+        await print_report(client, core)
 
-    if query is None:
-        call_core(fleet, credentials, report_status)
-    else:
-        request = TowerQuery(query)
-        nodes = call_core(fleet, credentials, lambda client: client.call_leader(LIST_TOWERS, request))
-        print_result(as_json, nodes, _format_nodes(nodes))
+    call_core(fleet, credentials, report_status)
 
 
 def _format_status(core: CoreStatus | None, summary: FleetSummary) -> str:
@@ -110,7 +112,7 @@ def _format_status(core: CoreStatus | None, summary: FleetSummary) -> str:
 
 
 def _describe_core(core: CoreStatus) -> dict[str, object]:
-    release = "none"
+    release = "none" if has_read_state(core) else "unknown"
     if core.release:
         release = (
             f"generation {core.release.released}, head {core.release.head}, canary {core.release.canary or 'none'}"
@@ -135,7 +137,7 @@ def _describe_core(core: CoreStatus) -> dict[str, object]:
         ):
             if name not in facts and (quality := qualities[model]):
                 facts[name] = f"generation {record.generation}: {_format_quality(quality)}"
-    return facts | {"Queued deltas": f"{core.queued_delta_count:,}"}
+    return facts | {"Queued deltas": f"{core.queued_delta_count:,}" if has_read_state(core) else "unknown"}
 
 
 def _describe_hub(hub: HubSummary) -> dict[str, object]:

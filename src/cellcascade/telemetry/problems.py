@@ -4,10 +4,11 @@ from collections.abc import Iterator, Sequence
 from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from cellcascade.generation.history import ReleaseRecord
 from cellcascade.generation.operator_messages import CoreStatus
-from cellcascade.telemetry.summary import FleetSummary, HubSummary
+from cellcascade.telemetry.summary import FleetSummary, HubSummary, NodeSummary, TowerGroup, TowerList
 
 MIN_ON_TIME_SHARE = 0.99
 MIN_CONNECTED_SHARE = 0.95
@@ -29,12 +30,49 @@ def build_status_document(core: CoreStatus | None, fleet: FleetSummary) -> dict[
         release = msgspec.structs.asdict(core.release) if core.release else None
         history = [_describe_record(record) for record in core.history]
         core_fields = msgspec.structs.asdict(core) | {"release": release, "history": history}
+        if not has_read_state(core):
+            core_fields |= {"paused": None, "queued_delta_count": None}
+    hubs, cores = list(map(_clear_hub_figures, fleet.hubs)), list(map(_clear_node_figures, fleet.cores))
     return {
         "problems": list_problems(core, fleet),
         "unhealthy_hub_ids": [hub.id for hub in fleet.hubs if hub.condition_counts or any(_list_hub_problems(hub))],
         "core": core_fields,
-        "fleet": fleet,
+        "fleet": replace(fleet, towers=_clear_group_figures(fleet.towers), hubs=hubs, cores=cores),
     }
+
+
+def build_node_document(nodes: TowerList) -> object:
+    """Return the public JSON form of `nodes`."""
+    groups = {name: list(map(_clear_node_figures, getattr(nodes, name))) for name in ("towers", "machines", "cores")}
+    return replace(nodes, **groups)
+
+
+def has_read_state(core: CoreStatus) -> bool:
+    """Without a release, only a site that may commit knows that the fleet has none."""
+    return core.release is not None or (core.leader_id is not None and core.suspension is None)
+
+
+# The messages give 0 for these unknown figures, because earlier releases decode them as numbers. JSON gives null.
+def _clear_node_figures(node: NodeSummary) -> NodeSummary:
+    if node.generation is not None:
+        return node
+    return replace(node, traffic=replace(node.traffic, link_mbps=None), budget_ratio=None, outbox_deltas=None)
+
+
+def _clear_group_figures(towers: TowerGroup) -> TowerGroup:
+    if not towers.is_silent:
+        return towers
+    return replace(towers, traffic=replace(towers.traffic, link_mbps=None), max_budget_ratio=None, outbox_deltas=None)
+
+
+def _clear_hub_figures(hub: HubSummary) -> HubSummary:
+    return replace(
+        hub,
+        machines=list(map(_clear_node_figures, hub.machines)),
+        towers=_clear_group_figures(hub.towers),
+        access_budget_ratio=None if hub.towers.is_silent else hub.access_budget_ratio,
+        core_budget_ratio=None if hub.is_unreachable else hub.core_budget_ratio,
+    )
 
 
 def list_problems(core: CoreStatus | None, fleet: FleetSummary) -> list[Problem]:

@@ -15,6 +15,7 @@ from cellcascade.generation.waiting import consume_event
 from cellcascade.link.rpc import CallError, Empty, Peer, RejectedError, RetryLaterError, Router, Transport
 from cellcascade.model.training.scores import Scores, summarize_scores
 from cellcascade.node.context import NodeContext
+from cellcascade.node.site_tasks import run_for_each_site
 from cellcascade.telemetry.escalations import MISS_CAUSES, STAGES, EscalationAccount
 from cellcascade.telemetry.messages import (
     COUNTER_NAMES,
@@ -128,9 +129,15 @@ class HubTelemetry:
         router.add_handler(REPORT_TOWER, self._handle_report)
 
     async def run(self) -> None:
-        async with asyncio.TaskGroup() as tasks:
-            for site_id in self._unsent_by_site:
-                tasks.create_task(_send_reports(self._context, partial(self._send_report, site_id)))
+        await run_for_each_site(self._context, self._report_to_site)
+
+    async def _report_to_site(self, site_id: str) -> None:
+        self._unsent_by_site.setdefault(site_id, {})
+        try:
+            await _send_reports(self._context, partial(self._send_report, site_id))
+        finally:
+            del self._unsent_by_site[site_id]
+            self._unreachable_site_ids.discard(site_id)
 
     async def _handle_report(self, peer: Peer, report: NodeReport) -> Empty:
         fleet = self._context.fleet
@@ -168,9 +175,10 @@ class CoreTelemetry:
         self._store_own_report = store_own_report
 
     async def run(self) -> None:
-        async with asyncio.TaskGroup() as tasks:
-            for site_id in self._context.fleet.site_ids:
-                tasks.create_task(_send_reports(self._context, partial(self._send_report, site_id)))
+        await run_for_each_site(self._context, self._report_to_site)
+
+    async def _report_to_site(self, site_id: str) -> None:
+        await _send_reports(self._context, partial(self._send_report, site_id))
 
     async def _send_report(self, site_id: str, report: NodeReport) -> None:
         if site_id == self._context.node_id:

@@ -88,6 +88,11 @@ class TowerGroup(msgspec.Struct, frozen=True):
     max_round_trip_ms: int | None = None
     max_loss_ratio: float | None = None
 
+    @property
+    def is_silent(self) -> bool:
+        """Whether the group has towers and none reports, so that its figures are unknown."""
+        return self.tower_count > 0 and not self.connected_count
+
 
 class HubSummary(msgspec.Struct, frozen=True):
     id: str

@@ -61,3 +61,18 @@ def test_one_tower_cannot_refuse_an_import():
     pair = get_trained_pair()
     state = encode_state(pair, [draw_biased_sample(pair), *draw_correct_samples(2)])
     assert validate_import(pair, pair, state, SETTINGS)
+
+
+def test_sample_without_a_tower_id_is_not_a_second_tower():
+    pair = get_trained_pair()
+    sample = draw_biased_sample(pair)
+    for samples in ([sample._replace(origin=SampleOrigin())], [sample, sample._replace(origin=SampleOrigin())]):
+        assert not validate_samples(pair, samples, is_stored=False)
+
+
+def test_one_tower_with_many_outcomes_cannot_hide_a_worse_import():
+    current, rows = get_trained_pair(), draw_rows(600, seed=8, drift=1)
+    worse = train_model_pair(draw_rows(10000, drift=1), HEADS, 6, hub_widths=(48, 48), step_count=400)
+    state = encode_state(current, [Sample(SampleOrigin("biased", 10**9), rows), *draw_correct_samples(3)])
+    with pytest.raises(InputError, match="and the current pair"):
+        validate_import(worse, current, state, SETTINGS, is_learned=True)

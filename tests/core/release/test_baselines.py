@@ -5,7 +5,15 @@ import asyncio
 import pytest
 
 from tests.core.release.scripted_fleet import Behavior, ScriptedFleet
-from tests.core.release.test_trials import HEALTHY, IDLE, WEAK, scale_hub_logits, start_fleet, wait_for_verdict
+from tests.core.release.test_trials import (
+    HEALTHY,
+    IDLE,
+    WEAK,
+    scale_hub_logits,
+    start_fleet,
+    submit_samples,
+    wait_for_verdict,
+)
 from tests.core.support import SITE_IDS, build_batch, build_delta, build_pair, wait_until
 from tests.core.virtual_core import run_on_core
 
@@ -124,7 +132,7 @@ async def test_late_failure_of_an_import_reaches_its_copies_and_descendants(core
     assert [(await wait_for_verdict(core, number)).verdict for number in (4, 5)] == ["healthy", "healthy"]
     await core.client.set_paused(True)
 
-    await core.submit_batch(build_batch(*(build_delta(index, lineage, 200, f"t{index}") for index in (1, 2))))
+    await submit_samples(core, 200)
     await wait_until(lambda: core.get_snapshot().state.get_verdict(2) == "unhealthy")
 
     assert list(map(core.get_snapshot().state.get_verdict, (4, 5))) == ["unhealthy", "unverified"]

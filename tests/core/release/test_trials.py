@@ -453,6 +453,14 @@ async def test_hub_model_must_fit_the_links_on_which_the_released_one_is_on_time
     assert (await wait_for_verdict(core)).verdict == expected
 
 
+async def submit_samples(core, row_count):
+    """Submit a sample of `row_count` rows from each of two towers."""
+    lineage = core.get_snapshot().released.lineage
+    await core.submit_batch(
+        build_batch(*(build_delta(10 + index, lineage, row_count, f"t{index}") for index in (0, 1)))
+    )
+
+
 def scale_hub_logits(factor):
     hub = build_pair().hub
     tensors = {name: factor * array if 2 in array.shape else array for name, array in hub.tensors.items()}
@@ -472,7 +480,7 @@ async def check_inverted_import(core, skip_canary):
         await core.fold_deltas(build_delta(sequence))
     await core.client.set_paused(True)
 
-    await core.submit_batch(build_batch(*(build_delta(sequence, sample_row_count=32) for sequence in (4, 5))))
+    await submit_samples(core, 32)
     await asyncio.sleep(2)
 
     snapshot = core.get_snapshot()
@@ -493,7 +501,7 @@ async def test_inverted_hub_model_is_rolled_back_only_if_no_later_import_replace
     for pair in (scale_hub_logits(-1), build_pair(1)):
         await wait_for_verdict(core, await core.client.publish_models(pair, skip_validation=True))
 
-    await core.submit_batch(build_batch(build_delta(0, sample_row_count=400)))
+    await submit_samples(core, 200)
     await wait_until(lambda: not core.get_snapshot().state.unvalidated_imports)
 
     assert core.get_snapshot().state.get_verdict(2) == expected
@@ -506,7 +514,7 @@ async def test_rollback_of_an_operator_to_an_inverted_hub_model_is_only_reported
     await core.fold_deltas(build_delta(0))
     await core.client.roll_back(2)
 
-    await core.submit_batch(build_batch(build_delta(1, sample_row_count=400)))
+    await submit_samples(core, 200)
     await wait_until(lambda: core.get_snapshot().state.get_verdict(2) == "unhealthy")
 
     assert core.get_snapshot().released.restores == 2
@@ -533,5 +541,4 @@ async def test_lagging_hub_model_does_not_reject_a_round_that_builds_on_a_withhe
 
     await core.fold_deltas(build_delta(1))
 
-    assert (await wait_for_verdict(core, 5)).reason == "it descends from the unhealthy generation 2"
-    assert core.get_snapshot().released.number == 5
+    assert (await wait_for_verdict(core, 5)).verdict == "healthy"

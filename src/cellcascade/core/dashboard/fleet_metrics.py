@@ -6,14 +6,15 @@ from collections.abc import Iterator
 from cellcascade.core.fleet_status import HubTotals
 from cellcascade.generation.operator_messages import CoreStatus
 from cellcascade.telemetry.metrics import Sample, list_histogram_samples, list_quality_samples
+from cellcascade.telemetry.problems import has_read_state
 from cellcascade.telemetry.summary import HubSummary
 
 _SCORED_GENERATION_COUNT = 4
 
 
 def list_core_samples(core: CoreStatus) -> Iterator[Sample]:
-    yield Sample("releases_paused", int(core.paused))
-    yield Sample("queued_deltas", core.queued_delta_count)
+    yield Sample("releases_paused", int(core.paused) if has_read_state(core) else math.nan)
+    yield Sample("queued_deltas", core.queued_delta_count if has_read_state(core) else math.nan)
     if core.release:
         yield Sample("head_generation", core.release.head)
         yield Sample("released_generation", core.release.released)
@@ -38,12 +39,14 @@ def list_hub_samples(hub: HubSummary, totals: HubTotals, released: int) -> Itera
         "outbox_deltas": hub.towers.outbox_deltas,
         "max_tower_budget_ratio": hub.towers.max_budget_ratio,
         "access_budget_ratio": hub.access_budget_ratio,
-        "core_budget_ratio": hub.core_budget_ratio,
+        "core_budget_ratio": math.nan if hub.is_unreachable else hub.core_budget_ratio,
         "certificate_expiry_timestamp_seconds": hub.certificate_expiry_timestamp_seconds or math.nan,
         "volatile_watermark_nodes": hub.nodes.volatile_watermark_count,
         "max_round_trip_seconds": (hub.towers.max_round_trip_ms or math.nan) / 1000,
         "max_loss_ratio": math.nan if hub.towers.max_loss_ratio is None else hub.towers.max_loss_ratio,
     }
+    if hub.towers.is_silent:
+        gauges |= dict.fromkeys(("outbox_deltas", "max_tower_budget_ratio", "access_budget_ratio"), math.nan)
     for key, value in {**gauges, **totals.counters}.items():
         yield Sample(f"fleet_{key}", value, labels)
     yield from list_histogram_samples("fleet_", totals.histograms, labels)

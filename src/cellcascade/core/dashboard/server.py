@@ -15,7 +15,7 @@ from cellcascade.generation.operator_messages import CoreStatus
 from cellcascade.node.context import NodeContext
 from cellcascade.telemetry.endpoints import HttpEndpoints, build_json_response
 from cellcascade.telemetry.metrics import Sample
-from cellcascade.telemetry.problems import build_status_document
+from cellcascade.telemetry.problems import build_node_document, build_status_document
 from cellcascade.telemetry.summary import FleetSummary
 
 ASSET_DIRECTORY = files(__package__) / "assets"
@@ -66,7 +66,7 @@ class Dashboard:
 
     async def _list_towers(self, request: web.Request) -> web.Response:
         summarizer = self._fleet_status.create_summarizer()
-        return build_json_response(summarizer.list_towers(request.match_info["query"]))
+        return build_json_response(build_node_document(summarizer.list_towers(request.match_info["query"])))
 
     async def _list_samples(self) -> list[Sample]:
         summary, core = await self._fleet_status.get_summary(), self._get_overview()

@@ -107,7 +107,7 @@ def validate_served_hub_model(
     stored.add_round(generation, queued, pair, _compute_import_row_limit(pair))
     if not (served := stored.get_rows(pair)):
         return False
-    rows, senders = served.rows, served.senders if tower_count > 1 else weight_equally(served.rows).senders
+    rows, senders = served.rows, served.senders
     answers, weights = PairAnswers(pair, rows), np.ones(len(rows), np.float32)  # No busy tower may decide it.
     errors = {
         name: (values.argmax(axis=1) != rows.labels).astype(np.float32)
@@ -116,7 +116,7 @@ def validate_served_hub_model(
     excess = errors["hub"] - errors["tower"]
 
     def is_hub_worse(mask: Mask) -> bool:
-        masks = mask, exclude_extreme_sender(senders, excess, mask)
+        masks = mask, exclude_extreme_sender(senders, excess, mask) if tower_count > 1 else mask
         return mask.sum() >= _MIN_SERVED_ROWS and all(
             _is_hub_worse(losses, part, weights, settings) for part in masks for losses in (answers.losses, errors)
         )
@@ -128,7 +128,8 @@ def validate_served_hub_model(
                 f"the hub model is wrong on {errors['hub'][mask].mean():.0%} of {mask.sum()} reported "
                 f"{gate.decision_type.label} outcomes, and the tower model on {errors['tower'][mask].mean():.0%}"
             )
-    return len(rows) >= MIN_CALIBRATION_ROWS and count_rows_outside_largest_sender(senders) >= _MIN_SERVED_ROWS
+    has_enough_senders = tower_count <= 1 or count_rows_outside_largest_sender(senders) >= _MIN_SERVED_ROWS
+    return len(rows) >= MIN_CALIBRATION_ROWS and has_enough_senders
 
 
 def validate_learned_pair(pair: ModelPair, parent: ModelPair, recent: WeightedRows) -> None:
@@ -228,10 +229,12 @@ def _discount_extreme_sender(validation: WeightedRows, excess: Floats, mask: Mas
 
 
 def _has_excess(validation: WeightedRows, excess: Floats) -> bool:
-    """Return whether the weighted mean of `excess` is positive, and not because of one tower."""
-    mask = np.ones(len(validation), bool)
-    masks = mask, _discount_extreme_sender(validation, excess, mask)
-    return all(excess[part] @ validation.weights[part] > 0 for part in masks)
+    """Return whether the weighted mean of `excess` is positive. One tower can neither cause nor hide that."""
+    senders, values, mask = validation.senders, excess * validation.weights, np.ones(len(validation), bool)
+    if all(values[part].sum() > 0 for part in (mask, _discount_extreme_sender(validation, excess, mask))):
+        return True
+    inner = exclude_extreme_sender(senders, values, exclude_extreme_sender(senders, -values, mask))
+    return bool(inner.sum() >= _MIN_SERVED_ROWS and values[inner].sum() > 0)
 
 
 def _check_on_rows(

@@ -97,3 +97,12 @@ async def test_verdicts_of_format_version_1_are_kept(cluster):
     assert cluster.list_folded_ids() == [header.id]
     assert await cluster.send_header("a", folded) == ACKNOWLEDGED
     assert (await cluster.send_header("a", refused)).result is RefusalReason.STALE
+
+
+@run_on_cluster
+async def test_abandoned_upload_does_not_hold_back_the_horizon(cluster):
+    cluster.set_settings(verdict_retention_generations=4)
+    await cluster.send_header("a", build_chunk(10))
+    cluster.set_head(30)
+    await asyncio.sleep(3 * PERIOD_S)
+    assert cluster.core_horizon == 26

@@ -93,14 +93,19 @@ class DeltaAdmission:
         self._uploads: dict[str, Upload] = {}
         """By tower ID."""
         self._calling_tower_ids: set[str] = set()
-        replica.list_upload_bases = lambda: [upload.header.base_generation for upload in self._uploads.values()]
+        replica.list_upload_bases = self._list_upload_bases
         view.stored.list_pending_lineages = self._list_pending_lineages
         router.add_handler(LIST_INCARNATIONS, self._list_incarnations)
         router.add_handler(UPLOAD_DELTA, self._handle_chunk)
 
+    def _list_upload_bases(self) -> list[int]:
+        self._drop_idle_uploads()  # Without further calls of towers, an abandoned upload would hold back the horizon.
+        return [upload.header.base_generation for upload in self._uploads.values()]
+
     def _list_pending_lineages(self) -> set[int] | None:
         lineages = {*self._store.lineages.values(), *(upload.lineage for upload in self._uploads.values())}
-        return lineages if self._replica.loaded.is_set() else None
+        is_complete = self._replica.loaded.is_set() and self._store.read_errors.keys() <= self._store.lineages.keys()
+        return lineages if is_complete else None
 
     async def _list_incarnations(self, peer: Peer, request: Empty) -> IncarnationList:
         check_hub_member(self._context, peer)

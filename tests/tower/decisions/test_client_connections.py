@@ -195,3 +195,17 @@ async def test_request_without_an_issue_time_counts_a_stall_before_its_read(towe
         if is_new_connection:
             second.connect(str(tower.socket_path))
         assert await request_row(second if is_new_connection else first, 300) == Source.LOCAL_FALLBACK
+
+
+async def test_client_that_closes_its_sending_side_can_read_its_decisions_later(tower, connections):
+    await tower.activate_generation(1, threshold=0)
+    loop, data = asyncio.get_running_loop(), b""
+    with socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK) as connection:
+        connection.connect(str(tower.socket_path))
+        await loop.sock_sendall(connection, encode_requests(draw_features(20_000)))
+        connection.shutdown(socket.SHUT_WR)
+        await wait_until(lambda: connections and not connections[0].is_readable)
+        await asyncio.sleep(0.4)
+        while part := await loop.sock_recv(connection, 1 << 16):
+            data += part
+    assert sum(len(decode_decisions(frame)) for frame in FrameDecoder().decode_frames(data)) == 20_000

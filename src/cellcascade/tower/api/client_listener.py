@@ -67,6 +67,7 @@ class ClientConnection:
         self._loop = asyncio.get_running_loop()
         self._decoder = FrameDecoder()
         self._unsent = bytearray()
+        self._idle_check_count = 0
 
     def read_frames(self) -> Iterator[FrameRun]:
         """Yield the frames that the available bytes complete, and update `poll_credit`."""
@@ -90,7 +91,7 @@ class ClientConnection:
         if not self.is_writable:
             return
         frame = encode_frame(kind, width, payload)
-        was_blocked, sent_bytes = bool(self._unsent), 0
+        was_blocked, sent_bytes, self._idle_check_count = bool(self._unsent), 0, 0
         try:
             if not was_blocked:
                 sent_bytes = self.socket.send(frame)
@@ -123,9 +124,17 @@ class ClientConnection:
             self._loop.remove_reader(self.socket.fileno())
             try:
                 self.socket.send(b"")  # Fails unless the client has closed only its sending side.
-                self._loop.call_later(2 * ESCALATED_DEADLINE_NS / 1e9, self.close)
+                self._close_when_idle()
             except OSError:
                 self.close()
+
+    def _close_when_idle(self) -> None:
+        """Close after two intervals with nothing to write. One could end in a stall, before the waiting rows' step."""
+        self._idle_check_count = 0 if self._unsent else self._idle_check_count + 1
+        if self._idle_check_count > 2:
+            self.close()
+        elif self.socket.fileno() >= 0:
+            self._loop.call_later(ESCALATED_DEADLINE_NS / 1e9, self._close_when_idle)
 
     def close(self) -> None:
         self.is_readable = self.is_writable = False

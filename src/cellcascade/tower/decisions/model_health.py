@@ -17,7 +17,7 @@ class ModelHealth:
         decision_types = np.array(list(model.class_counts), np.uint8)
         features = np.tile(np.nan_to_num(model.schema.default_row), (len(decision_types), 1))
         with np.errstate(invalid="ignore"):
-            _, confidence, _ = model.gate.evaluate_tower(model.compute_logits(features), decision_types, features)
+            _, confidence, _ = model.gate.evaluate_tower(model.compute_test_logits(features), decision_types, features)
         self._generation = model.generation
         self._unverified_types = set(decision_types[np.isnan(confidence)].tolist())
         """The decision types that failed the test, and have not answered a request since."""

@@ -276,7 +276,8 @@ static inline enum cc_error cc_submit_request(cc_client *client, uint8_t decisio
         return CC_ERROR_BUFFER_FULL;
     *request_id = ++client->sequence_ * CC_MAX_PENDING_REQUESTS + index;
     issued_ns = issued_ns > 0 && issued_ns < now_ns ? issued_ns : now_ns;
-    cc_slot_ slot = {*request_id, issued_ns, now_ns + client->timeout_ns, false, false, CC_ERROR_TIMEOUT};
+    int64_t timeout_ns = client->timeout_ns < INT64_MAX / 2 ? client->timeout_ns : INT64_MAX / 2; /* The sum must fit. */
+    cc_slot_ slot = {*request_id, issued_ns, now_ns + timeout_ns, false, false, CC_ERROR_TIMEOUT};
     client->slots_[index] = slot;
     uint8_t fields[4] = {decision_type, 0, 0, 0};
     cc_append_output_(client, request_id, sizeof *request_id);

@@ -34,6 +34,6 @@ static int fill_buffers(void) {
 
 int main(int argument_count, char **arguments) {
     if (argument_count != 3 || !cc_init_client(&client, arguments[1])) return 2;
-    client.timeout_ns = 10000000000;
+    client.timeout_ns = INT64_MAX;
     return strcmp(arguments[2], "fork") ? fill_buffers() : request_across_fork();
 }

@@ -130,3 +130,15 @@ async def test_prometheus_parser_reads_the_metrics(port):
     assert ("counter", "cellcascade_tower_fallbacks_total", {"reason": "timeout"}, 2) in samples
     assert ("counter", "cellcascade_tower_fallbacks_total", {"reason": 'a"\\\n'}, 1) in samples
     assert ("gauge", "cellcascade_tower_condition", {"condition": "disk_full"}, 1) in samples
+
+
+async def test_closed_connections_do_not_evict_an_open_one(port, monkeypatch):
+    monkeypatch.setattr(endpoints, "MAX_CONNECTION_COUNT", 8)
+    reader, writer = await asyncio.open_connection("127.0.0.1", port)
+    for _ in range(30):
+        await exchange_bytes(port, ECHO_REQUEST)
+
+    writer.write(ECHO_REQUEST)
+
+    assert (await asyncio.wait_for(reader.read(), 20)).endswith(b"first")
+    writer.close()

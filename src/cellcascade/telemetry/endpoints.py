@@ -91,7 +91,7 @@ class HttpEndpoints:
             if len(self._last_active_s) >= MAX_CONNECTION_COUNT:
                 self._close_idle_connections(time.monotonic())
             self._last_active_s[connection := runner.server()] = time.monotonic()
-            return SlicedReader(connection)
+            return SlicedReader(connection, lambda: self._last_active_s.pop(connection, None))
 
         loop = asyncio.get_running_loop()
         application = web.Application(client_max_size=MAX_REQUEST_BYTES)
@@ -119,8 +119,7 @@ class HttpEndpoints:
     def _close_idle_connections(self, now_s: float) -> None:
         """Close the connections that have timed out, and leave room for one more."""
         for connection, active_s in list(self._last_active_s.items()):
-            is_closed = connection.transport is None and active_s < now_s - 1  # A new connection has no transport yet.
-            if is_closed or active_s < now_s - IDLE_TIMEOUT_S:
+            if active_s < now_s - IDLE_TIMEOUT_S:
                 self._close_connection(connection)
         if len(self._last_active_s) >= MAX_CONNECTION_COUNT:
             self._close_connection(min(self._last_active_s, key=self._last_active_s.__getitem__))
@@ -131,7 +130,8 @@ class HttpEndpoints:
             connection.transport.abort()
 
     async def _call_handler(self, handler: Handler, request: web.Request) -> web.StreamResponse:
-        self._last_active_s[request.protocol] = time.monotonic()
+        if request.protocol in self._last_active_s:
+            self._last_active_s[request.protocol] = time.monotonic()
         try:
             if request.method not in ("GET", "HEAD") and "Origin" in request.headers:
                 raise HttpError(HTTPStatus.FORBIDDEN, f"a web page may not send {request.method} requests")

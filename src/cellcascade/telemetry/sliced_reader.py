@@ -1,6 +1,7 @@
 """Bounds the work that one connection causes in one iteration of the event loop."""
 
 import asyncio
+from collections.abc import Callable
 from typing import cast
 
 _SLICE_BYTES = 4 << 10
@@ -11,8 +12,9 @@ class SlicedReader(asyncio.BufferedProtocol):
 
     _transport: asyncio.Transport
 
-    def __init__(self, protocol: asyncio.Protocol) -> None:
+    def __init__(self, protocol: asyncio.Protocol, on_close: Callable[[], object]) -> None:
         self._protocol = protocol
+        self._on_close = on_close
         self._buffer = memoryview(bytearray(_SLICE_BYTES))
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -20,6 +22,7 @@ class SlicedReader(asyncio.BufferedProtocol):
         self._protocol.connection_made(transport)
 
     def connection_lost(self, exc: Exception | None) -> None:
+        self._on_close()
         self._protocol.connection_lost(exc)
 
     def pause_writing(self) -> None:

@@ -36,6 +36,7 @@ class VirtualCore:
         for machine_id in fleet.machines_by_id:
             self.network.add_node(machine_id, run_hub)
         self.client = CoreClient(fleet, self.network.add_node("admin", run_idle_node))
+        self.client.requires_hub = run_hub is not run_idle_node
 
     @property
     def registers(self):

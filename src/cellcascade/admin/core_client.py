@@ -34,7 +34,7 @@ from cellcascade.link.rpc import (
 from cellcascade.model.format.tensors import collect_blobs, compute_spec_ref
 from cellcascade.model.schema import Schema, decode_schema
 from cellcascade.model.spec import Model, ModelPair
-from cellcascade.storage.blob_ref import compute_blob_ref
+from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
 from cellcascade.storage.blob_store import BlobStore
 from cellcascade.storage.file_disk import FileDisk
 
@@ -43,10 +43,15 @@ CALL_TIMEOUT_S = 3.0
 COPY_TIMEOUT_S = 1800.0
 """Covers the copy of a generation or a validation set to a second core node, or of a rollback's weights to a hub."""
 RETRY_INTERVAL_S = 0.1
+MAX_RESUMPTION_COUNT = 8
 
 CommandT = TypeVar("CommandT", messages.RollbackRequest, messages.PauseRequest, messages.PinRequest)
 ProgressCallback = Callable[[int, int], None]
 """Receives the number of bytes that are transferred, and the total."""
+
+
+class UnconfirmedError(CallError):
+    """The core has committed the command, but would lose it with its disks."""
 
 
 class CoreClient:
@@ -54,6 +59,8 @@ class CoreClient:
 
     def __init__(self, fleet: Fleet, transport: Transport, timeout_s: float = DEFAULT_TIMEOUT_S) -> None:
         self.transport = transport
+        self.requires_hub = True
+        """Whether a command other than `publish` raises UnconfirmedError if no hub is connected."""
         self._timeout_s = timeout_s
         self._site_ids = deque(fleet.site_ids)
 
@@ -83,8 +90,13 @@ class CoreClient:
 
     async def list_generations(self, limit: int = 20) -> list[messages.GenerationInfo]:
         """Return the newest generations, newest first."""
-        query = messages.GenerationQuery(None, min(limit, messages.MAX_LISTED_GENERATIONS))
-        return (await self.call_leader(messages.LIST_GENERATIONS, query)).generations
+        generations: list[messages.GenerationInfo] = []
+        while len(generations) < limit and (last := generations[-1].manifest.number - 1 if generations else None) != 0:
+            query = messages.GenerationQuery(last, min(limit - len(generations), messages.MAX_LISTED_GENERATIONS))
+            generations += (page := (await self.call_leader(messages.LIST_GENERATIONS, query)).generations)
+            if len(page) < query.count:
+                break
+        return generations
 
     async def roll_back(self, to: int | None = None) -> int:
         """Restore generation `to`, or the newest healthy one, and return the number of the new generation."""
@@ -139,7 +151,7 @@ class CoreClient:
 
         while (generation := await self.run_on_leader(advance_import)) is None:
             pass
-        await self.call_leader(CONFIRM_REQUEST, Confirmation(request.request_id))
+        await self._confirm_command(Confirmation(request.request_id))
         if progress:
             progress(total_bytes, total_bytes)
         return generation
@@ -157,7 +169,7 @@ class CoreClient:
         await self.get_status()  # This selects the leading site.
         while not await self.run_on_leader(advance_upload):
             pass
-        await self.call_leader(CONFIRM_REQUEST, Confirmation(request.request_id))
+        await self._confirm_command(Confirmation(request.request_id, False, self.requires_hub))
 
     async def fetch_models(self, number: int | None = None) -> ModelPair:
         """Download the verified models of generation `number`; by default, of the released generation."""
@@ -170,15 +182,19 @@ class CoreClient:
             raise InputError(f"generation {number} does not exist; the head is {release.head}")
         if (manifest := await self._find_retained_manifest(number)) is None:
             raise InputError(f"generation {number} is no longer retained; see release.retained_generations")
-        source, models = PeerSource(self.transport, self._site_ids), []
+        models = []
         with tempfile.TemporaryDirectory(prefix="cellcascade-") as directory:  # Memory maps outlive their files.
             blobs = BlobStore(FileDisk(Path(directory)))
             for spec_ref in (manifest.tower.spec, manifest.hub.spec):
-                await download_blob(blobs, source, spec_ref)
+                await self._download_blob(blobs, spec_ref)
                 for ref in list_model_blobs(blobs, spec_ref):
-                    await download_blob(blobs, source, ref)
+                    await self._download_blob(blobs, ref)
                 models.append(load_model(blobs, spec_ref))
         return ModelPair(models[0], models[1], manifest.gates)
+
+    async def _download_blob(self, blobs: BlobStore, ref: BlobRef) -> None:
+        """Read from all sites, and resume after a restart or a failover."""
+        await self.run_on_leader(lambda _: download_blob(blobs, PeerSource(self.transport, self._site_ids), ref))
 
     async def _find_retained_manifest(self, number: int) -> Manifest | None:
         listed = (await self.call_leader(messages.LIST_GENERATIONS, messages.GenerationQuery(number, 1))).generations
@@ -189,25 +205,34 @@ class CoreClient:
         release = (await self.get_status()).release
         if not (release and release.released and (manifest := await self._find_retained_manifest(release.released))):
             return None
-        spec_ref, source = manifest.hub.spec, PeerSource(self.transport, self._site_ids)
+        spec_ref = manifest.hub.spec
         with tempfile.TemporaryDirectory(prefix="cellcascade-") as directory:
             blobs = BlobStore(FileDisk(Path(directory)))
-            await download_blob(blobs, source, spec_ref)
+            await self._download_blob(blobs, spec_ref)
             if (spec := load_spec(blobs, spec_ref)).schema is None:
                 return Model(spec, {}).resolve_schema(spec.feature_count)
-            await download_blob(blobs, source, spec.schema)
+            await self._download_blob(blobs, spec.schema)
             return decode_schema(blobs.read_blob(spec.schema))
 
     async def _run_command(
         self, method: Method[CommandT, ResponseT], request: CommandT, timeout_s: float = CALL_TIMEOUT_S
     ) -> ResponseT:
         response = await self.call_leader(method, request, timeout_s)
-        confirmation = Confirmation(request.request_id, isinstance(request, messages.RollbackRequest))
-        await self.run_on_leader(
-            lambda site_id: self.transport.call_method(site_id, CONFIRM_REQUEST, confirmation, CALL_TIMEOUT_S),
-            COPY_TIMEOUT_S if confirmation.awaits_weights else None,
-        )
+        is_rollback = isinstance(request, messages.RollbackRequest)
+        await self._confirm_command(Confirmation(request.request_id, is_rollback, self.requires_hub))
         return response
+
+    async def _confirm_command(self, confirmation: Confirmation) -> None:
+        try:
+            await self.run_on_leader(
+                lambda site_id: self.transport.call_method(site_id, CONFIRM_REQUEST, confirmation, CALL_TIMEOUT_S),
+                COPY_TIMEOUT_S if confirmation.awaits_weights else None,
+            )
+        except CallError as error:
+            raise UnconfirmedError(
+                f"the command is committed, not yet stored by a hub: {error}. It would not survive the loss of the "
+                "core's disks; see `cellcascade status` before you repeat it"
+            ) from error
 
     async def run_on_leader(
         self, operation: Callable[[str], Awaitable[ResponseT]], timeout_s: float | None = None
@@ -215,12 +240,18 @@ class CoreClient:
         loop = asyncio.get_running_loop()
         errors: dict[str, str] = {}
         deadline_s, timeout_s = None, timeout_s or self._timeout_s
+        resumption_count = 0
         while True:
-            site_id = self._site_ids[0]
+            site_id, start_s = self._site_ids[0], loop.time()
             try:
                 return await operation(site_id)
             except (RetryLaterError, UnreachableError) as error:
                 errors[site_id] = str(error)
+            is_long = loop.time() - start_s > max(timeout_s, 2 * CALL_TIMEOUT_S)
+            if deadline_s and is_long and resumption_count < MAX_RESUMPTION_COUNT:  # A transfer met another fault.
+                await self.get_status()
+                deadline_s, errors, resumption_count = None, {}, resumption_count + 1
+                continue
             deadline_s = deadline_s or loop.time() + timeout_s
             self._site_ids.rotate()
             if len(errors) == len(self._site_ids):

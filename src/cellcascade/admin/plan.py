@@ -35,6 +35,8 @@ CORE_MODEL_COPY_COUNT = 8
 CORE_BASE_DISK_MB = 250
 """etcd's log, the labelled rows, the ledger and the manifests."""
 RECEIPT_ENTRY_BYTES = 200
+TRIAL_GENERATION_COUNT = 5
+"""A hub stores the baseline of a trial, and two unvalidated imports with theirs."""
 MERGE_MEMORY_FACTOR = 4
 """A merge holds a 64-bit sum and two copies of its 32-bit encoding; the tower model has 32 bits per parameter."""
 
@@ -145,7 +147,8 @@ def _compute_core_disk_mb(fleet: Fleet, capacity: CapacitySettings) -> float:
     patch_bytes = _compute_patch_bytes(capacity.tower_model_mb + capacity.trainable_hub_mb)
     records_mb = generation_count * (patch_bytes + delta_count * RECEIPT_ENTRY_BYTES) / 1e6
     batches_mb = len(fleet.hubs) * capacity.tower_model_mb
-    return CORE_BASE_DISK_MB + _compute_storage_mb(capacity, generation_count) + records_mb + batches_mb
+    models_mb = _compute_storage_mb(capacity, generation_count, fleet.release.retained_branches)
+    return CORE_BASE_DISK_MB + models_mb + records_mb + batches_mb
 
 
 def _plan_hub(fleet: Fleet, hub: Hub, capacity: CapacitySettings, worker: ModelProfile) -> HubPlan:
@@ -177,7 +180,8 @@ def _plan_hub(fleet: Fleet, hub: Hub, capacity: CapacitySettings, worker: ModelP
     models_mb = _compute_storage_mb(capacity, generation_count)
     worker_mb = HUB_PROCESS_MB + generation_count * worker.weights_mb * (worker.device == "cpu")
     worker_count = max(sizing.worker_count or 1, *(machine.worker_count for machine in hub.machines))
-    stored_mb = _compute_storage_mb(capacity, generation_count + fleet.release.retained_branches)
+    unserved_count = fleet.release.retained_branches + TRIAL_GENERATION_COUNT
+    stored_mb = _compute_storage_mb(capacity, generation_count + unserved_count, unserved_count)
     worker_mb += LOADING_COPY_COUNT * capacity.hub_model_mb
     control_mb = HUB_PROCESS_MB + MERGE_MEMORY_FACTOR * capacity.tower_model_mb + capacity.trainable_hub_mb
     patches_bytes = fleet.distribution.retained_patch_count * tower_patch_bytes + generation_count * hub_patch_bytes
@@ -205,9 +209,10 @@ def _compute_patch_bytes(trainable_mb: float) -> int:
     return compute_update_bytes(math.ceil(trainable_mb * 1e6 / 4))
 
 
-def _compute_storage_mb(capacity: CapacitySettings, generation_count: int) -> float:
+def _compute_storage_mb(capacity: CapacitySettings, generation_count: int, import_count: int = 0) -> float:
+    """`import_count` of the generations may descend from other imports, and so share no frozen tensors."""
     frozen_mb = capacity.hub_model_mb - capacity.trainable_hub_mb
-    return frozen_mb + generation_count * (capacity.trainable_hub_mb + capacity.tower_model_mb)
+    return (1 + import_count) * frozen_mb + generation_count * (capacity.trainable_hub_mb + capacity.tower_model_mb)
 
 
 def _list_round_trip_warnings(fleet: Fleet, worker: ModelProfile) -> Iterator[str]:

@@ -4,6 +4,7 @@ from datetime import UTC, datetime
 from typing import TYPE_CHECKING, Annotated
 
 import typer
+from msgspec.structs import replace
 
 from cellcascade.cli.options import (
     DEFAULT_FLEET_PATH,
@@ -19,7 +20,6 @@ from cellcascade.generation.history import SCORED_MODELS
 from cellcascade.generation.manifest import Release
 from cellcascade.generation.operator_messages import (
     LIST_GENERATIONS,
-    MAX_LISTED_GENERATIONS,
     GenerationInfo,
     GenerationQuery,
 )
@@ -33,19 +33,25 @@ delta_app = typer.Typer(help="Trace the deltas that towers send.", no_args_is_he
 
 
 def list_generations(
-    limit: Annotated[int, typer.Option(min=1, max=MAX_LISTED_GENERATIONS, help="Number of generations.")] = 20,
+    limit: Annotated[int, typer.Option(min=1, max=2**53, help="Number of generations.")] = 20,
     fleet: FleetOption = DEFAULT_FLEET_PATH,
     credentials: CredentialsOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """List the newest generations, with their verdicts and the quality of their models."""
 
-    async def fetch_rows(client: "CoreClient") -> list[dict[str, object]]:
-        generations, release = await client.list_generations(limit), (await client.get_status()).release
-        return [_describe_generation(generation, release) for generation in generations] if release else []
-
-    rows = call_core(fleet, credentials, fetch_rows)
+    rows = call_core(fleet, credentials, lambda client: fetch_generation_rows(client, limit))
     print_result(as_json, rows, _format_generations(rows))
+
+
+async def fetch_generation_rows(client: "CoreClient", limit: int) -> list[dict[str, object]]:
+    """Return the newest generations, with the stages of one release that lists none above them."""
+    while True:
+        generations, release = await client.list_generations(limit), (await client.get_status()).release
+        if release is None:
+            return []
+        if generations and generations[0].manifest.number >= release.head:
+            return [_describe_generation(generation, release) for generation in generations]
 
 
 def roll_back_generation(
@@ -147,8 +153,13 @@ def _describe_generation(generation: GenerationInfo, release: Release) -> dict[s
         "cause": record and record.cause,
         "verdict": record and record.verdict,
         "reason": record and record.reason,
-        **{f"{model}_quality": quality for model, quality in qualities.items()},
+        **{f"{model}_quality": quality and _omit_summed_recall(quality) for model, quality in qualities.items()},
     }
+
+
+def _omit_summed_recall(quality: Quality) -> Quality:
+    """The core sums the classes of old records."""
+    return replace(quality, recall={name: values for name, values in quality.recall.items() if len(values) > 1})
 
 
 def _format_generations(rows: list[dict[str, object]]) -> str:

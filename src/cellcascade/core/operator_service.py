@@ -8,6 +8,8 @@ from msgspec.structs import replace
 from cellcascade.core.folding.batch_intake import BatchIntake
 from cellcascade.core.release.releaser import Releaser
 from cellcascade.core.release.rollback import StoredGeneration, commit_rollback, load_archived_generation
+from cellcascade.core.store import commands
+from cellcascade.core.store.branch_limit import find_branch_state
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.state import Snapshot
@@ -15,6 +17,7 @@ from cellcascade.delta.records import DeltaId, Receipt
 from cellcascade.errors import InputError
 from cellcascade.generation import operator_messages as messages
 from cellcascade.generation.manifest import Manifest
+from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import CallError, Empty, Peer, Router
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.blob_store import MissingBlobError
@@ -37,12 +40,14 @@ class OperatorService:
         leadership: Leadership,
         intake: BatchIntake,
         releaser: Releaser,
+        keyring: Keyring,
     ) -> None:
         self._context = context
         self._replica = replica
         self._leadership = leadership
         self._intake = intake
         self._releaser = releaser
+        self._keyring = keyring
         router.add_handler(messages.GET_STATUS, self._handle_status)
         router.add_handler(messages.LIST_GENERATIONS, self._list_generations)
         router.add_handler(messages.ROLL_BACK, self._roll_back)
@@ -100,7 +105,7 @@ class OperatorService:
             number = base.state.select_rollback_target(request.to)
             target: int | StoredGeneration = number
             if number not in base.state.retained:
-                target = await load_archived_generation(self._context, base, number)
+                target = await load_archived_generation(self._context, self._keyring, base, number)
             self._context.log.emit_event("operator_command", operator=peer.node_id, command="rollback", to=number)
             base = base.replace_state(self._releaser.add_current_scores(base.state))
             cause = f"rollback by {peer.node_id}"
@@ -113,7 +118,7 @@ class OperatorService:
         base = await self._read_as_leader()
         self._leadership.check_can_commit()
         if base.state.get_request_result(request.request_id) is None:
-            state = replace(base.state, paused=request.paused).update_release().add_request(request.request_id)
+            state = replace(base.state, paused=request.paused).add_request(request.request_id, commands.PAUSE)
             await self._replica.commit_state(base, state)
             command = "pause" if request.paused else "resume"
             self._context.log.emit_event("operator_command", operator=peer.node_id, command=command)
@@ -131,7 +136,8 @@ class OperatorService:
             if request.pinned and len(pinned | {number}) > MAX_PINNED_COUNT:
                 raise InputError(f"at most {MAX_PINNED_COUNT} generations can be pinned; unpin one of {sorted(pinned)}")
             pinned = pinned | {number} if request.pinned else pinned - {number}
-            state = base.state.update_release(pinned=tuple(sorted(pinned))).add_request(request.request_id)
+            state = base.state.update_release(pinned=tuple(sorted(pinned)))
+            state = state.add_request(request.request_id, commands.format_pin_subject(number))
             await self._replica.commit_state(base, state)
             command = "pin" if request.pinned else "unpin"
             self._context.log.emit_event("operator_command", operator=peer.node_id, command=command, generation=number)
@@ -160,4 +166,4 @@ class OperatorService:
                 if entry.id == delta_id:
                     is_summed = index < len(receipt.entries)
                     return messages.DeltaReport("folded" if is_summed else "lost", number, entry, entry.machine_ids)
-        return messages.DeltaReport("folded")
+        return messages.DeltaReport(await find_branch_state(self._context, self._replica, snapshot, delta_id))

@@ -9,10 +9,13 @@ from cellcascade.generation.signing import verify_record
 from cellcascade.generation.transfer import add_manifest_handler
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import Peer, RetryLaterError, Router
+from cellcascade.node.context import NodeContext
 from cellcascade.storage.watermarked_file import Freshness
 
 
-def add_release_handlers(router: Router, replica: Replica, reports: HubReports, keyring: Keyring) -> None:
+def add_release_handlers(
+    context: NodeContext, router: Router, replica: Replica, reports: HubReports, keyring: Keyring
+) -> None:
     async def handle_poll(peer: Peer, poll: CorePoll) -> CoreRelease:
         snapshot = await replica.read_snapshot()
         if poll.release is None:
@@ -26,6 +29,9 @@ def add_release_handlers(router: Router, replica: Replica, reports: HubReports, 
             return CoreRelease(None, snapshot.state.release.sequence)
         if reports.needs_recovery():
             raise RetryLaterError("the core is comparing its state with the hubs")
+        if context.fleet.get_hub(peer.node_id).id in snapshot.state.excluded_hub_ids:
+            # A newer release would overwrite what may be the only copy of a command.
+            raise RetryLaterError("the core has excluded this hub, and waits for the reports of two of its machines")
         return CoreRelease(snapshot.signed_release)
 
     router.add_handler(POLL_CORE, handle_poll)

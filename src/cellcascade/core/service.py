@@ -11,12 +11,14 @@ from cellcascade.core.recovery.backup import BackupService
 from cellcascade.core.recovery.coordinator import RecoveryCoordinator
 from cellcascade.core.recovery.hub_reports import HubReports
 from cellcascade.core.recovery.inventory_service import InventoryService
+from cellcascade.core.recovery.pending_imports import PendingImports
 from cellcascade.core.relay import add_relay_handlers
 from cellcascade.core.release.importer import Importer
 from cellcascade.core.release.releaser import Releaser
 from cellcascade.core.release.validation_set import ValidationSetService
 from cellcascade.core.release.watch import add_watch_handler
 from cellcascade.core.release_server import add_release_handlers
+from cellcascade.core.store.branch_limit import BranchLimit
 from cellcascade.core.store.interface import Store
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.maintenance import Maintenance
@@ -41,17 +43,21 @@ class CoreService:
         intake = BatchIntake(context, site_router, replica, leadership)
         releaser = Releaser(context, replica, leadership, self.fleet_status)
         importer = Importer(context, site_router, replica, leadership, releaser)
-        self.get_status = OperatorService(context, site_router, replica, leadership, intake, releaser).get_status
+        self.get_status = OperatorService(
+            context, site_router, replica, leadership, intake, releaser, keyring
+        ).get_status
         ValidationSetService(context, site_router, replica, leadership)
         add_watch_handler(site_router, replica)
         if not is_witness:
             reports = HubReports(context, transport, router, replica)
-            add_release_handlers(router, replica, reports, keyring)
+            add_release_handlers(context, router, replica, reports, keyring)
             add_relay_handlers(context, transport, router)
             BackupService(context, router, replica, leadership, reports, keyring)
             self._runners += [
                 leadership.run,
                 importer.run,
+                PendingImports(context, replica, leadership, importer).run,
+                BranchLimit(context, replica, leadership).run,
                 InventoryService(context, transport, router, replica, leadership, intake, keyring).run,
                 RecoveryCoordinator(context, transport, router, replica, leadership, reports, keyring).run,
                 RoundCommitter(context, replica, leadership, self.fleet_status, intake, importer, releaser).run,

@@ -1,5 +1,7 @@
 """The verified manifests that a node holds. This module does no I/O."""
 
+import math
+
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest, Release, Signed
 from cellcascade.generation.signing import compute_manifest_hash, verify_record
@@ -31,12 +33,12 @@ class ManifestChain:
     def remove_manifest(self, number: int) -> None:
         del self.manifests[number], self.signed_manifests[number]
 
-    def is_rolled_back(self, number: int) -> bool:
-        """Return whether a later manifest in the chain restores a generation before `number`."""
-        return any(
-            manifest.restores is not None and manifest.restores < number < manifest.number
-            for manifest in self.manifests.values()
-        )
+    def is_rolled_back(self, number: int, head: float = math.inf) -> bool:
+        """Return whether a rollback up to `head` has discarded generation `number`, and no later one has undone it."""
+        for manifest in sorted(self.manifests.values(), key=lambda manifest: -manifest.number):
+            if manifest.restores is not None and number < manifest.number <= head:
+                head = manifest.restores
+        return head < number
 
     def find_newest_rollback(self) -> int:
         """Return the number of the newest rollback generation in the chain, or 0."""

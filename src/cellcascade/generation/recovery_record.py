@@ -6,12 +6,13 @@ import msgspec
 class RecoveryRecord(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     command_sequences: tuple[tuple[str, int], ...] = ()
     """For each subject of an operator's command, the sequence of the release that first had its newest command."""
-    failed_ancestor: int | None = None
-    """The unhealthy generation or rejected import that the released one is, copies or descends from."""
+    healthy: tuple[int, ...] = ()
+    failed_ancestors: tuple[tuple[int, int], ...] = ()
+    """Both cover the released generation, its rollback target and the baseline of its trial."""
     trial_baseline: int | None = None
     unvalidated_imports: tuple[tuple[int, int | None], ...] = ()
     interrupted_import: int | None = None
-    """The last three fields repeat those of the core's state."""
+    """See the fields of the same names in the core's state."""
 
     def list_generations(self) -> list[int]:
         """Return the generations that the open trials need."""

@@ -23,7 +23,7 @@ def list_released(core):
 
 
 @run_on_core()
-async def test_delta_of_a_replaced_lineage_is_folded_into_its_own_weights_and_served_after_a_rollback(core):
+async def test_delta_of_a_replaced_lineage_is_folded_into_its_own_weights_and_served_after_a_rollback_to_them(core):
     await core.client.set_paused(True)
     await core.submit_batch(build_batch(build_delta(0)))
     await core.client.publish_models(build_pair(1, feature_count=3), skip_validation=True)
@@ -32,8 +32,8 @@ async def test_delta_of_a_replaced_lineage_is_folded_into_its_own_weights_and_se
 
     tower = await assert_folded(core, build_delta(0), 3, build_pair().tower)
     assert core.get_snapshot().head.restores == 2
-    assert await core.client.roll_back() == 5 and core.get_snapshot().head.restores == 1
-    await core.fold_deltas(build_delta(1))
+    assert await core.client.roll_back(to=3) == 5
+    await core.fold_deltas(build_delta(1, lineage=5))
     await assert_folded(core, build_delta(1), 6, tower)
     assert list_released(core) == [1, 2, 4, 5, 6]
 

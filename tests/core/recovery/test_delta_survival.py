@@ -125,8 +125,7 @@ async def test_returning_hub_adds_no_delta_to_the_restored_generation_that_conta
     disconnect_machines(core, MACHINE_IDS)
     await exclude_hub(core, "hub")
     await restore_backup(core.client, backup)
-    assert core.get_snapshot().state.get_verdict(3) == "replaced"
-    await core.client.roll_back(3)
+    assert core.get_snapshot().released.restores == 3  # Only the backup has the newest `publish`.
     disconnect_machines(core, [])
     await wait_until(lambda: not has_deltas(core))
 
@@ -164,6 +163,7 @@ async def test_pin_and_validation_set_are_reported_as_lost_until_a_restore(core,
         await core.client.publish_models(build_pair(seed), True, True)
         await asyncio.sleep(3)
     disconnect_machines(core, [] if is_hub_connected else MACHINE_IDS)
+    core.client.requires_hub = is_hub_connected
     await core.client.set_validation_rows(encode_rows(build_rows(500, 0)))
     await core.client.set_pinned(1, True)
     expected = (await core.client.get_status()).validation_rows
@@ -208,7 +208,7 @@ async def test_rolled_back_content_is_not_released_again(core, is_confirmed):
 
 
 @run_on_core(run_simulated_hub, retained_generations=2, retained_branches=2)
-async def test_core_and_hubs_keep_only_the_configured_number_of_unserved_branches(core):
+async def test_core_and_hubs_keep_only_the_configured_number_of_archived_branches(core):
     tips = []
     for sequence in range(8):
         lineage = await core.client.publish_models(build_pair(1 + sequence % 7), True, True)

@@ -27,7 +27,7 @@ async def test_repeated_rollbacks_walk_back_through_the_released_generations(cor
     for number, restored in ((4, 2), (5, 1), (6, 3)):
         assert manifests[number].restores == restored
         assert manifests[number].content_hash == manifests[restored].content_hash
-    assert [manifest.lineage for manifest in manifests.values()] == [1, 1, 3, 1, 5, 3]
+    assert [manifest.lineage for manifest in manifests.values()] == [1, 1, 3, 4, 5, 6]
     assert (await core.offer_deltas(build_delta(0))).folded == [build_delta(0).id]
 
 
@@ -155,3 +155,16 @@ async def test_only_operators_command_and_only_announced_blobs_are_stored(core):
             await node.call_method("east", ROLL_BACK, RollbackRequest("request", 1))
     with pytest.raises(RetryLaterError, match="no pending commit or import"):
         await core.nodes["admin"].call_method("east", UPLOAD_BLOB, UploadChunk(compute_blob_ref(b"x"), 0, b"x"))
+
+
+@run_on_core()
+async def test_long_operation_outlasts_a_second_fault(core):
+    durations_s = [0, 100, 0, 0]
+
+    async def transfer(site_id):
+        if durations_s:
+            await asyncio.sleep(durations_s.pop(0))
+            raise RetryLaterError("the site restarts")
+        return "done"
+
+    assert await core.client.run_on_leader(transfer) == "done"

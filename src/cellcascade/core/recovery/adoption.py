@@ -8,11 +8,14 @@ from msgspec.structs import replace
 
 from cellcascade.core.store.ledger import Ledger
 from cellcascade.core.store.replica import Replica
-from cellcascade.core.store.state import Snapshot
+from cellcascade.core.store.state import CoreState, Snapshot
 from cellcascade.errors import InputError
 from cellcascade.generation.chain import ManifestChain
-from cellcascade.generation.history import ReleaseRecord
+from cellcascade.generation.history import ReleaseRecord, Verdict
+from cellcascade.generation.manifest import Manifest
 from cellcascade.node.context import NodeContext
+
+_RETURNED_CAUSE = "returned by a hub or a backup"
 
 
 def extend_chain(chain: ManifestChain, other: Snapshot) -> list[int]:
@@ -41,7 +44,7 @@ async def adopt_state(
     context: NodeContext, replica: Replica, base: Snapshot, other: Snapshot, numbers: Collection[int]
 ) -> Snapshot:
     """Like `adopt_generations`, for those generations of the earlier state `other` that are still complete."""
-    tips = other.state.release.branch_tips
+    tips = other.state.branch_tips
     numbers = [*(number for number in numbers if number not in tips), *(tip for tip in tips if tip in numbers)]
     if {other.state.release.head, *tips} <= set(numbers):  # Its ledger then also covers those without an exact one.
         return await asyncio.to_thread(_retain_generations, context, base, numbers, other.ledger)
@@ -49,23 +52,50 @@ async def adopt_state(
     return await adopt_generations(context, replica, base, exact)
 
 
+def adopt_records(state: CoreState, other: CoreState, chain: ManifestChain, numbers: Collection[int]) -> CoreState:
+    """Return `state` with the records that it has lost of the generations `numbers` of the earlier state `other`."""
+    failed_ancestors = {key: value for key, value in other.failed_ancestors.items() if key in numbers}
+    records = {record.generation: record for record in state.history}
+    for record in filter(None, map(other.get_record, {*numbers, *failed_ancestors.values()})):
+        number, own = record.generation, records.get(record.generation)
+        if own and own.cause != _RETURNED_CAUSE:
+            continue
+        if own and own.verdict in ("healthy", "unhealthy", "rejected"):
+            record = replace(record, verdict=own.verdict, reason=own.reason or record.reason)
+        elif record.verdict in ("in_trial", "healthy", "unverified"):
+            verdict: Verdict = "healthy" if record.verdict == "healthy" else "unverified"
+            is_unreleased = number > other.release.released and not (own and own.verdict != "replaced")
+            if is_unreleased or 0 < state.recovered_release.released < number < state.min_generation:
+                reason = f"the core had continued with generation {state.min_generation}"
+                record = replace(record, verdict="replaced", reason=reason)
+            elif (own and own.verdict == "rolled_back") or chain.is_rolled_back(number):
+                record = replace(record, verdict="rolled_back", earlier_verdict=verdict, reason="after the backup")
+            else:
+                record = replace(record, verdict=verdict)
+        records[number] = record
+    history = tuple(records[number] for number in sorted(records))
+    return replace(state, history=history, failed_ancestors=failed_ancestors | state.failed_ancestors)
+
+
+def build_returned_record(context: NodeContext, state: CoreState, manifest: Manifest) -> ReleaseRecord:
+    return ReleaseRecord(
+        generation=manifest.number,
+        timestamp_seconds=context.get_unix_time_s(),
+        kind=manifest.kind,
+        cause=_RETURNED_CAUSE,
+        restores=manifest.restores,
+        verdict="replaced",
+        reason=f"the core had continued with generation {state.min_generation}",
+    )
+
+
 def _retain_generations(context: NodeContext, base: Snapshot, numbers: Collection[int], ledger: Ledger) -> Snapshot:
     settings, records = context.fleet.release, []
     for manifest in map(base.manifests.__getitem__, numbers):
         if not base.state.has_retained(manifest.number):
-            base = base.retain_branch(manifest.number, settings)
-            if manifest.number > base.state.recovered_release.released and not base.state.get_record(manifest.number):
-                records.append(
-                    ReleaseRecord(
-                        generation=manifest.number,
-                        timestamp_seconds=context.get_unix_time_s(),
-                        kind=manifest.kind,
-                        cause="returned by a hub or a backup",
-                        restores=manifest.restores,
-                        verdict="replaced",
-                        reason=f"the core had continued with generation {base.state.min_generation}",
-                    )
-                )
+            base = base.retain_branch(manifest.number)
+        if not base.state.get_record(manifest.number):
+            records.append(build_returned_record(context, base.state, manifest))
     state = replace(
         base.state,
         retained=tuple(sorted({*base.state.retained, *numbers})),

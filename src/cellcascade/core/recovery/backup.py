@@ -5,10 +5,12 @@ import asyncio
 import msgspec
 from msgspec.structs import replace
 
-from cellcascade.core.recovery.adoption import adopt_state, extend_chain
+from cellcascade.core.recovery.adoption import adopt_records, adopt_state, extend_chain
+from cellcascade.core.recovery.continuation import adopt_commands, continue_release
+from cellcascade.core.recovery.duplicates import find_duplicate_generations
 from cellcascade.core.recovery.hub_reports import HubReports
 from cellcascade.core.recovery.numbering import skip_issued_numbers
-from cellcascade.core.release.rollback import commit_rollback
+from cellcascade.core.store import commands
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.maintenance import list_state_blobs
 from cellcascade.core.store.replica import Replica, decode_manifest_list
@@ -16,7 +18,7 @@ from cellcascade.core.store.replicated_blobs import Proposal, list_audit_blobs, 
 from cellcascade.core.store.state import CoreState, Snapshot
 from cellcascade.errors import InputError
 from cellcascade.generation.chain import ManifestChain
-from cellcascade.generation.manifest import Manifest
+from cellcascade.generation.manifest import Manifest, Release
 from cellcascade.generation.recovery_messages import READ_BACKUP_INDEX, RESTORE_BACKUP, BackupIndex, RestoreProgress
 from cellcascade.generation.signing import verify_record
 from cellcascade.link.identity.keyring import Keyring
@@ -26,7 +28,6 @@ from cellcascade.node.context import NodeContext
 REPLICATION_STEP_S = 10.0
 PINNED_VERSION_COUNT = 100
 """The other node keeps a backup's blobs for this many commits, because the fleet continues during the transfer."""
-_PIN_ID = "backup"
 
 
 class BackupService:
@@ -61,6 +62,7 @@ class BackupService:
         for manifest in map(snapshot.manifests.__getitem__, snapshot.state.retained):
             pair_refs = await asyncio.to_thread(list_essential_blobs, blobs.local, manifest)
             missing = await blobs.list_missing(all_refs := pair_refs + list_audit_blobs(manifest))
+            blobs.check_readable(missing)
             if not set(missing) & set(pair_refs):
                 refs += [ref for ref in all_refs if ref not in missing]
                 generations.append(manifest.number)
@@ -76,7 +78,7 @@ class BackupService:
             state = msgspec.msgpack.decode(index.state, type=CoreState)
             if state.manifests is None or state.manifests not in index.blobs:
                 raise InputError("it lists no manifests")
-            await blobs.pin_import(_PIN_ID, index.blobs)
+            await blobs.pin_import(pin_id := f"backup-{state.manifests.sha256}", index.blobs)
             if await blobs.list_missing([state.manifests]):
                 return RestoreProgress(missing=[state.manifests])
             for signed in decode_manifest_list(await blobs.read_blob(state.manifests)):
@@ -94,43 +96,53 @@ class BackupService:
             return RestoreProgress()
         base = await self._replica.read_snapshot()
         backup = await self._replica.build_snapshot(base.record, replace(state, retained=tuple(index.generations)))
-        generations = await self._merge_backup(base, backup)
-        blobs.unpin_import(_PIN_ID)
+        progress = await self._merge_backup(base, backup)
+        blobs.unpin_import(pin_id)
         self._context.log.emit_event("operator_command", operator=peer.node_id, command="restore")
-        return RestoreProgress(generations)
+        return progress
 
-    async def _merge_backup(self, base: Snapshot, backup: Snapshot) -> list[int]:
-        """Retain the backup's generations, and return them. Release its models only if the core has nothing newer."""
+    async def _merge_backup(self, base: Snapshot, backup: Snapshot) -> RestoreProgress:
+        """Retain the backup's generations, and repeat its newer commands. Release its models only if they are newer."""
         context, replica, chain = self._context, self._replica, ManifestChain(self._keyring)
         extend_chain(chain, base)
         numbers = extend_chain(chain, backup)
-        state, release = base.state, backup.state.release
-        is_newer = release.sequence > state.release.sequence or release.head >= state.next_generation
-        if is_newer:
+        reason = "the core has issued this number, or an earlier one, for other content"
+        omitted = {number: reason for number in backup.state.retained if number not in numbers}
+        if not numbers:
+            raise InputError(
+                f"the core has issued the numbers of the backup's generations {list(omitted)} for other content, so it "
+                "has restored nothing; restore into a fleet with empty disks before any `publish`"
+            )
+        state = base.state
+        release = replace(backup.state.update_release().release, sequence=backup.state.release.sequence)
+        own = commands.protect_recent_commands(state.release, [release])
+        is_released = release.released in numbers and _has_newer_models(release, own, state)
+        if release.sequence > state.release.sequence or release.head >= state.next_generation:
             state = replace(state, recovered_release=state.release)
             state = skip_issued_numbers(state, [release], await self._reports.read_confirmed_time_s(), context.random)
-        known = state.recovered_release
-        if release.head < state.min_generation and release.sequence > known.sequence:
-            state = _restore_commands(state, backup.state)
-        base = base.add_manifests(chain.signed_manifests.values()).replace_state(state)
+        base = base.add_manifests(chain.signed_manifests.values()).replace_state(adopt_commands(state, own, [release]))
+        holder_ids = context.fleet.hubs_by_id.keys() - state.unread_hub_ids
+        candidates = set(numbers) - {release.released * is_released, *base.state.release.pinned}
+        for number, tip in (await find_duplicate_generations(replica, base, candidates, holder_ids)).items():
+            omitted[number] = f"its deltas were folded again, and generation {tip} contains them"
+        numbers = [number for number in numbers if number not in omitted]
+        base = base.replace_state(adopt_records(base.state, backup.state, chain, numbers))
         base = await adopt_state(context, replica, base, backup, numbers)
-        numbers = [number for number in numbers if number in base.state.retained]
-        released = release.released if release.released in numbers else state.release.released
-        if released and (is_newer or (base.head is None and release.sequence >= known.sequence)):
-            base = base.replace_state(base.state.update_record(released, verdict="unverified", reason=""))
-            await commit_rollback(replica, base, released, "an operator restored a backup")
+        omitted |= {key: "the backup lacks its ledger" for key in numbers if key not in base.state.retained}
+        if is_released and release.released not in omitted:
+            records = {record.generation: record for record in (*base.state.history, *backup.state.history)}
+            history = tuple(records[key] for key in sorted(records) if key in base.manifests)
+            released = backup.state.released_generations
+            base = base.replace_state(replace(base.state, history=history, released_generations=released))
+            cause = "an operator restored a backup"
+            await continue_release(context, replica, base, release, release.released, release.head, cause)
         else:
-            await replica.commit_snapshot(base)
-        return numbers
+            await replica.commit_snapshot(base.replace_state(base.state.update_release()))
+        return RestoreProgress([number for number in numbers if number not in omitted], omitted=omitted)
 
 
-def _restore_commands(state: CoreState, backup: CoreState) -> CoreState:
-    """Repeat the commands in `backup` that no hub had reported, unless an operator has since overridden them."""
-    known, pinned = state.recovered_release, set(state.release.pinned)
-    pinned |= set(backup.release.pinned) - set(known.pinned)
-    if state.paused == known.paused:
-        state = replace(state, paused=backup.paused)
-    if state.validation_rows == known.validation_rows:
-        state = replace(state, validation_rows=backup.validation_rows)
-    known = replace(known, sequence=backup.release.sequence)
-    return replace(state, recovered_release=known).update_release(pinned=tuple(sorted(pinned)))
+def _has_newer_models(backup: Release, own: Release, state: CoreState) -> bool:
+    backup_sequence, own_sequence = (commands.get_command_sequence(item, commands.MODELS) for item in (backup, own))
+    if backup_sequence != own_sequence:
+        return backup_sequence > own_sequence
+    return backup.released > own.released if own.released else backup.sequence >= state.recovered_release.sequence

@@ -1,19 +1,26 @@
 """Suspends commits while the core's state may be old, until every hub has reported or an operator has excluded it."""
 
 import asyncio
+from collections.abc import Mapping
+
+from msgspec.structs import replace
 
 from cellcascade.core.polling import repeat_step
 from cellcascade.core.recovery.generation_fetcher import GenerationFetcher
 from cellcascade.core.recovery.hub_recovery import HubRecovery
-from cellcascade.core.recovery.hub_reports import CONNECTED_POLL_COUNT, HubReports, list_majority_hubs
+from cellcascade.core.recovery.hub_reports import CONNECTED_POLL_COUNT, HubReports, Report, list_majority_hubs
+from cellcascade.core.store.checkpoint import CHECKPOINT_NAME
+from cellcascade.core.store.commands import has_newer_command
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
+from cellcascade.core.store.state import Snapshot
 from cellcascade.errors import InputError
 from cellcascade.generation.recovery_messages import DECLARE_NEW_FLEET, EXCLUDE_HUBS, Exclusion, RecoveryStatus
 from cellcascade.generation.waiting import SYNC_ERRORS
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import Empty, Peer, RetryLaterError, Router, Transport
 from cellcascade.node.context import NodeContext
+from cellcascade.storage.watermarked_file import Freshness
 
 HUBS_CONDITION = "awaiting_hubs"
 
@@ -37,6 +44,8 @@ class RecoveryCoordinator:
         self._keyring = keyring
         self._excluded_ids: set[str] = set()
         self._is_declared_new = False
+        self._had_watermark = context.watermark.get_size(f"{CHECKPOINT_NAME}.stamp") is not None
+        """If so, an empty data directory has replaced one that was in use, and the fleet is not new."""
         self._start_s = asyncio.get_running_loop().time()
         self._incomplete_s = self._start_s
         """The last time at which the epoch changed, no recovery was needed, or a hub was awaited."""
@@ -51,6 +60,8 @@ class RecoveryCoordinator:
     async def _check_state(self) -> None:
         if self._reports.needs_recovery():
             await self._recover_if_ready()
+        elif self._replica.snapshot.state.excluded_hub_ids:
+            await self._readmit_hubs()
         if not self._reports.needs_recovery():
             self._excluded_ids.clear()
             self._is_declared_new, self._incomplete_s = False, asyncio.get_running_loop().time()
@@ -67,7 +78,8 @@ class RecoveryCoordinator:
             self._epoch, self._incomplete_s = stale.record.epoch, now_s
         is_empty = stale.head is None and not any(report.release.head for report in reports.values())
         reported_ids = list_majority_hubs(fleet, reports)
-        is_declared_new = self._is_declared_new and now_s > self._start_s + fleet.distribution.poll_interval_s
+        is_declared_new = self._is_declared_new and not self._had_watermark
+        is_declared_new &= now_s > self._start_s + fleet.distribution.poll_interval_s
         is_new_fleet = is_empty and (is_declared_new or len(reported_ids) == len(fleet.hubs))
         is_complete = is_new_fleet or len(reports) == len(fleet.machines_by_id)
         if not is_complete and (awaited_ids := self._list_awaited_hubs(reported_ids)):
@@ -82,22 +94,57 @@ class RecoveryCoordinator:
         if self._leadership.get_leader_id() != self._context.node_id:
             return
         if is_complete or now_s > self._incomplete_s + grace_s:
-            fetcher = GenerationFetcher(
-                self._context, self._transport, self._replica, self._keyring, reports, self._excluded_ids
-            )
-            recovery = HubRecovery(self._context, self._replica, self._keyring, self._reports, fetcher)
-            try:
-                await recovery.recover_state(stale, reports, is_complete)
-            except SYNC_ERRORS as error:
-                self._suspend_commits(f"cannot read the newest generation back from the hubs yet: {error}")
-                raise
+            await self._recover_state(stale, reports, is_complete)
+
+    async def _readmit_hubs(self) -> None:
+        """Once most machines of an excluded hub have reported, apply its newer commands and end its exclusion."""
+        base, fleet = self._replica.snapshot, self._context.fleet
+        if self._leadership.get_leader_id() != self._context.node_id:
+            return
+        excluded_ids = [hub_id for hub_id in base.state.excluded_hub_ids if hub_id in fleet.hubs_by_id]
+        reports = await self._reports.collect_reports(base.record.epoch, hub_ids=excluded_ids)
+        if any(report.release.sequence > base.state.release.sequence for report in reports.values()):
+            for machine_id, report in reports.items():  # It may have reached only the other site.
+                self._reports.add_report(machine_id, report.release, report.poll)
+            return
+        returned_ids = list_majority_hubs(fleet, reports)
+        releases = [report.release for key, report in reports.items() if fleet.get_hub(key).id in returned_ids]
+        if any(has_newer_command(release, base.state.release) for release in releases):
+            self._suspend_commits(f"repeating the operator's commands that only {', '.join(returned_ids)} had stored")
+            await self._recover_state(base, await self._reports.collect_reports(base.record.epoch), False)
+        elif (
+            absent_ids := tuple(key for key in excluded_ids if key not in returned_ids)
+        ) != base.state.excluded_hub_ids:
+            await self._replica.commit_state(base, replace(base.state, excluded_hub_ids=absent_ids))
+
+    async def _recover_state(self, stale: Snapshot, reports: Mapping[str, Report], is_complete: bool) -> None:
+        context, replica, keyring = self._context, self._replica, self._keyring
+        excluded_ids, returned_ids = self._list_excluded_hubs(), list_majority_hubs(context.fleet, reports)
+        if self._reports.needs_recovery():
+            excluded_ids.difference_update(set(returned_ids) - self._excluded_ids)
+        else:  # Only the returning hubs can hold what the core lacks.
+            excluded_ids = context.fleet.hubs_by_id.keys() - excluded_ids.intersection(returned_ids)
+        fetcher = GenerationFetcher(context, self._transport, replica, keyring, reports, excluded_ids)
+        recovery = HubRecovery(context, replica, keyring, self._reports, fetcher, self._had_watermark)
+        try:
+            await recovery.recover_state(stale, reports, is_complete)
+        except SYNC_ERRORS as error:
+            self._suspend_commits(f"cannot read the newest generation back from the hubs yet: {error}")
+            raise
 
     def _suspend_commits(self, reason: str) -> str:
         self._leadership.suspension = self._context.conditions[HUBS_CONDITION] = reason
         return reason
 
     def _list_awaited_hubs(self, reported_ids: list[str]) -> list[str]:
-        return [hub.id for hub in self._context.fleet.hubs if hub.id not in (*reported_ids, *self._excluded_ids)]
+        known_ids = {*reported_ids, *self._list_excluded_hubs()}
+        return [hub.id for hub in self._context.fleet.hubs if hub.id not in known_ids]
+
+    def _list_excluded_hubs(self) -> set[str]:
+        """An exclusion lasts until its hub returns, or until the core loses state again."""
+        snapshot = self._replica.snapshot
+        is_current = snapshot.record.freshness is Freshness.CURRENT
+        return self._excluded_ids.union(snapshot.state.excluded_hub_ids if is_current else ())
 
     async def _declare_new_fleet(self, peer: Peer, request: Empty) -> Empty:
         self._is_declared_new = True

@@ -3,8 +3,11 @@
 import asyncio
 from collections.abc import Collection, Iterable
 
+import msgspec
+
 from cellcascade.core.recovery.hub_reports import list_majority_hubs
 from cellcascade.core.store.hub_source import HubSource
+from cellcascade.core.store.ledger import EMPTY_LEDGER, Ledger
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.replicated_blobs import Proposal, list_audit_blobs, list_essential_blobs, list_peer_ids
 from cellcascade.generation.manifest import Manifest, Signed
@@ -87,6 +90,8 @@ class GenerationFetcher:
         self._pinned_refs.update(refs)
         await blobs.pin_import(_PIN_ID, self._pinned_refs)
         peer_ids = list_peer_ids(self._context)
+        if EMPTY_LEDGER in refs:  # The machines that try an import's hub model do not download its ledger.
+            await asyncio.to_thread(blobs.local.write_blob, msgspec.msgpack.encode(Ledger()))
         missing = await blobs.list_missing(refs)
         all_answers = await asyncio.gather(*(self._probe_nodes(peer_ids, ref) for ref in missing))
         for ref, peer_answers in zip(missing, all_answers, strict=True):

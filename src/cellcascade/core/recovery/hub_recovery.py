@@ -1,18 +1,25 @@
 """Makes a state that may be old current again, from what the hubs have reported and still store."""
 
 import dataclasses
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
 from cellcascade.core.recovery.adoption import adopt_generations, adopt_state, extend_chain
+from cellcascade.core.recovery.continuation import (
+    adopt_commands,
+    continue_release,
+    find_interrupted_import,
+    list_served_generations,
+)
+from cellcascade.core.recovery.duplicates import find_duplicate_generations
 from cellcascade.core.recovery.generation_fetcher import GenerationFetcher
-from cellcascade.core.recovery.hub_reports import HubReports, Report
+from cellcascade.core.recovery.hub_reports import HubReports, Report, list_majority_hubs
 from cellcascade.core.recovery.numbering import skip_issued_numbers
-from cellcascade.core.release.rollback import commit_rollback
+from cellcascade.core.store import commands
 from cellcascade.core.store.ledger import Ledger
 from cellcascade.core.store.replica import Replica
-from cellcascade.core.store.state import Snapshot
+from cellcascade.core.store.state import CoreState, Snapshot
 from cellcascade.generation.chain import ManifestChain
 from cellcascade.generation.manifest import Release
 from cellcascade.link.identity.keyring import Keyring
@@ -26,8 +33,16 @@ class HubRecovery:
     """One attempt. It reads back only the generations of the newest release; hubs offer the others afterwards."""
 
     def __init__(
-        self, context: NodeContext, replica: Replica, keyring: Keyring, reports: HubReports, fetcher: GenerationFetcher
+        self,
+        context: NodeContext,
+        replica: Replica,
+        keyring: Keyring,
+        reports: HubReports,
+        fetcher: GenerationFetcher,
+        has_lost_state: bool,
     ) -> None:
+        """`has_lost_state` tells that an empty core is not new."""
+        self._has_lost_state = has_lost_state
         self._context = context
         self._replica = replica
         self._reports = reports
@@ -38,66 +53,91 @@ class HubRecovery:
         """Confirm `stale` if nothing suggests a lost commit. Otherwise continue from the newest release."""
         state, freshness = stale.state, stale.record.freshness
         base = dataclasses.replace(stale, record=replace(stale.record, freshness=Freshness.CURRENT))
-        releases = [replace(state.update_release().release, sequence=state.release.sequence)]
-        releases += [report.release for report in reports.values()]
-        # A hub that the last recovery excluded can return with the higher numbers of an earlier one.
-        own_skip = state.min_generation if freshness is Freshness.CURRENT and state.min_generation > 1 else None
-        newest = max(releases, key=lambda release: (release.min_generation == own_skip, release.sequence))
+        own = replace(state.update_release().release, sequence=state.release.sequence)
+        others = [report.release for report in reports.values()]
+        if is_current := freshness is Freshness.CURRENT:
+            own = commands.protect_recent_commands(own, others)
+
+        def compute_rank(release: Release) -> tuple[int, bool, int]:
+            # A hub that the last recovery excluded can return with the higher numbers of an earlier one.
+            is_own = is_current and 1 < state.min_generation == release.min_generation
+            return commands.get_command_sequence(release, commands.MODELS), is_own, release.sequence
+
+        newest = max((own, *others), key=compute_rank)
         is_intact = has_all_reports and all(
-            report.release.sequence <= state.release.sequence and report.poll.newest_manifest < state.next_generation
+            report.release.sequence <= state.release.sequence
+            and report.poll.newest_manifest < state.next_generation
+            and not commands.has_newer_command(report.release, own)
             for report in reports.values()
         )
         for number in stale.list_used_generations():
             is_intact = is_intact and freshness is Freshness.UNKNOWN and await self._is_complete(stale, number)
         if is_intact:
+            if stale.head or self._has_lost_state:  # A commit that no hub has seen may have used the next number.
+                state = await self._skip_numbers(replace(state, recovered_release=state.release), [own, *others])
+                state = state.update_release()
             await self._replica.commit_state(base, state)
             self._context.log.emit_event("core_state_confirmed", head=newest.head)
         else:
             await self._fetch_manifests(reports)
-            head = await self._rebuild_state(base, newest, releases)
+            state = adopt_commands(await self._skip_numbers(state, [own, *others]), own, others)
+            fleet = self._context.fleet
+            absent_ids = fleet.hubs_by_id.keys() - list_majority_hubs(fleet, reports)
+            if is_current and max(release.sequence for release in (own, *others)) == own.sequence:
+                absent_ids &= set(state.excluded_hub_ids)  # The core has lost nothing that the other hubs hold.
+            state = replace(state, excluded_hub_ids=tuple(sorted(absent_ids)), unread_hub_ids=tuple(fleet.hubs_by_id))
+            if newest is not own:  # A lost commit may have published or overridden it.
+                state = replace(state, queued_import=None)
+            head = await self._rebuild_state(base, state, newest, others)
             self._context.log.emit_event("core_state_recovered", "warning", recovered_head=head, hub_head=newest.head)
         self._fetcher.unpin_blobs()
+
+    async def _skip_numbers(self, state: CoreState, releases: list[Release]) -> CoreState:
+        return skip_issued_numbers(state, releases, await self._reports.read_confirmed_time_s(), self._context.random)
 
     async def _is_complete(self, stale: Snapshot, number: int) -> bool:
         return await self._fetcher.fetch_generation(stale.manifests[number], needs_ledger=False)
 
-    async def _rebuild_state(self, stale: Snapshot, newest: Release, releases: list[Release]) -> int:
-        """Commit a rollback to the released generation of `newest`. Return its number, or 0 if it is lost."""
+    async def _rebuild_state(self, stale: Snapshot, state: CoreState, newest: Release, releases: list[Release]) -> int:
+        """Commit `state` with the released models of `newest`. Return their generation, or 0 if it is lost."""
         context, replica, manifests = self._context, self._replica, self._chain.manifests
         kept = [number for number in extend_chain(self._chain, stale) if await self._is_complete(stale, number)]
-        released = await self._fetch_released(newest)
-        named = sorted(manifests.keys() & {*newest.pinned, newest.rollback_target, released})
-        fetched = [number for number in named if await self._fetcher.fetch_generation(manifests[number])]
-        await self._fetcher.replicate_blobs(stale.record.version)
-        state = skip_issued_numbers(stale.state, releases, await self._reports.read_confirmed_time_s(), context.random)
+        released = await self._fetch_released(
+            newest, [*state.released_generations, *(item.released for item in releases)]
+        )
+        release = state.release
         state = replace(
             state,
-            release=Release(sequence=state.release.sequence, head=released, released=released, pinned=newest.pinned),
+            release=Release(
+                sequence=release.sequence,
+                head=released,
+                released=released,
+                pinned=release.pinned,
+                recovery=release.recovery,
+            ),
             retained=(),
             recovered=(),
             recovered_release=replace(newest, released=released),
             lineage_heads={},
-            paused=newest.paused,
-            validation_rows=newest.validation_rows,
+            inexact_tips=(),
         )
         base = Snapshot(stale.record, state, None, {}, {}, Ledger()).add_manifests(
             self._chain.signed_manifests.values()
         )
-        base = await adopt_generations(
-            context, replica, await adopt_state(context, replica, base, stale, kept), fetched
-        )
-        once_released = {*state.released_generations, newest.rollback_target, released}
-        history = tuple(number for number in base.state.retained if number in once_released and number <= released)
-        base = base.replace_state(replace(base.state, released_generations=history))
-        for record in base.state.history:
-            if record.verdict == "in_trial" and record.generation != released:
-                changes = {"verdict": "unverified" if record.generation in history else "replaced"}
-                changes["reason"] = "the core lost its state during the trial"
-                base = base.replace_state(base.state.update_record(record.generation, **changes))
-        if released:
-            await commit_rollback(replica, base, released, "the core recovered from the hubs")
-        else:
-            await replica.commit_snapshot(base)
+        in_trial = newest.recovery.list_generations() if newest.recovery else []
+        named = {*release.pinned, *in_trial, newest.rollback_target, find_interrupted_import(base, newest, released)}
+        candidates = sorted(manifests.keys() & {*named, released} - set(kept))
+        fetched = [number for number in candidates if await self._fetcher.fetch_generation(manifests[number])]
+        await self._fetcher.replicate_blobs(stale.record.version)
+        if newest.min_generation != stale.state.min_generation:  # An earlier recovery continued without this disk.
+            other = await adopt_generations(context, replica, base, {*fetched, released} - {0})
+            holder_ids = context.fleet.hubs_by_id.keys() - state.excluded_hub_ids
+            duplicates = await find_duplicate_generations(replica, other, set(kept) - named, holder_ids)
+            kept = [number for number in kept if number not in duplicates]
+        base = await adopt_state(context, replica, base, stale, kept)
+        base = await adopt_generations(context, replica, base, sorted({*fetched, released} - {0, *base.state.retained}))
+        cause = "the core recovered from the hubs"
+        await continue_release(context, replica, base, newest, released, stale.state.release.head, cause)
         return released
 
     async def _fetch_manifests(self, reports: Mapping[str, Report]) -> None:
@@ -105,21 +145,25 @@ class HubRecovery:
         holder_ids: dict[int, list[str]] = {}
         for machine_id, report in reports.items():
             release = report.release
-            for number in {release.head, release.released, release.rollback_target or 0, report.poll.stored_generation}:
+            in_trial = release.recovery.list_generations() if release.recovery else []
+            numbers = {release.head, release.released, release.rollback_target or 0, report.poll.stored_generation}
+            for number in numbers.union(in_trial):
                 holder_ids.setdefault(number, []).append(machine_id)
         for number in sorted(holder_ids.keys() - {0}):
             for signed in await self._fetcher.fetch_manifests(holder_ids[number], number, _MANIFESTS_PER_REQUEST):
                 self._chain.add_manifest(signed)
 
-    async def _fetch_released(self, newest: Release) -> int:
-        """Return the released generation or, if no node stores it, the newest before it that is not rolled back.
+    async def _fetch_released(self, newest: Release, once_released: Iterable[int]) -> int:
+        """Return the released generation or, if no node stores it, the newest that towers served before it.
 
         Nothing takes the place of the weights to which an operator rolled back.
         """
-        for number, manifest in sorted(self._chain.manifests.items(), reverse=True):
-            # The rollback of another recovery, with a larger random skip, can span the released generation.
-            if number == newest.released or (number < newest.released and not self._chain.is_rolled_back(number)):
-                if await self._fetcher.fetch_generation(manifest):
+        manifests, baseline = self._chain.manifests, newest.recovery.trial_baseline if newest.recovery else None
+        rollbacks = [number for number, manifest in manifests.items() if manifest.kind == "rollback"]
+        named = [newest.released, newest.rollback_target, baseline, *once_released, *rollbacks]
+        for number in sorted(list_served_generations(manifests, named), reverse=True):
+            if not self._chain.is_rolled_back(number, newest.released):
+                if await self._fetcher.fetch_generation(manifest := manifests[number]):
                     return number
                 if manifest.kind == "rollback" and manifest.lineage == number:
                     break

@@ -32,6 +32,8 @@ class Report(msgspec.Struct, frozen=True):
 class ReportQuery(msgspec.Struct, frozen=True):
     epoch: int
     max_age_s: float
+    hub_ids: list[str] | None = None
+    """None selects all hubs."""
 
 
 LIST_REPORTS = Method("core.reports.v2", ReportQuery, dict[str, Report], (Role.CORE,))
@@ -54,6 +56,8 @@ class HubReports:
         self._reports: dict[str, tuple[int, float, Report]] = {}
         """By machine ID: the store's epoch, the time and the content of its last poll."""
         self._newest_sequence = 0
+        self._unconnected_since_s: dict[str, float] = {}
+        """By request ID: the time since which its confirmation has found no connected hub."""
         router.add_handler(LIST_REPORTS, self._handle_query)
         router.add_handler(CONFIRM_REQUEST, self._confirm_request)
 
@@ -66,6 +70,9 @@ class HubReports:
             head, log = snapshot.state.release.head, self._context.log
             log.emit_event("core_state_lost", "error", head=head, hub_head=release.head, machine=machine_id)
         self._newest_sequence = max(self._newest_sequence, release.sequence)
+        if poll.revocations_version > self._context.revocations_version and self.needs_recovery():
+            # A restored core must not accept commands before it has adopted the revocations that the machine holds.
+            raise RetryLaterError(f"the core has not received settings version {poll.revocations_version} yet")
         self._reports[machine_id] = snapshot.record.epoch, asyncio.get_running_loop().time(), Report(release, poll)
 
     def needs_recovery(self) -> bool:
@@ -74,9 +81,11 @@ class HubReports:
         is_current = snapshot.record.version and snapshot.record.freshness is Freshness.CURRENT
         return not is_current or self._newest_sequence > snapshot.state.release.sequence
 
-    async def collect_reports(self, epoch: int, max_age_s: float = math.inf) -> dict[str, Report]:
+    async def collect_reports(
+        self, epoch: int, max_age_s: float = math.inf, hub_ids: list[str] | None = None
+    ) -> dict[str, Report]:
         """Return each machine's newest report in `epoch`, to this site or to the other."""
-        query = ReportQuery(epoch, max_age_s)
+        query = ReportQuery(epoch, max_age_s, hub_ids)
         reports: list[tuple[str, Report]] = []
         for site_id in self._context.fleet.site_ids:
             if site_id != self._context.node_id:
@@ -94,7 +103,8 @@ class HubReports:
         return now_s if any(abs(time_s - now_s) <= MAX_CLOCK_DIFFERENCE_S for time_s in times_s) else None
 
     def _select_reports(self, query: ReportQuery) -> dict[str, Report]:
-        now_s, machines = asyncio.get_running_loop().time(), self._context.fleet.machines_by_id
+        hubs = (hub for hub in self._context.fleet.hubs if query.hub_ids is None or hub.id in query.hub_ids)
+        now_s, machines = asyncio.get_running_loop().time(), {machine.id for hub in hubs for machine in hub.machines}
         return {
             machine_id: replace(report, poll=replace(report.poll, unix_time_s=report.poll.unix_time_s + now_s - time_s))
             for machine_id, (epoch, time_s, report) in self._reports.items()
@@ -109,19 +119,33 @@ class HubReports:
         if self.needs_recovery():
             raise RetryLaterError(f"{self._context.node_id} is comparing its state with the hubs")
         if (head := snapshot.state.get_request_result(request.request_id)) is None:
-            raise RejectedError("the core lost state during the command; check its effect with `cellcascade status`")
+            raise RejectedError("the core has since lost state; check the effect with `cellcascade status`")
         max_age_s = CONNECTED_POLL_COUNT * fleet.distribution.poll_interval_s
         reports = await self.collect_reports(snapshot.record.epoch, max_age_s)
 
-        def has_witness(sequence: int, stored_generation: int = 0) -> bool:
-            machine_ids = {
-                machine_id
-                for machine_id, report in reports.items()
-                if report.release.sequence >= sequence and report.poll.stored_generation >= stored_generation
+        stored_generation, sequence = head * request.awaits_weights, snapshot.state.release.sequence
+        holder_ids = {
+            machine_id
+            for machine_id, report in reports.items()
+            if report.release.sequence >= sequence
+            and report.poll.is_release_saved
+            and report.poll.stored_generation >= stored_generation
+        }
+        if list_majority_hubs(fleet, holder_ids):
+            return Empty()
+        now_s, request_id = asyncio.get_running_loop().time(), request.request_id
+        connected_ids = [key for key, report in reports.items() if request.requires_hub or report.release.sequence]
+        if list_majority_hubs(fleet, connected_ids):
+            self._unconnected_since_s.pop(request_id, None)
+        elif not request.requires_hub:
+            return Empty()
+        else:  # After a restart or a failover, the hubs need this long to report.
+            since_s = self._unconnected_since_s.setdefault(request_id, now_s)
+            recent_ids = dict(snapshot.state.requests)
+            self._unconnected_since_s = {
+                key: item for key, item in self._unconnected_since_s.items() if key in recent_ids
             }
-            return bool(list_majority_hubs(fleet, machine_ids))
-
-        if has_witness(1) and not has_witness(snapshot.state.release.sequence, head * request.awaits_weights):
-            awaited = f"generation {head}" if request.awaits_weights else "its release"
-            raise RetryLaterError(f"the command is committed, but no hub has stored {awaited} yet")
-        return Empty()
+            if now_s - since_s >= 2 * max_age_s:
+                raise RejectedError("no hub is connected")
+        awaited = f"generation {head}" if request.awaits_weights else "its release"
+        raise RetryLaterError(f"no hub has stored {awaited} yet")

@@ -1,9 +1,15 @@
 """Compares what hub machines store with the core's state, and reads back the generations that the core lacks."""
 
+import asyncio
+
+from msgspec.structs import replace
+
 from cellcascade.core.folding.batch_intake import BatchIntake
 from cellcascade.core.polling import repeat_step
 from cellcascade.core.recovery.adoption import adopt_generations
+from cellcascade.core.recovery.duplicates import find_duplicate_generations
 from cellcascade.core.recovery.generation_fetcher import GenerationFetcher
+from cellcascade.core.recovery.hub_reports import list_majority_hubs
 from cellcascade.core.store.branches import add_branch_tip
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
@@ -15,6 +21,7 @@ from cellcascade.link.rpc import Peer, RetryLaterError, Router, Transport
 from cellcascade.node.context import NodeContext
 
 CONDITION_NAME = "reading_generations"
+UNREAD_CONDITION_NAME = "hubs_unread"
 
 
 class InventoryService:
@@ -36,10 +43,40 @@ class InventoryService:
         self._keyring = keyring
         self._holder_ids: dict[int, set[str]] = {}
         """The machines that have offered each generation that the core needs. They repeat their offers."""
+        self._min_generation = 0
+        self._min_generation_s = 0.0
+        """Identifies the recovery to which the next two fields belong, and the time at which this site saw it."""
+        self._read_machine_ids: set[str] = set()
+        """The machines whose last inventory had no generation that the core needs."""
+        self._duplicate_numbers: set[int] = set()
+        """The offered generations all of whose deltas the core has folded again."""
         router.add_handler(REPORT_INVENTORY, self._handle_inventory)
 
     async def run(self) -> None:
-        await repeat_step(self._context, self._adopt_newest_offer, "generation_adoption_failed")
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(repeat_step(self._context, self._adopt_newest_offer, "generation_adoption_failed"))
+            tasks.create_task(repeat_step(self._context, self._update_unread_hubs, "generation_adoption_failed"))
+
+    def _follow_recovery(self) -> None:
+        if (min_generation := self._replica.snapshot.state.min_generation) != self._min_generation:
+            self._min_generation, self._min_generation_s = min_generation, asyncio.get_running_loop().time()
+            self._read_machine_ids, self._duplicate_numbers = set(), set()
+
+    async def _update_unread_hubs(self) -> None:
+        """Two machines of a hub store each generation for which it has deleted a delta, so any two offer them all."""
+        self._follow_recovery()
+        base, fleet, state = self._replica.snapshot, self._context.fleet, self._replica.snapshot.state
+        read_ids = set(list_majority_hubs(fleet, self._read_machine_ids)).difference(state.excluded_hub_ids)
+        unread_ids = tuple(key for key in state.unread_hub_ids if key in fleet.hubs_by_id and key not in read_ids)
+        is_late = asyncio.get_running_loop().time() > self._min_generation_s + fleet.release.generation_period_s
+        explanation = (
+            f"the core has not read back the generations of {', '.join(unread_ids)}; hubs hold the deltas from before "
+            f"generation {state.min_generation} until each of them returns, or is removed from the fleet file"
+        )
+        is_reported = self._leadership.can_commit() and unread_ids and (is_late or state.excluded_hub_ids)
+        self._context.set_condition(UNREAD_CONDITION_NAME, explanation if is_reported else None)
+        if self._leadership.can_commit() and unread_ids != state.unread_hub_ids:
+            await self._replica.commit_state(base, replace(state, unread_hub_ids=unread_ids))
 
     async def _handle_inventory(self, peer: Peer, inventory: Inventory) -> InventoryStatus:
         self._leadership.check_can_commit()
@@ -49,16 +86,24 @@ class InventoryService:
             raise InputError(f"generation {highest} is above the head, which is {state.release.head}")
         horizon = max(inventory.horizon, replica.horizons.get(hub_id, 0))
         replica.horizons = replica.horizons | {hub_id: horizon}  # A commit's thread may read the old dictionary.
-        known = [number for number in offers if _is_known(snapshot, number)]
+        self._follow_recovery()
+        known = [number for number in offers if number in self._duplicate_numbers or _is_known(snapshot, number)]
         missing_lineages = set(inventory.lineages) - snapshot.find_lineage_heads().keys()
         needed = [number for number, lineage in offers.items() if number not in known or lineage in missing_lineages]
         for number in needed:
             self._holder_ids.setdefault(number, set()).add(peer.node_id)
+        (self._read_machine_ids.discard if needed else self._read_machine_ids.add)(peer.node_id)
         blocked = {*missing_lineages, *map(offers.__getitem__, needed)}
         blocked.update(key for key in inventory.lineages if snapshot.head is None or self._intake.is_round_full(key))
         required = state.release.list_required_generations()
+        min_base_generation = state.min_generation if state.unread_hub_ids else 0
         return InventoryStatus(
-            snapshot.ledger.get_horizon(hub_id), state.min_generation, required, known, sorted(blocked)
+            snapshot.ledger.get_horizon(hub_id),
+            state.min_generation,
+            required,
+            known,
+            sorted(blocked),
+            min_base_generation,
         )
 
     async def _adopt_newest_offer(self) -> None:
@@ -82,12 +127,15 @@ class InventoryService:
         manifest = replica.snapshot.add_manifests(manifests).manifests.get(number)
         if manifest is None or not await fetcher.fetch_generation(manifest):
             raise RetryLaterError(f"{', '.join(machine_ids)} did not return generation {number}")
-        base = await replica.read_snapshot()
-        await fetcher.replicate_blobs(base.record.version)
-        self._leadership.check_can_commit()
-        await replica.commit_snapshot(
-            await adopt_generations(context, replica, base.add_manifests(manifests), [number])
-        )
+        base = (await replica.read_snapshot()).add_manifests(manifests)
+        has_lineage = any(base.manifests[key].lineage == manifest.lineage for key in base.state.retained)
+        if has_lineage and await find_duplicate_generations(replica, base, [number]):
+            if base.state.min_generation == self._min_generation:
+                self._duplicate_numbers.add(number)
+        else:
+            await fetcher.replicate_blobs(base.record.version)
+            self._leadership.check_can_commit()
+            await replica.commit_snapshot(await adopt_generations(context, replica, base, [number]))
         fetcher.unpin_blobs()
 
 
@@ -95,5 +143,5 @@ def _is_known(snapshot: Snapshot, number: int) -> bool:
     """Return whether the core's ledger lists every delta in generation `number`."""
     if snapshot.state.has_retained(number):
         return True
-    tips = snapshot.state.release.branch_tips
+    tips = snapshot.state.branch_tips
     return number in snapshot.manifests and number not in add_branch_tip(tips, number, snapshot.manifests)

@@ -6,6 +6,7 @@ from random import Random
 from msgspec.structs import replace
 
 from cellcascade.core.store.checkpoint import EPOCH_ORIGIN_UNIX_S, MAX_CLOCK_EPOCH
+from cellcascade.core.store.commands import MAX_RELEASES_PER_GENERATION, migrate_release
 from cellcascade.core.store.state import CoreState
 from cellcascade.delta.records import MAX_STALENESS
 from cellcascade.generation.manifest import Release
@@ -16,7 +17,6 @@ MIN_SKIPPED_GENERATIONS = 1_000_000
 RANDOM_SKIP_RANGE = 1 << 25
 """Generation numbers have 32 bits, which leaves room for at least 90 random skips."""
 MAX_CLOCK_WAIT_S = 20
-MAX_RELEASES_PER_GENERATION = 1000
 
 
 def skip_issued_numbers(
@@ -37,4 +37,5 @@ def skip_issued_numbers(
     sequence = max(
         min_generation * MAX_RELEASES_PER_GENERATION, *(item.sequence for item in (state.release, *releases))
     )
-    return replace(state, release=replace(state.release, sequence=sequence), min_generation=min_generation)
+    release = replace(migrate_release(state.release), sequence=sequence)
+    return replace(state, release=release, min_generation=min_generation)

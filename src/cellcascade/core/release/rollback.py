@@ -12,7 +12,8 @@ from cellcascade.core.validation.recent_rows import roll_back_samples
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.model_store import load_model
-from cellcascade.generation.signing import compute_manifest_hash, decode_signed
+from cellcascade.generation.signing import compute_manifest_hash, decode_signed, verify_record
+from cellcascade.link.identity.keyring import Keyring
 from cellcascade.model.spec import ModelPair
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.blob_store import BlobStore
@@ -43,10 +44,12 @@ async def commit_rollback(
         target = StoredGeneration(manifest, pair, await replica.read_ledger(base, manifest))
     restores = target.manifest.number
     lineage, lineage_head = target.manifest.lineage, _find_continuing_head(base, target.manifest)
-    if request_id is not None and lineage_head is None:
+    if request_id is not None:
         # The deltas that hubs still hold may share the cause of the rollback. They stay with the abandoned weights.
-        lineage = base.state.next_generation
-    record, samples = base.state.get_record(restores), await replica.read_samples(base)
+        lineage, lineage_head = base.state.next_generation, None
+        if canary := base.manifests.get(base.state.release.canary or 0):
+            base = base.replace_state(base.state.set_lineage_head(canary.lineage, canary.number))
+    samples = await replica.read_samples(base)
     if request_id is not None or discard_samples:
         samples = await asyncio.to_thread(roll_back_samples, samples, restores, base.state.next_generation)
 
@@ -55,6 +58,7 @@ async def commit_rollback(
         keeps_withheld_rounds = False  # The rejected generation was built on them, so they may be the cause.
 
     def release_generation(state: CoreState) -> CoreState:
+        record = state.get_record(restores) or base.state.get_record(restores)
         state = state.release_head(lineage)
         if restores == base.state.release.released:  # The towers keep their content, so its trial continues.
             state = msgspec.structs.replace(state, trial_baseline=base.state.trial_baseline)
@@ -83,8 +87,10 @@ async def commit_rollback(
     return await replica.commit_generation(base, successor)
 
 
-async def load_archived_generation(context: NodeContext, base: Snapshot, number: int) -> StoredGeneration:
-    """Return generation `number` from this site's archive, with verified hashes, or raise InputError."""
+async def load_archived_generation(
+    context: NodeContext, keyring: Keyring, base: Snapshot, number: int
+) -> StoredGeneration:
+    """Return generation `number` from this site's archive, verified by its signature, or raise InputError."""
     archive, problem = context.archive, f"generation {number} is no longer retained"
     retained = f"the core holds {list(base.state.retained)}"
     if archive is None:
@@ -99,7 +105,9 @@ async def load_archived_generation(context: NodeContext, base: Snapshot, number:
         signed = decode_signed(archive.read_file(f"manifests/{names[0]}"))
         if names[0] != f"{number}.{compute_manifest_hash(signed)}":
             raise InputError(f"manifests/{names[0]} does not have the hash in its name")
-        manifest, blobs = msgspec.msgpack.decode(signed.body, type=Manifest), BlobStore(archive)
+        manifest, blobs = verify_record(known or signed, Manifest, keyring), BlobStore(archive, is_archive=True)
+        if manifest.number != number:
+            raise InputError(f"manifests/{names[0]} describes generation {manifest.number}")
         tower, hub = load_model(blobs, manifest.tower.spec), load_model(blobs, manifest.hub.spec)
         ledger = decode_ledger(blobs.read_blob(manifest.exact_ledger), number) if manifest.exact_ledger else base.ledger
         return StoredGeneration(manifest, ModelPair(tower, hub, manifest.gates), ledger)
@@ -112,11 +120,13 @@ async def load_archived_generation(context: NodeContext, base: Snapshot, number:
 
 
 def _find_continuing_head(base: Snapshot, target: Manifest) -> int | None:
-    """Return the head of `target`'s lineage if it has `target`'s tower model, or adds only withheld rounds to it."""
+    """Return the head of `target`'s lineage if it has `target`'s models, or adds only withheld rounds to them."""
     number = base.find_lineage_heads().get(target.lineage)
-    specs = {target.tower.spec}
+    pairs = {(target.tower.spec, target.hub.spec)}
     for record in base.state.history:
         manifest = base.manifests.get(record.generation)
-        if record.verdict == "withheld" and manifest and manifest.tower.patch_base in specs:
-            specs.add(manifest.tower.spec)
-    return number if number is not None and base.manifests[number].tower.spec in specs else None
+        parent = (manifest.tower.patch_base, manifest.hub.patch_base or manifest.hub.spec) if manifest else None
+        if record.verdict == "withheld" and manifest and parent in pairs:
+            pairs.add((manifest.tower.spec, manifest.hub.spec))
+    head = base.manifests.get(number or 0)
+    return number if head and (head.tower.spec, head.hub.spec) in pairs else None

@@ -24,3 +24,10 @@ def add_branch_tip(tips: Sequence[int], number: int, manifests: Mapping[int, Man
     start = max([index + 1 for index, tip in enumerate(tips) if tip in replaced], default=0)
     end = next((index for index in range(start, len(tips)) if tips[index] > number), len(tips))
     return (*(tip for tip in tips[:end] if tip not in replaced), newest, *tips[end:])
+
+
+def list_contained_tips(tips: Sequence[int], number: int, manifests: Mapping[int, Manifest]) -> list[int]:
+    """Return the tips that a fold into generation `number` replaces. If there are none, the fold adds a tip."""
+    manifest = manifests[number]
+    ancestors = list_superseded_generations(manifest, manifests.values())
+    return [tip for tip in tips if tip in ancestors or manifests[tip].tower.spec == manifest.tower.spec]

@@ -45,6 +45,16 @@ class Ledger(msgspec.Struct, frozen=True, dict=True):
             hubs.setdefault(hub_id, DeltaIdSet()).update(ids)
         return Ledger(hubs)
 
+    def list_hubs_with_other_deltas(self, other: "Ledger") -> list[str]:
+        """Return the hubs for which `other` lists a delta that this ledger lacks and cannot have forgotten."""
+        hub_ids = []
+        for hub_id, other_ids in other.hubs.items():
+            ids = self.hubs.get(hub_id, DeltaIdSet())
+            (merged := ids.copy()).update(DeltaIdSet(other_ids.ranges))
+            if merged.count_ids() > ids.count_ids():
+                hub_ids.append(hub_id)
+        return hub_ids
+
     def add_generation(
         self, number: int, entries: Collection[ReceiptEntry], horizons: Mapping[str, int], hub_ids: Iterable[str]
     ) -> "Ledger":

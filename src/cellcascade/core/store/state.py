@@ -5,23 +5,32 @@ together with its receipt, its release and the ledger of folded deltas.
 """
 
 import dataclasses
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Any, Literal, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
 from cellcascade.config.release import ReleaseSettings
+from cellcascade.core.store import commands
+from cellcascade.core.store.ancestry import apply_rollback
 from cellcascade.core.store.branches import add_branch_tip
 from cellcascade.core.store.interface import Record
 from cellcascade.core.store.ledger import Ledger
 from cellcascade.errors import InputError
 from cellcascade.generation.history import ReleaseRecord, Stage, Verdict
 from cellcascade.generation.manifest import Manifest, Release, Signed
+from cellcascade.generation.operator_messages import PublishRequest
+from cellcascade.generation.recovery_record import RecoveryRecord
 from cellcascade.storage.blob_ref import BlobRef
 
 REMEMBERED_REQUEST_COUNT = 32
 RECENT_RECORD_COUNT = 64
+MAX_LINEAGE_COUNT = 9
+RELEASED_UNVALIDATED_COUNT = 2
+"""The newest unvalidated imports, whose validation survives the loss of the core's disks. Hubs store their weights."""
+RESUMED_REQUEST_PREFIX = "resume-import-"
+"""Marks the requests with which the core itself repeats `interrupted_import`."""
 NO_RELEASE = Release(sequence=0, head=0, released=0)
 
 
@@ -34,9 +43,15 @@ class Trial(NamedTuple):
     """Whether a failure rolls the generation back."""
 
 
+class QueuedImport(msgspec.Struct, frozen=True):
+    request: PublishRequest
+    operator_id: str
+    blobs: tuple[BlobRef, ...]
+
+
 class CoreState(msgspec.Struct, frozen=True, kw_only=True):
-    format_version: Literal[1, 2, 3] = 3
-    """Version 1 lacks the fields from `history` on, and version 2 those from `recovered_release` on."""
+    format_version: Literal[1, 2, 3, 4] = 4
+    """Version 1 lacks the fields from `history` on, 2 from `recovered_release` on, and 3 from `failed_ancestors` on."""
     release: Release = NO_RELEASE
     """Its `head` is 0 before the first generation."""
     manifests: BlobRef | None = None
@@ -73,10 +88,25 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
     """The only site that may commit a round."""
     failed_ancestors: dict[int, int] = {}
     """By retained generation, the unhealthy generation or rejected import that it is, copies or descends from."""
+    inexact_tips: tuple[int, ...] = ()
+    """Branch tips of releases up to 0.2. Only the core keeps them, because no hub can obtain their ledgers."""
+    expired_branch_count: int = 0
+    excluded_hub_ids: tuple[str, ...] = ()
+    """The hubs that the last recovery did not hear. They get no release until the core has compared its commands."""
+    unread_hub_ids: tuple[str, ...] = ()
+    """The hubs that may store generations which the core has lost and has yet to read back."""
+    interrupted_import: int | None = None
+    """An import that the core had not released to all towers when it lost state. Its trial starts again."""
+    queued_import: QueuedImport | None = None
+    """An import that waits for the trial of another generation."""
 
     @property
     def next_generation(self) -> int:
         return max(self.release.head + 1, self.min_generation)
+
+    @property
+    def branch_tips(self) -> tuple[int, ...]:
+        return *self.inexact_tips, *self.release.branch_tips
 
     def has_retained(self, generation: int) -> bool:
         """Return whether the core has held `generation` since it last lost state, so that its ledger covers it."""
@@ -90,42 +120,41 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
         if (replaced := release.staged or release.canary) and self.get_verdict(replaced) == "in_trial":
             state = state.update_record(replaced, verdict="withheld", reason=f"generation {number} ended its trial")
         restores = manifest.restores or number
-        for old in {
-            *self.released_generations,
-            *(item.generation for item in self.history if item.verdict == "healthy"),
-        }:
-            if old > restores and self.get_verdict(old) not in ("rejected", "unhealthy"):
-                state = state.update_record(old, verdict="rolled_back", reason=f"by generation {number}")
-        released = [old for old in self.released_generations if old < restores]
+        released = list(self.released_generations)
+        if manifest.restores:
+            history, released = apply_rollback(state.history, released, manifest.restores, number)
+            state = replace(state, history=history)
+        lineage_count = min(1 + settings.retained_branches, MAX_LINEAGE_COUNT)
         lineage_heads = {manifest.lineage: number} | self.lineage_heads
         # A hub that holds a delta of an older lineage also holds a generation of it.
-        lineage_heads = dict(sorted(lineage_heads.items(), key=lambda item: item[1])[-1 - settings.retained_branches :])
+        lineage_heads = dict(sorted(lineage_heads.items(), key=lambda item: item[1])[-lineage_count:])
         candidates = (*self.retained, number)
+        records = (*state.history, record)
+        oldest_recent = records[-RECENT_RECORD_COUNT:][0].generation
         unvalidated = {
-            key: baseline
-            for key, baseline in self.unvalidated_imports.items()
-            if number - RECENT_RECORD_COUNT < key <= restores
+            key: value for key, value in self.unvalidated_imports.items() if oldest_recent <= key <= restores
         }
+        released = [old for old in released if old in candidates]
+        released_before_import = [old for old in released if old < max(unvalidated, default=0)]
         required = {
             *candidates[-settings.retained_generations :],
-            *release.branch_tips,
+            *self.branch_tips,
             *released[-2:],
-            self.select_healthiest(released),
+            *map(state.select_healthiest, (released, released_before_import)),
             release.rollback_target,
             self.trial_baseline,
             *lineage_heads.values(),
+            self.interrupted_import,
             *(key for key, baseline in unvalidated.items() if baseline),
             *unvalidated.values(),
             *release.pinned,
             *(self.recovered if number <= self.recovered_until else ()),
         }
-        records = (*state.history, record)
-        oldest_recent = records[-RECENT_RECORD_COUNT:][0].generation
         recorded = {*required, *self.failed_ancestors.values()}
         return replace(
             state._end_stage(head=number),
             retained=tuple(old for old in candidates if old in required),
-            released_generations=tuple(old for old in released if old in required and old in candidates),
+            released_generations=tuple(old for old in released if old in required),
             history=tuple(item for item in records if item.generation >= oldest_recent or item.generation in recorded),
             lineage_heads=lineage_heads,
             unvalidated_imports=unvalidated,
@@ -142,9 +171,21 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
 
     def update_release(self, **changes: Any) -> "CoreState":
         """Return the state with the next release, whose fields differ by `changes`."""
-        release = replace(self.release, format_version=2, sequence=self.release.sequence + 1, **changes)
+        release = replace(commands.migrate_release(self.release), sequence=self.release.sequence + 1, **changes)
         copied = {"paused": self.paused, "validation_rows": self.validation_rows, "min_generation": self.min_generation}
-        return replace(self, format_version=3, release=replace(release, **copied))
+        return replace(self, release=replace(release, recovery=self.build_recovery_record(release), **copied))
+
+    def build_recovery_record(self, release: Release) -> RecoveryRecord:
+        numbers = sorted(filter(None, {release.released, release.rollback_target, self.trial_baseline}))
+        unvalidated = sorted(item for item in self.unvalidated_imports.items() if item[0] in self.retained)
+        return RecoveryRecord(
+            command_sequences=tuple(commands.get_command_sequences(release).items()),
+            healthy=tuple(number for number in numbers if self.get_verdict(number) == "healthy"),
+            failed_ancestors=tuple(item for item in sorted(self.failed_ancestors.items()) if item[0] in numbers),
+            trial_baseline=self.trial_baseline,
+            unvalidated_imports=tuple(unvalidated[-RELEASED_UNVALIDATED_COUNT:]),
+            interrupted_import=self.interrupted_import,
+        )
 
     def set_lineage_head(self, lineage: int, generation: int) -> "CoreState":
         return replace(self, lineage_heads=self.lineage_heads | {lineage: generation})
@@ -159,16 +200,6 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
     def get_verdict(self, generation: int) -> Verdict:
         record = self.get_record(generation)
         return record.verdict if record else "unverified"
-
-    def find_released_import(self) -> ReleaseRecord | None:
-        """Return the record of the newest import that was released and not rolled back, if `history` still has it."""
-        number = self.release.released
-        for record in reversed(self.history):
-            if record.generation <= number:
-                if record.kind == "import":
-                    return record
-                number = record.restores or number
-        return None
 
     def get_trial(self) -> Trial | None:
         release = self.release
@@ -191,8 +222,16 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
             raise InputError(f"cannot roll back to generation {to}: the head is {release.head}")
         return to
 
-    def add_request(self, request_id: str) -> "CoreState":
-        return replace(self, requests=(*self.requests, (request_id, self.release.head))[-REMEMBERED_REQUEST_COUNT:])
+    def add_request(self, request_id: str, subject: str = commands.MODELS) -> "CoreState":
+        """Record that this state has the effect of an operator's command on `subject`."""
+        state = replace(self, requests=(*self.requests, (request_id, self.release.head))[-REMEMBERED_REQUEST_COUNT:])
+        if self.queued_import and self.queued_import.request.request_id == request_id:
+            state = replace(state, queued_import=None)
+        if subject == commands.MODELS:
+            state = replace(state, interrupted_import=None)
+        if not request_id.startswith(RESUMED_REQUEST_PREFIX):
+            state = replace(state, release=commands.record_command(state.release, subject))
+        return state.update_release()
 
     def get_request_result(self, request_id: str) -> int | None:
         return dict(self.requests).get(request_id)
@@ -250,12 +289,17 @@ class Snapshot:
             self, manifests=dict(sorted(manifests.items())), signed_manifests=dict(sorted(signed.items()))
         )
 
-    def retain_branch(self, number: int, settings: ReleaseSettings) -> "Snapshot":
-        """Return a base whose branch tips contain the deltas of generation `number`. The oldest tip may expire."""
-        tips = add_branch_tip(self.state.release.branch_tips, number, self.manifests)
-        start = -1 - settings.retained_branches
-        state = replace(self.state, release=replace(self.state.release, branch_tips=tips[start:]))
-        return dataclasses.replace(self, state=state, expired_tips=self.expired_tips + tips[:start])
+    def retain_branch(self, number: int) -> "Snapshot":
+        """Return a base whose branch tips contain the deltas of generation `number`."""
+        return self.replace_branch_tips(add_branch_tip(self.state.branch_tips, number, self.manifests))
+
+    def replace_branch_tips(self, tips: Sequence[int]) -> "Snapshot":
+        exact = tuple(tip for tip in tips if self.manifests[tip].has_exact_ledger)
+        release, inexact = (
+            replace(self.state.release, branch_tips=exact),
+            tuple(tip for tip in tips if tip not in exact),
+        )
+        return self.replace_state(replace(self.state, release=release, inexact_tips=inexact))
 
     def list_used_generations(self) -> list[int]:
         """Return the generations without which the core cannot continue."""

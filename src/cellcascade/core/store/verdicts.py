@@ -1,22 +1,58 @@
-"""Extends a failed verdict to the copies and descendants of its generation. This module does no I/O."""
+"""Completes a state for its commit: derives verdicts and the release, and bounds its size. This module does no I/O."""
 
 from collections.abc import Mapping
 
+import msgspec
 from msgspec.structs import replace
 
 from cellcascade.core.store.state import CoreState
+from cellcascade.generation.history import SCORED_MODELS, ReleaseRecord
 from cellcascade.generation.manifest import Manifest
+
+MAX_DETAILED_HISTORY_BYTES = 128 << 10
+"""Older records are shortened. A commit sends the old and the new state to etcd, whose limit is 1.5 MiB."""
+MAX_SHORT_REASON_LENGTH = 160
 
 
 def derive_verdicts(state: CoreState, manifests: Mapping[int, Manifest]) -> CoreState:
     """Return `state` with the `failed_ancestors`, verdicts and rollback target that follow from `manifests`."""
+    state = _extend_failed_verdicts(state, manifests)
+    if state.release.head and state.release.recovery != state.build_recovery_record(state.release):
+        state = state.update_release()
+    return replace(state, format_version=4, history=_limit_history(state.history))
+
+
+def _limit_history(history: tuple[ReleaseRecord, ...]) -> tuple[ReleaseRecord, ...]:
+    records, size_bytes = [], 0
+    for record in reversed(history):
+        size_bytes += len(msgspec.msgpack.encode(record))
+        records.append(record if size_bytes <= MAX_DETAILED_HISTORY_BYTES else _shorten_record(record))
+    return tuple(reversed(records))
+
+
+def _shorten_record(record: ReleaseRecord) -> ReleaseRecord:
+    """Sum the counts of all classes. That keeps the log loss and the accuracy, but not the recall."""
+    scores = {
+        name: tuple(
+            replace(score, label_counts=(sum(score.label_counts),), correct_counts=(sum(score.correct_counts),))
+            for score in getattr(record, name)
+        )
+        for name in (f"{model}_scores" for model in SCORED_MODELS)
+    }
+    return replace(record, reason=record.reason[:MAX_SHORT_REASON_LENGTH], **scores)
+
+
+def _extend_failed_verdicts(state: CoreState, manifests: Mapping[int, Manifest]) -> CoreState:
     ancestors = _find_failed_ancestors(state, manifests)
     # An ancestor without a retained descendant gets no entry, so that its record can expire.
     state = replace(state, failed_ancestors={key: value for key, value in ancestors.items() if key in state.retained})
     for record in state.history:
         number, ancestor = record.generation, ancestors.get(record.generation)
         if ancestor is not None and record.verdict == "healthy":
-            if ancestor in manifests and manifests[ancestor].content_hash == manifests[number].content_hash:
+            if (
+                manifests.keys() >= {ancestor, number}
+                and manifests[ancestor].content_hash == manifests[number].content_hash
+            ):
                 reason = f"it restores generation {ancestor}, which was {state.get_verdict(ancestor)}"
                 state = state.update_record(number, verdict="unhealthy", reason=reason)
             else:

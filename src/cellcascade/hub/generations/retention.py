@@ -24,7 +24,7 @@ class GenerationRetention:
     """Implements StoredGenerations, and writes `state.stored`.
 
     A generation leaves `state.stored` only when the machine stores others that contain its deltas, or when the core
-    reports that it has expired. The newest generation of each lineage with pending deltas stays in any case.
+    reports it as archived or expired. The newest generation of each lineage with pending deltas stays in any case.
     """
 
     def __init__(
@@ -51,7 +51,7 @@ class GenerationRetention:
         self._superseded: set[int] = set()
         """The generations whose deltas a stored one contains, according to the manifests."""
         self._known: set[int] = set()
-        """The same according to the core, and the expired ones."""
+        """The same according to the core, and the archived or expired ones."""
 
     async def run(self) -> None:
         while True:
@@ -106,7 +106,10 @@ class GenerationRetention:
 
     def _list_release_generations(self) -> list[int]:
         release = self._state.release
-        return list_release_generations(release) + release.list_required_generations() if release else []
+        if release is None:
+            return []
+        in_trial = release.recovery.list_generations() if release.recovery else []
+        return list_release_generations(release) + release.list_required_generations() + in_trial
 
     def _list_redundant(self, lineages: dict[int, int]) -> set[int]:
         """Return the generations in `lineages` that are needed neither for their deltas nor as the base of a fold."""

@@ -1,0 +1,104 @@
+"""Continues from the release that has the operator's newest command, whether a hub, a backup or an old disk held it."""
+
+from collections.abc import Iterable, Mapping, Sequence
+
+from msgspec.structs import replace
+
+from cellcascade.core.recovery.adoption import build_returned_record
+from cellcascade.core.release.rollback import commit_rollback
+from cellcascade.core.store import commands
+from cellcascade.core.store.ancestry import trace_ancestry
+from cellcascade.core.store.replica import Replica
+from cellcascade.core.store.state import CoreState, Snapshot
+from cellcascade.generation.history import Verdict
+from cellcascade.generation.manifest import Manifest, Release
+from cellcascade.generation.model_fetch import list_superseded_generations
+from cellcascade.generation.recovery_record import RecoveryRecord
+from cellcascade.node.context import NodeContext
+
+_LOST_REASON = "the core lost its state, and with it the result of the trial"
+
+
+def adopt_commands(state: CoreState, own: Release, others: Sequence[Release]) -> CoreState:
+    """Return `state` with the newest pause, validation set and pins of `own`, its release, and `others`."""
+    merged = commands.merge_commands(own, others)
+    release = replace(state.release, pinned=merged.pinned, recovery=merged.recovery)
+    return replace(state, release=release, paused=merged.paused, validation_rows=merged.validation_rows)
+
+
+def find_interrupted_import(base: Snapshot, newest: Release, released: int) -> int | None:
+    """Return the newest import that `newest` has in force and that generation `released` does not follow."""
+    if released:
+        for number in (newest.staged, newest.canary, newest.released):
+            if number and number > released and (manifest := base.manifests.get(number)) and manifest.kind == "import":
+                return number
+    return newest.recovery.interrupted_import if newest.recovery else None
+
+
+def list_served_generations(manifests: Mapping[int, Manifest], released: Iterable[int | None]) -> set[int]:
+    """Return the `released` generations and their ancestors by folds. Any other one may never have passed a trial."""
+    served = set()
+    for manifest in (manifests[number] for number in released if number in manifests and number):
+        ancestors = list_superseded_generations(manifest, manifests.values())
+        served |= {manifest.number, *(key for key in ancestors if manifests[key].lineage == manifest.lineage)}
+    return served
+
+
+async def continue_release(
+    context: NodeContext, replica: Replica, base: Snapshot, newest: Release, released: int, known_head: int, cause: str
+) -> None:
+    """Commit a rollback to `released`, with the verdicts and the open trials of `newest`.
+
+    `released` is that of `newest`, an earlier generation if no node stores that one, or 0 to release nothing. The
+    records of `base` were complete up to the generation `known_head`.
+    """
+    recovery = newest.recovery or RecoveryRecord()
+    state = _restore_records(context, base, newest, released, known_head)
+    state = replace(
+        state,
+        # The rollback then ends no stage, and continues the trial of `released`.
+        release=replace(state.release, released=released, staged=None, canary=None),
+        trial_baseline=recovery.trial_baseline if released == newest.released else None,
+        unvalidated_imports=dict(recovery.unvalidated_imports),
+        interrupted_import=find_interrupted_import(base, newest, released),
+    )
+    if released:
+        await commit_rollback(replica, base.replace_state(state), released, cause)
+    else:
+        await replica.commit_snapshot(base.replace_state(state))
+
+
+def _restore_records(
+    context: NodeContext, base: Snapshot, newest: Release, released: int, known_head: int
+) -> CoreState:
+    """Give each manifest of `base` a record, so that the rollback to `released` finds what is rolled back."""
+    state, recovery, manifests = base.state, newest.recovery or RecoveryRecord(), base.manifests
+    named = manifests.keys() & {released, newest.rollback_target, recovery.trial_baseline}
+    served = list_served_generations(manifests, named)
+    records = {record.generation: record for record in state.history}
+    for number, manifest in manifests.items():
+        verdict: Verdict = "unverified" if number in served or number in state.released_generations else "replaced"
+        record = records.get(number) or build_returned_record(context, state, manifest)
+        is_outdated = number in named and record.verdict not in ("healthy", "unhealthy", "unverified", "rolled_back")
+        if number in recovery.healthy:
+            record = replace(record, verdict="healthy", reason=record.reason * (record.verdict == "healthy"))
+        elif record.verdict == "in_trial" or is_outdated or (record.verdict == "replaced" and number in served):
+            record = replace(record, verdict=verdict, reason=_LOST_REASON)
+        records[number] = record
+    for _, ancestor in recovery.failed_ancestors:
+        if ancestor in records and records[ancestor].verdict not in ("unhealthy", "rejected"):
+            reason = "it had failed before the core lost its state"
+            records[ancestor] = replace(records[ancestor], verdict="unhealthy", reason=reason)
+    earlier = set(state.released_generations)
+    if (end := trace_ancestry(records.values(), released).end) > known_head:
+        # A rollback whose manifest no node holds may have discarded the generations before the gap.
+        for number in [number for number in earlier - named if number < end]:
+            earlier.remove(number)
+            if number in records and records[number].verdict == "healthy":
+                records[number] = replace(records[number], verdict="unverified", reason="it may have been rolled back")
+    return replace(
+        state,
+        history=tuple(records[number] for number in sorted(records)),
+        released_generations=tuple(number for number in state.retained if number in earlier or number in named),
+        failed_ancestors=state.failed_ancestors | dict(recovery.failed_ancestors),
+    )

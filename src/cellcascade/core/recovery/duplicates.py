@@ -1,0 +1,63 @@
+"""Finds the generations of a lost branch whose deltas the core has since folded again."""
+
+import asyncio
+from collections.abc import Collection, Container
+
+import msgspec
+
+from cellcascade.core.store.replica import Replica
+from cellcascade.core.store.state import Snapshot
+from cellcascade.delta.records import DeltaId, Receipt
+from cellcascade.generation.model_fetch import list_superseded_generations
+
+
+async def find_duplicate_generations(
+    replica: Replica, base: Snapshot, numbers: Collection[int], holder_ids: Container[str] = ()
+) -> dict[int, int]:
+    """Return those of `numbers` that must not be retained, each with a tip of `base` that has one of its deltas too.
+
+    A generation that has the only copy of another delta is never returned. The hubs `holder_ids` still have each
+    of their deltas that `base` lacks. `base` must list the manifests, and the core hold the ledgers.
+    """
+    manifests, tips = base.manifests, base.state.release.branch_tips
+    candidates = [key for key in sorted(numbers) if not base.state.has_retained(key) and manifests[key].exact_ledger]
+    if not candidates:
+        return {}
+    ancestors = {key: list_superseded_generations(manifests[key], manifests.values()) for key in (*tips, *candidates)}
+    ledgers = {tip: await replica.read_ledger(base, manifests[tip]) for tip in tips}
+
+    state = base.state
+    recovered = (manifests[key] for key in state.retained if key < state.min_generation)
+    contained = {key for manifest in recovered for key in list_superseded_generations(manifest, manifests.values())}
+
+    def is_on_other_branch(number: int, tip: int) -> bool:
+        """A second fold can give equal weights, and missing manifests can hide that `tip` descends from `number`."""
+        if state.recovered_release.released < number < state.min_generation <= tip and number not in contained:
+            return True
+        if any(key > number and manifests[key].tower == manifests[number].tower for key in (tip, *ancestors[tip])):
+            return manifests[number].kind == "learned"
+        is_traced = any(key < number or manifests[key].kind == "import" for key in (tip, *ancestors[tip]))
+        return is_traced and number not in (tip, *ancestors[tip])
+
+    refolded: dict[int, int] = {}
+    for number in candidates:
+        delta_ids = await _read_delta_ids(replica, base, number)
+        for tip in tips:
+            if is_on_other_branch(number, tip) and any(delta_id in ledgers[tip] for delta_id in delta_ids):
+                refolded[number] = tip
+        if inherited := sorted(ancestors[number] & refolded.keys()):
+            refolded.setdefault(number, refolded[inherited[0]])
+    duplicates = {}
+    for number, tip in refolded.items():
+        ledger = await replica.read_ledger(base, manifests[number])
+        if all(hub_id in holder_ids for hub_id in base.ledger.list_hubs_with_other_deltas(ledger)):
+            duplicates[number] = tip
+    return duplicates
+
+
+async def _read_delta_ids(replica: Replica, base: Snapshot, number: int) -> list[DeltaId]:
+    """A generation that was recovered from the hubs may lack its receipt."""
+    if await replica.blobs.list_missing([ref := base.manifests[number].receipt]):
+        return []
+    receipt = await asyncio.to_thread(msgspec.msgpack.Decoder(Receipt).decode, await replica.blobs.read_blob(ref))
+    return [entry.id for entry in receipt.entries]

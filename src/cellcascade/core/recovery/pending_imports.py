@@ -1,0 +1,45 @@
+"""Continues the imports that a restart, a failover or the loss of the core's disks has interrupted."""
+
+from msgspec.structs import replace
+
+from cellcascade.core.polling import repeat_step
+from cellcascade.core.release.importer import Importer
+from cellcascade.core.store.leadership import Leadership
+from cellcascade.core.store.replica import Replica
+from cellcascade.core.store.state import RESUMED_REQUEST_PREFIX
+from cellcascade.generation.operator_messages import PublishRequest
+from cellcascade.link.rpc import CallError
+from cellcascade.node.context import NodeContext
+
+
+class PendingImports:
+    def __init__(self, context: NodeContext, replica: Replica, leadership: Leadership, importer: Importer) -> None:
+        self._context = context
+        self._replica = replica
+        self._leadership = leadership
+        self._importer = importer
+
+    async def run(self) -> None:
+        await repeat_step(self._context, self._start_import, "import_failed")
+
+    async def _start_import(self) -> None:
+        base, state, blobs = self._replica.snapshot, self._replica.snapshot.state, self._replica.blobs
+        if not self._leadership.can_commit() or self._importer.is_importing():
+            return
+        if base.released and state.interrupted_import and state.interrupted_import in state.retained:
+            await blobs.fetch_generation(manifest := base.manifests[state.interrupted_import])
+            request_id = f"{RESUMED_REQUEST_PREFIX}{manifest.number}-{state.min_generation}"
+            # It has been validated, or was published without validation. The deferred validation checks it again.
+            request = PublishRequest(request_id, manifest.tower.spec, manifest.hub.spec, manifest.gates, True, False)
+            if self._importer.start_import(request, f"the core, which had lost the trial of {manifest.number}"):
+                return
+        if queued := state.queued_import:
+            try:
+                for ref in queued.blobs:
+                    await blobs.fetch_blob(ref)
+            except CallError as error:
+                if blobs.is_loss(error):
+                    await self._replica.commit_state(base, replace(state, queued_import=None))
+                raise
+            if not self._importer.start_import(queued.request, queued.operator_id):
+                await self._replica.commit_state(base, replace(state, queued_import=None))

@@ -1,0 +1,113 @@
+"""Bounds the number of branch tips without deleting the last generation that contains a delta."""
+
+import asyncio
+import dataclasses
+from typing import Literal
+
+from msgspec.structs import replace
+
+from cellcascade.core.polling import repeat_step
+from cellcascade.core.store.branches import list_contained_tips
+from cellcascade.core.store.leadership import Leadership
+from cellcascade.core.store.replica import Replica
+from cellcascade.core.store.state import Snapshot
+from cellcascade.delta.id_set import get_boot_key
+from cellcascade.delta.records import DeltaId
+from cellcascade.generation.signing import compute_manifest_hash
+from cellcascade.node.context import NodeContext
+
+CONDITION_NAME = "branch_limit"
+
+
+class BranchLimit:
+    """Reports an approaching limit, and removes the tips beyond it that are archived or may expire."""
+
+    def __init__(self, context: NodeContext, replica: Replica, leadership: Leadership) -> None:
+        self._context = context
+        self._replica = replica
+        self._leadership = leadership
+
+    async def run(self) -> None:
+        await repeat_step(self._context, self._enforce_limit, "branch_limit_failed")
+
+    async def _enforce_limit(self) -> None:
+        context, base = self._context, self._replica.snapshot
+        if not self._leadership.can_commit():
+            context.set_condition(CONDITION_NAME, None)
+            return
+        tips, limit = base.state.branch_tips, context.fleet.release.retained_branches
+        updated = base.replace_branch_tips(tips)
+        if updated.state != base.state:  # Release 0.3 required tips from the hubs that none of them can store.
+            await self._replica.commit_state(base, updated.state.update_release())
+            return
+        unserved_count = len(tips) - 1
+        explanation = None
+        if 2 * unserved_count > limit and not await _find_removable_tip(context, base):
+            effect = "rounds that need another one are held" if unserved_count >= limit else "learning stops there"
+            explanation = (
+                f"{unserved_count} unserved generations hold deltas that no other one contains; the limit is {limit}, "
+                f"and {effect}; run both sites with --archive, raise release.retained_branches, "
+                "or set release.expire_branches"
+            )
+        context.set_condition(CONDITION_NAME, explanation)
+        if unserved_count > limit:
+            await _remove_tip(context, self._replica, base)
+
+
+async def reserve_branch(context: NodeContext, replica: Replica, lineage: int) -> bool:
+    """Return whether a round of `lineage` fits the limit. If it would add a tip, an older one may leave."""
+    base = replica.snapshot
+    tips, parent = base.state.branch_tips, base.find_lineage_heads().get(lineage)
+    if parent is None or list_contained_tips(tips, parent, base.manifests):
+        return True
+    while len(base.state.branch_tips) > context.fleet.release.retained_branches:
+        if not await _remove_tip(context, replica, base):
+            return False
+        base = replica.snapshot
+    return True
+
+
+async def find_branch_state(
+    context: NodeContext, replica: Replica, snapshot: Snapshot, delta_id: DeltaId
+) -> Literal["folded", "archived", "expired", "unknown"]:
+    """Return what became of the generations that contain `delta_id`, which is in the core's ledger."""
+    state, may_be_forgotten = snapshot.state, False
+    for number in dict.fromkeys(reversed((*state.branch_tips, *snapshot.list_used_generations()))):
+        ledger = await replica.read_ledger(snapshot, snapshot.manifests[number])
+        if delta_id in ledger:
+            return "folded"
+        sets = ledger.hubs.values()
+        starts = [start for ids in sets for start, _, _ in ids.ranges.get(get_boot_key(delta_id), ())]
+        # A ledger forgets the lowest sequence numbers of a tower first.
+        may_be_forgotten |= any(ids.horizon for ids in sets) and min(starts, default=-1) > delta_id.sequence
+    if may_be_forgotten:
+        return "unknown"
+    return "archived" if context.archive and not state.expired_branch_count else "expired"
+
+
+async def _remove_tip(context: NodeContext, replica: Replica, base: Snapshot) -> bool:
+    if (removable := await _find_removable_tip(context, base)) is None:
+        return False
+    number, is_archived = removable
+    base = base.replace_branch_tips([tip for tip in base.state.branch_tips if tip != number])
+    state = base.state.update_release()
+    if is_archived:  # Logged first, because the process may end just after the commit.
+        context.log.emit_event("branch_archived", generation=number)
+    else:
+        base = dataclasses.replace(base, expired_tips=(number,))
+        state = replace(state, expired_branch_count=state.expired_branch_count + 1)
+    await replica.commit_state(base, state)
+    return True
+
+
+async def _find_removable_tip(context: NodeContext, base: Snapshot) -> tuple[int, bool] | None:
+    """Return the least recently used tip that may leave, and whether this site's archive has it."""
+    release, archive = base.state.release, context.archive
+    served = {base.manifests[number].tower.spec for number in (release.released, release.head) if number}
+    for number in base.state.branch_tips:
+        if base.manifests[number].tower.spec not in served:
+            name = f"manifests/{number}.{compute_manifest_hash(base.signed_manifests[number])}"
+            is_archived = archive is not None and await asyncio.to_thread(archive.get_size, name) is not None
+            if is_archived or context.fleet.release.expire_branches:
+                return number, is_archived
+    return None

@@ -1,0 +1,326 @@
+"""After any recovery, the operator's newest confirmed command is in force, and open trials continue."""
+
+import asyncio
+
+import pytest
+
+from cellcascade.admin.backup import restore_backup, write_backup
+from cellcascade.admin.core_client import UnconfirmedError
+from cellcascade.core.recovery.numbering import MIN_SKIPPED_GENERATIONS
+from cellcascade.core.store.commands import merge_commands
+from cellcascade.generation.manifest import Release
+from cellcascade.lab.simulation.daemons import run_simulated_hub
+from cellcascade.lab.simulation.disk import VirtualDisk
+from cellcascade.link.rpc import RejectedError, UnreachableError
+from tests.core.recovery.test_core_loss import OTHER_MACHINE_IDS, copy_disks, disconnect_machines, restore_disks
+from tests.core.recovery.test_delta_survival import TWO_HUBS, exclude_hub, get_condition
+from tests.core.release.scripted_fleet import ScriptedFleet
+from tests.core.release.test_rollback_ancestry import publish_healthy_pair
+from tests.core.release.test_trials import HEALTHY, IDLE, WEAK, scale_hub_logits, submit_samples, wait_for_verdict
+from tests.core.support import MACHINE_IDS, build_pair, wait_until
+from tests.core.virtual_core import run_on_core
+
+
+async def lose_state(core, disks=None):
+    await asyncio.sleep(5)
+    count = len(core.list_events("core_state_recovered"))
+    restore_disks(core, disks)
+    await wait_until(lambda: len(core.list_events("core_state_recovered")) > count)
+    await core.get_leader_id()
+
+
+async def assert_served(core, pair):
+    assert (await core.client.fetch_models()).hub.spec == pair.hub.spec
+
+
+async def run_unconfirmed(command):
+    with pytest.raises(UnconfirmedError, match="committed, not yet stored by a hub"):
+        async with asyncio.timeout(15):
+            await command
+
+
+class RecoveryFleet(ScriptedFleet):
+    """Follows the core through the loss of its state, beside real hub machines."""
+
+    def _get_content(self, number):
+        return self.origins.setdefault(self.hashes[number], number)
+
+    def _serve_requests(self, tower_id, release):
+        self.hashes |= {number: item.content_hash for number, item in self._core.get_snapshot().manifests.items()}
+        super()._serve_requests(tower_id, release)
+
+    def _build_machine_report(self, machine_id, release):
+        self._serve_requests("t0", release) if release.head not in self.hashes else None
+        return super()._build_machine_report(machine_id, release)
+
+    def __init__(self, core, get_behavior=lambda tower_id, content: HEALTHY):
+        self.hashes, self.origins = {}, {}
+        super().__init__(core, get_behavior)
+
+
+@run_on_core(run_simulated_hub)
+async def test_commands_commit_but_fail_without_a_hub_and_a_backup_repeats_them(core):
+    await core.client.publish_models(build_pair(1), True, True)
+    await asyncio.sleep(5)
+    disconnect_machines(core, MACHINE_IDS)
+    await asyncio.sleep(5)
+    for command in (core.client.set_paused(True), core.client.set_pinned(1, True), core.client.roll_back(1)):
+        await run_unconfirmed(command)
+    await run_unconfirmed(core.client.set_validation_rows(None))
+    await write_backup(core.client, backup := VirtualDisk())
+    restore_disks(core)
+    disconnect_machines(core, [])
+
+    await restore_backup(core.client, backup)
+
+    await assert_served(core, build_pair())
+    assert (status := await core.client.get_status()).paused and status.release.pinned == (1,)
+
+
+@run_on_core(run_simulated_hub)
+async def test_command_is_not_confirmed_by_hubs_that_cannot_write_its_release(core):
+    await asyncio.sleep(5)
+    for machine_id in MACHINE_IDS:
+        core.nodes[machine_id].disk.is_full = True
+    with pytest.raises(UnconfirmedError, match="no hub has stored its release"):
+        await core.client.set_paused(True)
+
+
+@pytest.mark.parametrize("is_overridden", [False, True])
+@run_on_core(run_simulated_hub, hub_ids=TWO_HUBS)
+async def test_commands_that_only_an_excluded_hub_stored_apply_at_its_return(core, is_overridden):
+    await core.client.publish_models(build_pair(1), True, True)
+    await asyncio.sleep(5)
+    disconnect_machines(core, MACHINE_IDS)
+    await core.client.set_paused(True)
+    await core.client.roll_back(1)
+    disconnect_machines(core, OTHER_MACHINE_IDS)
+    restore_disks(core)
+    await exclude_hub(core, "other")
+    await assert_served(core, build_pair(1))
+    if is_overridden:
+        await core.client.publish_models(build_pair(2), True, True)
+
+    disconnect_machines(core, OTHER_MACHINE_IDS[1:])  # One machine must not spread a newer release.
+    await asyncio.sleep(10)
+    disconnect_machines(core, [])
+    await asyncio.sleep(30)
+
+    await assert_served(core, build_pair(2 if is_overridden else 0))
+    status = await core.client.get_status()
+    assert status.paused and core.nodes["m4"].context.metrics["generation"] == status.release.released
+
+
+@run_on_core(run_simulated_hub)
+async def test_old_backup_repeats_no_command_and_brings_its_verdicts(core):
+    RecoveryFleet(core)
+    await wait_for_verdict(core, 1)
+    for seed in (1, 2):
+        await publish_healthy_pair(core, seed)
+    await core.client.roll_back()
+    await core.client.set_paused(True)
+    await core.client.set_pinned(1, True)
+    await write_backup(core.client, backup := VirtualDisk())
+    expected = core.get_snapshot().state.history
+    await core.client.set_paused(False)
+    await core.client.set_pinned(1, False)
+    await publish_healthy_pair(core, 3)
+    await lose_state(core)
+
+    await restore_backup(core.client, backup)
+
+    await assert_served(core, build_pair(3))
+    state = core.get_snapshot().state
+    assert not state.paused and not state.release.pinned
+    assert [(item.verdict, item.cause) for item in state.history[:4]] == [
+        (item.verdict, item.cause) for item in expected
+    ]
+
+
+def test_newer_release_without_command_sequences_decides_each_subject():
+    backup = Release(sequence=2, head=1, released=1, paused=True, pinned=(1,))
+    recovered = Release(sequence=9_000_000, head=1_000_005, released=1_000_005)
+    for own, other in ((backup, recovered), (recovered, backup)):
+        merged = merge_commands(own, [other])
+        assert (merged.paused, merged.pinned) == (False, ())
+
+
+@run_on_core(run_simulated_hub)
+async def test_restore_of_a_contradicting_backup_fails(core):
+    await write_backup(core.client, backup := VirtualDisk())
+    for node in (core.nodes[key] for key in (*core.services, *MACHINE_IDS)):
+        node.power_off()
+        node.disk.restore_files({})
+        node.restart()
+    assert await core.client.publish_models(build_pair(1)) == 1
+    with pytest.raises(RejectedError, match="restored nothing"):
+        await restore_backup(core.client, backup)
+
+
+@run_on_core(run_simulated_hub)
+async def test_old_disk_revives_no_rolled_back_generation_and_each_generation_has_a_verdict(core):
+    RecoveryFleet(core)
+    await wait_for_verdict(core, 1)
+    for seed in (1, 2):
+        await publish_healthy_pair(core, seed)
+    disks = copy_disks(core)
+    await core.client.roll_back()
+
+    await lose_state(core, disks)
+
+    verdicts = {info.manifest.number: info.record.verdict for info in await core.client.list_generations()}
+    assert [verdicts[number] for number in (1, 2, 3, 4)] == ["healthy", "healthy", "rolled_back", "healthy"]
+    await core.client.roll_back()
+    await assert_served(core, build_pair())
+
+
+@run_on_core(run_simulated_hub)
+async def test_rejection_after_an_old_disk_restores_what_the_towers_served(core):
+    fleet = RecoveryFleet(core, lambda tower_id, content: IDLE)
+    await core.client.publish_models(build_pair(1), skip_validation=True)
+    await wait_until(lambda: core.get_snapshot().state.trial_baseline == 1)
+    disks = copy_disks(core)
+    fleet.get_behavior = lambda tower_id, content: HEALTHY
+    await wait_for_verdict(core)
+    await publish_healthy_pair(core, 2)
+    await lose_state(core, disks)
+
+    fleet.get_behavior = lambda tower_id, content: WEAK if content > 3 else HEALTHY
+    assert (await wait_for_verdict(core, await core.client.publish_models(build_pair(3), True))).verdict == "rejected"
+    await assert_served(core, build_pair(2))
+
+
+@run_on_core(run_simulated_hub)
+async def test_enforced_trial_survives_empty_disks(core):
+    await asyncio.sleep(5)
+    await core.client.publish_models(build_pair(1), skip_validation=True)
+    await wait_until(lambda: core.get_snapshot().state.release.released == 2)
+    await lose_state(core)
+
+    number = core.get_snapshot().head.number
+    RecoveryFleet(core, lambda tower_id, content: WEAK if content == number else HEALTHY)
+
+    assert (await wait_for_verdict(core, number)).verdict == "rejected"
+    await assert_served(core, build_pair())
+
+
+@run_on_core(run_simulated_hub)
+async def test_deferred_validation_survives_empty_disks(core):
+    RecoveryFleet(core)
+    await wait_for_verdict(core, 1)
+    await wait_for_verdict(core, await core.client.publish_models(scale_hub_logits(-1), skip_validation=True))
+    await lose_state(core)
+
+    await submit_samples(core, 200)
+
+    await wait_until(lambda: core.get_snapshot().state.get_verdict(2) == "rejected")
+    await assert_served(core, build_pair())
+
+
+@pytest.mark.parametrize("is_stored", [True, False])
+@run_on_core(run_simulated_hub, tower_count=25)
+async def test_import_on_canaries_is_tried_again_or_reported_as_lost(core, is_stored):
+    await asyncio.sleep(5)
+    await core.client.publish_models(build_pair(1), skip_validation=True)
+    await wait_until(lambda: core.nodes["m0"].context.metrics["generation"] == 2)
+    if not is_stored:
+        await asyncio.sleep(5)
+        for machine_id in MACHINE_IDS:
+            del core.nodes[machine_id].disk.files[f"blobs/{core.get_snapshot().head.hub.spec.sha256}"]
+    await lose_state(core)
+    await assert_served(core, build_pair())
+
+    if is_stored:
+        RecoveryFleet(core)
+        await wait_until(lambda: core.get_snapshot().released.kind == "import")
+        await assert_served(core, build_pair(1))
+    else:
+        assert "the import of generation 2 is lost" in await get_condition(core, "commands_lost")
+
+
+@run_on_core(run_simulated_hub, tower_count=25)
+async def test_recovery_does_not_release_a_withheld_canary_in_place_of_a_lost_import(core):
+    await asyncio.sleep(5)
+    await core.client.publish_models(build_pair(1), skip_validation=True)
+    await wait_until(lambda: core.nodes["m0"].context.metrics["generation"] == 2)
+    await asyncio.sleep(5)
+    core.triggers["head_learned"] = lambda node: restore_disks(core)
+    command = asyncio.create_task(core.client.publish_models(build_pair(2), True, True, may_be_first=False))
+    await wait_until(lambda: "head_learned" not in core.triggers)
+    command.cancel()
+
+    await assert_served(core, build_pair())
+    assert "the import of generation 3 is lost" in await get_condition(core, "commands_lost")
+
+
+@run_on_core(tower_count=25)
+async def test_queued_import_commits_after_a_failover_without_its_command(core):
+    await core.client.publish_models(build_pair(1), skip_validation=True)
+    command = asyncio.create_task(core.client.publish_models(build_pair(2), skip_validation=True))
+    await asyncio.sleep(5)
+    command.cancel()
+    core.nodes[await core.get_leader_id()].process.kill()
+
+    ScriptedFleet(core)
+
+    await core.wait_for_head(3)
+    assert (await core.client.fetch_models(3)).hub.spec == build_pair(2).hub.spec
+    assert core.get_snapshot().state.queued_import is None
+
+
+@run_on_core(run_simulated_hub, core_ids=("east",))
+async def test_number_that_no_hub_has_seen_is_not_issued_again(core):
+    await asyncio.sleep(5)
+    disks = copy_disks(core)
+    disconnect_machines(core, MACHINE_IDS)
+    await asyncio.sleep(5)
+    assert await core.client.publish_models(build_pair(1), True, True) == 2
+    restore_disks(core, disks)
+    disconnect_machines(core, [])
+
+    assert await core.client.publish_models(build_pair(2), True, True) > MIN_SKIPPED_GENERATIONS
+
+
+@run_on_core(run_simulated_hub, core_ids=("east",))
+async def test_core_with_a_watermark_and_an_empty_disk_accepts_no_first_publish(core):
+    await asyncio.sleep(5)
+    core.nodes["east"].has_persistent_watermark = True
+    disconnect_machines(core, MACHINE_IDS)
+    restore_disks(core)
+    with pytest.raises(UnreachableError, match="waiting for hub:"):
+        await core.client.publish_models(build_pair(1), may_be_first=True)
+
+
+@pytest.mark.xfail(strict=True, reason="a new machine that reaches no hub cannot tell a new fleet from an old one")
+@run_on_core(run_simulated_hub, core_ids=("east",))
+async def test_replaced_core_accepts_no_first_publish_from_an_old_deployment_directory(core):
+    await asyncio.sleep(5)
+    disconnect_machines(core, MACHINE_IDS)
+    restore_disks(core)
+    assert await core.client.publish_models(build_pair(1), may_be_first=True) != 1
+
+
+@pytest.mark.xfail(strict=True, reason="a restored watermark matches the restored checkpoint")
+@run_on_core(run_simulated_hub, core_ids=("east",))
+async def test_machine_image_with_its_watermark_issues_no_number_again(core):
+    await asyncio.sleep(5)
+    site, disks = core.nodes["east"], copy_disks(core)
+    watermark = dict(site.watermark.files)
+    disconnect_machines(core, MACHINE_IDS)
+    await asyncio.sleep(5)
+    number = await core.client.publish_models(build_pair(1), True, True)
+    site.power_off()
+    site.disk.restore_files(disks["east"])
+    site.watermark.restore_files(watermark)
+    site.restart()
+    assert await core.client.publish_models(build_pair(2), True, True) != number
+
+
+@pytest.mark.xfail(strict=True, raises=UnreachableError, reason="the absent hub may hold a confirmed rollback")
+@run_on_core(run_simulated_hub, hub_ids=TWO_HUBS)
+async def test_connected_hubs_get_a_rollback_while_another_hub_is_absent(core):
+    await core.client.publish_models(build_pair(1), True, True)
+    await asyncio.sleep(5)
+    disconnect_machines(core, OTHER_MACHINE_IDS)
+    restore_disks(core)
+    await core.client.roll_back()

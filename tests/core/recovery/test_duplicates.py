@@ -1,0 +1,128 @@
+"""A delta is in one retained generation, also after the loss of the core's disks."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from cellcascade.admin.backup import restore_backup, write_backup
+from cellcascade.generation.signing import sign_record
+from cellcascade.lab.simulation.daemons import KEYRING, run_simulated_hub
+from cellcascade.lab.simulation.disk import VirtualDisk
+from cellcascade.storage.blob_ref import compute_blob_ref
+from tests.core.recovery.test_core_loss import (
+    OTHER_MACHINE_IDS,
+    copy_disks,
+    disconnect_machines,
+    restore_disks,
+    upload_delta,
+)
+from tests.core.recovery.test_delta_survival import TWO_HUBS, exclude_hub, find_generation, get_condition, has_deltas
+from tests.core.support import CORE_IDS, MACHINE_IDS, build_batch, build_delta, build_pair, wait_until
+from tests.core.virtual_core import PERIOD_S, run_on_core
+
+
+def list_folding_generations(core, delta):
+    numbers = core.get_snapshot().state.retained
+    return [number for number in numbers if delta.id in {entry.id for entry in core.read_receipt(number).entries}]
+
+
+async def fold_without_hub(core, delta):
+    """Fold `delta` into generation 2, of which its hub learns nothing."""
+    await asyncio.sleep(5)
+    await upload_delta(core, delta)
+    core.triggers["commit_started"] = lambda node: disconnect_machines(core, MACHINE_IDS)
+    await core.wait_for_head(2)
+
+
+@pytest.mark.parametrize("source", ["backup", "old_disks"])
+@run_on_core(run_simulated_hub)
+async def test_generation_whose_delta_was_folded_again_does_not_return(core, source):
+    await fold_without_hub(core, delta := build_delta(0))
+    await write_backup(core.client, backup := VirtualDisk())
+    disks, omitted = copy_disks(core), {}
+    restore_disks(core)
+    disconnect_machines(core, [])
+    await wait_until(lambda: not has_deltas(core), timeout_s=200)
+    number = await find_generation(core, delta)
+
+    if source == "backup":
+        assert await restore_backup(core.client, backup, on_omitted=omitted.update) == [1]
+        assert f"folded again, and generation {number} contains them" in omitted[2]
+    else:
+        restore_disks(core, disks)
+        await core.get_leader_id()
+
+    assert list_folding_generations(core, delta) == [number]
+
+
+@run_on_core(run_simulated_hub, hub_ids=TWO_HUBS)
+async def test_backup_with_the_only_copy_of_a_delta_is_restored_whole(core):
+    await core.submit_batch(build_batch(only_copy := build_delta(1), hub_id="other"), machine_id="m3")
+    await fold_without_hub(core, delta := build_delta(0))
+    assert len(core.read_receipt(2).entries) == 2
+    await write_backup(core.client, backup := VirtualDisk())
+    core.network.fleet = replace(core.network.fleet, hubs=core.network.fleet.hubs[:1])
+    for core_id in CORE_IDS:
+        core.nodes[core_id].context.fleet = core.network.fleet
+    for machine_id in OTHER_MACHINE_IDS:
+        core.nodes[machine_id].process.kill()
+    restore_disks(core)
+    disconnect_machines(core, [])
+    await wait_until(lambda: not has_deltas(core), timeout_s=200)
+    assert await find_generation(core, delta) > 2
+
+    await restore_backup(core.client, backup)
+
+    assert list_folding_generations(core, only_copy) == [2]
+
+
+@pytest.mark.parametrize("is_removed", [False, True])
+@run_on_core(run_simulated_hub, hub_ids=TWO_HUBS)
+async def test_delta_that_an_excluded_hub_may_have_folded_is_held(core, is_removed):
+    await fold_without_hub(core, delta := build_delta(0))
+    await asyncio.sleep(10)
+    disconnect_machines(core, OTHER_MACHINE_IDS)
+    restore_disks(core)
+    await exclude_hub(core, "other")
+    await asyncio.sleep(3 * PERIOD_S)
+    assert has_deltas(core) and delta.id not in core.get_snapshot().ledger
+    assert "generations of other" in await get_condition(core, "hubs_unread")
+
+    if is_removed:
+        for context in (core.nodes[core_id].context for core_id in CORE_IDS):
+            context.fleet = replace(context.fleet, hubs=context.fleet.hubs[:1])
+    else:
+        disconnect_machines(core, [])
+    await wait_until(lambda: not has_deltas(core))
+
+    (number,) = list_folding_generations(core, delta)
+    assert (number == 2) != is_removed and await get_condition(core, "hubs_unread") is None
+
+
+@pytest.mark.parametrize("is_recovered", [True, False])
+@run_on_core(run_simulated_hub, core_ids=("east",))
+async def test_hubs_need_no_tip_of_an_earlier_release_whose_ledger_is_gone(core, is_recovered):
+    """Without a recovery, the state is one in which release 0.3 has made that generation a tip."""
+    await asyncio.sleep(5)
+    core.triggers["commit_started"] = lambda node: disconnect_machines(core, MACHINE_IDS)
+    await core.fold_deltas(build_delta(0))
+    replica = core.services["east"].replica
+    base = await replica.read_snapshot()
+    old = replace(base.head, ledger=compute_blob_ref(b"collected"), has_exact_ledger=False)
+    base.manifests[2], base.signed_manifests[2] = old, sign_record(old, KEYRING)
+    await replica.commit_snapshot(base)
+    await core.client.publish_models(build_pair(1), True, True)
+    if is_recovered:
+        restore_disks(core, copy_disks(core))
+        disconnect_machines(core, MACHINE_IDS[2:])
+        await core.get_leader_id()
+    disconnect_machines(core, [])
+    await asyncio.sleep(10)
+
+    released = core.get_snapshot().released
+    delta = build_delta(1, released.lineage)
+    await upload_delta(core, replace(delta, content=replace(delta.content, base_generation=released.number)))
+
+    await wait_until(lambda: not has_deltas(core))
+    assert 2 in core.get_snapshot().state.branch_tips

@@ -62,7 +62,7 @@ class Archive:
         return ancestors
 
     def has_recovery_between(self, first: int, last: int) -> bool:
-        """Return whether the core skipped numbers, which it does only after it has lost state."""
+        """Return whether the core skipped numbers, which it does only if it may have lost state."""
         return sum(first <= number < last for number in self.manifests) < last - first
 
     def _read_file(self, name: str, sha256: str) -> memoryview:
@@ -84,7 +84,7 @@ class Archive:
                 violations.add_violation("content_hash", f"generation {manifest.number} has two different manifests")
             parent = by_hash.get(manifest.parent_hash or "")
             next_number = (parent.number if parent else 0) + 1
-            if parent and manifest.kind == "rollback" and manifest.number > max(next_number, MIN_SKIPPED_GENERATIONS):
+            if parent and manifest.number > max(next_number, MIN_SKIPPED_GENERATIONS):
                 self.lost_numbers |= {number for number in manifests if next_number <= number < manifest.number}
             elif manifest.number != next_number:
                 violations.add_violation("content_hash", f"generation {manifest.number} does not link to its parent")

@@ -42,9 +42,11 @@ class History:
         }
 
     def list_restorable_generations(self) -> set[int]:
-        """Return the generations that the core has not lost, or has got back."""
+        """Return the generations that the core has not lost, or has got back, and that have not expired."""
         adopted = {event.generation for event in self.index.get_events("generation_adopted")}
-        return self.archive.manifests.keys() - (self.archive.lost_numbers - adopted)
+        numbers = self.archive.manifests.keys() - (self.archive.lost_numbers - adopted)
+        expired = {event.generation for event in self.index.get_events("branch_expired")}
+        return numbers - self.archive.list_ancestors(expired)
 
     def is_confirmed_on_disk(self, event: Event, obsolete_s: float) -> bool:
         """Return whether the observer found the files that `event` reports.

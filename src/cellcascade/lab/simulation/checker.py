@@ -6,6 +6,8 @@ from typing import Any
 
 import numpy as np
 
+from cellcascade.core.recovery.numbering import MIN_SKIPPED_GENERATIONS
+from cellcascade.core.store.checkpoint import EPOCH_ORIGIN_UNIX_S
 from cellcascade.lab.checker.deltas import DeltaChecker
 from cellcascade.lab.checker.generations import GenerationChecker
 from cellcascade.lab.simulation.history import SimulatedHistory
@@ -26,13 +28,13 @@ class SimulationChecker:
         self.decisions: list[tuple[str, LabelledRows, Records]] = []
         self.served_generations: dict[str, int] = {}
         """The newest generation that each tower's or hub machine's current process serves."""
-        self._loop = network.loop
+        self._loop, self._nodes = network.loop, network.nodes
         self._add_violation = self.violations.add_violation
         self._decision_generations: defaultdict[str, int] = defaultdict(int)
         self._served_hashes: dict[int, str] = {}
-        self._base_generations: dict[str, int] = {}
+        self._committed_numbers: set[int] = set()
         self._learned_heads: set[int] = set()
-        self._was_learned_at_proposal: dict[tuple[int, int], bool] = {}
+        self._heads_at_proposal: dict[tuple[int, int], int] = {}
         """By generation and base version. Of concurrent attempts, a loser may start after hubs have seen the winner."""
         self._retained_at_proposal: dict[int, tuple[int, ...]] = {}
 
@@ -45,19 +47,21 @@ class SimulationChecker:
             case "head_learned":
                 self._learned_heads.add(generation)
             case "commit_started":
-                attempt = generation, event["base_version"]
-                self._was_learned_at_proposal.setdefault(attempt, generation in self._learned_heads)
+                self._heads_at_proposal.setdefault((generation, event["base_version"]), self._find_highest_head())
                 if (state := self.archive.read_state(self._history.fleet)) and state.next_generation == generation:
                     self._retained_at_proposal[generation] = state.retained
             case "generation_committed":
-                if self._was_learned_at_proposal[generation, event["base_version"]]:
+                if generation in self._committed_numbers:
                     self._add_violation("content_hash", f"generation {generation} was issued again")
+                if generation <= (head := self._heads_at_proposal[generation, event["base_version"]]):
+                    self._add_violation("content_hash", f"generation {generation} was issued after {head}")
+                self._committed_numbers.add(generation)
+                self._served_hashes[generation] = event["content_hash"]
             case "generation_activated" | "generation_loaded":
                 self._served_hashes[generation] = event["content_hash"]
                 self.served_generations[node_id] = max(self.served_generations.get(node_id, 0), generation)
             case "delta_acknowledged":
                 self.acknowledged_ids.add(event["delta_id"])
-                self._base_generations[event["delta_id"]] = event["base_generation"]
             case "delta_refused":
                 self.refused_ids.add(event["delta_id"])
 
@@ -82,12 +86,8 @@ class SimulationChecker:
             self._add_violation("exactly_once", "the head contains a delta twice")  # This ends the run early.
         return head
 
-    def count_unfolded_lineages(self) -> int:
-        bases = {self._base_generations[delta_id] for delta_id in self.acknowledged_ids - self.folded_ids}
-        return len({manifest.lineage for number, manifest in self.archive.manifests.items() if number in bases})
-
-    def count_expired_deltas(self) -> int:
-        """Return the number of deltas that are only in branches beyond `release.retained_branches`."""
+    def count_archived_deltas(self) -> int:
+        """Return the number of deltas that are only in archived branches beyond `release.retained_branches`."""
         return len(self.folded_ids - self._list_delta_ids(self.archive.list_ancestors(self.archive.state.retained)))
 
     def check_final_state(self) -> None:
@@ -113,6 +113,11 @@ class SimulationChecker:
         }
         for decision in self.decisions:
             self._check_outputs(pairs, *decision)
+
+    def _find_highest_head(self) -> int:
+        """Return the highest head that a hub has learned. Nothing can order a random skip, which exceeds the clock."""
+        elapsed_s = self._nodes["operator"].get_unix_time_s() - EPOCH_ORIGIN_UNIX_S
+        return max((head for head in self._learned_heads if head < 2 * MIN_SKIPPED_GENERATIONS + elapsed_s), default=0)
 
     def _list_delta_ids(self, numbers: Iterable[int]) -> set[str]:
         return {str(entry.id) for number in numbers for entry in self.archive.receipts[number].entries}

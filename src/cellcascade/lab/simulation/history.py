@@ -17,6 +17,7 @@ from cellcascade.lab.checker.events import CHECKED_EVENTS, Event, EventIndex
 from cellcascade.lab.checker.history import History
 from cellcascade.lab.checker.violations import Violations
 from cellcascade.lab.report.fields import FaultRow
+from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.lab.simulation.network import VirtualNode
 from cellcascade.model.format.tensors import decode_spec
 from cellcascade.storage.blob_ref import compute_blob_ref
@@ -62,9 +63,7 @@ class SimulatedArchive(Archive):
             data = self._blobs.get(f"blobs/{state.manifests.sha256}")
             self._committed |= {manifest.number: manifest for manifest in _decode_manifests(data)} if data else {}
         served = {key[0]: self._proposals[key] for key in served_hashes.items()}
-        # A commit that was lost before any hub saw it is replaced once its number is issued again.
-        committed = {number: item for number, item in self._committed.items() if number < state.next_generation}
-        self.manifests = dict(sorted((served | committed).items()))
+        self.manifests = dict(sorted((served | self._committed).items()))
         self.receipts = {
             number: msgspec.msgpack.decode(self.read_blob(manifest.receipt), type=Receipt)
             for number, manifest in self.manifests.items()
@@ -88,13 +87,13 @@ class SimulatedHistory(History):
         self.fleet, self.violations, self.archive = fleet, Violations(), SimulatedArchive(nodes)
         self.events: list[Event] = []
         self._nodes = nodes
-        self.expired: set[int] = set()
-        """The generations that the core dropped while it kept `release.retained_branches` other unserved ones."""
+        self._archived: set[tuple[str, int]] = set()
+        """The branch tips that a site has left to its archive, with that site."""
         self._unsynced_indices: set[int] = set()
 
     def record_event(self, fields: dict[str, Any], time_s: float) -> None:
-        if fields["event"] == "branch_expired" and len(fields["kept"]) > self.fleet.release.retained_branches:
-            self.expired.add(fields["generation"])
+        if fields["event"] == "branch_archived":
+            self._archived.add((fields["node"], fields["generation"]))
         if fields["event"] not in CHECKED_EVENTS:
             return
         line = msgspec.json.encode(fields | {"monotonic_ns": len(self.events), "time_s": time_s})
@@ -108,16 +107,15 @@ class SimulatedHistory(History):
                 self._unsynced_indices.add(event.monotonic_ns)
 
     def build_index(self) -> None:
-        """Omit `generation_committed`: a number may be issued again if its commit was lost before any hub saw it."""
         permanent_fault = FaultRow("partition", list(self._nodes), 0, self.events[-1].time_s, "")
-        events = (event for event in self.events if event.event != "generation_committed")
-        self.index = EventIndex(events, [permanent_fault])
+        self.index = EventIndex(self.events, [permanent_fault])
 
     def list_restorable_generations(self) -> set[int]:
-        """Return the retained generations whose models and ledger are intact on the core's disks."""
-        archive, disks = self.archive, [self._nodes[core_id].disk for core_id in self.fleet.cores_by_id]
+        """Return the generations whose models and ledger are intact: on the core's disks, or as an archived tip."""
+        archive, core_disks = self.archive, [self._nodes[core_id].disk for core_id in self.fleet.cores_by_id]
 
-        def is_complete(manifest: Manifest) -> bool:
+        def is_complete(number: int, disks: list[VirtualDisk]) -> bool:
+            manifest = archive.manifests[number]
             specs = [manifest.tower.spec, manifest.hub.spec]
             refs = [ref for spec in specs for ref in decode_spec(archive.read_blob(spec)).list_blobs()]
             return all(
@@ -125,7 +123,8 @@ class SimulatedHistory(History):
                 for ref in (manifest.ledger, *specs, *refs)
             )
 
-        return {number for number in archive.state.retained if is_complete(archive.manifests[number])} | self.expired
+        archived = {number for site_id, number in self._archived if is_complete(number, [self._nodes[site_id].archive])}
+        return archived.union(number for number in archive.state.retained if is_complete(number, core_disks))
 
     def is_confirmed_on_disk(self, event: Event, obsolete_s: float) -> bool:
         return event.monotonic_ns not in self._unsynced_indices

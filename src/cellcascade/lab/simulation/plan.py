@@ -65,7 +65,7 @@ def draw_plan(seed: int) -> Plan:
         release=ReleaseSettings(
             generation_period_s=period_s,
             retained_generations=8,
-            retained_branches=1 if seed % 10 == 3 else 256,  # With 256, no delta may expire.
+            retained_branches=1 if seed % 10 == 3 else ReleaseSettings().retained_branches,
             canary_share=0.5 if random.random() < 0.5 else 0,  # A fleet file's limit of 0.05 would select no tower.
             canary_min_decisions=8,
             canary_max_increase=0.3,

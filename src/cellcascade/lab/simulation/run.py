@@ -65,7 +65,7 @@ class Simulation:
             "generations": len(checker.archive.manifests),
             "deltas_acknowledged": len(checker.acknowledged_ids),
             "deltas_folded": len(checker.folded_ids),
-            "deltas_expired": checker.count_expired_deltas(),
+            "deltas_archived": checker.count_archived_deltas(),
             "core_recoveries": self._recovery_count,
             "deltas_refused": len(checker.refused_ids),
             "decisions": sum(len(records) for *_, records in checker.decisions),
@@ -104,13 +104,12 @@ class Simulation:
                     await asyncio.sleep(self._plan.poll_interval_s)
         if self._checker.read_head() == 0:  # The core lost its disks, and every hub with a generation was excluded.
             await first_operator.publish_models(create_model_pair(hidden_width=24))
+        first_operator.requires_hub = False  # The convergence check covers hubs that do not connect.
         await first_operator.set_paused(False)
         remaining_s = self._plan.fault_duration_s + CONVERGENCE_LIMIT_S - self._loop.time()
         if await self._wait_until_empty(self._list_outdated_nodes, remaining_s):
             self._convergence_s = self._loop.time() - self._plan.fault_duration_s
-            period_count = 2 + max(self._checker.count_unfolded_lineages(), 1)  # A period folds one replaced lineage.
-            timeout_s = CONVERGENCE_LIMIT_S + period_count * self._plan.period_s
-            await self._wait_until_empty(self._list_unfinished_work, timeout_s)
+            await self._wait_until_empty(self._list_unfinished_work, CONVERGENCE_LIMIT_S + 3 * self._plan.period_s)
         self._checker.check_final_state()
 
     async def _wait_until_empty(self, list_problems: Callable[[], list[str]], timeout_s: float) -> bool:

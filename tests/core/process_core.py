@@ -46,6 +46,7 @@ async def run_process_core(directory, core_ids):
         try:
             core.start_nodes(*core_ids)
             async with connect_core(core.fleet, core.load_credentials(), 60) as core.client:
+                core.client.requires_hub = False
                 await core.wait_for_recovery()
                 yield core
         finally:

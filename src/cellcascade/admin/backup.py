@@ -60,10 +60,16 @@ async def write_backup(client: CoreClient, disk: Disk) -> BackupIndex:
     return index
 
 
-async def restore_backup(client: CoreClient, disk: Disk, on_wait: Callable[[str], None] | None = None) -> list[int]:
+async def restore_backup(
+    client: CoreClient,
+    disk: Disk,
+    on_wait: Callable[[str], None] | None = None,
+    on_omitted: Callable[[dict[int, str]], None] | None = None,
+) -> list[int]:
     """Upload the blobs that the core lacks, and return the backup's generations that it now retains.
 
     This waits for a recovering core without a timeout. `on_wait` receives what the core is waiting for.
+    `on_omitted` receives the other generations, each with the reason.
     """
     if (index := read_record(disk, INDEX_NAME, BackupIndex)) is None:
         raise InputError(f"the backup is incomplete: its file {INDEX_NAME} is missing or corrupt")
@@ -80,6 +86,8 @@ async def restore_backup(client: CoreClient, disk: Disk, on_wait: Callable[[str]
             except MissingBlobError as error:
                 raise InputError(f"the backup is damaged: its file blobs/{ref.sha256} is missing or corrupt") from error
             await upload_blob(client.transport, site_id, ref, data)
+        if on_omitted and progress.omitted:
+            on_omitted(progress.omitted)
         return progress.generations
 
     await client.get_status()

@@ -51,11 +51,13 @@ def restore_core(
     """Load a backup into the running core. A newer generation stays released."""
     from cellcascade.admin.backup import restore_backup
 
+    omitted: dict[int, str] = {}
+
     def report_wait(suspension: str) -> None:
         typer.echo(f"The restore continues after the core's recovery: {suspension}", err=True)
 
     async def restore_generations(client: "CoreClient") -> tuple[list[int], int | None]:
-        generations = await restore_backup(client, FileDisk(directory, is_read_only=True), report_wait)
+        generations = await restore_backup(client, FileDisk(directory, is_read_only=True), report_wait, omitted.update)
         release = (await client.get_status()).release
         return generations, release.released if release else None
 
@@ -64,7 +66,8 @@ def restore_core(
         f"The core retains generations {_format_list(generations)} of the backup. Generation {released} is released.\n"
         "To release one of them, run `cellcascade rollback --to N`."
     )
-    print_result(as_json, {"generations": generations, "released": released}, text)
+    text += "".join(f"\nGeneration {number} was left out: {reason}." for number, reason in omitted.items())
+    print_result(as_json, {"generations": generations, "released": released, "omitted": omitted}, text)
 
 
 def exclude_hubs(

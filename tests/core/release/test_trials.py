@@ -477,7 +477,7 @@ async def check_inverted_import(core, skip_canary):
     await core.client.publish_models(scale_hub_logits(-1), skip_validation=True, skip_canary=skip_canary)
     assert (await wait_for_verdict(core)).verdict == "healthy"
     for sequence in range(4):
-        await core.fold_deltas(build_delta(sequence))
+        await core.fold_deltas(build_delta(sequence, lineage=2))
     await core.client.set_paused(True)
 
     await submit_samples(core, 32)
@@ -502,7 +502,7 @@ async def test_inverted_hub_model_is_rolled_back_only_if_no_later_import_replace
         await wait_for_verdict(core, await core.client.publish_models(pair, skip_validation=True))
 
     await submit_samples(core, 200)
-    await wait_until(lambda: not core.get_snapshot().state.unvalidated_imports)
+    await wait_until(lambda: core.get_snapshot().state.unvalidated_imports.keys().isdisjoint({2, 3}))
 
     assert core.get_snapshot().state.get_verdict(2) == expected
 
@@ -535,10 +535,10 @@ async def test_tied_vote_of_the_whole_fleet_does_not_delay_learning(core):
 @run_on_core(tower_count=25)
 async def test_lagging_hub_model_does_not_reject_a_round_that_builds_on_a_withheld_one(core):
     await core.client.publish_models(scale_hub_logits(0), skip_canary=True)
-    await core.fold_deltas(build_delta(0, sample_row_count=500))
+    await core.fold_deltas(build_delta(0, lineage=2, sample_row_count=500))
     assert (await wait_for_verdict(core, 3)).verdict == "withheld"
     await start_fleet(core)
 
-    await core.fold_deltas(build_delta(1))
+    await core.fold_deltas(build_delta(1, lineage=2))
 
     assert (await wait_for_verdict(core, 5)).verdict == "healthy"

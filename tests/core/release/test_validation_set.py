@@ -58,18 +58,16 @@ async def test_rounds_with_swapped_labels_are_committed_but_not_released_and_lea
     assert all(build_delta(sequence).id in core.get_snapshot().ledger for sequence in range(11))
 
 
-@run_on_core()
+@run_on_core(tower_count=25)
 async def test_withheld_round_with_swapped_labels_is_neither_released_later_nor_built_on_again(core):
-    await core.client.publish_models(build_pair(1))
     await core.fold_deltas(build_harmful_delta(0))
-    await core.wait_for_head(4)
-    await core.client.roll_back(to=1)
+    await core.wait_for_head(3)  # No canary has traffic.
     await core.client.set_validation_rows(TRUSTED_ROWS)
 
     await core.fold_deltas(build_delta(1, sample_row_count=0))
-    await core.wait_for_head(7)
+    await core.wait_for_head(5)
     await core.fold_deltas(build_delta(2, sample_row_count=0))
 
     snapshot = core.get_snapshot()
-    assert [snapshot.state.get_verdict(number) for number in (3, 6)] == ["withheld", "rejected"]
-    assert (snapshot.released.number, snapshot.released.tower.patch_base) == (8, snapshot.manifests[1].tower.spec)
+    assert [snapshot.state.get_verdict(number) for number in (2, 4)] == ["withheld", "rejected"]
+    assert (snapshot.state.release.canary, snapshot.head.tower.patch_base) == (6, snapshot.manifests[1].tower.spec)

@@ -3,6 +3,7 @@
 import asyncio
 
 from cellcascade.core.fleet_status import FleetStatus
+from cellcascade.core.folding.backoff import RoundBackoff
 from cellcascade.core.folding.batch_intake import BatchIntake, Round
 from cellcascade.core.folding.deferred_validation import DeferredValidator
 from cellcascade.core.folding.fold_process import fold_batches
@@ -10,6 +11,7 @@ from cellcascade.core.polling import repeat_step
 from cellcascade.core.release.importer import Importer
 from cellcascade.core.release.releaser import Releaser
 from cellcascade.core.release.rollback import commit_rollback
+from cellcascade.core.store.branch_limit import reserve_branch
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import ConflictError, Replica, Successor
 from cellcascade.core.store.state import CoreState, Snapshot
@@ -41,6 +43,7 @@ class RoundCommitter:
         self._importer = importer
         self._releaser = releaser
         self._validator = DeferredValidator(context, replica, intake)
+        self._backoff = RoundBackoff()
         self._period_start_s = 0.0
         self._observed_head = 0
 
@@ -58,12 +61,14 @@ class RoundCommitter:
             if self._leadership.get_leader_id() is not None:
                 await self._intake.discard_rounds()  # Hubs submit these deltas to the other site.
             return
-        is_due = now_s - self._period_start_s >= self._context.fleet.release.generation_period_s
+        is_due = self._backoff.is_round_due(state, self._context.fleet, self._period_start_s, now_s)
         with self._leadership.resign_on_disk_error():
             await self._release_newer_number()
             await self._validator.validate_newest_import()
             if is_due and not self._is_held(state) and not self._importer.is_importing():
                 for lineage in self._select_lineages():
+                    if not await reserve_branch(self._context, self._replica, lineage):
+                        continue
                     await self._commit_open_round(lineage)
                     self._period_start_s = now_s
                 await self._release_newer_number()

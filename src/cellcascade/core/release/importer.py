@@ -11,7 +11,8 @@ from cellcascade.core.release.releaser import Releaser
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.ledger import Ledger
 from cellcascade.core.store.replica import ConflictError, Replica, Successor, Transition
-from cellcascade.core.store.state import CoreState, Snapshot
+from cellcascade.core.store.replicated_blobs import Proposal
+from cellcascade.core.store.state import CoreState, QueuedImport, Snapshot
 from cellcascade.core.validation.import_precision import validate_import_precision
 from cellcascade.core.validation.model_checks import validate_import
 from cellcascade.delta.records import MAX_STALENESS
@@ -50,11 +51,21 @@ class Importer:
         self._leadership = leadership
         self._releaser = releaser
         self._job: _Job | None = None
+        self._refused_id: str | None = None
         self._queue: asyncio.Queue[_Job] = asyncio.Queue(1)
         router.add_handler(PUBLISH, self._handle_publish)
 
     def is_importing(self) -> bool:
         return self._job is not None and not self._job.finished.is_set()
+
+    def start_import(self, request: PublishRequest, operator_id: str) -> bool:
+        """Start an import whose blobs this site holds, unless one is running. Return False if it was refused."""
+        if not self.is_importing():
+            if request.request_id == self._refused_id:
+                return False
+            self._job = _Job(request, operator_id)
+            self._queue.put_nowait(self._job)
+        return True
 
     async def run(self) -> None:
         while True:
@@ -65,6 +76,7 @@ class Importer:
                 self._replica.blobs.unpin_import(job.request.request_id)
             except (CallError, InputError, OSError) as error:
                 job.error = error
+                self._refused_id = job.request.request_id if isinstance(error, InputError) else None
                 self._context.log.emit_event("import_failed", "warning", error=str(error))
             job.finished.set()
 
@@ -78,7 +90,8 @@ class Importer:
             await self._replica.blobs.pin_import(request.request_id, refs)
             if missing := await self._replica.blobs.list_missing(refs):
                 return PublishProgress(missing=missing)
-            if self.is_importing():
+            queued = self._replica.snapshot.state.queued_import
+            if self.is_importing() or (queued and queued.request != request):
                 await asyncio.sleep(LONG_POLL_S)
                 return PublishProgress()
             job = self._job = _Job(request, peer.node_id)
@@ -114,7 +127,18 @@ class Importer:
             elif canary and base.state.paused:
                 raise InputError(f"generation {canary} is a paused canary; resume releases or roll it back first")
             else:
+                if base.state.queued_import is None:
+                    with contextlib.suppress(ConflictError):
+                        await self._queue_import(base, request, operator_id)
                 await asyncio.sleep(self._context.fleet.release.heartbeat_interval_s)
+
+    async def _queue_import(self, base: Snapshot, request: PublishRequest, operator_id: str) -> None:
+        """Commit the request, so that the import continues after a failover even if no command repeats it."""
+        queued = QueuedImport(request, operator_id, tuple(await asyncio.to_thread(self._list_blobs, request)))
+        proposal = Proposal(base.record.version, frozenset(queued.blobs))
+        await self._replica.blobs.pin_proposal(proposal)
+        await self._replica.blobs.replicate_proposal(proposal)
+        await self._replica.commit_state(base, replace(base.state, queued_import=queued))
 
     def _load_pair(self, request: PublishRequest) -> ModelPair:
         blobs = self._replica.blobs.local
@@ -137,7 +161,7 @@ class Importer:
             is_validated = await asyncio.to_thread(validate_import, pair, current, samples, settings, trusted_rows)
         pair = await asyncio.to_thread(validate_import_precision, pair, samples, request.skip_validation)
         repeated = _find_repeated_generation(base, pair)
-        lineage = repeated.lineage if repeated else base.state.next_generation
+        lineage = base.state.next_generation
         if base.released is None or request.skip_canary:
             transition: Transition = partial(CoreState.release_head, lineage=lineage)
         else:
@@ -161,7 +185,7 @@ class Importer:
 
 
 def _find_repeated_generation(base: Snapshot, pair: ModelPair) -> Manifest | None:
-    """An import starts a lineage, unless it repeats a recent tower model. Pending deltas then apply like stale ones."""
+    """Return the recent generation with the tower model of `pair`, whose deltas the import therefore contains."""
     released, tower_spec = base.released, compute_spec_ref(pair.tower.spec)
     if released is not None and released.feature_count == pair.hub.spec.feature_count:
         for number in reversed(base.state.retained[-1 - MAX_STALENESS :]):

@@ -4,6 +4,7 @@ import asyncio
 
 from msgspec.structs import replace
 
+from cellcascade.core.store.commands import VALIDATION
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.replicated_blobs import Proposal
@@ -36,7 +37,7 @@ class ValidationSetService:
                 if missing := await blobs.list_missing([rows]):
                     return PublishProgress(missing=missing)
                 await self._check_and_replicate(base, rows)
-            state = replace(base.state, validation_rows=rows).update_release().add_request(request.request_id)
+            state = replace(base.state, validation_rows=rows).add_request(request.request_id, VALIDATION)
             await self._replica.commit_state(base, state)
             blobs.unpin_import(request.request_id)
             command = "validation clear" if rows is None else "validation set"

@@ -83,6 +83,8 @@ class Maintenance:
             problems.append(LOST_VALIDATION_ROWS)
         if numbers := sorted(set(state.release.pinned) - set(state.retained)):
             problems.append(f"the pinned generations {numbers} are lost; run `cellcascade restore` or `unpin`")
+        if (number := state.interrupted_import) and number not in state.retained:
+            problems.append(f"the import of generation {number} is lost; run `cellcascade restore` or `publish`")
         return problems
 
     async def _collect_garbage(self, snapshot: Snapshot) -> bool:
@@ -99,6 +101,7 @@ class Maintenance:
         refs = await asyncio.to_thread(
             lambda: [ref for manifest in manifests for ref in list_generation_blobs(self._blobs.local, manifest)]
         )
+        refs += snapshot.state.queued_import.blobs if snapshot.state.queued_import else ()
         if self._blobs.local.lost_blob_count != lost_blob_count:
             return False
         return await self._blobs.collect_garbage(snapshot.record.version, [*refs, *list_state_blobs(snapshot)])

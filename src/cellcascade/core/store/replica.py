@@ -264,7 +264,7 @@ class Replica:
             cause=successor.cause,
             restores=successor.restores,
         )
-        base = base.add_manifests([sign_record(manifest, self._keyring)]).retain_branch(number, fleet.release)
+        base = base.add_manifests([sign_record(manifest, self._keyring)]).retain_branch(number)
         state = replace(base.state, lineage_heads=base.state.lineage_heads or base.find_lineage_heads())
         state = successor.release_generation(state.add_generation(manifest, record, fleet.release))
         if successor.request_id is not None:

@@ -102,7 +102,8 @@ class DeltaSubmitter:
         """Offer the stored generations until the core knows them, and merge the hub's horizon with the core's."""
         verdicts, stored, head = self._store.verdicts, self._view.stored, self._view.get_head()
         inventory = Inventory(verdicts.folded.horizon, stored.list_offers(), sorted({*self._store.lineages.values()}))
-        if not (is_due or self._status.blocked_lineages or inventory != self._inventory):
+        is_blocked = self._status.blocked_lineages or (self._status.min_base_generation and inventory.lineages)
+        if not (is_due or is_blocked or inventory != self._inventory):
             return
         status = await self._transport.call_method(site_id, REPORT_INVENTORY, inventory)
         self._inventory, self._status = inventory, status
@@ -152,6 +153,8 @@ class DeltaSubmitter:
                 self.refusals.popleft()
         self._offered_ids = self._offered_ids.intersection(accepted_ids).union(new_ids)
         known_ids.update(key for key in accepted_ids if self._store.lineages.get(key) in self._status.blocked_lineages)
+        min_base = self._status.min_base_generation
+        known_ids.update(key for key in accepted_ids if min_base and verdicts.get_entry(key).base_generation < min_base)
         self._unqueued_since_s = {
             key: self._unqueued_since_s.get(key, now_s) for key in accepted_ids if key not in known_ids
         }

@@ -60,6 +60,7 @@ class ReleaseTracker:
         self._change_count = 0
         self._poll_requests = [context.create_fleet_event() for _ in range(PEER_COUNT)]
         self._file_lock = asyncio.Lock()
+        self._saved_release: Signed | None = None
         self._preferred_site_id = context.random.choice(context.fleet.site_ids)
         self._pending_poll_counts: Counter[str] = Counter()
         self._core_failures = FailureLog(context.log, "core_poll_failed")
@@ -146,10 +147,13 @@ class ReleaseTracker:
         return True
 
     async def _read_site_release(self, site_id: str) -> None:
+        if self._state.signed_release != self._saved_release:  # An operator's command waits until it is durable.
+            await self._save_release()
         poll_time, known_release = asyncio.get_running_loop().time(), self._state.release
         stored, newest = max(self._state.stored, default=0), max(self._store.manifests, default=0)
         unix_time_s, version = self._context.get_unix_time_s(), self._context.revocations_version
-        poll = CorePoll(self._state.signed_release, stored, newest, unix_time_s, revocations_version=version)
+        is_saved = (signed := self._state.signed_release) == self._saved_release
+        poll = CorePoll(signed, stored, newest, unix_time_s, is_release_saved=is_saved, revocations_version=version)
         timeout_s = 8 * self._context.fleet.distribution.poll_timeout_s
         response = await self._transport.call_method(site_id, POLL_CORE, poll, timeout_s)
         if response.unconfirmed_sequence is not None:
@@ -219,6 +223,7 @@ class ReleaseTracker:
 
     async def _save_release(self) -> None:
         async with self._file_lock:
-            data = msgspec.msgpack.encode(self._state.signed_release)
+            data = msgspec.msgpack.encode(signed := self._state.signed_release)
             with contextlib.suppress(OSError):
                 await asyncio.to_thread(self._context.disk.write_file, RELEASE_FILE, data)
+                self._saved_release = signed

@@ -123,6 +123,7 @@ async def _measure_rounds(
 ) -> CoreResult:
     hubs, rounds = core.fleet.hubs, []
     async with connect_core(core.fleet, core.load_credentials()) as client:
+        client.requires_hub = False  # The benchmark runs none.
         await client.publish_models(pair)
         leader_id = str((await client.get_status()).leader_id)
         for sequence in range(round_count):

@@ -19,9 +19,9 @@ class CapacitySettings(Section, frozen=True, omit_defaults=False):
     hub_trainable_share: Share = 1.0
     """Share of the hub model's bytes that learning changes. Generations share the remainder."""
     feature_count: Width = 32
-    """Features in a request row."""
+    """Columns of a request row, for sizing only. A published model has at most 1,024 values, of 1 to 3 columns each."""
     class_count: Width = 4
-    """Classes of the decision type that has the most."""
+    """Classes of the decision type that has the most, for sizing only. A published model has 2 to 255."""
     escalations_per_hub_cpu_second: NonNegative = 0.0
     """Rows per second of the hub model alone. With 0, `plan` estimates it for a dense model of `hub_model_mb`."""
 

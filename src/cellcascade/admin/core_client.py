@@ -14,8 +14,9 @@ from cellcascade.delta.records import DeltaId
 from cellcascade.errors import InputError
 from cellcascade.generation import operator_messages as messages
 from cellcascade.generation.manifest import Manifest
-from cellcascade.generation.model_store import list_model_blobs, load_model, load_spec
+from cellcascade.generation.model_store import list_model_blobs, load_model
 from cellcascade.generation.recovery_messages import CONFIRM_REQUEST, DECLARE_NEW_FLEET, Confirmation
+from cellcascade.generation.schema_fetch import read_schema
 from cellcascade.generation.transfer import PeerSource, download_blob
 from cellcascade.generation.upload import compute_disk_timeout_s, upload_blob
 from cellcascade.generation.waiting import cancel_tasks
@@ -32,8 +33,8 @@ from cellcascade.link.rpc import (
     UnreachableError,
 )
 from cellcascade.model.format.tensors import collect_blobs, compute_spec_ref
-from cellcascade.model.schema import Schema, decode_schema
-from cellcascade.model.spec import Model, ModelPair
+from cellcascade.model.schema import Schema
+from cellcascade.model.spec import ModelPair
 from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
 from cellcascade.storage.blob_store import BlobStore
 from cellcascade.storage.file_disk import FileDisk
@@ -121,14 +122,18 @@ class CoreClient:
         skip_canary: bool = False,
         progress: ProgressCallback | None = None,
         may_be_first: bool = True,
+        base_schema: str | None = None,
     ) -> int:
         """Upload the blobs of `pair` that the core lacks, and return the number of the new generation.
 
-        With `may_be_first`, an empty core creates generation 1 without waiting for the hubs.
+        With `may_be_first`, an empty core creates generation 1 without waiting for the hubs. For `base_schema`, see
+        `PublishRequest`.
         """
         contents = collect_blobs(pair.tower) | collect_blobs(pair.hub)
         spec_refs = compute_spec_ref(pair.tower.spec), compute_spec_ref(pair.hub.spec)
-        request = messages.PublishRequest(secrets.token_hex(16), *spec_refs, pair.gates, skip_validation, skip_canary)
+        request = messages.PublishRequest(
+            secrets.token_hex(16), *spec_refs, pair.gates, skip_validation, skip_canary, base_schema
+        )
         total_bytes = sum(ref.size_bytes for ref in contents)
         timeout_s = compute_disk_timeout_s(total_bytes)
 
@@ -205,14 +210,14 @@ class CoreClient:
         release = (await self.get_status()).release
         if not (release and release.released and (manifest := await self._find_retained_manifest(release.released))):
             return None
-        spec_ref = manifest.hub.spec
         with tempfile.TemporaryDirectory(prefix="cellcascade-") as directory:
             blobs = BlobStore(FileDisk(Path(directory)))
-            await self._download_blob(blobs, spec_ref)
-            if (spec := load_spec(blobs, spec_ref)).schema is None:
-                return Model(spec, {}).resolve_schema(spec.feature_count)
-            await self._download_blob(blobs, spec.schema)
-            return decode_schema(blobs.read_blob(spec.schema))
+
+            async def read_blob(ref: BlobRef) -> bytes:
+                await self._download_blob(blobs, ref)
+                return blobs.read_blob(ref)
+
+            return await read_schema(manifest, read_blob)
 
     async def _run_command(
         self, method: Method[CommandT, ResponseT], request: CommandT, timeout_s: float = CALL_TIMEOUT_S

@@ -123,6 +123,7 @@ def publish_models(
     """Publish a tower model and a hub model as a new generation."""
     from cellcascade.admin.hardware import describe_hardware, select_pair_hardware
     from cellcascade.config.fleet import load_fleet
+    from cellcascade.generation.schema_fetch import compute_schema_hash
     from cellcascade.model import publication
     from cellcascade.model.format.rows_csv import RowsFile
     from cellcascade.model.format.schema_file import read_schema_file
@@ -160,7 +161,9 @@ def publish_models(
         generation = call_core(
             fleet,
             credentials,
-            lambda client: client.publish_models(pair, skip_validation, skip_canary, show_upload, marker.exists()),
+            lambda client: client.publish_models(
+                pair, skip_validation, skip_canary, show_upload, marker.exists(), compute_schema_hash(current)
+            ),
         )
         marker.unlink(missing_ok=True)
     thresholds = {gate.decision_type.label: round(gate.threshold, 4) for gate in pair.gates}

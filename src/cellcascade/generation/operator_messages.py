@@ -10,7 +10,7 @@ from cellcascade.generation.history import ReleaseRecord, TrialProgress
 from cellcascade.generation.manifest import Manifest, Release
 from cellcascade.link.rpc import Empty, Method
 from cellcascade.model.spec import Gate
-from cellcascade.storage.blob_ref import BlobRef
+from cellcascade.storage.blob_ref import BlobRef, Sha256
 
 RequestId = Annotated[str, msgspec.Meta(min_length=1, max_length=64)]
 """Chosen by the caller. A repeated request with the same ID returns the generation that the first one committed."""
@@ -60,6 +60,8 @@ class PublishRequest(msgspec.Struct, frozen=True):
     gates: tuple[Gate, ...]
     skip_validation: bool
     skip_canary: bool
+    base_schema: Sha256 | None = None
+    """The `compute_schema_hash` from which the pair has inherited. The core refuses the pair if that has changed."""
 
 
 class PublishProgress(msgspec.Struct, frozen=True):

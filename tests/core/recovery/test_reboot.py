@@ -27,7 +27,9 @@ async def test_core_with_persistent_watermarks_waits_for_no_hub_and_skips_no_num
 
 
 @run_on_core(run_simulated_hub, hub_ids=("hub", "other"))
-async def test_tower_serves_without_any_watermark_while_the_core_waits_for_another_hub(core):
+async def test_tower_serves_from_the_watermarks_of_its_hub_while_the_core_waits_for_another_hub(core):
+    for machine_id in ("m0", "m1"):
+        core.nodes[machine_id].has_persistent_watermark = True
     core.network.add_node("t0", lambda node: SimulatedTower(node, mock.Mock(), 0).run())
     await core.client.publish_models(build_pair(1), True, True)
     await asyncio.sleep(10)

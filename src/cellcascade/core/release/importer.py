@@ -20,6 +20,7 @@ from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.model_store import load_model
 from cellcascade.generation.operator_messages import PUBLISH, PublishProgress, PublishRequest
+from cellcascade.generation.schema_fetch import compute_schema_hash, read_schema
 from cellcascade.generation.transfer_time import check_model_sizes
 from cellcascade.link.rpc import CallError, Peer, Router
 from cellcascade.model.format.tensors import compute_spec_ref, decode_spec
@@ -151,6 +152,13 @@ class Importer:
 
     async def _commit_pair(self, base: Snapshot, pair: ModelPair, request: PublishRequest, operator_id: str) -> None:
         blobs = self._replica.blobs
+        if base.released and request.base_schema:
+            schema = await read_schema(base.released, blobs.read_blob)
+            if compute_schema_hash(schema) != request.base_schema and schema != pair.schema:
+                raise InputError(
+                    f"generation {base.released.number} was released with another schema after `publish` had started. "
+                    "Publish the pair again, so that it inherits from that schema and is checked against it"
+                )
         samples, is_validated = await self._replica.read_samples(base), False
         if not request.skip_validation:
             if samples is None and base.state.samples is not None and blobs.has_peers:

@@ -12,3 +12,6 @@ a 2 ms timer records that the event loop runs, so that idle time is not mistaken
 deadlines, and its first request may be a fallback. The Python and C clients always send the time.
 
 **Test.** `test_request_without_an_issue_time_counts_a_stall_before_its_read`.
+
+**Failed attempt.** A model that tested the fix found that after a frame of 128 rows, the connection's idle time counted as the
+age of its next request, because no read had followed the backlog. The tower now reads once more when a backlog ends.

@@ -11,3 +11,6 @@ label table, and the client may not know the schema yet.
 **Cost.** A mixed list needs two calls.
 
 **Test.** `test_type_of_each_label_decides_whether_it_is_an_index_or_a_name`.
+
+**Failed attempt.** Inspecting the elements of every list refused a list of 0-d tensors, as a model that tested the fix found. Only
+arrays of strings or objects are inspected now.

@@ -103,7 +103,9 @@ def build_error(code: int, message: str) -> Exception:
 
 def _convert_labels(labels: ArrayLike) -> tuple[tuple[str, ...], NDArray[Any]]:
     """Return the class names, if `labels` are names, and the indices. The type of each element decides what it is."""
-    array = np.asarray(labels, object)
+    if (array := np.asarray(labels)).dtype.kind not in "UO":
+        return (), array
+    array = np.asarray(labels, object)  # NumPy has converted the integers of a mixed list to strings.
     items = array.ravel().tolist()
     if all(isinstance(item, int | np.integer | np.bool_) for item in items):
         return (), np.array(items).reshape(array.shape)

@@ -175,19 +175,20 @@ async def test_async_timeout_does_not_discard_a_provisional_record(tower):
 
 @pytest.mark.parametrize("is_new_connection", [False, True])
 async def test_request_without_an_issue_time_counts_a_stall_before_its_read(tower, is_new_connection):
-    async def request_row(connection, stall_ms):
-        connection.send(encode_requests(ROW[np.newaxis]))
+    async def request_row(connection, stall_ms, row_count=1):
+        connection.send(encode_requests(np.tile(ROW, (row_count, 1))))
         tower.now_ns += stall_ms * 10**6
         frames, decoder = [], FrameDecoder()
-        while not frames or frames[-1].kind != FrameKind.DECISIONS:
+        while sum(len(decode_decisions(frame)) for frame in frames) < row_count:
             frames += decoder.decode_frames(await asyncio.get_running_loop().sock_recv(connection, 1 << 16))
-        return decode_decisions(frames[-1])["source"].item()
+        return decode_decisions(frames[-1])["source"][-1]
 
     await tower.activate_generation(1, threshold=0)
     socket_type = socket.SOCK_STREAM | socket.SOCK_NONBLOCK
     with socket.socket(socket.AF_UNIX, socket_type) as first, socket.socket(socket.AF_UNIX, socket_type) as second:
         first.connect(str(tower.socket_path))
-        await request_row(first, 0)
+        await request_row(first, 0, row_count=128)
+        await asyncio.sleep(0.01)
         tower.now_ns += 10**9  # An idle time is no stall.
         for _ in range(8):
             await asyncio.sleep(0.003)

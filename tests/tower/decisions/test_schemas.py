@@ -173,6 +173,8 @@ async def test_type_of_each_label_decides_whether_it_is_an_index_or_a_name(tower
         for labels, expected in ((np.array([2, 1], object), [2, 1]), (["2", "1"], [1, 0]), (name, [1, 1])):
             await client.report_outcomes(0, np.ones((2, 2)), labels)
             assert tower.outcomes.pop().labels.tolist() == expected
+        await client.report_outcomes(0, np.ones((2, 2)), [np.array(2), np.array(0)])
+        assert tower.outcomes.pop().labels.tolist() == [2, 0]
         for labels in ([0, "2"], ["2", None], ["2", np.nan]):
             with pytest.raises(InputError, match="only class indices or only class names"):
                 await client.report_outcomes(0, np.ones((2, 2)), labels)

@@ -247,7 +247,10 @@ class ClientListener:
             self._steps.run_step()
 
     def _poll_connection(self, connection: ClientConnection) -> None:
+        had_backlog = connection.backlog is not None
         self._serve_connection(connection)
+        if had_backlog and connection.backlog is None:  # Only a read shows that nothing arrived during the backlog.
+            self._serve_connection(connection)
         self._schedule_connection(connection)
 
     def _schedule_connection(self, connection: ClientConnection) -> None:

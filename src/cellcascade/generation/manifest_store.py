@@ -24,21 +24,21 @@ class ManifestStore(ManifestChain):
     def __init__(self, disk: Disk, keyring: Keyring) -> None:
         super().__init__(keyring)
         self._disk = disk
-        self._unreadable_names: list[str] = []
+        self.unreadable_names: list[str] = []
 
     async def load_manifests(self) -> None:
         """Add the stored manifests to the chain, and delete the files that fail verification."""
         await self._load_files(await asyncio.to_thread(self._disk.list_files, "manifests"))
 
     async def _load_files(self, names: list[str]) -> None:
-        self._unreadable_names = []
+        self.unreadable_names = []
         for name in names:
             try:
                 self.add_manifest(decode_signed(await asyncio.to_thread(self._disk.read_file, f"manifests/{name}")))
             except FileNotFoundError:
                 pass
             except OSError:
-                self._unreadable_names.append(name)
+                self.unreadable_names.append(name)
             except InputError:
                 with contextlib.suppress(OSError):
                     await asyncio.to_thread(self._disk.delete_file, f"manifests/{name}")
@@ -75,7 +75,7 @@ class ManifestStore(ManifestChain):
 
     async def prune_manifests(self, is_retained: Callable[[int], bool]) -> None:
         """Delete each manifest for whose number `is_retained` returns False, after a retry of the unreadable ones."""
-        await self._load_files(self._unreadable_names)
+        await self._load_files(self.unreadable_names)
         numbers = [number for number in self.manifests if not is_retained(number)]
         for number in numbers:
             self.remove_manifest(number)

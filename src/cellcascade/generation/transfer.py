@@ -21,7 +21,7 @@ from cellcascade.generation.messages import (
     ManifestRequest,
 )
 from cellcascade.generation.waiting import cancel_tasks
-from cellcascade.link.rpc import CallError, Peer, Router, Transport, UnreachableError
+from cellcascade.link.rpc import CallError, Peer, RetryLaterError, Router, Transport, UnreachableError
 from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
 from cellcascade.storage.blob_store import CHECKSUM_BLOCK_BYTES, CHECKSUM_BYTES, BlobStore
 
@@ -34,6 +34,10 @@ ChunkCallback = Callable[[int, bytes], Awaitable[None]]
 
 class BlobUnavailableError(CallError):
     """No reachable peer holds the blob."""
+
+
+class UnreadableCopyError(RetryLaterError):
+    """The file of a blob returns an I/O error."""
 
 
 class HashMismatchError(CallError):
@@ -144,19 +148,24 @@ async def _repair_blocks(blobs: BlobStore, source: ChunkSource, ref: BlobRef) ->
         await run_job(blobs.repair_partial, ref.sha256, offset, data)
 
 
+def check_blob_absent(blobs: BlobStore, sha256: str) -> None:
+    """Raise UnreadableCopyError if a blob that counts as missing has a file, and so is not lost."""
+    if blobs.has_file(sha256):
+        raise UnreadableCopyError(f"cannot read blob {sha256}: {blobs.read_errors.get(sha256, 'try again')}")
+
+
 def add_blob_handler(
     router: Router,
     blobs: BlobStore,
-    check_absent: Callable[[str], None] | None = None,
     caller_roles: tuple[Role, ...] = READ_BLOB.caller_roles,
 ) -> None:
-    """Serve READ_BLOB from `blobs`. `check_absent` may raise an error instead of the answer that a blob is absent."""
+    """Serve READ_BLOB. Core nodes and operators get an error for an unreadable blob, which is not lost."""
 
     async def read_blob(peer: Peer, request: BlobRequest) -> BlobChunk:
         read_range = blobs.read_checksums if request.part is BlobPart.CHECKSUMS else blobs.read_range
         data = await asyncio.to_thread(read_range, request.sha256, request.offset, request.length)
-        if data is None and check_absent:
-            check_absent(request.sha256)
+        if data is None and peer.role in (Role.CORE, Role.OPERATOR):
+            await asyncio.to_thread(check_blob_absent, blobs, request.sha256)
         return BlobChunk(data)
 
     router.add_handler(dataclasses.replace(READ_BLOB, caller_roles=caller_roles), read_blob)

@@ -3,6 +3,7 @@ import asyncio
 import pytest
 
 from cellcascade.config.fleet import Tower
+from cellcascade.tower.deltas import outbox
 from tests.hub.deltas.delta_cluster import MACHINE_IDS, PERIOD_S, build_content, run_on_cluster
 
 
@@ -73,6 +74,21 @@ async def test_unreadable_outbox_file_blocks_no_delta_and_is_sent_later(cluster,
     await reconnect_tower(cluster)
     assert list_bases(cluster, "delta_acknowledged") == [9, 10]
     assert not node.context.conditions
+
+
+@run_on_cluster
+async def test_stalled_write_is_reported_until_it_ends(cluster):
+    conditions = cluster.nodes["t0"].context.conditions
+
+    async def run_job_slowly(function, *arguments):
+        await asyncio.sleep(2 * outbox.STALL_TIMEOUT_S)
+        assert "disk_stalled" in conditions
+        return function(*arguments)
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(outbox, "run_job", run_job_slowly)
+        await cluster.senders["t0"].seal_delta(build_content(10))
+    assert not conditions
 
 
 @run_on_cluster

@@ -18,7 +18,9 @@ from cellcascade.generation.transfer import (
     BlobUnavailableError,
     ChunkSource,
     PeerSource,
+    UnreadableCopyError,
     add_blob_handler,
+    check_blob_absent,
     download_blob,
 )
 from cellcascade.generation.upload import (
@@ -54,10 +56,6 @@ class Proposal(msgspec.Struct, frozen=True):
 
     base_version: int
     refs: frozenset[BlobRef]
-
-
-class UnreadableCopyError(RetryLaterError):
-    """This node's file of a blob returns an I/O error, and no peer has supplied a copy."""
 
 
 class MissingBlobs(msgspec.Struct, frozen=True):
@@ -104,7 +102,7 @@ class ReplicatedBlobs:
         self._collection_lock = asyncio.Lock()
         self._loading_version = 0
         is_witness = context.fleet.cores_by_id[context.node_id].witness
-        add_blob_handler(router, self.local, self._check_absent, (Role.CORE,) if is_witness else tuple(Role))
+        add_blob_handler(router, self.local, (Role.CORE,) if is_witness else tuple(Role))
         router.add_handler(UPLOAD_BLOB, self._handle_upload)
 
     async def fetch_blob(self, ref: BlobRef) -> None:
@@ -129,12 +127,7 @@ class ReplicatedBlobs:
     def check_readable(self, refs: Iterable[BlobRef]) -> None:
         """Raise RetryLaterError if one of the missing `refs` has a file that is unreadable, and so is not lost."""
         for ref in refs:
-            self._check_absent(ref.sha256)
-
-    def _check_absent(self, sha256: str) -> None:
-        if self.local.has_file(sha256):
-            error = self.local.read_errors.get(sha256, "try again")
-            raise UnreadableCopyError(f"{self._context.node_id} cannot read blob {sha256}: {error}")
+            check_blob_absent(self.local, ref.sha256)
 
     async def read_blob(self, ref: BlobRef) -> bytes:
         try:

@@ -17,6 +17,7 @@ from cellcascade.storage.disk import Disk, describe_read_errors
 from cellcascade.storage.record_file import read_record, write_record
 
 OUTBOX_DIRECTORY = "outbox"
+STALL_TIMEOUT_S = 60
 
 
 class OutboxRecord(msgspec.Struct, frozen=True):
@@ -67,9 +68,15 @@ class Outbox:
         delta_id = DeltaId(self._context.node_id, self._boot_id, self._next_sequence)
         self._next_sequence += 1
         context, hub_id = self._context, self._context.fleet.get_hub(self._context.node_id).id
-        entry, archive_error = await run_job(
-            _write_entry, context.disk, context.archive, hub_id, Delta(delta_id, content)
-        )
+        problem = f"writing delta {delta_id} has taken over {STALL_TIMEOUT_S} s"
+        timer = asyncio.get_running_loop().call_later(STALL_TIMEOUT_S, context.set_condition, "disk_stalled", problem)
+        try:
+            entry, archive_error = await run_job(
+                _write_entry, context.disk, context.archive, hub_id, Delta(delta_id, content)
+            )
+        finally:
+            timer.cancel()
+            context.set_condition("disk_stalled", None)
         context.set_condition("archive_failed", archive_error and f"delta {delta_id} is not archived: {archive_error}")
         if archive_error:
             context.log.emit_event("archive_failed", "warning", delta_id=str(delta_id), error=archive_error)

@@ -208,3 +208,14 @@ def test_collection_during_a_read_is_not_counted_as_corruption(monkeypatch, meth
         getattr(blobs, method_name)(ref.sha256, *((0, 4) if method_name == "read_range" else ()))
 
     assert not blobs.has_blob(ref) and blobs.lost_blob_count == 0
+
+
+def test_collection_during_a_write_is_not_counted_as_corruption(disk, blobs, monkeypatch):
+    write_file = disk.write_file
+
+    def write_and_collect(*arguments):
+        write_file(*arguments)
+        blobs.collect_garbage([])
+
+    monkeypatch.setattr(disk, "write_file", write_and_collect)
+    assert not blobs.has_blob(blobs.write_blob(b"data")) and blobs.lost_blob_count == 0

@@ -80,6 +80,11 @@ class BlobStore:
         if checksums is None:
             self._discard_corrupt_blob(sha256)
             return False
+        return self._register_blob(sha256, checksums)
+
+    def _register_blob(self, sha256: str, checksums: "array[int]") -> bool:
+        """Record the blob as verified, unless a collection has just deleted it, which would later look like a loss."""
+        self._clear_read_error(sha256)
         with self._collection_lock:
             if is_present := self.disk.get_size(f"blobs/{sha256}") is not None:
                 self._block_checksums[sha256] = checksums
@@ -90,8 +95,7 @@ class BlobStore:
         ref = compute_blob_ref(data)
         if not self.has_blob(ref):
             self.disk.write_file(f"blobs/{ref.sha256}", data)
-            self._block_checksums[ref.sha256] = _compute_checksums(data)
-            self._clear_read_error(ref.sha256)
+            self._register_blob(ref.sha256, _compute_checksums(data))
         return ref
 
     def read_blob(self, ref: BlobRef) -> bytes:
@@ -218,8 +222,7 @@ class BlobStore:
             self.disk.delete_file(name)
             raise
         self.disk.rename_file(name, f"blobs/{sha256}")
-        self._block_checksums[sha256] = checksums
-        self._clear_read_error(sha256)
+        self._register_blob(sha256, checksums)
 
     def retry_unreadable_blobs(self) -> None:
         for sha256 in list(self.read_errors):

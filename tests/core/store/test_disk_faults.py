@@ -187,6 +187,19 @@ async def test_witness_serves_blobs_only_to_core_nodes(core):
             await core.nodes[node_id].call_method("witness", READ_BLOB, request)
 
 
+@run_on_core(core_ids=SINGLE_SITE)
+async def test_export_continues_after_a_restart_of_the_core(core):
+    node = core.nodes["east"]
+    method, read_blob = node.router._routes[READ_BLOB.name]
+
+    async def restart_during_read(peer, request):
+        node.restart()
+        return await read_blob(peer, request)
+
+    node.router._routes[READ_BLOB.name] = method, restart_during_read
+    assert (await core.client.fetch_models(1)).hub.spec == build_pair().hub.spec
+
+
 @run_on_core()
 async def test_restore_waits_for_a_recovering_core(core):
     await write_backup(core.client, backup := VirtualDisk())

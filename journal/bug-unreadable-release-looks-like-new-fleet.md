@@ -1,0 +1,12 @@
+# A hub with an unreadable release looked like a new fleet
+
+Found by the simulation, as soon as it injected read errors. The core had lost its disk, and a hub restarted while its
+reads failed. The core then issued generation 1 again, and the hub's deltas were lost.
+
+**Cause.** The machines took the unreadable release for a missing one, and reported none.
+
+**Fix.** Such a machine waits until it can read the release and its manifests, or until both peers have a release.
+
+**Cost.** It serves nothing meanwhile.
+
+**Test.** `tests/hub/generations/test_unreadable_release.py`.

@@ -8,6 +8,7 @@ import pytest
 from cellcascade.admin.backup import restore_backup, write_backup
 from cellcascade.core.store import replica
 from cellcascade.core.store.replicated_blobs import IMPORT_IDLE_TIMEOUT_S
+from cellcascade.core.store.state import Snapshot
 from cellcascade.generation.messages import READ_BLOB, BlobRequest
 from cellcascade.generation.operator_messages import SET_VALIDATION_ROWS, ValidationRowsRequest
 from cellcascade.generation.upload import UPLOAD_BLOB
@@ -65,6 +66,18 @@ async def test_single_site_loses_nothing_to_read_errors(core, is_restarted, pref
 @run_on_core()
 async def test_three_nodes_lose_nothing_to_simultaneous_read_errors(core, is_restarted, prefix):
     await check_interrupted_reads(core, is_restarted, prefix)
+
+
+@run_on_core(core_ids=SINGLE_SITE)
+async def test_pinned_generation_with_a_lost_blob_is_reported(core):
+    node, spec_ref = core.nodes["east"], core.get_snapshot().head.hub.spec
+    await core.client.set_pinned(1, True)
+    await publish_pair(core, 1)
+    node.disk.delete_file(f"blobs/{spec_ref.sha256}")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(Snapshot, "list_used_generations", lambda snapshot: [2])  # Otherwise the hubs are asked.
+        node.restart()
+        await wait_until(lambda: "[1] are lost" in node.context.conditions.get("commands_lost", ""))
 
 
 @run_on_core()
@@ -168,11 +181,15 @@ async def test_sites_form_a_quorum_although_the_member_of_the_witness_cannot_sta
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(VirtualMember, "run_member", fail_on_witness)
         core.nodes["witness"].restart()
+        core.events.clear()
+        start_s = core.network.loop.time()
         for site_ids in (["east"], ["west"], SITE_IDS):
             await asyncio.sleep(10)
             for site_id in site_ids:
                 core.nodes[site_id].restart()
             await core.get_leader_id()
+        start_count = sum(event["node"] == "witness" for event in core.list_events("etcd_started"))
+        assert start_count <= 2 + (core.network.loop.time() - start_s) / 20  # Each start can draw in one site.
         assert "no space" in core.nodes["witness"].context.conditions["etcd_failed"]
     await wait_until(lambda: not core.nodes["witness"].context.conditions)
 

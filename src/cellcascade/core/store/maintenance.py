@@ -9,7 +9,7 @@ from cellcascade.core.polling import repeat_step
 from cellcascade.core.store.archiver import Archiver
 from cellcascade.core.store.interface import StoreUnavailableError
 from cellcascade.core.store.replica import LOST_VALIDATION_ROWS, Replica
-from cellcascade.core.store.replicated_blobs import list_audit_blobs, list_generation_blobs
+from cellcascade.core.store.replicated_blobs import list_audit_blobs, list_essential_blobs, list_generation_blobs
 from cellcascade.core.store.state import Snapshot
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.transfer import BlobUnavailableError
@@ -81,11 +81,18 @@ class Maintenance:
             problems.append("the released models are lost; run `cellcascade restore`, `rollback --to` or `publish`")
         if state.validation_rows and await self._fetch_missing([state.validation_rows]):
             problems.append(LOST_VALIDATION_ROWS)
-        if numbers := sorted(set(state.release.pinned) - set(state.retained)):
+        if numbers := [number for number in state.release.pinned if await self._is_lost(snapshot, number)]:
             problems.append(f"the pinned generations {numbers} are lost; run `cellcascade restore` or `unpin`")
         if (number := state.interrupted_import) and number not in state.retained:
             problems.append(f"the import of generation {number} is lost; run `cellcascade restore` or `publish`")
         return problems
+
+    async def _is_lost(self, snapshot: Snapshot, number: int) -> bool:
+        """Return whether generation `number` cannot be restored although the repair has finished."""
+        if number not in snapshot.state.retained:
+            return True
+        refs = await asyncio.to_thread(list_essential_blobs, self._blobs.local, snapshot.manifests[number])
+        return bool(await self._blobs.list_missing(refs))
 
     async def _collect_garbage(self, snapshot: Snapshot) -> bool:
         """Return whether the next pass may omit the collection.

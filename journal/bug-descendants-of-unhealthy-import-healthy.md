@@ -13,6 +13,9 @@ and the record expired after 64 generations.
 `derive_verdicts` runs in every commit. It follows `restores` and the lineages to each retained generation's failed ancestor,
 keeps that ancestor's record, corrects `healthy` verdicts and moves the rollback target.
 
+A model that tested the core then found the other direction: if the trial had moved to a copy or a descendant, its failure never reached the
+import. It now marks an import that has no verdict (`test_failure_of_a_copy_marks_the_forced_import_that_it_repeats`).
+
 ## Cost
 
 The core state has one more field. A rejected import that an operator restores is never `healthy`; publishing it again gives it a

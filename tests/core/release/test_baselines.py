@@ -152,3 +152,19 @@ async def test_unhealthy_import_is_remembered_for_as_long_as_a_descendant_is_ret
     assert "generation 2" in core.nodes[await core.get_leader_id()].context.conditions["generation_unhealthy"]
     await core.client.roll_back()
     assert core.get_snapshot().released.restores == 1
+
+
+@run_on_core()
+async def test_failure_of_a_copy_marks_the_forced_import_that_it_repeats(core):
+    fleet = await start_verified_fleet(core)
+    fleet.get_behavior = lambda tower_id, content: IDLE
+    await core.submit_batch(build_batch(build_delta(0)))
+    await core.client.publish_models(build_pair(1), skip_canary=True)
+    await core.wait_for_head(4)  # The withheld round, and the rollback that repeats the import.
+
+    fleet.get_behavior = lambda tower_id, content: WRONG
+
+    assert (await wait_for_verdict(core, 4)).verdict == core.get_snapshot().state.get_verdict(2) == "unhealthy"
+    await core.fold_deltas(build_delta(1, lineage=2))
+    assert (await wait_for_verdict(core, 5)).verdict == "unverified"
+    assert core.get_snapshot().state.release.rollback_target == 1

@@ -493,7 +493,7 @@ async def check_inverted_import(core, skip_canary):
     assert len(core.read_receipt(snapshot.head.number + 1).entries) == 2
 
 
-@pytest.mark.parametrize(("behavior", "expected"), [(HEALTHY, "healthy"), (WEAK, "rejected")])
+@pytest.mark.parametrize(("behavior", "expected"), [(HEALTHY, "unhealthy"), (WEAK, "rejected")])
 @run_on_core()
 async def test_inverted_hub_model_is_rolled_back_only_if_no_later_import_replaces_it(core, behavior, expected):
     fleet = await start_fleet(core)
@@ -504,7 +504,9 @@ async def test_inverted_hub_model_is_rolled_back_only_if_no_later_import_replace
     await submit_samples(core, 200)
     await wait_until(lambda: core.get_snapshot().state.unvalidated_imports.keys().isdisjoint({2, 3}))
 
-    assert core.get_snapshot().state.get_verdict(2) == expected
+    snapshot = core.get_snapshot()
+    assert snapshot.state.get_verdict(2) == expected
+    assert (snapshot.released.lineage == 3) == (behavior is HEALTHY) and snapshot.state.release.rollback_target != 2
 
 
 @run_on_core()

@@ -64,7 +64,7 @@ class RoundCommitter:
         is_due = self._backoff.is_round_due(state, self._context.fleet, self._period_start_s, now_s)
         with self._leadership.resign_on_disk_error():
             await self._release_newer_number()
-            await self._validator.validate_newest_import()
+            await self._validator.validate_imports()
             if is_due and not self._is_held(state) and not self._importer.is_importing():
                 for lineage in self._select_lineages():
                     if not await reserve_branch(self._context, self._replica, lineage):

@@ -177,11 +177,11 @@ class Schema(msgspec.Struct, frozen=True, dict=True):
 
 
 def find_source_input(inputs: Sequence[InputSpec], item: InputSpec, model_input_count: int) -> InputSpec | None:
-    """Return which of `inputs` feeds a model's input `item`. The name of a model's only input need not match."""
+    """Return which of `inputs` feeds a model's input `item`. A model's only input may have a name of its own."""
     matches = [other for other in inputs if other.name == item.name]
-    fitting = [other for other in inputs if item.is_reshape_of(other) or item.has_element_type_of(other)]
-    if model_input_count == 1 and not any(other in fitting for other in matches):
-        matches = [other for other in fitting if item.value_count <= other.value_count] or fitting or matches
+    if model_input_count == 1 and not matches:
+        fitting = [other for other in inputs if item.is_reshape_of(other) or item.has_element_type_of(other)]
+        matches = [other for other in fitting if item.value_count <= other.value_count] or fitting
     if len(matches) > 1:
         raise InputError(
             f"input {item.name!r} ({item}) could read any of {[other.name for other in matches]}; export the model "

@@ -1,11 +1,13 @@
 """A declaration, or the other model, never overrides what a file states."""
 
+import itertools
 import json
 
 import numpy as np
 import onnx
 import pytest
 from skl2onnx import to_onnx
+from sklearn.ensemble import RandomForestClassifier
 from sklearn.linear_model import LinearRegression, LogisticRegression
 from sklearn.tree import DecisionTreeRegressor
 
@@ -13,12 +15,13 @@ from cellcascade.cli import evaluation
 from cellcascade.cli.plan import show_plan
 from cellcascade.config.learning import LearningSettings
 from cellcascade.errors import InputError
-from cellcascade.model.format.files import write_model_pair
+from cellcascade.model.format.files import read_model_pair, write_model_pair
 from cellcascade.model.format.schema_file import read_schema_file
-from cellcascade.model.publication import ensure_compatible_schema, load_model_pair, name_features
+from cellcascade.model.format.tensors import replace_trainable_vector
+from cellcascade.model.publication import ensure_compatible_schema, load_model_pair, name_features, prepare_model_pair
 from cellcascade.model.schema import InputSpec, find_source_input
 from cellcascade.model.serving.mlp import create_mlp
-from cellcascade.model.spec import DecisionType, Head, ModelPair
+from cellcascade.model.spec import DecisionType, Gate, Head, ModelPair
 from tests.model.format.test_files import write_graph
 from tests.model.onnx.test_importer import FEATURES, compute_probabilities, draw_labels
 
@@ -83,6 +86,36 @@ def test_only_input_of_a_model_is_wired_by_its_name_or_its_one_match(name, curre
             find_source_input(inputs, InputSpec(name, "float32", (16,)), 1)
     else:
         assert find_source_input(inputs, InputSpec(name, "float32", (16,)), 1).name == expected
+
+
+def test_input_is_never_fed_from_another_than_the_one_of_its_name(tmp_path):
+    outputs = "(float[N,8] handoff)"
+    (tower,) = write_graph(tmp_path, f"(float[N,8] history) => {outputs} {{handoff = Neg(history)}}")
+    (directory := tmp_path / "hub").mkdir()
+    (hub,) = write_graph(directory, f"(float[N,8] current, float[N,4,4] history) => {outputs} {{handoff=Neg(current)}}")
+    with pytest.raises(InputError, match=r"float32\[8\], which is not the start of float32\[4, 4\]"):
+        load_pair(tmp_path, tower, hub)
+
+
+@pytest.mark.parametrize("labels", [["handoff"], ["interference"], ["handoff", "interference"]])
+def test_export_that_is_given_by_decision_type_keeps_its_gates_classes_and_adapter(tmp_path, labels):
+    sources = []
+    for label, names in (("handoff", ["stay", "move"]), ("interference", ["low", "high"])):
+        export_estimator(tmp_path / label, RandomForestClassifier(4, random_state=0), np.array(names)[LABELS])
+        sources.append(f"{label}={tmp_path / label}")
+    model = read_model_pair(sources, sources)[1].model
+    model = replace_trainable_vector(model, np.linspace(-1, 1, model.spec.parameter_count, dtype=np.float32))
+    pair = ModelPair(model, model, tuple(Gate(item, 0.2 + item / 10, 2.0, 3.0) for item in DecisionType))
+    paths = write_model_pair(pair, tmp_path / "exported", "onnx")
+    models = read_model_pair(*([f"{label}={path}" for label in labels] for path in paths))
+    restored = prepare_model_pair(*models, LearningSettings())
+    assert restored.gates == tuple(gate for gate in pair.gates if gate.decision_type.label in labels)
+    assert restored.schema.outputs == tuple(map(pair.schema.get_output, labels))
+    for gate, restored_model in itertools.product(restored.gates, (restored.tower, restored.hub)):
+        actual, expected = (
+            compute_probabilities(item, FEATURES, gate.decision_type) for item in (restored_model, model)
+        )
+        np.testing.assert_allclose(actual, expected, atol=1e-5)
 
 
 def test_safetensors_model_must_read_the_first_input(tmp_path):

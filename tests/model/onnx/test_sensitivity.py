@@ -13,6 +13,7 @@ from cellcascade.model.format.files import read_model
 from cellcascade.model.onnx.training import train_graph
 from cellcascade.model.spec import LabelledRows
 from cellcascade.model.training.update import compute_update, draw_batches
+from tests.model.format.test_files import write_graph
 from tests.model.onnx.test_importer import save_model
 from tests.model.training.test_training import compute_loss
 
@@ -46,3 +47,14 @@ def test_model_with_unscaled_features_learns_from_encoded_updates(tmp_path, step
 def test_layers_after_a_scaler_stay_trainable(tmp_path):
     model = import_pipeline(tmp_path, StandardScaler(), PCA(whiten=True, svd_solver="full"))
     assert model.spec.parameter_count >= 6 * 6 + 7 * 16 + 17
+
+
+@pytest.mark.parametrize("mask", ["-1e4", "-1e9", "-inf"])
+def test_additive_mask_does_not_drown_the_update(tmp_path, mask):
+    text = f"""(float[N,1] x) => (float[N,3] handoff) <float[1,3] w = {{0, 0, 0}}, float[3] m = {{0, 0, {mask}}}> {{
+        scores = MatMul(x, w) handoff = Add(scores, m)}}"""
+    model, features = read_model(write_graph(tmp_path, text)).model, np.linspace(-2, 2, 256, dtype=np.float32)[:, None]
+    rows = LabelledRows(np.zeros(len(features), np.uint8), features, np.uint8(features[:, 0] > 0))
+    update = run_to_completion(compute_update(model, train_graph, draw_batches(rows, 64, 20, seed=0), 0.05))
+    assert np.abs(update).max() < 0.6
+    assert compute_loss(apply_patch(model, encode_update(update)), rows) < 0.8 * compute_loss(model, rows)

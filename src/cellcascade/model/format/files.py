@@ -1,7 +1,7 @@
 """Model files that operators publish and export: ONNX and safetensors."""
 
 import contextlib
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -39,15 +39,16 @@ class LoadedModel:
     """The files and their inputs, for error messages."""
     gates: tuple[Gate, ...] = ()
     """The gates with which the model was exported, if any."""
-    own_inputs: tuple[InputSpec, ...] = ()
-    """The inputs that an exported file states. They may be only the start of the pair's."""
+    own_inputs: tuple[tuple[InputSpec, ...], ...] = ()
+    """The inputs that each exported file states. They may be only the start of the pair's."""
 
     def check_value_names(self, schema: Schema) -> None:
         """Raise InputError if `schema` has other names for values that the file names."""
-        for item in self.own_inputs:
-            source = find_source_input(schema.inputs, item, len(self.own_inputs))
-            if source is not None and not item.is_prefix_of(source):
-                raise InputError(f"{self.description} is {item}, which does not match {source.name!r}, {source}")
+        for inputs in self.own_inputs:
+            for item in inputs:
+                source = find_source_input(schema.inputs, item, len(inputs))
+                if source is not None and not item.is_prefix_of(source):
+                    raise InputError(f"{self.description} is {item}, which does not match {source.name!r}, {source}")
 
 
 class _ModelSource:
@@ -61,19 +62,21 @@ class _ModelSource:
         self._sources: list[OnnxSource] = []
         self._files: list[OnnxFile] = []
         self._stored_model: Model | None = None
-        self._metadata: _Metadata | None = None
+        self._metadata: dict[str, _Metadata] = {}
+        """By the keys of `self.schemas`, for the files that `train` or `export` wrote."""
         if None in paths and paths[None].suffix.lower() == ".safetensors":
-            self._stored_model, self._metadata = _read_safetensors_file(paths[None])
-            schema = self._stored_model.resolve_schema(self._stored_model.spec.feature_count)
-            self.schemas = {f"the input of {paths[None]}": schema}
+            description = f"the input of {paths[None]}"
+            self._stored_model, self._metadata[description] = _read_safetensors_file(paths[None])
+            self.schemas = {description: self._stored_model.resolve_schema(self._stored_model.spec.feature_count)}
             return
         self._sources = [read_onnx_source(path, decision_type) for decision_type, path in paths.items()]
         self.schemas = {file.describe_inputs(): Schema(file.inputs, ()) for file in self._sources}
-        properties = {entry.key: entry.value for entry in self._sources[0].proto.metadata_props}
-        if None in paths and _METADATA_KEY in properties:
-            self._metadata = _decode_metadata(properties, paths[None])
-            if self._metadata.schema is not None:
-                self.schemas = dict.fromkeys(self.schemas, self._metadata.schema)
+        for description, file in zip(list(self.schemas), self._sources, strict=True):
+            properties = {entry.key: entry.value for entry in file.proto.metadata_props}
+            if _METADATA_KEY in properties:
+                metadata = _select_decision_types(_decode_metadata(properties, file.path), file.score_names)
+                self._metadata[description] = metadata
+                self.schemas[description] = metadata.schema or self.schemas[description]
         inputs = [file.inputs[0] for file in self._sources if len(file.inputs) == 1]
         if any(str(item) != str(inputs[0]) and not item.is_reshape_of(inputs[0]) for item in inputs):
             shapes = (f"{file.describe_inputs()} is {file.inputs[0]}" for file in self._sources)
@@ -87,14 +90,14 @@ class _ModelSource:
                 real_rows = unpack_file_inputs(schema, source, rows.features[mask])
             file = probe_onnx_source(source, schema_file.get_output_kinds(self._for_hub), self._for_hub, real_rows)
             self._files.append(file)
-            if self._metadata is None or self._metadata.schema is None:
+            if not self.schemas[file.describe_inputs()].outputs:
                 self.schemas[file.describe_inputs()] = file.create_schema()
 
     def load_model(self, schema: Schema, trainable_patterns: Sequence[str], rows: LabelledRows | None) -> LoadedModel:
         """Return the model that reads rows of `schema`, which includes the inputs of `self.schemas`."""
         description, model = ", ".join(self.schemas), self._stored_model
         if model is None:
-            patterns = trainable_patterns or _list_trainable_names(self._metadata)
+            patterns = trainable_patterns or _list_trainable_names(self._metadata.get(description))
             model = import_onnx_model(self._files, patterns, schema, self._for_hub, rows.features if rows else None)
         elif trainable_patterns:
             raise InputError("a safetensors file defines its trainable tensors; they can be chosen for ONNX files only")
@@ -111,10 +114,9 @@ class _ModelSource:
                 raise InputError(f"{description} does not match the other model's, {list(schema.column_slices)}")
         if schema != model.resolve_schema(schema.inputs[0].value_count):
             model = attach_schema(model, schema)
-        if self._metadata is None:
-            return LoadedModel(model, description)
-        own_inputs = self._metadata.schema.inputs if self._metadata.schema else ()
-        (loaded := LoadedModel(model, description, self._metadata.gates, own_inputs)).check_value_names(schema)
+        gates = tuple(gate for metadata in self._metadata.values() for gate in metadata.gates)
+        own_inputs = tuple(metadata.schema.inputs for metadata in self._metadata.values() if metadata.schema)
+        (loaded := LoadedModel(model, description, gates, own_inputs)).check_value_names(schema)
         return loaded
 
 
@@ -182,7 +184,18 @@ def _parse_source(source: str) -> tuple[DecisionType | None, Path]:
     return None, Path(source)
 
 
+def _select_decision_types(metadata: _Metadata, decision_types: Collection[DecisionType]) -> _Metadata:
+    """Return the part of `metadata` that applies to a file that answers only `decision_types`."""
+    schema, labels = metadata.schema, [decision_type.label for decision_type in decision_types]
+    if schema is not None:
+        schema = Schema(schema.inputs, tuple(output for output in schema.outputs if output.name in labels))
+    return _Metadata(
+        metadata.spec, tuple(gate for gate in metadata.gates if gate.decision_type in decision_types), schema
+    )
+
+
 def _list_trainable_names(metadata: _Metadata | None) -> list[str]:
+    """A model of several files has no `metadata` of its own, and gets the default selection."""
     if metadata is None:
         return []
     names = [tensor.name for tensor in metadata.spec.tensors if tensor.trainable]

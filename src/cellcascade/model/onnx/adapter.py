@@ -22,6 +22,8 @@ def append_adapter(
     graph: onnx.GraphProto, tensors: dict[str, NDArray[Any]], is_integer_column: NDArray[np.bool_], logit_count: int
 ) -> set[str]:
     """Add the adapter to `graph` and `tensors`, and return the names of its trainable tensors."""
+    if _WEIGHT in tensors:  # An exported model has one already.
+        return {_WEIGHT, _BIAS}
     base, centered, scaled, inputs, outputs = (f"cellcascade/adapter/{index}" for index in range(5))
     graph.node[-1].output[0] = base
     graph.node.append(helper.make_node("Sub", [FEATURES_NAME, _OFFSET], [centered]))

@@ -37,7 +37,7 @@ def list_dense_tensors(graph: onnx.GraphProto, tensors: Mapping[str, Array]) -> 
             blocked_names.update(filter(None, node.input))
         elif is_dense or node.op_type == "LayerNormalization" or (node.op_type == "Add" and products & {*node.input}):
             names.update(name for name in node.input if name in tensors and tensors[name].dtype == np.float32)
-    return names - blocked_names
+    return {name for name in names - blocked_names if np.isfinite(tensors[name]).all()}  # A mask may hold -inf.
 
 
 def check_trainable_tensors(model: Model) -> None:

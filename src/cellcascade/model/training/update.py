@@ -22,6 +22,8 @@ milliseconds of work.
 
 DEFAULT_ONNX_TRAINER = "cellcascade.model.onnx.training:train_graph"
 _WEIGHT_DECAY = 1e-4
+_MAX_DECAYING_MAGNITUDE = 256
+"""A larger parameter is a mask, such as -1e9. Its decay would drown the rest of the update."""
 
 
 def select_trainer(model: Model, plugin_name: str | None) -> Trainer:
@@ -60,6 +62,7 @@ def compute_update(
     parameters = split_trainable_vector(model.spec, vector)
     for original, copy in pair_trainable_slices(model, vector):
         np.multiply(original, 1 - _WEIGHT_DECAY, out=copy)
+        np.copyto(copy, original, where=np.abs(original) > _MAX_DECAYING_MAGNITUDE)
         yield
     if parameters:
         yield from trainer(model, parameters, batches, learning_rate)

@@ -25,7 +25,14 @@ from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import LabelledRows
 from cellcascade.model.training.evaluation import PairAnswers
 from tests.model.format.test_files import write_graph
-from tests.model.onnx.test_importer import CLASSIFIERS, build_history_model, compute_probabilities, save_model
+from tests.model.onnx.test_importer import (
+    CLASSIFIERS,
+    FEATURES,
+    build_history_model,
+    compute_probabilities,
+    draw_labels,
+    save_model,
+)
 from tests.model.onnx.test_sensitivity import draw_unscaled_rows
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -177,11 +184,11 @@ def test_probability_that_rounding_makes_negative_is_answered(tmp_path):
     np.testing.assert_allclose(compute_probabilities(model, np.full((11, 1), 99, np.float32))[:, 1], 1, atol=1e-5)
 
 
-@pytest.mark.parametrize("tree_count", [50, 100, 250])
-def test_forest_gives_the_label_of_its_file_on_tied_and_unanimous_votes(tmp_path, tree_count):
-    classifier = RandomForestClassifier(tree_count, random_state=0)
-    model = read_model(export_classifier(tmp_path, classifier, row_count=600)).model
-    features = np.vstack([draw_unscaled_rows(seed).features for seed in range(1, 4)])
+@pytest.mark.parametrize(("class_count", "tree_count", "leaf_size"), [(2, 250, 1), (4, 10, 2), (4, 7, 3)])
+def test_forest_gives_the_label_of_its_file_on_tied_and_unanimous_votes(tmp_path, class_count, tree_count, leaf_size):
+    classifier = RandomForestClassifier(tree_count, min_samples_leaf=leaf_size, random_state=0)
+    model = read_model(export_classifier(tmp_path, classifier, create_rows(FEATURES, draw_labels(class_count)))).model
+    features = np.random.default_rng(1).standard_normal((4000, 4), np.float32)
     options = onnxruntime.SessionOptions()
     options.intra_op_num_threads = 1  # Threads add the votes in another order, which changes the file's label on ties.
     labels = onnxruntime.InferenceSession(tmp_path / "model.onnx", options).run(None, {"X": features})[0]

@@ -83,9 +83,8 @@ def draw_probe_features(pair: ModelPair, row_count: int) -> Floats:
 def _check_output(model: Model, gates: Sequence[Gate], rows: Floats, for_hub: bool) -> None:
     role = "hub" if for_hub else "tower"
     try:
-        logits = ServedModel(0, rows.shape[1], gates, model, for_hub, load_runtime(model, for_hub)).compute_test_logits(
-            rows
-        )
+        served_model = ServedModel(0, rows.shape[1], gates, model, for_hub, load_runtime(model, for_hub))
+        logits = served_model.compute_test_logits(rows)
     except Exception as error:  # The errors of ONNX Runtime have no narrower common base.
         raise InputError(f"the {role} model does not run: {error}") from error
     expected_shape = (len(rows), model.spec.logit_count)

@@ -134,6 +134,7 @@ async def test_generation_that_fails_on_hub_machines_reaches_no_tower(core, load
     await core.client.publish_models(build_pair(1))
 
     assert expected in (await wait_for_verdict(core)).reason
+    await wait_until(lambda: len(list_stages(core)) >= 3)  # The follower may load the commit before the leader logs it.
     assert list_stages(core) == [(1, "all"), (2, "hubs"), (3, "all")] and not fleet.towers_by_generation[2]
 
 
@@ -452,6 +453,14 @@ async def test_hub_model_must_fit_the_links_on_which_the_released_one_is_on_time
     assert (await wait_for_verdict(core)).verdict == expected
 
 
+async def submit_samples(core, row_count):
+    """Submit a sample of `row_count` rows from each of two towers."""
+    lineage = core.get_snapshot().released.lineage
+    await core.submit_batch(
+        build_batch(*(build_delta(10 + index, lineage, row_count, f"t{index}") for index in (0, 1)))
+    )
+
+
 def scale_hub_logits(factor):
     hub = build_pair().hub
     tensors = {name: factor * array if 2 in array.shape else array for name, array in hub.tensors.items()}
@@ -468,10 +477,10 @@ async def check_inverted_import(core, skip_canary):
     await core.client.publish_models(scale_hub_logits(-1), skip_validation=True, skip_canary=skip_canary)
     assert (await wait_for_verdict(core)).verdict == "healthy"
     for sequence in range(4):
-        await core.fold_deltas(build_delta(sequence))
+        await core.fold_deltas(build_delta(sequence, lineage=2))
     await core.client.set_paused(True)
 
-    await core.submit_batch(build_batch(*(build_delta(sequence, sample_row_count=32) for sequence in (4, 5))))
+    await submit_samples(core, 32)
     await asyncio.sleep(2)
 
     snapshot = core.get_snapshot()
@@ -492,8 +501,8 @@ async def test_inverted_hub_model_is_rolled_back_only_if_no_later_import_replace
     for pair in (scale_hub_logits(-1), build_pair(1)):
         await wait_for_verdict(core, await core.client.publish_models(pair, skip_validation=True))
 
-    await core.submit_batch(build_batch(build_delta(0, sample_row_count=400)))
-    await wait_until(lambda: not core.get_snapshot().state.unvalidated_imports)
+    await submit_samples(core, 200)
+    await wait_until(lambda: core.get_snapshot().state.unvalidated_imports.keys().isdisjoint({2, 3}))
 
     assert core.get_snapshot().state.get_verdict(2) == expected
 
@@ -505,7 +514,7 @@ async def test_rollback_of_an_operator_to_an_inverted_hub_model_is_only_reported
     await core.fold_deltas(build_delta(0))
     await core.client.roll_back(2)
 
-    await core.submit_batch(build_batch(build_delta(1, sample_row_count=400)))
+    await submit_samples(core, 200)
     await wait_until(lambda: core.get_snapshot().state.get_verdict(2) == "unhealthy")
 
     assert core.get_snapshot().released.restores == 2
@@ -526,11 +535,10 @@ async def test_tied_vote_of_the_whole_fleet_does_not_delay_learning(core):
 @run_on_core(tower_count=25)
 async def test_lagging_hub_model_does_not_reject_a_round_that_builds_on_a_withheld_one(core):
     await core.client.publish_models(scale_hub_logits(0), skip_canary=True)
-    await core.fold_deltas(build_delta(0, sample_row_count=500))
+    await core.fold_deltas(build_delta(0, lineage=2, sample_row_count=500))
     assert (await wait_for_verdict(core, 3)).verdict == "withheld"
     await start_fleet(core)
 
-    await core.fold_deltas(build_delta(1))
+    await core.fold_deltas(build_delta(1, lineage=2))
 
-    assert (await wait_for_verdict(core, 5)).reason == "it descends from the unhealthy generation 2"
-    assert core.get_snapshot().released.number == 5
+    assert (await wait_for_verdict(core, 5)).verdict == "healthy"

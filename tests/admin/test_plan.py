@@ -58,9 +58,16 @@ def test_tower_cores_match_the_calibration_runs(cost, rate, rows_per_request, ro
     assert plan.tower_cpu_cores == pytest.approx(measured_cores, rel=0.2)
 
 
-def test_tower_cores_for_requests_of_16_rows_are_within_30_percent():
+@pytest.mark.parametrize(
+    "tolerance",
+    [
+        0.3,
+        pytest.param(0.2, marks=pytest.mark.xfail(strict=True, reason="the CPU estimate for this run is 28% off")),
+    ],
+)
+def test_tower_cores_for_requests_of_16_rows_match_the_calibration_run(tolerance):
     fleet = build_uniform_fleet(1, peak_decisions_per_s=426, rows_per_request=16, round_trip_ms=6)
-    assert plan_fleet(fleet, (SMALL_MODEL, SMALL_MODEL)).tower_cpu_cores == pytest.approx(0.023, rel=0.3)
+    assert plan_fleet(fleet, (SMALL_MODEL, SMALL_MODEL)).tower_cpu_cores == pytest.approx(0.023, rel=tolerance)
 
 
 def test_shorter_tick_of_a_lossy_link_needs_more_tower_cores():

@@ -15,6 +15,7 @@ from cellcascade.model.serving.cost import ModelCost
 from cellcascade.protocol.client import DecisionFlag, FallbackReason, FrameDecoder, FrameKind, Source, encode_frame
 from cellcascade.protocol.labelling import FALLBACK_AGE_NS
 
+MAX_PROBABILITY_ERROR = 1e-5
 OUTCOME_DTYPE = np.dtype(
     [
         *[(name, "<i8") for name in ("request_id", "issued_ns", "latency_ns")],
@@ -101,14 +102,16 @@ class VirtualClient:
         outcomes["latency_ns"] = times_ns[is_final]
         is_escalated = records["source"] == Source.ESCALATED.value
         is_reduced = records["flags"] & DecisionFlag.REDUCED_PRECISION.value > 0
-        indices, tolerances = records["request_id"] % POOL_ROW_COUNT, np.where(is_reduced, 0.05, 1e-4)
+        indices = records["request_id"] % POOL_ROW_COUNT
         for number in set(records["generation"].tolist()):
             generation = create_generation(number, self._feature_count)
-            expected = np.where(
-                is_escalated[:, None], generation.hub_probabilities[indices], generation.tower_probabilities[indices]
+            expected = np.select(
+                [~is_escalated[:, None], is_reduced[:, None]],
+                [generation.tower_probabilities[indices], generation.compact_hub_probabilities[indices]],
+                generation.hub_probabilities[indices],
             )
             errors = np.abs(records["probabilities"] - expected).max(axis=1)
-            outcomes["is_wrong"] |= (records["generation"] == number) & ~(errors < tolerances)
+            outcomes["is_wrong"] |= (records["generation"] == number) & ~(errors < MAX_PROBABILITY_ERROR)
         self._outcomes.append(outcomes)
 
     def list_outcomes(self) -> NDArray[np.void]:

@@ -6,7 +6,7 @@ import numpy as np
 
 from cellcascade.admin.training_data.radio import RadioSimulator
 from cellcascade.generation.manifest import Manifest, ModelRef
-from cellcascade.model.format.row_encoding import fit_row_encoding
+from cellcascade.model.format.row_encoding import RowCodec, fit_row_encoding
 from cellcascade.model.format.tensors import compute_spec_ref
 from cellcascade.model.serving.gate import ConfidenceGate
 from cellcascade.model.serving.mlp import MlpRuntime, create_mlp
@@ -48,6 +48,10 @@ class VirtualGeneration:
         tower_logits, hub_logits = (MlpRuntime(model).compute_logits(features) for model in (self.tower, self.hub))
         self.tower_probabilities: Floats = gate.evaluate_tower(tower_logits, decision_types, features)[0]
         self.hub_probabilities: Floats = gate.compute_hub_probabilities(hub_logits, decision_types)
+        rounded_features = RowCodec(gates, feature_count).round_features(decision_types, features)
+        self.compact_hub_probabilities: Floats = gate.compute_hub_probabilities(
+            MlpRuntime(self.hub).compute_logits(rounded_features), decision_types
+        )
 
 
 create_generation = cache(VirtualGeneration)

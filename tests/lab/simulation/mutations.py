@@ -16,6 +16,8 @@ def favor_fault(monkeypatch, apply_fault):
     """Replace other kinds of fault with the one that exposes a mutation, so that few seeds are needed."""
     for name in ("_kill_process", "_pause_process", "_slow_process", "_leave_outdated_majority", "_restore_core"):
         monkeypatch.setattr(FaultInjector, name, apply_fault)
+    for name in ("_interrupt_reads", "_damage_sectors"):
+        monkeypatch.setattr(FaultInjector, name, apply_fault)
 
 
 def remove_deduplication(monkeypatch):

@@ -78,9 +78,12 @@ class BackupService:
             state = msgspec.msgpack.decode(index.state, type=CoreState)
             if state.manifests is None or state.manifests not in index.blobs:
                 raise InputError("it lists no manifests")
-            await blobs.pin_import(pin_id := f"backup-{state.manifests.sha256}", index.blobs)
-            if await blobs.list_missing([state.manifests]):
-                return RestoreProgress(missing=[state.manifests])
+        except (msgspec.DecodeError, InputError) as error:
+            raise InputError(f"this is not a backup of a core: {error}") from error
+        await blobs.pin_import(pin_id := f"backup-{state.manifests.sha256}", index.blobs)
+        if await blobs.list_missing([state.manifests]):
+            return RestoreProgress(missing=[state.manifests])
+        try:
             for signed in decode_manifest_list(await blobs.read_blob(state.manifests)):
                 verify_record(signed, Manifest, self._keyring)
         except (msgspec.DecodeError, InputError) as error:

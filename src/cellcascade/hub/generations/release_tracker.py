@@ -67,12 +67,41 @@ class ReleaseTracker:
         router.add_handler(POLL_MACHINE, self._handle_machine_poll)
 
     async def restore_release(self) -> None:
-        """Load the stored release. It may be old, so the machine does not count as caught up."""
+        """Load the stored release. It may be old, so the machine does not count as caught up.
+
+        While it is unreadable, wait until both peers have one: a recovering core would take no release for a new fleet.
+        """
+        while (problem := await self._load_release()) and not await self._copy_release_from_peers():
+            self._context.set_condition("release_unreadable", f"waiting for the disk or for both peers: {problem}")
+            await asyncio.sleep(self._context.fleet.distribution.poll_interval_s)
+        self._context.set_condition("release_unreadable", None)
         self._state.start_time = asyncio.get_running_loop().time()
-        await self._store.load_manifests()
-        with contextlib.suppress(*SYNC_ERRORS):
+
+    async def _load_release(self) -> str | None:
+        """Return the read error that hides the stored release, if any."""
+        try:
+            await self._store.load_manifests()
             signed = decode_signed(await asyncio.to_thread(self._context.disk.read_file, RELEASE_FILE))
             self._set_release(verify_record(signed, Release, self._keyring), signed)
+        except (FileNotFoundError, InputError):
+            return None
+        except SYNC_ERRORS as error:
+            return str(error) if isinstance(error, OSError) or self._store.unreadable_names else None
+        return None
+
+    async def _copy_release_from_peers(self) -> bool:
+        """Adopt the peers' newest release if both have one, and return whether that succeeded."""
+        poll, timeout_s = MachinePoll(has_changed=False), self._context.fleet.distribution.poll_timeout_s
+        with contextlib.suppress(*SYNC_ERRORS):
+            releases = {
+                peer_id: (await self._transport.call_method(peer_id, POLL_MACHINE, poll, timeout_s)).release
+                for peer_id in list_peer_ids(self._context)
+            }
+            if all(releases.values()):
+                for peer_id, signed in releases.items():
+                    await self._adopt_release(peer_id, signed)
+                return True
+        return False
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:

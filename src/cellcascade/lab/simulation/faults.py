@@ -69,6 +69,8 @@ class FaultInjector:
             self._slow_process,
             self._fill_disk,
             self._damage_disk,
+            self._interrupt_reads,
+            self._damage_sectors,
             self._leave_outdated_majority,
             self._partition_node,
             self._partition_group,
@@ -274,14 +276,52 @@ class FaultInjector:
             self._replace_files(node)
             await self._wait_random_duration()
 
-    def _replace_files(self, node: VirtualNode) -> None:
-        """Leave the stopped `node` with an empty, old or corrupt disk, if the fault model permits it."""
+    async def _interrupt_reads(self, node: VirtualNode) -> None:
+        """Every read of a node, or of its whole hub or core, fails for a while. Some processes restart meanwhile."""
+        nodes = self._random.choice(([node], self._list_group(node)))
+        for other in nodes:
+            other.disk.is_unreadable, other.watermark.is_unreadable = True, self._random.random() < 0.2
+            if other.process.is_alive and self._random.random() < 0.5:
+                other.restart()
+        try:
+            await self._wait_random_duration()
+        finally:
+            for other in nodes:
+                other.disk.is_unreadable = other.watermark.is_unreadable = False
+
+    async def _damage_sectors(self, node: VirtualNode) -> None:
+        """Some files stay unreadable until they are replaced. In the end, the operator deletes those without a copy."""
+        with self._power_off([node]):
+            if self._admit_damage(node):
+                probability = self._random.random()
+                node.disk.unreadable_names |= {
+                    name for name in sorted(node.disk.files) if self._random.random() < probability
+                }
+        try:
+            await self._wait_random_duration()
+        finally:
+            if node.identity.role is not Role.HUB and (names := node.disk.unreadable_names):
+                node.disk.unreadable_names = set()
+                if self._admit_damage(node):
+                    with self._power_off([node]):
+                        node.disk.restore_files(
+                            {key: data for key, data in node.disk.files.items() if key not in names}
+                        )
+
+    def _admit_damage(self, node: VirtualNode) -> bool:
+        """Return whether the fault model permits `node` to lose files now. If so, it counts as damaged."""
         if node.identity.role is not Role.TOWER:
             cores = {other for other in self._nodes if other.identity.role is Role.CORE}
             sources = set(self._nodes) - cores if node in cores else {*self._list_group(node), *cores} - {node}
             if sources & self._damaged_nodes:
-                return
+                return False
             self._damaged_nodes.add(node)
+        return True
+
+    def _replace_files(self, node: VirtualNode) -> None:
+        """Leave the stopped `node` with an empty, old or corrupt disk, if the fault model permits it."""
+        if not self._admit_damage(node):
+            return
         damage = self._random.choice(("empty", "old", "old", "corrupt"))
         self._network.log_sink({"event": "disk_damaged", "node": node.context.node_id, "damage": damage})
         if damage == "corrupt":

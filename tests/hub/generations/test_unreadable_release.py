@@ -1,0 +1,33 @@
+import asyncio
+
+import pytest
+
+from cellcascade.generation.messages import POLL_CORE
+from tests.generation.sync_cluster import MACHINE_IDS, run_on_cluster
+
+
+@pytest.mark.parametrize("name", ["release", "manifests/1"])
+def test_hub_with_unreadable_releases_does_not_tell_the_core_that_it_has_none(name):
+    run_on_cluster(lambda cluster: check_unreadable_file(cluster, name))
+
+
+async def check_unreadable_file(cluster, name):
+    await asyncio.sleep(5)
+    routes, releases = cluster.nodes["core"].router._routes, []
+    method, handle_poll = routes[POLL_CORE.name]
+
+    async def record_poll(peer, poll):
+        releases.append(poll.release)
+        return await handle_poll(peer, poll)
+
+    routes[POLL_CORE.name] = method, record_poll
+    for machine_id in MACHINE_IDS:
+        cluster.nodes[machine_id].disk.unreadable_names.add(name)
+        cluster.restart_node(machine_id)
+    await asyncio.sleep(30)
+    assert all("release_unreadable" in cluster.nodes[machine_id].context.conditions for machine_id in MACHINE_IDS)
+
+    for machine_id in MACHINE_IDS[1:]:  # The peers' release replaces the file of the first machine.
+        cluster.nodes[machine_id].disk.unreadable_names.clear()
+    await cluster.wait_for_machines(1, 30)
+    assert releases and None not in releases

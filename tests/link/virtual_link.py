@@ -101,7 +101,7 @@ class VirtualLink:
     def delay_machines(self, delay_s, machine_ids="abc"):
         """Let the machines run only at intervals of `delay_s`, for 20 s."""
         for machine_id in machine_ids:
-            for start_s in np.arange(0, 20, delay_s + 0.005):
+            for start_s in np.arange(0, 20, delay_s + 0.002):
                 self.machines[machine_id].pause(delay_s, start_s)
 
     def hold_requests(self, get_delay_s):

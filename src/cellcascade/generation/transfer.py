@@ -41,9 +41,12 @@ class HashMismatchError(CallError):
 
 
 class ChunkSource(Protocol):
-    chunk_bytes: int
     pipeline_depth: int
     """The number of chunk requests that one download keeps in flight."""
+
+    @property
+    def chunk_bytes(self) -> int:
+        """The largest request. It follows the link's budget."""
 
     async def read_chunk(self, request: BlobRequest) -> bytes:
         """Return exactly the requested range, or raise CallError."""
@@ -57,8 +60,11 @@ class PeerSource:
     def __init__(self, transport: Transport, peer_ids: Sequence[str], unreachable_ids: set[str] | None = None) -> None:
         self._transport = transport
         self._peer_ids = deque(peer_ids)
-        self.chunk_bytes = transport.chunk_bytes
         self._unreachable_ids = set() if unreachable_ids is None else unreachable_ids
+
+    @property
+    def chunk_bytes(self) -> int:
+        return self._transport.chunk_bytes
 
     async def read_chunk(self, request: BlobRequest) -> bytes:
         peer_ids = sorted(self._peer_ids, key=self._unreachable_ids.__contains__)
@@ -144,6 +150,11 @@ async def _repair_blocks(blobs: BlobStore, source: ChunkSource, ref: BlobRef) ->
         await run_job(blobs.repair_partial, ref.sha256, offset, data)
 
 
+async def read_local_chunk(blobs: BlobStore, request: BlobRequest) -> bytes | None:
+    read_range = blobs.read_checksums if request.part is BlobPart.CHECKSUMS else blobs.read_range
+    return await asyncio.to_thread(read_range, request.sha256, request.offset, request.length)
+
+
 def add_blob_handler(
     router: Router,
     blobs: BlobStore,
@@ -153,8 +164,7 @@ def add_blob_handler(
     """Serve READ_BLOB from `blobs`. `check_absent` may raise an error instead of the answer that a blob is absent."""
 
     async def read_blob(peer: Peer, request: BlobRequest) -> BlobChunk:
-        read_range = blobs.read_checksums if request.part is BlobPart.CHECKSUMS else blobs.read_range
-        data = await asyncio.to_thread(read_range, request.sha256, request.offset, request.length)
+        data = await read_local_chunk(blobs, request)
         if data is None and check_absent:
             check_absent(request.sha256)
         return BlobChunk(data)

@@ -5,6 +5,8 @@ from typing import Annotated
 import msgspec
 
 from cellcascade.config.fleet import Role
+from cellcascade.config.links import LinkSettings
+from cellcascade.link.budget.http_budget import CORE_CALLER_SHARE, compute_chunk_bytes
 from cellcascade.link.rpc import Method, Priority, Transport
 
 
@@ -19,8 +21,9 @@ RELAY_CALL = Method("core.relay.v1", RelayedCall, bytes, (Role.HUB,), Priority.S
 
 
 class RelayTransport(Transport):
-    def __init__(self, transport: Transport, relay_site_id: str) -> None:
-        self.chunk_bytes = transport.chunk_bytes
+    def __init__(self, transport: Transport, relay_site_id: str, settings: LinkSettings) -> None:
+        forwarded_chunk_bytes = compute_chunk_bytes(settings.core_core_budget_mbps * CORE_CALLER_SHARE)
+        self.chunk_bytes = min(transport.chunk_bytes, forwarded_chunk_bytes)
         self._transport = transport
         self._relay_site_id = relay_site_id
 

@@ -102,6 +102,8 @@ class Router:
         self._routes: dict[str, tuple[Method[Any, Any], Callable[[Peer, Any], Awaitable[Any]]]] = {}
         self.call_times: dict[str, float] = {}
         """The event loop's time at each peer's last call."""
+        self.sync_times: dict[str, float] = {}
+        """The event loop's time at which each tower last reported a transfer in progress, with any machine."""
 
     def add_handler(
         self, method: Method[RequestT, ResponseT], handler: Callable[[Peer, RequestT], Awaitable[ResponseT]]

@@ -10,7 +10,7 @@ from typing import Any
 from cellcascade.errors import InputError
 
 MAX_DATAGRAM_BYTES = 9000
-RECEIVE_BUFFER_BYTES = 4 << 20
+RECEIVE_BUFFER_BYTES = SEND_BUFFER_BYTES = 4 << 20
 RECEIVE_BATCH_SIZE = 64
 LISTEN_BACKLOG = 1024
 MAX_RECEIVE_DELAY_S = 1.0
@@ -39,6 +39,7 @@ def bind_socket(kind: socket.SocketKind, host: str, port: int) -> socket.socket:
                 bound.listen(LISTEN_BACKLOG)
             else:
                 bound.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
+                bound.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, SEND_BUFFER_BYTES)
                 bound.bind((host, port))
                 bound.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMP, 1)
             ownership.pop_all()

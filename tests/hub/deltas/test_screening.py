@@ -1,13 +1,16 @@
+import asyncio
 import dataclasses
 
 import msgspec
 import numpy as np
 import pytest
 
+from cellcascade.config.fleet import Tower
 from cellcascade.delta.content import build_delta_content
 from cellcascade.delta.records import Delta, DeltaId
 from cellcascade.delta.sample import SampleOrigin
-from cellcascade.hub.deltas.screening import CONDITION_NAME, TowerScreening
+from cellcascade.hub.deltas.screening import CONDITION_NAME, HubScreening, TowerScreening
+from tests.hub.deltas.delta_cluster import run_on_cluster
 from tests.model.synthetic import draw_rows
 
 
@@ -24,7 +27,8 @@ def screen_period(screening, period, first_tower=None, **other_towers):
     deltas = [
         encode_delta(index, period, **other_towers | (first_tower or {} if index == 0 else {})) for index in range(8)
     ]
-    return sorted({index for index in reversed(range(8)) for _ in range(2) if screening.screen_delta(deltas[index])})
+    indices = [index for index in reversed(range(8)) for _ in range(2)]
+    return sorted({index for index in indices if screening.screen_delta(deltas[index], now_s=period, period_s=1)})
 
 
 @pytest.mark.parametrize(
@@ -51,3 +55,39 @@ def test_drift_of_all_towers_refuses_none():
 def test_large_raw_values_are_no_fault_while_the_model_predicts_the_labels():
     screening = TowerScreening({})
     assert [screen_period(screening, period, {"scale": 1e5}, scale=100) for period in (1, 2, 3)] == [[], [], []]
+
+
+def test_drift_during_an_outage_refuses_none_of_the_queued_deltas():
+    screening = TowerScreening({})
+    screen_period(screening, 1)
+    for index in range(8):  # Each tower empties its outbox before the next, and the first ones add another period.
+        for period in range(2, 6 + (index < 2)):
+            now_s = 6 + (index >= 2 or period == 6)
+            assert not screening.screen_delta(encode_delta(index, period, excess_loss=2), now_s, period_s=1)
+
+
+def test_silent_towers_do_not_make_the_drift_of_the_others_a_fault():
+    screening = TowerScreening({})
+    screen_period(screening, 1)
+    for period in (2, 3, 4):
+        for index in range(3):
+            assert not screening.screen_delta(encode_delta(index, period, excess_loss=2), period, period_s=1)
+
+
+@pytest.mark.parametrize("is_removed", [True, False])
+@run_on_cluster
+async def test_sample_of_a_removed_or_long_silent_tower_is_forgotten(cluster, is_removed):
+    towers, context = tuple(Tower(id=f"tower-{index}", hub="hub") for index in range(8)), cluster.nodes["a"].context
+    cluster.set_fleet(towers=towers)
+    screening, period_s = HubScreening(context), context.fleet.learning.delta_period_s
+    for period in (1, 2):
+        await asyncio.sleep(period_s)
+        for index in reversed(range(8)):
+            screening.screen_delta(encode_delta(index, period, excess_loss=2 * (index == 0)))
+    assert "tower-0" in context.conditions[CONDITION_NAME]
+    if is_removed:
+        cluster.set_fleet(towers=towers[1:])
+    else:
+        await asyncio.sleep(7 * period_s)
+    screening.screen_delta(encode_delta(1, 3))
+    assert CONDITION_NAME not in context.conditions

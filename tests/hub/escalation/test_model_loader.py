@@ -1,4 +1,5 @@
 from dataclasses import replace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -6,6 +7,7 @@ from onnx import TensorProto
 
 from cellcascade.errors import InputError
 from cellcascade.generation.model_store import save_model
+from cellcascade.hub.escalation import model_loader
 from cellcascade.hub.escalation.model_loader import ModelLoader
 from cellcascade.model.format.tensors import build_model, replace_spec
 from cellcascade.model.onnx.graph import FEATURES_NAME
@@ -42,3 +44,12 @@ def test_model_for_a_gpu_is_refused_without_one(tmp_path):
     manifest = save_generation(tmp_path, replace_spec(create_pair(1).hub, device="gpu"))
     with pytest.raises(InputError, match="needs a CUDA GPU"):
         ModelLoader(tmp_path, 1, 1, None).load_model(manifest)
+
+
+@pytest.mark.parametrize(("available_bytes", "expected_count"), [(0, 1), (1 << 30, 2)])
+def test_second_runtime_is_loaded_only_if_it_fits_in_memory(tmp_path, monkeypatch, available_bytes, expected_count):
+    monkeypatch.setattr(model_loader, "_CALL_S_PER_THREAD", 1e-9)
+    monkeypatch.setattr(model_loader, "measure_available_bytes", lambda: available_bytes)
+    monkeypatch.setattr(model_loader, "load_runtime", load_runtime := Mock(wraps=model_loader.load_runtime))
+    ModelLoader(tmp_path, 1, 2, None).load_model(save_generation(tmp_path, create_pair(1).hub))
+    assert load_runtime.call_count == expected_count

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import os
 import signal
 import socket
@@ -13,7 +14,7 @@ import numpy as np
 import psutil
 import pytest
 
-from cellcascade.generation.model_store import save_model
+from cellcascade.generation.model_store import load_spec, save_model
 from cellcascade.hub.escalation.worker_pool import WorkerPool
 from cellcascade.link.datagram.envelope import FIRST_WORKER_CHANNEL, HEADER, SessionUpdate, derive_ciphers
 from cellcascade.model.serving.mlp import create_mlp
@@ -191,3 +192,16 @@ async def test_each_worker_has_its_own_utilization_which_is_unknown_while_it_is_
     for pid in hub.list_worker_pids():
         os.kill(pid, signal.SIGSTOP)
     await wait_until(lambda: metrics.keys().isdisjoint(keys))
+
+
+async def test_lack_of_descriptors_is_no_evidence_against_a_model(hub, monkeypatch):
+    errors = [OSError(errno.EMFILE, "Too many open files")]
+
+    def load_spec_after_error(*arguments):
+        if errors:
+            raise errors.pop()
+        return load_spec(*arguments)
+
+    monkeypatch.setattr("cellcascade.hub.escalation.worker_pool.load_spec", load_spec_after_error)
+    assert (await hub.pool.set_generations([hub.save_generation(1)]))[1].error is None
+    assert not errors

@@ -39,7 +39,7 @@ def test_busy_hub_is_not_mistaken_for_a_slow_link():
     assert link.synced_bytes / 10 > 205_000
 
 
-def test_hub_that_runs_for_5_ms_in_43_is_not_mistaken_for_a_slow_link():
+def test_hub_that_runs_for_2_ms_in_40_is_not_mistaken_for_a_slow_link():
     link = VirtualLink()
     link.delay_machines(0.038)
     link.start_download()

@@ -24,9 +24,9 @@ def test_mtu_black_hole_is_avoided_within_10_s_and_reported_until_it_ends(has_do
     link = VirtualLink(feature_count=43, path_mtu_bytes=1400)
     if has_download:
         link.start_download()
-    link.apply_load(0 if has_download else 75, 10, rows_per_request=8)
+    link.apply_load(0 if has_download else 75, 10, rows_per_request=16)
     assert link.synced_bytes >= has_download
-    assert link.measure_on_time_share(link.apply_load(75, 5, rows_per_request=8)) == 1
+    assert link.measure_on_time_share(link.apply_load(75, 5, rows_per_request=16)) == 1
     assert link.context.metrics["link_mtu_bytes"] < 1400
     link.change_link(path_mtu_bytes=1500)
     link.advance_time(32)

@@ -135,3 +135,29 @@ async def test_damaged_file_is_named_at_start_and_ignored_while_running(network,
     assert credentials.get_client_context() is context
     with pytest.raises(InputError, match=name):
         load_credentials(network.directory / "t0")
+
+
+async def test_unfinished_handshakes_of_one_host_leave_slots_for_the_others(network, monkeypatch):
+    monkeypatch.setattr("cellcascade.link.datagram.key_exchange.HANDSHAKE_TIMEOUT_S", 600)
+    network.update_fleet(links=LinkSettings(max_concurrent_handshakes=4))
+    hub = await network.start_hub_machine()
+    machine = network.fleet.machines_by_id["a0"]
+    for _ in range(8):
+        _, writer = await asyncio.open_connection(machine.host, machine.port + 1, local_addr=("127.0.0.2", 0))
+        network.exit_stack.callback(writer.close)
+        writer.write(b"\x16")
+    await network.start_tower()
+    await wait_until(hub.list_sessions)
+
+
+async def test_raised_handshake_limit_applies_without_a_restart(network, monkeypatch):
+    monkeypatch.setattr("cellcascade.link.datagram.key_exchange.HANDSHAKE_TIMEOUT_S", 600)
+    network.update_fleet(links=LinkSettings(max_concurrent_handshakes=1))
+    hub = await network.start_hub_machine()
+    network.update_fleet(links=LinkSettings(max_concurrent_handshakes=8))
+    machine = network.fleet.machines_by_id["a0"]
+    _, writer = await asyncio.open_connection(machine.host, machine.port + 1)
+    network.exit_stack.callback(writer.close)
+    writer.write(b"\x16")
+    await network.start_tower()
+    await wait_until(hub.list_sessions)

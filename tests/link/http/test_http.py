@@ -9,11 +9,13 @@ import pytest
 from cellcascade.admin.authority import create_authority
 from cellcascade.config.fleet import CoreNode, Role
 from cellcascade.config.links import LinkSettings
-from cellcascade.link.budget.http_budget import estimate_wire_bytes
+from cellcascade.generation.transfer import PeerSource
+from cellcascade.link.budget.http_budget import compute_chunk_bytes, compute_share_mbps, estimate_wire_bytes
 from cellcascade.link.http import transport as transport_module
 from cellcascade.link.http.server import HttpServer
 from cellcascade.link.http.transport import HttpTransport
 from cellcascade.link.identity.credentials import CA_CERTIFICATE_FILE, load_credentials
+from cellcascade.link.relay import RelayTransport
 from cellcascade.link.rpc import RejectedError, RetryLaterError, UnreachableError
 from tests.link.network import BULK_ECHO, ECHO, OPERATOR_ECHO, EchoRequest, EchoResponse, skip_without_ipv6
 from tests.telemetry.support import find_free_port
@@ -162,3 +164,18 @@ async def test_timeout_is_extended_up_to_a_limit_while_a_site_answers_other_call
     while not call.done():
         await transport.call_method(peer_id, ECHO, EchoRequest(delay_s=0.1), 20)
     assert isinstance(call.exception(), UnreachableError) != is_answered
+
+
+async def test_long_lived_source_follows_a_lowered_budget(network):
+    network.update_fleet(links=LinkSettings(hub_core_budget_mbps=500.0))
+    await start_server(network)
+    source = PeerSource(transport := await create_transport(network), ["core"])
+    network.update_fleet(links=LinkSettings(hub_core_budget_mbps=30.0))
+    await transport.call_method("core", ECHO, EchoRequest(b"poll"), 20)
+    await transport.call_method("core", BULK_ECHO, EchoRequest(b"x", source.chunk_bytes), 20)
+
+
+async def test_relayed_chunk_fits_the_budget_between_the_sites(network):
+    network.update_fleet(links=(links := LinkSettings(hub_core_budget_mbps=500.0, core_core_budget_mbps=20.0)))
+    relay = RelayTransport(await create_transport(network), "core", links)
+    assert relay.chunk_bytes == compute_chunk_bytes(compute_share_mbps(network.fleet, "core"))

@@ -67,7 +67,7 @@ def test_retries_and_copies_add_bounded_load_when_every_machine_is_too_slow():
 
 def test_variable_hub_delay_causes_few_repeated_computations():
     link = VirtualLink()
-    link.delay_machines(0.031)  # With the worker's poll, a tick and the link, at most 57 ms in all.
+    link.delay_machines(0.034)  # With a tick and the link, at most 57 ms in all.
     link.apply_load(100, 10)
     assert link.measure_on_time_share() == 1
     assert link.count_computed_rows().total() < 1.05 * link.row_count

@@ -18,6 +18,7 @@ from cellcascade.hub.deltas.replica import DeltaReplica
 from cellcascade.hub.deltas.store import DeltaStore
 from cellcascade.hub.deltas.verdicts import DeltaState, VerdictEntry
 from cellcascade.hub.topology import check_hub_member
+from cellcascade.link.datagram.call_server import is_transfer_active
 from cellcascade.link.rpc import Empty, Peer, RejectedError, RetryLaterError, Router
 from cellcascade.link.upload import UploadChunk, UploadProgress
 from cellcascade.model.spec import ModelSpec
@@ -86,6 +87,7 @@ class DeltaAdmission:
         refusals: deque[Refusal],
     ) -> None:
         self._context = context
+        self._sync_times = router.sync_times
         self._view = view
         self._store = store
         self._replica = replica
@@ -164,11 +166,12 @@ class DeltaAdmission:
         return is_unknown and header.base_generation < self._store.verdicts.folded.horizon
 
     def _drop_idle_uploads(self) -> None:
-        oldest_s = asyncio.get_running_loop().time() - self._context.fleet.deltas.upload_idle_timeout_s
+        now_s, timeout_s = asyncio.get_running_loop().time(), self._context.fleet.deltas.upload_idle_timeout_s
         self._uploads = {
             tower_id: upload
             for tower_id, upload in self._uploads.items()
-            if upload.last_chunk_s > oldest_s or tower_id in self._calling_tower_ids
+            if tower_id in self._calling_tower_ids
+            or is_transfer_active(upload.last_chunk_s, self._sync_times.get(tower_id, 0.0), timeout_s, now_s)
         }
 
     def _start_upload(self, header: DeltaHeader, lineage: int = 0) -> Upload:

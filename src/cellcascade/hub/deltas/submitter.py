@@ -30,6 +30,7 @@ from cellcascade.link.relay import RelayTransport
 from cellcascade.link.rpc import CallError, RetryLaterError, Transport
 from cellcascade.link.upload import UploadChunk, UploadProgress, upload_payload
 from cellcascade.node.context import NodeContext
+from cellcascade.node.intervals import sleep_interval
 from cellcascade.node.log import FailureLog
 from cellcascade.storage.blob_ref import compute_blob_ref
 
@@ -72,11 +73,12 @@ class DeltaSubmitter:
     async def run(self) -> None:
         await self._replica.loaded.wait()
         loop, failures = asyncio.get_running_loop(), FailureLog(self._context.log, "batch_submission_failed")
+        working_route: tuple[str, bool] | None = None
         while True:
-            fleet, start_s = self._context.fleet, loop.time()
-            await asyncio.sleep(max(fleet.deltas.offer_interval_s, fleet.release.generation_period_s / 100))
+            start_s = loop.time()
+            await sleep_interval(self._get_offer_interval_s)
             for site_id, transport in self._list_routes():
-                self._transport = transport
+                self._transport, route = transport, (site_id, transport is self._direct_transport)
                 try:
                     await self._offer_deltas(site_id)
                     if self._is_batch_due():
@@ -84,18 +86,25 @@ class DeltaSubmitter:
                         for builder in await self._merge_deltas():
                             await self._submit_batch(site_id, builder, horizon)
                     failures.record_success()
+                    working_route = route
                     break
                 except (CallError, OSError) as error:
                     failures.record_failure(error, site=site_id)
-                    self._postpone_takeover(start_s)
-                    self._answers_expire_s = start_s = loop.time()
+                    if working_route in (None, route):  # The direct routes of a relayed hub fail every time.
+                        self._postpone_takeover(start_s)
+                        self._answers_expire_s = start_s = loop.time()
+                        working_route = None
+
+    def _get_offer_interval_s(self) -> float:
+        fleet = self._context.fleet
+        return max(fleet.deltas.offer_interval_s, fleet.release.generation_period_s / 100)
 
     def _list_routes(self) -> list[tuple[str, Transport]]:
         """Return each site directly, starting with the last leader, and then each through the other."""
         site_ids = sorted(self._context.fleet.site_ids, key=self._answer_source[0].__ne__)
         routes = [(site_id, self._direct_transport) for site_id in site_ids]
         for site_id, relay_id in itertools.permutations(site_ids, 2):
-            routes.append((site_id, RelayTransport(self._direct_transport, relay_id)))
+            routes.append((site_id, RelayTransport(self._direct_transport, relay_id, self._context.fleet.links)))
         return routes
 
     async def _report_inventory(self, site_id: str, is_due: bool) -> None:

@@ -21,6 +21,7 @@ from cellcascade.model.serving.cost import ModelCost, measure_cost
 from cellcascade.model.serving.runtime import Runtime, RuntimeOptions, load_runtime
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import Floats, Model, ModelSpec
+from cellcascade.node.limits import measure_available_bytes
 from cellcascade.storage.blob_ref import BlobRef
 from cellcascade.storage.blob_store import BlobStore
 from cellcascade.storage.file_disk import FileDisk
@@ -95,11 +96,15 @@ class ModelLoader:
             self._thread_counts[structure] = 1
             useful_count = math.ceil(loaded.cost.predict_duration_s(_TYPICAL_CALL_ROWS) / _CALL_S_PER_THREAD)
             thread_count = min(useful_count, int(self._core_count / self._worker_count))
-            if thread_count > 1:
+            if thread_count > 1 and self._has_memory_for_trial(spec):
                 threaded = self._measure_model(model, thread_count)
                 if threaded.rows_per_s > _MIN_THREAD_SPEEDUP * loaded.rows_per_s:
                     self._thread_counts[structure], loaded = thread_count, threaded
         return loaded
+
+    def _has_memory_for_trial(self, spec: ModelSpec) -> bool:
+        """A threaded runtime is loaded beside the first, beyond what the pool reserved. Each worker may do so now."""
+        return self._worker_count * estimate_load_bytes(self._blobs, spec)[0] <= measure_available_bytes()
 
     def _measure_model(self, model: Model, thread_count: int) -> _MeasuredRuntime:
         runtime = load_runtime(model, True, RuntimeOptions(thread_count, self._gpu_device))

@@ -24,8 +24,10 @@ from cellcascade.node.listen_host import select_listen_host
 from cellcascade.protocol.escalation import DRAIN_TIME_S
 from cellcascade.storage.blob_ref import BlobRef
 from cellcascade.storage.blob_store import BlobStore
+from cellcascade.storage.disk import is_resource_error
 
 _RESTART_DELAY_S = 0.2
+_RESOURCE_RETRY_DELAY_S = 1.0
 _MAX_RETRY_DELAY_S = 900
 _MIN_LOAD_TIMEOUT_S = 60.0
 _MIN_LOAD_BYTES_PER_S = 10e6
@@ -138,7 +140,14 @@ class WorkerPool:
             try:
                 generation.is_admitted = await self._check_generation(generation)
             except (OSError, InputError) as error:
-                self._record_failure(generation, str(error))
+                if isinstance(error, OSError) and is_resource_error(error):  # No evidence against the model.
+                    number = generation.manifest.number
+                    self._context.log.emit_event(
+                        "generation_load_deferred", "warning", generation=number, error=str(error)
+                    )
+                    await asyncio.sleep(_RESOURCE_RETRY_DELAY_S)
+                else:
+                    self._record_failure(generation, str(error))
             self._notify_change()
 
     async def _check_generation(self, generation: _Generation) -> bool:

@@ -2,13 +2,18 @@
 
 import asyncio
 import contextlib
+import itertools
 from dataclasses import dataclass, field
 
-from cellcascade.generation.messages import COPY_CHUNK, RELAY_CHUNK, BlobChunk, BlobPart, BlobRequest
-from cellcascade.generation.transfer import BlobUnavailableError, PeerSource
+from msgspec.structs import replace
+
+from cellcascade.config.fleet import Role
+from cellcascade.generation.messages import COPY_CHUNK, READ_BLOB, RELAY_CHUNK, BlobChunk, BlobPart, BlobRequest
+from cellcascade.generation.transfer import BlobUnavailableError, PeerSource, read_local_chunk
 from cellcascade.generation.waiting import cancel_tasks
 from cellcascade.hub.generations.state import HubGenerationState
 from cellcascade.hub.topology import check_hub_member
+from cellcascade.link.relay import RelayTransport
 from cellcascade.link.rpc import CallError, Peer, Router, Transport, UnreachableError
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.blob_store import BlobStore
@@ -40,16 +45,21 @@ class ChunkRelay:
         self._transport = transport
         self._blobs = blobs
         self._state = state
-        self.chunk_bytes = transport.chunk_bytes
         self._cache: dict[BlobRequest, _CacheEntry] = {}
         self._unreachable_site_ids: set[str] = set()
+        router.add_handler(READ_BLOB, self._handle_read)
         router.add_handler(RELAY_CHUNK, self._handle_relay)
         router.add_handler(COPY_CHUNK, self._handle_copy)
 
+    @property
+    def chunk_bytes(self) -> int:
+        return self._transport.chunk_bytes
+
     async def read_chunk(self, request: BlobRequest) -> bytes:
         if request.part is not BlobPart.DATA:
-            source_ids = [*sorted(self._state.peers), *self._context.fleet.site_ids]
-            return await PeerSource(self._transport, source_ids).read_chunk(request)
+            with contextlib.suppress(CallError):
+                return await PeerSource(self._transport, sorted(self._state.peers)).read_chunk(request)
+            return await self._read_from_core(request)
         owner_ids = self._list_owner_ids()
         owner_id = owner_ids[(int(request.sha256[:8], 16) + request.offset // self.chunk_bytes) % len(owner_ids)]
         if owner_id == self._context.node_id:
@@ -89,10 +99,27 @@ class ChunkRelay:
                 return entry.data
             if data := await self._find_chunk_in_hub(request):
                 return data
-            site_ids = self._context.fleet.site_ids
-            self._context.random.shuffle(site_ids)
-            entry.data = await PeerSource(self._transport, site_ids, self._unreachable_site_ids).read_chunk(request)
+            entry.data = await self._read_from_core(request)
             return entry.data
+
+    async def _read_from_core(self, request: BlobRequest) -> bytes:
+        """If the only reachable site lacks the chunk, as with a full disk, it relays the read to the other site."""
+        site_ids, unreachable_ids = self._context.fleet.site_ids, self._unreachable_site_ids
+        self._context.random.shuffle(site_ids)
+        for site_id, relay_id in itertools.permutations(site_ids, 2):
+            if site_id in unreachable_ids and relay_id not in unreachable_ids:
+                with contextlib.suppress(CallError):
+                    return await PeerSource(self._transport, [relay_id], unreachable_ids).read_chunk(request)
+                if relay_id not in unreachable_ids:
+                    with contextlib.suppress(CallError):
+                        return await self._read_through_site(request, site_id, relay_id)
+        return await PeerSource(self._transport, site_ids, unreachable_ids).read_chunk(request)
+
+    async def _read_through_site(self, request: BlobRequest, site_id: str, relay_id: str) -> bytes:
+        source = PeerSource(RelayTransport(self._transport, relay_id, self._context.fleet.links), [site_id])
+        offsets = range(request.offset, request.offset + request.length, source.chunk_bytes)
+        parts = (replace(request, offset=offset, length=min(offsets.step, offsets.stop - offset)) for offset in offsets)
+        return b"".join([await source.read_chunk(part) for part in parts])
 
     async def _find_chunk_in_hub(self, request: BlobRequest) -> bytes | None:
         if data := await asyncio.to_thread(self._read_local_chunk, request):
@@ -109,6 +136,14 @@ class ChunkRelay:
         # The partial file is read first, because a concurrent commit renames it to the complete one.
         arguments = (request.sha256, request.offset, request.length)
         return self._blobs.read_partial_range(*arguments) or self._blobs.read_range(*arguments)
+
+    async def _handle_read(self, peer: Peer, request: BlobRequest) -> BlobChunk:
+        """A tower may reach only this machine, so it also gets the blobs that only the peers could store."""
+        data = await read_local_chunk(self._blobs, request)
+        if data is None and peer.role is Role.TOWER:
+            with contextlib.suppress(CallError):
+                data = await PeerSource(self._transport, sorted(self._state.peers)).read_chunk(request)
+        return BlobChunk(data)
 
     async def _handle_relay(self, peer: Peer, request: BlobRequest) -> BlobChunk:
         check_hub_member(self._context, peer)

@@ -17,6 +17,7 @@ from cellcascade.hub.generations.retention import GenerationRetention
 from cellcascade.hub.generations.state import HubGenerationState
 from cellcascade.link.rpc import CallError
 from cellcascade.node.context import NodeContext
+from cellcascade.node.intervals import sleep_interval
 from cellcascade.node.log import FailureLog
 from cellcascade.storage.blob_ref import BlobRef
 from cellcascade.storage.blob_store import BlobStore
@@ -82,7 +83,7 @@ class GenerationInstaller:
         pending_refs: list[BlobRef] = []
         budget_bytes = 0
         while True:
-            await asyncio.sleep(self._context.fleet.distribution.scrub_interval_s)
+            await sleep_interval(lambda: self._context.fleet.distribution.scrub_interval_s)
             manifests = [self._store.manifests[number] for number in sorted(self._state.loaded)]
             budget_bytes = min(budget_bytes, 0) + SCRUB_BYTES_PER_INTERVAL
             with contextlib.suppress(OSError):

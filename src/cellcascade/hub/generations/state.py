@@ -33,7 +33,9 @@ class HubGenerationState:
         self._tower_polls: dict[str, tuple[float, HubPoll]] = {}
         self.is_lagging = True
         """Set after a start, a disk failure or a load timeout, until the machine has loaded the current release."""
-        self._load_deadline = math.inf
+        self._load_deadlines: dict[str, float] = {}
+        """For each machine that is behind another, the time from which towers do not wait for it."""
+        self._overdue_ids: set[str] = set()
 
     def is_confirmed(self) -> bool:
         return self.core_contact_time >= self.start_time
@@ -76,14 +78,21 @@ class HubGenerationState:
         )
 
     def update_lag(self, now: float, load_timeout_s: float) -> None:
-        """Set `is_lagging` once a peer has served a newer generation for `load_timeout_s`."""
+        """Find the machines that have been behind another for `load_timeout_s`.
+
+        This machine times its peers too: one whose own calls are dropped cannot know that it is behind.
+        """
         newest_target = (self.release.canary or self.release.released) if self.release else 0
-        newest_loaded = max(self.loaded, default=0)
-        if self.is_caught_up() and newest_loaded >= newest_target:
-            self.is_lagging, self._load_deadline = False, math.inf
-        elif any(max(peer.loaded, default=0) > newest_loaded for peer in self.peers.values()):
-            self._load_deadline = min(self._load_deadline, now + load_timeout_s)
-            self.is_lagging |= now >= self._load_deadline
+        newest_loaded = {peer_id: max(peer.loaded, default=0) for peer_id, peer in self.peers.items()}
+        newest_loaded[self._machine_id] = max(self.loaded, default=0)
+        for machine_id, number in newest_loaded.items():
+            if number >= newest_target and (machine_id != self._machine_id or self.is_caught_up()):
+                self._load_deadlines.pop(machine_id, None)
+                self.is_lagging &= machine_id != self._machine_id
+            elif number < max(newest_loaded.values()):
+                self._load_deadlines.setdefault(machine_id, now + load_timeout_s)
+        self._overdue_ids = {machine_id for machine_id, deadline in self._load_deadlines.items() if now >= deadline}
+        self.is_lagging |= self._machine_id in self._overdue_ids
 
     def build_status(self, now: float) -> MachineStatus:
         return MachineStatus(
@@ -132,7 +141,7 @@ class HubGenerationState:
 
     def _list_ready_generations(self) -> tuple[int, ...]:
         """A generation is ready once each live machine that is not lagging serves it. A rollback needs only two."""
-        machines = [(set(peer.loaded), peer.is_lagging) for peer in self.peers.values()]
+        machines = [(set(peer.loaded), peer.is_lagging or key in self._overdue_ids) for key, peer in self.peers.items()]
         machines.append((self.loaded, self.is_lagging))
         machine_counts = Counter(number for loaded, _ in machines for number in loaded)
 

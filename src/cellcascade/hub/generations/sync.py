@@ -9,7 +9,7 @@ from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.manifest_store import ManifestStore
 from cellcascade.generation.messages import POLL_HUB, Activation, HubPoll, HubStatus
 from cellcascade.generation.model_store import load_spec
-from cellcascade.generation.transfer import add_blob_handler, add_manifest_handler, download_blob
+from cellcascade.generation.transfer import add_manifest_handler, download_blob
 from cellcascade.hub.generations.activation_register import ActivationRegister
 from cellcascade.hub.generations.chunk_relay import ChunkRelay
 from cellcascade.hub.generations.installer import GenerationInstaller, SetGenerations
@@ -50,7 +50,6 @@ class HubGenerationSync:
             context, self._relay, blobs, store, state, self.stored, set_generations, self._handle_installation
         )
         self._register = ActivationRegister(context, transport, router, state)
-        add_blob_handler(router, blobs)
         add_manifest_handler(router, store.signed_manifests.get)
         router.add_handler(POLL_HUB, self._handle_tower_poll)
 

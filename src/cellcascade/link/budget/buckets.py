@@ -60,6 +60,11 @@ class LinkBudget:
         self._refilled_s = now_s
         self.set_rate(rate_bytes_per_s, now_s)
 
+    def set_limits(self, limits: ClassLimits, now_s: float) -> None:
+        """`limits` must have the same classes in the same order."""
+        self._limits = limits
+        self.set_rate(self.rate_bytes_per_s, now_s)
+
     def set_rate(self, rate_bytes_per_s: float, now_s: float) -> None:
         assert rate_bytes_per_s > 0
         self._refill_buckets(now_s)

@@ -13,6 +13,7 @@ from cellcascade.link.budget.buckets import (
 )
 
 ESCALATION_SHARE = 0.8
+CONTROL_SHARE = 0.05
 GUARANTEED_ACCESS_SHARE = 0.4
 """The part of an oversubscribed access link that is divided equally, and that towers use without credit."""
 MIN_TOWER_RATE_BYTES_PER_S = 5000
@@ -33,7 +34,7 @@ def compute_handshake_bytes(settings: LinkSettings) -> int:
 def build_tower_limits(settings: LinkSettings) -> ClassLimits:
     return {
         TrafficClass.ESCALATION: ClassLimit(ESCALATION_SHARE, 0.25, 2 * settings.mtu_bytes),
-        TrafficClass.CONTROL: ClassLimit(0.05, 0.0, 3 * compute_control_bytes_per_machine(settings)),
+        TrafficClass.CONTROL: ClassLimit(CONTROL_SHARE, 0.0, 3 * compute_control_bytes_per_machine(settings)),
         TrafficClass.HANDSHAKE: ClassLimit(0.01, 0.0, 3 * 2 * compute_handshake_bytes(settings)),
         TrafficClass.SYNC: ClassLimit(0.10, 0.12, 2 * settings.mtu_bytes),
     }

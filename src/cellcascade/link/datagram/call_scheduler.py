@@ -34,6 +34,10 @@ class ScheduledCall:
     """The call's progress in `session`. A new session or a lower path MTU starts the call again."""
     disconnected_since_s: float = math.inf
 
+    @property
+    def is_sync(self) -> bool:
+        return self.traffic_class is TrafficClass.SYNC
+
 
 class CallScheduler:
     """Serves calls in arrival order. Data frames wait until the link is idle, and loss does not slow them."""
@@ -67,12 +71,13 @@ class CallScheduler:
             else:
                 active.append((call, attempt))
         # INVOKE goes first, so that the hub prepares the next chunk while the previous one is in transit.
-        active.sort(key=lambda entry: (entry[1].is_transferring, entry[0].traffic_class))
+        # Control calls stay in order, or on a small budget the new ones would starve the response to an older one.
+        active.sort(key=lambda entry: (entry[0].traffic_class, entry[0].is_sync and entry[1].is_transferring))
         blocked_classes: set[TrafficClass] = set()
         for call, attempt in active:
             if attempt.queued_offsets and call.traffic_class not in blocked_classes:
                 send_s = self._send_queued_frames(call, attempt, blocked_classes, now_s, ahead_s)
-                if call.traffic_class is TrafficClass.SYNC and attempt.is_transferring and send_s < math.inf:
+                if call.is_sync and attempt.is_transferring and send_s < math.inf:
                     self._transfer, transfer_s = (call, attempt), send_s
                 else:
                     next_run_s = min(next_run_s, send_s)
@@ -139,8 +144,12 @@ class CallScheduler:
                     return now_s + EXPIRY_INTERVAL_S
                 if (budget_wait_s := scheduler.compute_wait_s(traffic_class, len(frame), response_bytes, now_s)) > 0:
                     send_s = now_s + max(budget_wait_s, SEND_AHEAD_S / 2)
+                    if is_control:
+                        scheduler.control_blocked_s = now_s
+                        blocked_classes.add(traffic_class)
             if send_s > now_s:
-                blocked_classes.add(traffic_class)
+                if call.is_sync:
+                    blocked_classes.add(traffic_class)
                 return send_s
             callback = partial(self._handle_response, attempt, attempt.kind, attempt.queued_offsets[0], is_control)
             timeout_s = attempt.compute_frame_timeout_s(_compute_retransmit_timeout_s(machine.flows[CALL_CHANNEL]))

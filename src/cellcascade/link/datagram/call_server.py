@@ -23,6 +23,8 @@ from cellcascade.link.rpc import RejectedError, RetryLaterError
 MAX_FRAGMENT_COUNT = 1024
 MAX_RUNNING_HANDLERS = 2 * SLOT_COUNT
 IDLE_CALL_TIMEOUT_S = 120.0
+MAX_CHUNK_WAIT_S = 1800.0
+"""Exceeds the time for a tower's four concurrent chunks at the sync share of the smallest valid budget."""
 MAX_BURST_S = 0.005
 """The longest queue that a session's response fragments may build on a link that runs at its budget."""
 
@@ -30,6 +32,11 @@ SendResponse = Callable[[bytes], None]
 
 _PENDING = bytes([ResponseKind.PENDING])
 _UNKNOWN_CALL = bytes([ResponseKind.UNKNOWN_CALL])
+
+
+def is_transfer_active(progress_s: float, syncing_s: float, idle_timeout_s: float, now_s: float) -> bool:
+    """A transfer that last advanced at `progress_s` is not idle while its tower reports that it is syncing."""
+    return now_s < max(progress_s, min(syncing_s, progress_s + MAX_CHUNK_WAIT_S)) + idle_timeout_s
 
 
 @dataclass(slots=True)
@@ -84,6 +91,8 @@ class CallServer:
         self._running_count = 0
         self._link_idle_s = 0.0
         self.link_rate_bytes_per_s = math.inf
+        self.syncing_s = -math.inf
+        """When the tower last reported a transfer in progress."""
 
     def handle_frame(self, frame: bytes, send_response: SendResponse, now_s: float) -> None:
         """Call `send_response` at most once, now or within the frame's hold time. A malformed frame is dropped."""
@@ -109,7 +118,11 @@ class CallServer:
             call.report_state(send_response, limit_bytes, HOLD_TIMES_S[kind])
 
     def discard_idle_calls(self, now_s: float) -> None:
-        self._calls = {slot: call for slot, call in self._calls.items() if now_s < call.used_s + IDLE_CALL_TIMEOUT_S}
+        self._calls = {
+            slot: call
+            for slot, call in self._calls.items()
+            if is_transfer_active(call.used_s, self.syncing_s, IDLE_CALL_TIMEOUT_S, now_s)
+        }
 
     def _send_paced(self, response: bytes, send_response: SendResponse, max_backlog_bytes: int, now_s: float) -> None:
         """The tower spaces its requests, but after a stall of this process their responses would leave together.

@@ -169,7 +169,11 @@ class HubLink:
         return len(arrivals)
 
     def _answer_heartbeat(self, update: SessionUpdate, frame: bytes, now_s: float) -> bytes:
-        credit = self._credit.grant_credit(update.tower_id, Demand(*HEARTBEAT_REQUEST.unpack(frame)[1:]), now_s)
+        demand = Demand(*HEARTBEAT_REQUEST.unpack(frame)[1:])
+        if demand.is_syncing:  # On a slow link, a call can wait for minutes behind the tower's other calls.
+            self._router.sync_times[update.tower_id] = asyncio.get_running_loop().time()
+            self._sessions[update.session_id].calls.syncing_s = now_s
+        credit = self._credit.grant_credit(update.tower_id, demand, now_s)
         return HEARTBEAT_RESPONSE.pack(int((now_s - update.created_s) * 1000), credit)
 
     def _reset_unknown_session(self, datagram: bytes, address: Any) -> None:

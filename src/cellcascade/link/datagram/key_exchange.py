@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import socket
 import ssl
+from collections import Counter
 from collections.abc import Callable
 from typing import Annotated
 
@@ -15,6 +16,7 @@ from cellcascade.link.identity.credentials import Credentials, PeerCertificate, 
 from cellcascade.link.rpc import RejectedError, UnreachableError
 from cellcascade.link.sockets import wait_until_readable
 from cellcascade.node.context import NodeContext
+from cellcascade.node.notifier import Notifier
 
 FIRST_BYTE_TIMEOUT_S = 2.0
 HANDSHAKE_TIMEOUT_S = 5.0
@@ -89,29 +91,48 @@ class KeyServer:
         self._context = context
         self._credentials = credentials
         self._create_session = create_session
-        self._slots = asyncio.Semaphore(context.fleet.links.max_concurrent_handshakes)
+        self._slot_counts: Counter[str] = Counter()
+        """The running handshakes by source address."""
+        self._slot_released = Notifier()
 
     async def run(self, listener: socket.socket) -> None:
         loop = asyncio.get_running_loop()
         async with asyncio.TaskGroup() as tasks:
             while True:
                 with contextlib.suppress(OSError):
-                    connection, _ = await loop.sock_accept(listener)
-                    tasks.create_task(self._admit_connection(connection))
+                    connection, address = await loop.sock_accept(listener)
+                    tasks.create_task(self._admit_connection(connection, address[0]))
                 await asyncio.sleep(1 / self._context.fleet.links.max_handshakes_per_s)
-                async with self._slots:
-                    pass  # Stop accepting while every slot is in use.
+                await self._wait_for_slot()
 
-    async def _admit_connection(self, connection: socket.socket) -> None:
-        """A connection takes a slot only once it has sent data, so idle connections cannot lock towers out."""
+    def _count_free_slots(self) -> int:
+        return self._context.fleet.links.max_concurrent_handshakes - self._slot_counts.total()
+
+    async def _wait_for_slot(self) -> None:
+        while self._count_free_slots() <= 0:
+            await self._slot_released.wait_until(lambda: self._count_free_slots() > 0, HANDSHAKE_TIMEOUT_S)
+
+    async def _admit_connection(self, connection: socket.socket, host: str) -> None:
+        """A connection takes a slot only once it has sent data, so idle connections cannot lock towers out.
+
+        Nor can one host's unfinished handshakes: `host` gets a slot only while it holds fewer than are free.
+        """
         with contextlib.ExitStack() as ownership:
             ownership.enter_context(connection)
             try:
                 async with asyncio.timeout(FIRST_BYTE_TIMEOUT_S):
                     await wait_until_readable(connection)
-                async with asyncio.timeout(HANDSHAKE_TIMEOUT_S), self._slots:
+                async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
+                    await self._wait_for_slot()
+                    if self._slot_counts[host] >= self._count_free_slots():
+                        raise ConnectionRefusedError
                     ownership.pop_all()  # The TLS transport closes the socket from here on.
-                    await self._serve_connection(connection)
+                    self._slot_counts[host] += 1
+                    try:
+                        await self._serve_connection(connection)
+                    finally:
+                        self._slot_counts -= Counter([host])
+                        self._slot_released.notify_waiters()
             except OSError:
                 self._context.metrics["handshakes_total:failed"] += 1
 

@@ -1,6 +1,6 @@
 """Estimates a tower link's rate, round trips and jitter, and predicts when an exchange returns.
 
-The model is a FIFO queue for each direction, both drained at the estimated rate, followed by the flow's round trip.
+The model is a FIFO queue for each direction, each drained at its estimated rate, followed by the flow's round trip.
 A response that arrives outside the predicted range corrects the queues, and the rate integrates those corrections.
 Random loss and jitter are therefore no congestion (journal/link-scheduler.md). This module performs no I/O.
 """
@@ -26,11 +26,17 @@ PING_COUNT = 3
 JITTER_SAMPLE_COUNT = 64
 MIN_JITTER_BOUND_S, INITIAL_JITTER_BOUND_S = 0.0015, 0.01
 MAX_PENDING_COUNT = 1024
+UPLINK_RECOVERY_FACTOR = 1.002
+"""Per row exchange during a download. A downlink queue hides an uplink estimate that is too low, so it must rise."""
+DIRECTION_TIMEOUT_S = 1.0
+"""A direction that has had no traffic of its own for this long takes the rate of the other."""
 
 
 class LinkModel:
     def __init__(self, budget_bytes_per_s: float) -> None:
-        self.budget_bytes_per_s = self.rate_bytes_per_s = budget_bytes_per_s
+        self.budget_bytes_per_s = self.rate_bytes_per_s = self.uplink_bytes_per_s = budget_bytes_per_s
+        self._downloaded_s = self._uploaded_s = -math.inf
+        """When the last answered fragment of a download was sent, and the last answered row or uploaded fragment."""
         self.jitter_bound_s = INITIAL_JITTER_BOUND_S
         """How much later than predicted a response may be without implying a queue."""
         self.uplink_idle_s = self.downlink_idle_s = -math.inf
@@ -39,6 +45,7 @@ class LinkModel:
         self._jitter_sample_count = 4
         self._excess_s = self._link_time_s = self._residual_s = 0.0
         """Of the previous response: its round trip above the minimum, its transmission time, and its jitter."""
+        self._request_time_s = 0.0
         self._growth_count = 0
         """The consecutive responses whose round trip exceeded the previous one by more than jitter explains."""
         self._min_exchange_bytes = math.inf
@@ -51,7 +58,7 @@ class LinkModel:
 
     def set_budget(self, budget_bytes_per_s: float) -> None:
         if budget_bytes_per_s != self.budget_bytes_per_s:
-            self.budget_bytes_per_s = self.rate_bytes_per_s = budget_bytes_per_s
+            self.budget_bytes_per_s = self.rate_bytes_per_s = self.uplink_bytes_per_s = budget_bytes_per_s
 
     def get_drain_end_s(self, now_s: float) -> float:
         """Return the time before which traffic that saturates the link must not send."""
@@ -97,7 +104,7 @@ class LinkModel:
     def predict_finish_s(self, request_bytes: int, response_bytes: int, now_s: float) -> float:
         """Return when the response to a request that is sent at `now_s` can arrive, less its flow's round trip."""
         rate, uplink_idle_s, downlink_idle_s = self.rate_bytes_per_s, self.uplink_idle_s, self.downlink_idle_s
-        uplink_end_s = (now_s if now_s > uplink_idle_s else uplink_idle_s) + request_bytes / rate
+        uplink_end_s = (now_s if now_s > uplink_idle_s else uplink_idle_s) + request_bytes / self.uplink_bytes_per_s
         return (uplink_end_s if uplink_end_s > downlink_idle_s else downlink_idle_s) + response_bytes / rate
 
     def record_request(self, exchange: Exchange) -> None:
@@ -118,23 +125,32 @@ class LinkModel:
             self._pending.popleft().is_pending = False
         rate, bound_s, excess_s = self.rate_bytes_per_s, self.jitter_bound_s, round_trip_s - flow.min_round_trip_s
         predicted_s = exchange.finish_s + (response_bytes - exchange.response_bytes) / rate
-        error_s = exchange.sent_s + excess_s + self._min_exchange_bytes / rate - predicted_s
+        uplink_rate = self.uplink_bytes_per_s
+        min_time_s = self._min_exchange_bytes * (1 / uplink_rate + 1 / rate) / 2
+        error_s = exchange.sent_s + excess_s + min_time_s - predicted_s
         jitter_s = min(abs(error_s - self._residual_s), bound_s)
         self._jitter_sample_count += self._jitter_sample_count < JITTER_SAMPLE_COUNT
         self.jitter_bound_s += (MIN_JITTER_BOUND_S + 3 * jitter_s - bound_s) / self._jitter_sample_count
         residual_s = bound_s if error_s > bound_s else error_s if error_s > -bound_s / 4 else -bound_s / 4
-        link_time_s, correction_s = exchange_bytes / rate, error_s - residual_s
-        packet_time_s = max(exchange.request_bytes, response_bytes) / rate
+        request_time_s, response_time_s = exchange.request_bytes / uplink_rate, response_bytes / rate
+        link_time_s, correction_s = request_time_s + response_time_s, error_s - residual_s
+        packet_time_s = max(request_time_s, response_time_s)
         has_grown = excess_s > self._excess_s + bound_s / 2 + max(link_time_s - self._link_time_s, 0)
         is_small_follower = correction_s > 0 and link_time_s < self._link_time_s / 2
         if has_grown or not is_small_follower:  # A small packet in the queue behind a large one adds no delay.
             self._growth_count = self._growth_count + 1 if has_grown else 0
+        is_uplink, budget = self._record_direction(exchange), self.budget_bytes_per_s
+        own_rate, step_s = uplink_rate if is_uplink else rate, link_time_s - self._link_time_s
+        if self._has_two_rates(exchange.sent_s):  # Only the time in its own direction depends on `own_rate`.
+            request_step_s = request_time_s - self._request_time_s
+            step_s = request_step_s if is_uplink else step_s - request_step_s
+        self._request_time_s = request_time_s
         if has_grown and self._growth_count >= FADE_GROWTH_COUNT and correction_s > 0:
             factor = 1 / math.sqrt(1 + min(excess_s - self._excess_s, correction_s) / packet_time_s)
         else:
-            factor = self._compute_rate_factor(residual_s, correction_s, link_time_s, packet_time_s)
-        budget = self.budget_bytes_per_s
-        self.rate_bytes_per_s = min(max(factor * rate, MIN_RATE_SHARE * budget), MAX_RATE_SHARE * budget)
+            factor = self._compute_rate_factor(residual_s, correction_s, step_s, packet_time_s, own_rate)
+        own_rate = min(max(factor * own_rate, MIN_RATE_SHARE * budget), MAX_RATE_SHARE * budget)
+        self._set_rate(own_rate, is_uplink, exchange.sent_s)
         self._excess_s, self._link_time_s, self._residual_s = excess_s, link_time_s, residual_s
         if correction_s > bound_s or rate < 0.9 * budget:
             interval_s = FAST_PING_INTERVAL_S if correction_s > bound_s else PING_INTERVAL_S
@@ -146,23 +162,46 @@ class LinkModel:
             for later in self._pending:
                 self._enqueue_exchange(later)
 
+    def _record_direction(self, exchange: Exchange) -> bool:
+        """Return whether `exchange` measures the uplink."""
+        if exchange.traffic_class is TrafficClass.CONTROL:
+            return False
+        if exchange.traffic_class is TrafficClass.SYNC and exchange.response_bytes > exchange.request_bytes:
+            self._downloaded_s = exchange.sent_s
+            return False
+        self._uploaded_s = exchange.sent_s
+        return True
+
+    def _has_two_rates(self, sent_s: float) -> bool:
+        return sent_s <= min(self._downloaded_s, self._uploaded_s) + DIRECTION_TIMEOUT_S
+
+    def _set_rate(self, rate: float, is_uplink: bool, sent_s: float) -> None:
+        """While rows and a download share the link, each measures its own direction. The uplink is never faster."""
+        if not self._has_two_rates(sent_s):
+            self.rate_bytes_per_s = self.uplink_bytes_per_s = rate
+        elif is_uplink:
+            self.uplink_bytes_per_s = min(UPLINK_RECOVERY_FACTOR * rate, self.rate_bytes_per_s)
+            self.rate_bytes_per_s = max(self.rate_bytes_per_s, rate)
+        else:
+            self.rate_bytes_per_s, self.uplink_bytes_per_s = rate, min(self.uplink_bytes_per_s, rate)
+
     def _get_pause_s(self) -> float:
         return 1.5 * self.jitter_bound_s
 
     def _enqueue_exchange(self, exchange: Exchange) -> None:
         finish_s = self.predict_finish_s(exchange.request_bytes, exchange.response_bytes, exchange.sent_s)
-        self.uplink_idle_s = max(exchange.sent_s, self.uplink_idle_s) + exchange.request_bytes / self.rate_bytes_per_s
+        self.uplink_idle_s = max(exchange.sent_s, self.uplink_idle_s) + exchange.request_bytes / self.uplink_bytes_per_s
         self.downlink_idle_s = exchange.finish_s = finish_s
 
     def _compute_rate_factor(
-        self, residual_s: float, correction_s: float, link_time_s: float, packet_time_s: float
+        self, residual_s: float, correction_s: float, step_s: float, packet_time_s: float, rate: float
     ) -> float:
-        bound_s, step_s = self.jitter_bound_s, link_time_s - self._link_time_s
+        bound_s = self.jitter_bound_s
         weight = packet_time_s / (RATE_TIME_CONSTANT_S + 2 * packet_time_s)
         level = (residual_s - TARGET_RESIDUAL_SHARE * (bound_s - MIN_JITTER_BOUND_S)) / bound_s
         slope = (residual_s - self._residual_s) * step_s / (step_s * step_s + bound_s * bound_s)
         drift = weight * RATE_DRIFT_GAIN * level + RATE_REGRESSION_GAIN * slope
-        if drift < 0 and self.rate_bytes_per_s >= self.budget_bytes_per_s:
+        if drift < 0 and rate >= self.budget_bytes_per_s:
             drift = 0.0
         correction = correction_s and weight * min(max(correction_s / packet_time_s, -2), 2)
         return math.exp(-correction - drift)

@@ -8,6 +8,7 @@ from collections import defaultdict
 from collections.abc import Callable
 
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from msgspec.structs import replace
 
 from cellcascade.config.links import MIN_IP_PACKET_BYTES, LinkSettings
 from cellcascade.link.budget.buckets import LinkBudget, TrafficClass
@@ -61,8 +62,10 @@ class LinkScheduler:
         self.sync_call_count = 0
         self.transfer_due_s = now_s
         """When the next fragment may leave even on a busy link. It is in the future while a transfer advances."""
-        self._tunnel_overhead_bytes = settings.tunnel_overhead_bytes
-        self._max_control_bytes = compute_control_bytes_per_machine(settings)
+        self.control_blocked_s = -math.inf
+        """When a control call last had to wait for budget."""
+        self.settings = settings
+        """`mtu_bytes` and `budget_per_direction` keep their first values, on which the calls in progress depend."""
         self._send_datagram = send_datagram
         self._metrics = metrics
         self._exchanges: dict[bytes, tuple[Exchange, MachineState, AESGCM, ResponseCallback]] = {}
@@ -77,8 +80,17 @@ class LinkScheduler:
 
     def require_header_bytes(self, ip_udp_header_bytes: int) -> None:
         """Count at least `ip_udp_header_bytes` for every later datagram."""
-        overhead_bytes = ip_udp_header_bytes + ENVELOPE_BYTES + self._tunnel_overhead_bytes
+        overhead_bytes = ip_udp_header_bytes + ENVELOPE_BYTES + self.settings.tunnel_overhead_bytes
         self.datagram_overhead_bytes = max(self.datagram_overhead_bytes, overhead_bytes)
+
+    def set_tunnel_overhead(self, overhead_bytes: int, now_s: float) -> None:
+        """Count `overhead_bytes` for every later datagram, as far as the MTU of the start-up leaves room for it."""
+        overhead_bytes = min(overhead_bytes, self.settings.mtu_bytes - MIN_IP_PACKET_BYTES)
+        if change_bytes := overhead_bytes - self.settings.tunnel_overhead_bytes:
+            self.settings = replace(self.settings, tunnel_overhead_bytes=overhead_bytes)
+            self.datagram_overhead_bytes += change_bytes
+            self.mtu = PathMtu(MIN_IP_PACKET_BYTES + overhead_bytes, self.settings.mtu_bytes)
+            self.budget.set_limits(build_tower_limits(self.settings), now_s)
 
     def list_live_machines(self) -> list[MachineState]:
         """Return the hub machines that have a session. The caller detects a slow or unresponsive one."""
@@ -165,7 +177,7 @@ class LinkScheduler:
         """Return whether a request and response of `payload_bytes` fit the machine's part of the control reserve."""
         self.expire_exchanges(now_s)
         exchange_bytes = payload_bytes + 2 * self.datagram_overhead_bytes
-        return machine.outstanding_control_bytes + exchange_bytes <= self._max_control_bytes
+        return machine.outstanding_control_bytes + exchange_bytes <= compute_control_bytes_per_machine(self.settings)
 
     def handle_datagram(self, datagram: bytes, arrival_s: float, now_s: float) -> None:
         """Pass each authentic response to its request's callback, once. Ignore all else but a session reset."""

@@ -13,6 +13,8 @@ _LOSS_SAMPLE_COUNT, _WINDOW_SAMPLE_COUNT = 2000, 100
 _CONGESTION_LOSS = 0.2
 """A window that loses this much more than the link's random loss indicates a policer. Half as much confirms one."""
 _POLICED_RATE_GROWTH = 1.02
+_MAX_WINDOW_S = 100.0
+"""A policed rate expires if it has not been tested for this long."""
 _BLACK_HOLE_LOSS_COUNT = 8
 
 
@@ -47,6 +49,9 @@ class LossMonitor:
             self.policed_until_s = exchange.sent_s + backlog_s + duration_s
 
     def settle_exchanges(self, now_s: float) -> None:
+        if now_s > self._window_start_s + _MAX_WINDOW_S and self.policed_bytes_per_s < math.inf:
+            self.policed_bytes_per_s, self.policed_until_s, self._loss_before_reduction = math.inf, -math.inf, 0.0
+            self._start_window(now_s)
         unsettled, decay = self._unsettled, 1 - 1 / _LOSS_SAMPLE_COUNT
         while unsettled and unsettled[0].sent_s < now_s - _SETTLING_TIME_S:
             exchange = unsettled.popleft()
@@ -81,7 +86,7 @@ class LossMonitor:
         elif self.policed_bytes_per_s == math.inf:
             self._random_loss += (min(loss, _CONGESTION_LOSS / 2) - self._random_loss) / 4
         else:
-            self.policed_bytes_per_s *= _POLICED_RATE_GROWTH ** min(max(end_s - self._window_start_s, 1), 100)
+            self.policed_bytes_per_s *= _POLICED_RATE_GROWTH ** min(max(end_s - self._window_start_s, 1), _MAX_WINDOW_S)
         self._start_window(end_s)
 
 

@@ -7,7 +7,12 @@ from functools import partial
 
 from cellcascade.config.fleet import Fleet
 from cellcascade.link.budget.buckets import TrafficClass
-from cellcascade.link.budget.tower_budget import CREDIT_LEASE_S, compute_handshake_bytes, plan_access_link
+from cellcascade.link.budget.tower_budget import (
+    CONTROL_SHARE,
+    CREDIT_LEASE_S,
+    compute_handshake_bytes,
+    plan_access_link,
+)
 from cellcascade.link.datagram.envelope import CALL_CHANNEL, IPV6_UDP_HEADER_BYTES
 from cellcascade.link.datagram.flow import Exchange
 from cellcascade.link.datagram.frames import HEARTBEAT_REQUEST, HEARTBEAT_RESPONSE, Demand, RequestKind
@@ -45,7 +50,7 @@ class SessionManager:
         self._mean_demand_bytes_per_s = self._peak_demand_bytes_per_s = 0.0
         self._paths = paths
         self._on_session = on_session
-        self._handshake_bytes = compute_handshake_bytes(context.fleet.links)
+        self._heartbeat_allowance_bytes = 0.0
         self._connecting: set[MachineState] = set()
         self._is_check_requested = asyncio.Event()
         self._fleet: Fleet | None = None
@@ -64,9 +69,7 @@ class SessionManager:
                     self._update_rate(now_s)
                     self._update_demand()
                     self._paths.check_paths(now_s)
-                    for machine in self._scheduler.machines.values():
-                        if self._is_heartbeat_due(machine, now_s):
-                            self._send_heartbeat(machine, now_s)
+                    self._send_due_heartbeats(now_s)
                 for machine in self._scheduler.machines.values():
                     if machine.needs_key(now_s) and machine not in self._connecting:
                         self._connecting.add(machine)
@@ -93,6 +96,7 @@ class SessionManager:
         if fleet is self._fleet:
             return
         self._fleet = fleet
+        self._scheduler.set_tunnel_overhead(fleet.links.tunnel_overhead_bytes, time.monotonic())
         if (tls_context := self._credentials.get_client_context()) is not self._tls_context:
             self._tls_context = tls_context
             for machine in self._scheduler.machines.values():
@@ -131,6 +135,24 @@ class SessionManager:
         if rate != self._scheduler.budget.rate_bytes_per_s:
             self._scheduler.budget.set_rate(rate, now_s)
 
+    def _send_due_heartbeats(self, now_s: float) -> None:
+        """While a control call waits for budget, heartbeats get half of the control share, and take turns.
+
+        They are the smallest exchanges, so they would otherwise take each byte before a poll has enough.
+        """
+        scheduler = self._scheduler
+        size_bytes = HEARTBEAT_REQUEST.size + HEARTBEAT_RESPONSE.size + 2 * scheduler.datagram_overhead_bytes
+        refill_bytes = CONTROL_SHARE / 2 * scheduler.budget.rate_bytes_per_s * HEARTBEAT_INTERVAL_S
+        self._heartbeat_allowance_bytes = min(self._heartbeat_allowance_bytes, size_bytes) + refill_bytes
+        machines = [machine for machine in scheduler.machines.values() if self._is_heartbeat_due(machine, now_s)]
+        if now_s < scheduler.control_blocked_s + HEARTBEAT_INTERVAL_S:
+            machines = [machine for machine in machines if machine.session]
+            machines.sort(key=lambda machine: machine.heartbeat_sent_s)
+            del machines[int(self._heartbeat_allowance_bytes // size_bytes) :]
+            self._heartbeat_allowance_bytes -= len(machines) * size_bytes
+        for machine in machines:
+            self._send_heartbeat(machine, now_s)
+
     def _is_heartbeat_due(self, machine: MachineState, now_s: float) -> bool:
         """Without credit to renew, heartbeats only track the clock, so they slow down as the session ages."""
         session = machine.session
@@ -156,7 +178,9 @@ class SessionManager:
             now_s,
             now_s + HEARTBEAT_LIFETIME_S,
         )
-        machine.missed_heartbeat_count += exchange is not None
+        if exchange is not None:
+            machine.missed_heartbeat_count += 1
+            machine.heartbeat_sent_s = now_s
 
     def _handle_heartbeat(
         self, machine: MachineState, session: TowerSession, frame: bytes, exchange: Exchange, now_s: float
@@ -186,7 +210,7 @@ class SessionManager:
         self._connecting.remove(machine)
 
     async def _create_session(self, machine: MachineState) -> None:
-        budget, size_bytes = self._scheduler.budget, self._handshake_bytes
+        budget, size_bytes = self._scheduler.budget, compute_handshake_bytes(self._scheduler.settings)
         while not budget.reserve_bytes(TrafficClass.HANDSHAKE, size_bytes, size_bytes, time.monotonic()):
             await asyncio.sleep(HANDSHAKE_BUDGET_WAIT_S)
         host, port = machine.address

@@ -60,6 +60,7 @@ class MachineState:
     flows: defaultdict[int, Flow] = field(default_factory=lambda: defaultdict(Flow))
     """By channel."""
     answered_s: float = -math.inf
+    heartbeat_sent_s: float = -math.inf
     missed_heartbeat_count: int = 0
     address_index: int = 0
     """Which of the host's IP addresses the next key exchange uses."""

@@ -129,6 +129,7 @@ class HttpTransport(Transport):
         """By core ID, the timeouts of a hub machine's pending calls, and the time up to which they can be extended."""
         self._extension_ends_s: defaultdict[str, float] = defaultdict(float)
         self._share_mbps = 0.0
+        self._links = context.fleet.links
         self._fleet: Fleet | None = None
         self.chunk_bytes = OPERATOR_CHUNK_BYTES
         self._apply_fleet()
@@ -176,7 +177,8 @@ class HttpTransport(Transport):
         if fleet is not self._fleet and node_id is not None:
             self._fleet = fleet
             share_mbps = compute_share_mbps(fleet, node_id)
-            if share_mbps != self._share_mbps:
+            if (share_mbps, fleet.links) != (self._share_mbps, self._links):
+                self._links = fleet.links
                 self._share_mbps, self.chunk_bytes, self._budgets = share_mbps, compute_chunk_bytes(share_mbps), {}
         return fleet
 

@@ -21,6 +21,7 @@ from cellcascade.tower.escalation.batch import Batch
 from cellcascade.tower.row import UncertainRow
 
 _HEADER_BYTES = REQUEST_OVERHEAD_BYTES + MESSAGE_OVERHEAD_BYTES
+_ESTIMATE_LIFETIME_S = 0.5
 get_confidence, get_deadline_s = attrgetter("confidence"), attrgetter("deadline_s")
 _get_decision_type, _get_features = attrgetter("decision_type"), attrgetter("features")
 
@@ -35,6 +36,17 @@ class BatchPacker:
         self._row_bytes: float = codec.compact_row_bytes if self._is_compact else codec.exact_row_bytes
         """A moving average for compact rows, whose size depends on their values."""
         self._answer_bytes = 4 * model.gate.class_count
+        self._has_new_sample = False
+        self._expiry_s = 0.0
+
+    def expire_estimate(self, rows: list[UncertainRow], now_s: float) -> None:
+        """Lower an old size estimate to that of the unsent `rows`. Otherwise it could keep every row from a batch."""
+        if now_s < self._expiry_s:
+            return
+        if self._is_compact and not self._has_new_sample and self._row_bytes > self._codec.compact_row_bytes:
+            sizes_bytes = list(map(len, self._encode_compact_rows(rows))) if rows else []
+            self._row_bytes = min(self._row_bytes, min(sizes_bytes, default=self._codec.compact_row_bytes))
+        self._has_new_sample, self._expiry_s = False, now_s + _ESTIMATE_LIFETIME_S
 
     def compute_wire_bytes(self, row_count: int, body_bytes: int = 0) -> tuple[int, int]:
         """Return the most that a request with `row_count` rows and its response take, in all their datagrams."""
@@ -76,20 +88,22 @@ class BatchPacker:
     def encode_batch(self, rows: list[UncertainRow]) -> Batch:
         """Encode the least confident of `rows` that fit one datagram, and at least one row."""
         rows = sorted(rows, key=get_confidence)
-        decision_types, features = map(_get_decision_type, rows), map(_get_features, rows)
         if self._is_compact:
-            table = np.frombuffer(b"".join(features), np.float32).reshape(len(rows), -1)
-            parts = self._codec.encode_compact_rows(np.frombuffer(bytes(decision_types), np.uint8), table)
+            parts, self._has_new_sample = self._encode_compact_rows(rows), True
             size_bytes, max_bytes = sum(map(len, parts)), self._get_max_rows_bytes()
             self._row_bytes += (size_bytes / len(parts) - self._row_bytes) / 8
             while size_bytes > max_bytes and len(parts) > 1:
                 size_bytes -= len(parts.pop())
                 rows.pop()
         else:
-            parts = self._codec.encode_exact_rows(decision_types, features)
+            parts = self._codec.encode_exact_rows(map(_get_decision_type, rows), map(_get_features, rows))
         body = self._codec.join_rows(parts, self._is_compact)
         sizes_bytes = len(rows) * self._answer_bytes, *self.compute_wire_bytes(len(rows), len(body))
         return Batch(rows, body, self._is_compact, *sizes_bytes, min(map(get_deadline_s, rows)))
+
+    def _encode_compact_rows(self, rows: list[UncertainRow]) -> list[bytes]:
+        table = np.frombuffer(b"".join(map(_get_features, rows)), np.float32).reshape(len(rows), -1)
+        return self._codec.encode_compact_rows(np.frombuffer(bytes(map(_get_decision_type, rows)), np.uint8), table)
 
     def _get_max_rows_bytes(self) -> int:
         return self._scheduler.max_payload_bytes - _HEADER_BYTES - BODY_HEADER_BYTES

@@ -122,6 +122,7 @@ class Escalator:
 
     def _update_plan(self, now_s: float) -> None:
         scheduler, selector, sender = self._scheduler, self._selector, self._sender
+        self._packers[1].expire_estimate([row for row in self.rows[-4:] if row.model is self._model], now_s)
         selector.update_workers(max(self.schedule.slack_s / 3, 4 * HOST_TIME_S))
         workers = selector.list_usable_workers(now_s)
         self._round_trip_s = sum([worker.round_trip_s for worker in workers]) / max(len(workers), 1)
@@ -218,7 +219,7 @@ class Escalator:
         is_affordable = request_bytes + response_bytes <= credit_bytes
         queue_s = 0.0 if self._scheduler.sync_call_count else max(link.uplink_idle_s - now_s, 0.0)
         extra_bytes = request_bytes - compact_packer.compute_wire_bytes(len(rows))[0]
-        is_short = queue_s + extra_bytes / link.rate_bytes_per_s <= self.schedule.exact_time_s
+        is_short = queue_s + extra_bytes / link.uplink_bytes_per_s <= self.schedule.exact_time_s
         is_whole = (
             request_bytes <= self._scheduler.mtu.size_bytes or self.schedule.send_interval_s == self.schedule.tick_s
         )

@@ -23,7 +23,7 @@ class LinkUtilization:
         scheduler = self._scheduler
         duration_s = max(
             (request_bytes + response_bytes) / scheduler.budget.rate_bytes_per_s,
-            request_bytes / (_UPLINK_SHARE * scheduler.model.rate_bytes_per_s),
+            request_bytes / (_UPLINK_SHARE * scheduler.model.uplink_bytes_per_s),
             request_bytes / scheduler.losses.policed_bytes_per_s,
         )
         self._utilization, self._updated_s = self._get_utilization(now_s) + duration_s / _SMOOTHING_TIME_S, now_s

@@ -6,7 +6,9 @@ from cellcascade.generation.messages import ACTIVATION_QUORUM, ActivationRecord
 
 
 class LowerBoundSearch:
-    def __init__(self) -> None:
+    def __init__(self, needs_all_records: bool) -> None:
+        self._needs_all_records = needs_all_records
+        """Set if the tower may have recorded an activation on a single machine."""
         self._records: dict[str, ActivationRecord | None] = {}
         self._confirmed_target: int | None = None
 
@@ -23,6 +25,7 @@ class LowerBoundSearch:
         Any number of records that are not current proves nothing, because all disks may be copies of one old time.
         """
         records = [record for machine_id in machine_ids if (record := self._records.get(machine_id))]
-        if sum(record.is_current for record in records) < ACTIVATION_QUORUM:
+        quorum = len(machine_ids) if self._needs_all_records else ACTIVATION_QUORUM
+        if sum(record.is_current for record in records) < quorum:
             return self._confirmed_target
         return max(record.generation for record in records)

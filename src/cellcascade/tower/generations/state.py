@@ -12,13 +12,13 @@ MAX_PENDING_TARGETS = 32
 
 
 class TowerGenerationState:
-    def __init__(self, tower_id: str, chain: ManifestChain) -> None:
+    def __init__(self, tower_id: str, chain: ManifestChain, has_persistent_watermark: bool) -> None:
         self._tower_id = tower_id
         self._chain = chain
         self.release: Release | None = None
         self._lowest_permitted: int | None = None
         """The lowest generation that may be activated; None while the tower cannot bound what it ran before."""
-        self._bound_search: LowerBoundSearch | None = LowerBoundSearch()
+        self._bound_search: LowerBoundSearch | None = LowerBoundSearch(needs_all_records=has_persistent_watermark)
         self._stored_activation = 0
         """The generation that the tower ran before its restart, according to its watermark or its data disk."""
         self._is_resume_pending = False
@@ -54,7 +54,7 @@ class TowerGenerationState:
     def explain_wait(self) -> str | None:
         """Return what the tower awaits in order not to go backwards, if that keeps it from serving."""
         if self._lowest_permitted is None:
-            return "the tower has no watermark, and awaits its last generation from two hub machines or from the core"
+            return "the tower has no watermark, and awaits its last generation from its hub's machines or from the core"
         if not self._activations and self._targets and self._targets[-1] < self._lowest_permitted:
             return f"the tower ran generation {self._lowest_permitted}, and its hub has only {self._targets[-1]}"
         return None
@@ -119,6 +119,23 @@ class TowerGenerationState:
     def is_target(self, number: int) -> bool:
         return number in self._targets and number >= (self._lowest_permitted or 0)
 
+    def list_interim_candidates(self) -> list[int]:
+        """Return the older generations that the hub serves, while the tower runs none and no target is ready."""
+        lowest = self._lowest_permitted
+        if self._activations or lowest is None or self.release is None or any(map(self.is_target, self._ready)):
+            return []
+        numbers = {lowest, self.release.rollback_target or lowest}.intersection(self._ready, self._available)
+        return sorted(number for number in numbers if lowest <= number < self.release.released)
+
+    def find_interim_generation(self) -> int | None:
+        """Return the newest candidate, if the manifests up to the release show that no rollback has followed it."""
+        manifests = self._chain.manifests
+        for number in reversed(self.list_interim_candidates()):
+            is_linked = all(other in manifests for other in range(number, self._get_released() + 1))
+            if is_linked and number >= self._chain.find_newest_rollback():
+                return number
+        return None
+
     def can_resume(self) -> bool:
         return self._is_resume_pending and self._stored_activation == self._lowest_permitted
 
@@ -132,6 +149,8 @@ class TowerGenerationState:
     def find_ready_target(self) -> int | None:
         if self._lowest_permitted is None:
             return None
+        if (interim := self.find_interim_generation()) in self._downloaded:
+            return interim
         return max(filter(self.is_target, self._downloaded.intersection(self._ready)), default=None)
 
     def select_download(self) -> int | None:
@@ -147,17 +166,19 @@ class TowerGenerationState:
             candidates.insert(0, self._attempts[-1])
         if self.release and not any(map(self.is_target, self._targets)):
             candidates += [self.release.canary, self.release.rollback_target]
+        candidates.append(self.find_interim_generation())
         missing = (self._chain.manifests.keys() & self._available) - self._downloaded
         return next((number for number in candidates if number in missing), None)
 
     def is_download_obsolete(self, number: int) -> bool:
         """Return whether the download of `number`, a prefetch or a rolled-back target, must yield to a target."""
-        return not self.is_target(number) and any(map(self.is_target, self._targets))
+        is_needed = self.is_target(number) or number == self.find_interim_generation()
+        return not is_needed and any(map(self.is_target, self._targets))
 
     def evict_models(self, is_disk_full: bool) -> set[int]:
         """Forget the downloads that are no longer needed, and return the generations whose models stay on disk."""
         pending = list(filter(self.is_target, self._attempts))
-        retained = {self.get_active() or self._stored_activation, *pending[-1:]}
+        retained = {self.get_active() or self.find_interim_generation() or self._stored_activation, *pending[-1:]}
         if not is_disk_full:
             retained.update(self._activations, pending, list_release_generations(self.release))
         self._downloaded &= retained

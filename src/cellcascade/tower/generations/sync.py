@@ -27,6 +27,7 @@ from cellcascade.node.log import FailureLog
 from cellcascade.storage.blob_ref import BlobRef
 from cellcascade.storage.blob_store import BlobStore, MissingBlobError
 from cellcascade.storage.disk import Disk
+from cellcascade.storage.record_file import read_dispensable_record, write_record
 from cellcascade.tower.generations.state import TowerGenerationState
 
 PrepareGeneration = Callable[[Manifest, Model], Awaitable[Callable[[], None]]]
@@ -34,6 +35,8 @@ PrepareGeneration = Callable[[Manifest, Model], Awaitable[Callable[[], None]]]
 
 ACTIVATION_FILE = "activation"
 """On the watermark and on the data disk: the signed manifest of the last generation that the tower activated."""
+RECORD_KEY_FILE = "record-key"
+"""On a persistent watermark: the record key that two hub machines have stored."""
 MAX_HOLD_S = 1.0
 RECORD_TIMEOUT_S = 5.0
 MAX_PREFETCH_DELAY_S = 10.0
@@ -54,12 +57,14 @@ class TowerGenerationSync:
         self._blobs = BlobStore(context.disk)
         self._fetcher = ModelFetcher(context, self._blobs)
         self._store = ManifestStore(context.disk, keyring)
-        self._state = TowerGenerationState(context.node_id, self._store)
+        self._has_persistent_watermark = context.has_persistent_watermark
+        self._state = TowerGenerationState(context.node_id, self._store, self._has_persistent_watermark)
         self._unreachable_ids: set[str] = set()
         self._responsive_ids: set[str] = set()
         self._poll_failures = FailureLog(context.log, "hub_poll_failed")
         self._start_time = 0.0
         self._watermark_number = 0
+        self._recorded_key: int | None = None
         self._machine_responded = context.create_fleet_event()
         self._status_received = asyncio.Event()
         self._download_scope = CancelScope()
@@ -75,6 +80,7 @@ class TowerGenerationSync:
     async def run(self) -> None:
         await self._store.load_manifests()
         self._watermark_number = await self._read_activation(self._context.watermark)
+        self._recorded_key = read_dispensable_record(self._context.watermark, RECORD_KEY_FILE, int)
         if not self._watermark_number:
             self._context.log.emit_event("watermark_unavailable")
         self._state.handle_stored_activations(self._watermark_number, await self._read_activation(self._context.disk))
@@ -93,8 +99,13 @@ class TowerGenerationSync:
         except SYNC_ERRORS:
             return 0
 
-    def _get_rehome_count(self) -> int:
-        return self._context.fleet.towers_by_id[self._context.node_id].rehome_count
+    def _get_record_key(self) -> int:
+        """Return the `rehome_count` for the hub's records, which is complemented with a persistent watermark.
+
+        Such a tower may write to one machine, so a later process that reads only two must not find those records.
+        """
+        rehome_count = self._context.fleet.towers_by_id[self._context.node_id].rehome_count
+        return ~rehome_count if self._has_persistent_watermark else rehome_count
 
     def _list_machine_ids(self) -> list[str]:
         return [machine.id for machine in self._context.fleet.get_hub(self._context.node_id).machines]
@@ -124,7 +135,7 @@ class TowerGenerationSync:
         """Return whether `machine_id` answered."""
         context = self._context
         uptime_s = asyncio.get_running_loop().time() - self._start_time
-        poll = self._state.build_poll(self._get_rehome_count(), hold_s)
+        poll = self._state.build_poll(self._get_record_key(), hold_s)
         timeout_s = hold_s + context.fleet.distribution.poll_timeout_s
         try:
             status = await self._transport.call_method(machine_id, WATCH_HUB if hold_s else POLL_HUB, poll, timeout_s)
@@ -141,12 +152,23 @@ class TowerGenerationSync:
         self._responsive_ids.add(machine_id)
         self._unreachable_ids.discard(machine_id)
         self._state.handle_status(machine_id, status, uptime_s, self._list_machine_ids())
+        await self._fetch_interim_manifests(machine_id)
         can_activate = self._state.can_resume() or self._state.find_ready_target() not in (None, self._failed_number)
         if can_activate or self._state.is_download_obsolete(self._download_number):
             self._download_scope.cancel_operation()
         self._machine_responded.set()
         self._status_received.set()
         return True
+
+    async def _fetch_interim_manifests(self, machine_id: str) -> None:
+        release, numbers = self._state.release, self._state.list_interim_candidates()
+        if (
+            release
+            and numbers
+            and release.released - numbers[-1] < self._context.fleet.distribution.retained_patch_count
+        ):
+            with contextlib.suppress(*SYNC_ERRORS):
+                await self._store.fetch_manifests(self._transport, machine_id, range(numbers[-1], release.released))
 
     async def _adopt_release(self, machine_id: str, signed: Signed) -> None:
         release = verify_record(signed, Release, self._keyring)
@@ -182,7 +204,8 @@ class TowerGenerationSync:
                     record_failure(number, error)
             self._context.set_condition("awaiting_generation", self._state.explain_wait())
             if number := self._state.select_download():
-                if not self._state.is_target(number) and (delay_s := self._schedule_prefetch(number)) > 0:
+                is_prefetch = not self._state.is_target(number) and number != self._state.find_interim_generation()
+                if is_prefetch and (delay_s := self._schedule_prefetch(number)) > 0:
                     await consume_event(self._status_received, delay_s)
                     continue
                 try:
@@ -256,17 +279,26 @@ class TowerGenerationSync:
         self._recent_models[spec_ref] = model
 
     async def _record_at_hub(self, number: int) -> None:
-        activation = Activation(number, self._get_rehome_count())
+        activation = Activation(number, self._get_record_key())
         machine_ids, recorded_ids = self._list_machine_ids(), set[str]()
         self._context.random.shuffle(machine_ids)
         for machine_id in sorted(machine_ids, key=self._responsive_ids.__contains__, reverse=True):
             with contextlib.suppress(CallError):
                 call = self._transport.call_method(machine_id, RECORD_ACTIVATION, activation, RECORD_TIMEOUT_S)
                 recorded_ids.update(await call)
+            if recorded_ids and self._recorded_key == activation.rehome_count < 0:
+                return
             if len(recorded_ids) >= ACTIVATION_QUORUM:
+                await self._save_record_key(activation.rehome_count)
                 return
         awaited_ids = ", ".join(sorted(set(machine_ids) - recorded_ids))
         raise RetryLaterError(f"two hub machines must record the activation first; awaiting {awaited_ids}")
+
+    async def _save_record_key(self, key: int) -> None:
+        if self._has_persistent_watermark:
+            self._recorded_key = key
+            with contextlib.suppress(OSError):  # Without the file, the next process writes to two machines again.
+                await asyncio.to_thread(write_record, self._context.watermark, RECORD_KEY_FILE, key)
 
     def _write_activation(self, signed: Signed) -> None:
         data = msgspec.msgpack.encode(signed)

@@ -43,7 +43,7 @@ class LearningFleet:
             origin = SampleOrigin(f"tower-{index}", len(all_rows), generation, excess_loss)
             content = run_to_completion(train_delta(pair.tower, generation, 1, rows, _SETTINGS, generation, origin))
             data = msgspec.msgpack.encode(Delta(DeltaId(origin.tower_id, "0" * 16, generation), content))
-            if self._screening.screen_delta(data):
+            if self._screening.screen_delta(data, now_s=generation, period_s=1):
                 self._refused_tower_indices.append(index)
             else:
                 builder.add_delta(data, machine_ids=(), staleness=0)

@@ -1,0 +1,76 @@
+"""Small budgets, slow uplinks and changed link settings, in virtual time."""
+
+import asyncio
+import contextlib
+import dataclasses
+import math
+
+import pytest
+from msgspec.structs import replace
+
+from cellcascade.lab.network.links import Impairment
+from cellcascade.lab.virtual.sync import _TRANSFER
+from cellcascade.link.datagram.loss_monitor import LossMonitor
+from cellcascade.link.rpc import CallError, Priority
+from tests.link.virtual_link import TOWER_ID, VirtualLink
+
+
+@pytest.mark.parametrize(("rows_per_s", "round_trip_ms"), [(100, 20), (100, 30), (150, 20)])
+def test_download_makes_no_escalation_late_on_a_slow_uplink(rows_per_s, round_trip_ms):
+    link = VirtualLink(rate_mbps=8, round_trip_ms=round_trip_ms)
+    uplink = Impairment(frozenset([TOWER_ID]), frozenset(), "outbound", {"rate_mbps": 0.25})
+    link.fleet.network.links.set_impairments([uplink])
+    link.apply_load(rows_per_s, 3)
+    link.start_download()
+    assert link.measure_on_time_share(link.apply_load(rows_per_s, 15)) >= 0.99
+    assert link.synced_bytes / 15 > 100_000
+
+
+@pytest.mark.parametrize("budget", [{"hub_access_budget_mbps": 0.07}, {"tower_budget_mbps": 0.07}])
+def test_smallest_budget_carries_a_release_beside_escalations_polls_and_heartbeats(budget):
+    link, sizes_bytes = VirtualLink(links=budget), []
+    link.apply_load(100, 30)
+
+    async def read_release():
+        method = dataclasses.replace(_TRANSFER, priority=Priority.CONTROL)
+        with contextlib.suppress(CallError):
+            sizes_bytes.append(len(await link.tower.link.call_method("hub-0-a", method, (b"", 2000))))
+
+    link.tower.main_process.call_soon(lambda: asyncio.ensure_future(read_release()))
+    link.apply_load(100, 60)
+    assert sizes_bytes == [2000]
+
+
+def test_queued_chunks_of_a_slow_download_are_kept_at_the_hub():
+    link = VirtualLink(links={"tower_budget_mbps": 0.07})
+    link.apply_load(100, 20)
+    link.start_download()
+    link.apply_load(100, 150)
+    calls = [call for machine in link.machines.values() for call in list_calls(machine)]
+    assert sum(len(call.result[1]) > 60_000 for call in calls if call.result) >= 3
+
+
+def list_calls(machine):
+    return [call for session in machine.link._sessions.values() for call in session.calls._calls.values()]
+
+
+def test_new_tunnel_overhead_counts_toward_the_budget_without_a_restart():
+    link = VirtualLink(rate_mbps=8)
+    fleet = link.context.fleet
+    link.context.set_fleet(replace(fleet, links=replace(fleet.links, tunnel_overhead_bytes=200)))
+    link.advance_time(2)
+    link.start_download()
+    link.traffic.clear()
+    link.advance_time(10)
+    assert max(size_bytes for _, size_bytes in link.traffic) + 200 == 1500
+    assert 2_000_000 < sum(size_bytes + 200 for _, size_bytes in link.traffic) <= 2_500_000
+
+
+def test_policed_rate_expires_without_traffic():
+    monitor = LossMonitor()
+    monitor._start_window(0.0)
+    monitor.policed_bytes_per_s = 10.0
+    monitor.settle_exchanges(50)
+    assert monitor.policed_bytes_per_s == 10
+    monitor.settle_exchanges(101)
+    assert monitor.policed_bytes_per_s == math.inf

@@ -6,10 +6,32 @@ from msgspec.structs import replace
 
 from cellcascade.config.fleet import CoreNode
 from cellcascade.core.relay import add_relay_handlers
-from cellcascade.generation.messages import POLL_CORE, CoreRelease
+from cellcascade.generation.messages import POLL_CORE, WATCH_CORE, CoreRelease
 from cellcascade.generation.transfer import add_blob_handler, add_manifest_handler
 from cellcascade.storage.blob_store import BlobStore
 from tests.generation.sync_cluster import MACHINE_IDS, use_cluster
+
+
+def add_follower(cluster, run_follower):
+    cores = [CoreNode(id=name, host=name, witness=name == "witness") for name in ("core", "follower", "witness")]
+    cluster.network.fleet = replace(cluster.network.fleet, cores=tuple(cores))
+    cluster.network.add_node("follower", run_follower)
+    for node in cluster.nodes.values():
+        node.context.set_fleet(cluster.network.fleet)
+
+
+@use_cluster
+async def test_machines_watch_a_site_that_is_added_while_they_run(cluster):
+    async def handle_watch(peer, sequence):
+        watcher_ids.add(peer.node_id)
+        return await asyncio.sleep(10, sequence)
+
+    async def run_follower(node):
+        node.router.add_handler(WATCH_CORE, handle_watch)
+
+    watcher_ids = set()
+    add_follower(cluster, run_follower)
+    await cluster.wait_until(lambda: watcher_ids == set(MACHINE_IDS), 10)
 
 
 @use_cluster
@@ -44,11 +66,7 @@ async def test_hub_that_reaches_only_a_follower_without_the_blobs_gets_the_gener
         add_manifest_handler(node.router, cluster.core.chain.signed_manifests.get)
         add_relay_handlers(node.context, node, node.router)
 
-    cores = [CoreNode(id=name, host=name, witness=name == "witness") for name in ("core", "follower", "witness")]
-    cluster.network.fleet = replace(cluster.network.fleet, cores=tuple(cores))
-    cluster.network.add_node("follower", run_follower)
-    for node in cluster.nodes.values():
-        node.context.set_fleet(cluster.network.fleet)
+    add_follower(cluster, run_follower)
     add_relay_handlers((core := cluster.nodes["core"]).context, core, core.router)
     cluster.partition_nodes(["core"], MACHINE_IDS)
     await cluster.wait_for_towers(cluster.core.publish_import(), 120)

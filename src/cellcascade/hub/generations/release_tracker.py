@@ -30,6 +30,7 @@ from cellcascade.link.rpc import CallError, Peer, RetryLaterError, Router, Trans
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import FailureLog
 from cellcascade.node.notifier import Notifier
+from cellcascade.node.site_tasks import run_for_each_site
 
 RELEASE_FILE = "release"
 MAX_PENDING_POLLS_PER_SITE = 2
@@ -77,8 +78,7 @@ class ReleaseTracker:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._poll_core())
-            for site_id in self._context.fleet.site_ids:
-                tasks.create_task(self._watch_site(site_id))
+            tasks.create_task(run_for_each_site(self._context, self._watch_site))
             for peer_index in range(PEER_COUNT):
                 tasks.create_task(self._poll_peer(peer_index))
 

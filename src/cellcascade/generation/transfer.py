@@ -45,9 +45,12 @@ class HashMismatchError(CallError):
 
 
 class ChunkSource(Protocol):
-    chunk_bytes: int
     pipeline_depth: int
     """The number of chunk requests that one download keeps in flight."""
+
+    @property
+    def chunk_bytes(self) -> int:
+        """The largest request. It follows the link's budget."""
 
     async def read_chunk(self, request: BlobRequest) -> bytes:
         """Return exactly the requested range, or raise CallError."""
@@ -61,8 +64,11 @@ class PeerSource:
     def __init__(self, transport: Transport, peer_ids: Sequence[str], unreachable_ids: set[str] | None = None) -> None:
         self._transport = transport
         self._peer_ids = deque(peer_ids)
-        self.chunk_bytes = transport.chunk_bytes
         self._unreachable_ids = set() if unreachable_ids is None else unreachable_ids
+
+    @property
+    def chunk_bytes(self) -> int:
+        return self._transport.chunk_bytes
 
     async def read_chunk(self, request: BlobRequest) -> bytes:
         peer_ids = sorted(self._peer_ids, key=self._unreachable_ids.__contains__)
@@ -154,19 +160,24 @@ def check_blob_absent(blobs: BlobStore, sha256: str) -> None:
         raise UnreadableCopyError(f"cannot read blob {sha256}: {blobs.read_errors.get(sha256, 'try again')}")
 
 
+async def read_local_chunk(blobs: BlobStore, peer: Peer, request: BlobRequest) -> bytes | None:
+    """Core nodes and operators get an error for an unreadable blob, which is not lost."""
+    read_range = blobs.read_checksums if request.part is BlobPart.CHECKSUMS else blobs.read_range
+    data = await asyncio.to_thread(read_range, request.sha256, request.offset, request.length)
+    if data is None and peer.role in (Role.CORE, Role.OPERATOR):
+        await asyncio.to_thread(check_blob_absent, blobs, request.sha256)
+    return data
+
+
 def add_blob_handler(
     router: Router,
     blobs: BlobStore,
     caller_roles: tuple[Role, ...] = READ_BLOB.caller_roles,
 ) -> None:
-    """Serve READ_BLOB. Core nodes and operators get an error for an unreadable blob, which is not lost."""
+    """Serve READ_BLOB from `blobs`."""
 
     async def read_blob(peer: Peer, request: BlobRequest) -> BlobChunk:
-        read_range = blobs.read_checksums if request.part is BlobPart.CHECKSUMS else blobs.read_range
-        data = await asyncio.to_thread(read_range, request.sha256, request.offset, request.length)
-        if data is None and peer.role in (Role.CORE, Role.OPERATOR):
-            await asyncio.to_thread(check_blob_absent, blobs, request.sha256)
-        return BlobChunk(data)
+        return BlobChunk(await read_local_chunk(blobs, peer, request))
 
     router.add_handler(dataclasses.replace(READ_BLOB, caller_roles=caller_roles), read_blob)
 

@@ -9,7 +9,7 @@ import msgspec
 from cellcascade.delta.records import Delta, DeltaId, parse_delta_id
 from cellcascade.errors import InputError
 from cellcascade.hub.coalescer import Coalescer
-from cellcascade.hub.deltas.screening import TowerScreening
+from cellcascade.hub.deltas.screening import HubScreening
 from cellcascade.hub.deltas.verdicts import DeltaState, VerdictTable, VerdictTableV1
 from cellcascade.link.rpc import RetryLaterError
 from cellcascade.node.context import NodeContext
@@ -34,7 +34,7 @@ class DeltaStore:
         """The open deltas whose files cannot be read. They are not in `copies`, but may be intact, and are kept."""
         self.lineages: dict[DeltaId, int] = {}
         """The lineage of each delta that this process has stored and not yet deleted."""
-        self.screening = TowerScreening(context.conditions)
+        self.screening = HubScreening(context)
         self._context = context
         self._file = WatermarkedFile(context.disk, context.watermark, VERDICTS_NAME, VerdictTable, context.random)
         self._copy_locks = weakref.WeakValueDictionary[DeltaId, asyncio.Lock]()

@@ -28,6 +28,7 @@ from cellcascade.model.training.update import (
     select_trainer,
 )
 from cellcascade.node.context import NodeContext
+from cellcascade.node.intervals import sleep_interval
 from cellcascade.tower.deltas.reservoir import OutcomeReservoir
 from cellcascade.tower.deltas.scoring import OutcomeScorer, measure_excess_loss
 from cellcascade.tower.deltas.tower_model import TowerModel
@@ -78,11 +79,12 @@ class TowerTrainer:
     async def _produce_deltas(self) -> None:
         loop = asyncio.get_running_loop()
         # A random phase spreads the training and the uploads of towers that start together.
-        due_s = loop.time() + self._context.fleet.learning.delta_period_s * self._context.random.random()
+        share = self._context.random.random()
         while True:
-            await asyncio.sleep(due_s - loop.time())
+            await sleep_interval(lambda: self._context.fleet.learning.delta_period_s, share)
+            start_s = loop.time()
             await self._produce_delta()
-            due_s = max(due_s + self._context.fleet.learning.delta_period_s, loop.time())
+            share = 1 - (loop.time() - start_s) / self._context.fleet.learning.delta_period_s
 
     async def _produce_delta(self) -> None:
         settings = self._context.fleet.learning

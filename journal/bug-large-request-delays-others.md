@@ -13,3 +13,6 @@ batches in one loop iteration, one from the reader and one from the timer, which
 **Cost.** A backlog for a slow model is computed in batches of 32 rows instead of 128, so it takes longer.
 
 **Test.** `test_large_request_to_a_slow_model_leaves_other_callers_on_time`, on a simulated clock.
+
+**Failed attempt.** The limit first rose only after a call of 32 rows, so a fast model's first burst was split for no reason. That
+moved a hub's goodput in one overload test from 90.04% to 89.45% of the model's rate. Small calls now raise the limit too.

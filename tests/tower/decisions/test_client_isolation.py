@@ -89,6 +89,7 @@ async def test_narrow_outcomes_are_refused_before_they_are_widened(client):
 
 @pytest.mark.parametrize("is_native", [False, True])
 async def test_large_request_to_a_slow_model_leaves_other_callers_on_time(tower, connection, is_native):
+    await tower.activate_generation(2, threshold=0)
     compute_logits, tasks = tower.service.active.compute_logits, []
 
     def compute_slowly(features):

@@ -28,7 +28,9 @@ class RequestQueue:
         """In the order of their turns."""
         self._interrupted_caller: DecisionSink | None = None
         """The last batch ended within its rows."""
+        self._timed_model: ServedModel | None = None
         self._batch_row_limit = _MIN_BATCH_ROWS
+        """For `_timed_model`."""
 
     def add_chunk(self, chunk: Chunk) -> None:
         self._chunks_by_caller.setdefault(chunk[1], deque()).append(chunk)
@@ -44,6 +46,8 @@ class RequestQueue:
         if self._interrupted_caller is not None:  # It follows the callers that arrived during its call.
             callers[self._interrupted_caller] = callers.pop(self._interrupted_caller)
             self._interrupted_caller = None
+        if (model := next(iter(callers.values()))[0][0]) is not self._timed_model:
+            self._timed_model, self._batch_row_limit = model, _MIN_BATCH_ROWS
         batch: list[Chunk] = []
         free_row_count = self._batch_row_limit
         while callers and free_row_count:
@@ -65,6 +69,7 @@ class RequestQueue:
 
     def record_call(self, row_count: int, call_time_s: float) -> None:
         """Size the next batches so that a model call takes about _TARGET_CALL_TIME_S."""
-        if row_count >= _MIN_BATCH_ROWS:
-            target_row_count = row_count * _TARGET_CALL_TIME_S / max(call_time_s, 1e-9)
-            self._batch_row_limit = int(min(max(target_row_count, _MIN_BATCH_ROWS), _MAX_BATCH_ROWS))
+        target_row_count = int(min(row_count * _TARGET_CALL_TIME_S / max(call_time_s, 1e-9), _MAX_BATCH_ROWS))
+        # The fixed cost dominates a small call, so it can only show that larger batches are fast enough.
+        floor = _MIN_BATCH_ROWS if row_count >= _MIN_BATCH_ROWS else self._batch_row_limit
+        self._batch_row_limit = max(target_row_count, floor)

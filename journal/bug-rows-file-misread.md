@@ -12,6 +12,10 @@ anything else is refused, as is a file with both marks. Traces use the same code
 or all indices wherever the two readings differ, and are refused if both fit. A column has one reader: a shared value name
 takes the column `<input>_<name>`, or the file is refused.
 
+The first version let any named column decide. A model that tested the fix showed that an unused column with `"101,57"` then
+multiplied `-90.891` by 1,000. Only the columns that are read now count, and a file whose numbers contradict its delimiter's
+usual mark is refused if that would change a value.
+
 **Cost.** A file is parsed in three passes. Files that mix `0.5` and `0,5`, and files with semicolons or tabs whose only
 fractions look like `20.000`, are now refused.
 

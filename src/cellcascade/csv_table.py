@@ -1,6 +1,7 @@
 """Reads CSV files as recorders and spreadsheets write them."""
 
 import csv
+import functools
 import re
 from collections.abc import Callable, Collection, Mapping
 from pathlib import Path
@@ -24,6 +25,8 @@ _USUAL_DECIMAL_MARKS = {",": ".", ";": ","}
 """By delimiter."""
 
 RowT = TypeVar("RowT")
+_ColumnSelector = Callable[[tuple[str, ...]], Collection[str]]
+"""Returns the columns of a header that the caller reads as numbers. No other column affects their format."""
 
 
 class Table:
@@ -64,30 +67,31 @@ class Table:
         return rows
 
     def parse_numeric_rows(
-        self, is_numeric_column: Callable[[str], bool], parse_row: Callable[[dict[str, str]], RowT]
+        self, select_columns: _ColumnSelector, parse_row: Callable[[dict[str, str]], RowT]
     ) -> list[RowT]:
-        """Like `parse_rows`, but the numbers in the numeric columns have a decimal point and no thousands separator.
+        """Like `parse_rows`, but the numbers in the selected columns have a decimal point and no thousands separator.
 
         All of them must have one format. Raise InputError if no number shows what a separator in another one means.
         """
-        decimal_mark = self._find_decimal_mark(is_numeric_column)
+        select_columns = functools.cache(select_columns)
+        decimal_mark = self._find_decimal_mark(select_columns)
         pattern, other_mark = _NUMBER_PATTERNS[decimal_mark], "," if decimal_mark == "." else "."
 
         def convert_row(row: dict[str, str]) -> RowT:
-            for name, text in row.items():
-                if ("," in text or other_mark in text) and is_numeric_column(name) and pattern.fullmatch(text):
+            for name in select_columns(tuple(row)):
+                if ("," in (text := row[name]) or other_mark in text) and pattern.fullmatch(text):
                     row[name] = text.replace(other_mark, "").replace(",", ".")
             return parse_row(row)
 
         return self.parse_rows(convert_row)
 
-    def _find_decimal_mark(self, is_numeric_column: Callable[[str], bool]) -> str:
+    def _find_decimal_mark(self, select_columns: _ColumnSelector) -> str:
         proofs: dict[str, str] = {}  # By decimal mark, a number that is valid only with it.
         ambiguous_numbers: dict[str, str] = {}  # By separator, a number that is valid with both marks.
 
         def classify_numbers(row: dict[str, str]) -> None:
-            for name, text in row.items():
-                if ("," in text or "." in text) and is_numeric_column(name):
+            for name in select_columns(tuple(row)):
+                if "," in (text := row[name]) or "." in text:
                     marks = [mark for mark, pattern in _NUMBER_PATTERNS.items() if pattern.fullmatch(text)]
                     if len(marks) == 2:
                         ambiguous_numbers.setdefault(text[-4], f"{text!r} in column {name!r}")
@@ -97,15 +101,18 @@ class Table:
                 raise ValueError(f"{proofs['.']} needs a decimal point, but {proofs[',']} a decimal comma; use one")
 
         self.parse_rows(classify_numbers)
-        if proofs:
-            return next(iter(proofs))
         usual_mark = _USUAL_DECIMAL_MARKS.get(self.delimiter)
-        if number := next((text for mark, text in ambiguous_numbers.items() if mark != usual_mark), None):
+        decimal_mark = next(iter(proofs), usual_mark)
+        if proofs:  # One stray number must not turn the delimiter's usual decimal mark into a thousands separator.
+            number = ambiguous_numbers.get(usual_mark or "") if decimal_mark != usual_mark else None
+        else:
+            number = next((text for mark, text in ambiguous_numbers.items() if mark != usual_mark), None)
+        if number:
             raise InputError(
                 f"{self.path}: {number} may have a decimal mark or a thousands separator; "
                 "save the numbers without thousands separators, and with more or fewer than three decimals"
             )
-        return usual_mark or "."
+        return decimal_mark or "."
 
 
 def read_table(

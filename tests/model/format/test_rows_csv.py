@@ -45,6 +45,8 @@ def test_number_format_is_decided_once_for_the_file(tmp_path, delimiter, values,
         ("\t", "1,125|7", "thousands separator"),
         ("\t", "20.000|7", "thousands separator"),
         (",", '"1,125"|7', "thousands separator"),
+        (",", '-90.891|"101,57"', "'-90.891' in column 'a' may have"),
+        (";", "1,125|0.5", "'1,125' in column 'a' may have"),
         (";", "0.5|0,5", "line 2: '0.5' in column 'a' needs a decimal point, but '0,5' in column 'b' a decimal comma"),
         (";", "1,2,3|0,5", "column 'a' is '1,2,3'"),
     ],
@@ -75,6 +77,14 @@ def test_label_convention_is_decided_once_for_the_file(tmp_path, class_names, la
             read_lines(*arguments)
     else:
         assert read_lines(*arguments).labels.tolist() == expected
+
+
+@pytest.mark.parametrize("delimiter", [",", "\t"])
+@pytest.mark.parametrize("text", ['"101,57"', "192.168.100.200"])
+def test_column_that_no_input_reads_does_not_affect_the_number_format(tmp_path, delimiter, text):
+    schema = Schema((InputSpec("x", "float32", (2,), value_names=("a", "b")),), (OutputSpec("handoff", ("0", "1")),))
+    rows = read_lines(tmp_path, delimiter, [f"0|-90.125|0.5|{text}"], schema, "a|b|neighbours")
+    assert rows.features.tolist() == [[-90.125, 0.5]]
 
 
 def test_no_two_inputs_read_the_same_column(tmp_path):

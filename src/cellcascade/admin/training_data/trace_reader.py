@@ -39,7 +39,6 @@ REQUIRED_COLUMNS = (
 )
 RECORDER_COLUMNS = {"level": "rsrp", "qual": "rsrq", "lterssi": "rssi", "nrxlev1": "nrxrsrp", "nqual1": "nrxrsrq"}
 """The recorder's own names of columns."""
-_NUMERIC_COLUMNS = {"node", "cellid", *map(str.lower, VALID_RANGES)}
 TIMESTAMP_PATTERN = re.compile(r"(\d{4})[./-](\d\d)[./-](\d\d)[_T ](\d\d)[.:](\d\d)[.:](\d\d)")
 
 
@@ -59,7 +58,7 @@ def list_trace_paths(directory: Path) -> list[Path]:
 def read_trace(path: Path) -> Trace:
     """Keep the last row of each second, and repeat it for at most MAX_FILL_S seconds that have no row."""
     rows = Table(path, REQUIRED_COLUMNS, RECORDER_COLUMNS).parse_numeric_rows(
-        _NUMERIC_COLUMNS.__contains__, lambda row: (_parse_timestamp(row["timestamp"]), _parse_measurements(row))
+        _select_numeric_columns, lambda row: (_parse_timestamp(row["timestamp"]), _parse_measurements(row))
     )
     return _resample_rows(dict(rows))
 
@@ -72,6 +71,11 @@ def _is_recorder_log(path: Path) -> bool:
             return re.search(rb"(?i)\btimestamp\b.*\b(level|rsrp)\b", file.read(1 << 14)) is not None
     except OSError as error:
         raise InputError(f"cannot read {path}: {error.strerror}") from error
+
+
+def _select_numeric_columns(header: tuple[str, ...]) -> list[str]:
+    names = [*map(str.lower, VALID_RANGES), *(() if "rawcellid" in header else ("node", "cellid"))]
+    return [name for name in names if name in header]
 
 
 def _parse_timestamp(text: str) -> datetime:

@@ -62,14 +62,16 @@ class RowsFile:
         """Return the rows of the inputs of `schema`, and the name of each value's column."""
         inputs: list[tuple[InputSpec, list[str]]] = []
 
+        def select_columns(header: tuple[str, ...]) -> list[str]:
+            inputs[:] = _match_columns(schema, header)
+            return [name for _, names in inputs for name in names]
+
         def parse_row(row: dict[str, str]) -> Floats:
-            if not inputs:
-                inputs.extend(_match_columns(schema, tuple(row)))
             values = ([_parse_value(name, row[name], item.dtype) for name in names] for item, names in inputs)
             return np.concatenate([item.pack_values([part])[0] for (item, _), part in zip(inputs, values, strict=True)])
 
         if (key := schema.inputs if schema else None) not in self._features:
-            features = np.array(self._table.parse_numeric_rows(_is_feature_column, parse_row))
+            features = np.array(self._table.parse_numeric_rows(select_columns, parse_row))
             self._features[key] = features, tuple(name for _, names in inputs for name in names)
         return self._features[key]
 
@@ -90,13 +92,9 @@ def _parse_decision_type(row: dict[str, str]) -> DecisionType:
     return decision_type
 
 
-def _is_feature_column(name: str) -> bool:
-    return bool(name) and name not in _REQUIRED_COLUMNS
-
-
 def _match_columns(schema: Schema | None, header: tuple[str, ...]) -> list[tuple[InputSpec, list[str]]]:
     """Return each input with the names of its columns."""
-    columns = list(filter(_is_feature_column, header))
+    columns = [name for name in header if name and name not in _REQUIRED_COLUMNS]
     if not 1 <= len(columns) <= MAX_VALUE_COUNT:
         raise ValueError(f"expected 1 to {MAX_VALUE_COUNT} feature columns, found {len(columns)}")
     if schema is None:

@@ -3,6 +3,9 @@
 Found by a model that followed up leads on hubs and towers. After a hub's tower was moved and the hub's entry deleted, its
 acknowledged deltas were never folded.
 
+A model that tested the operator's commands found that one push that moved the towers and removed their hub also stranded them,
+because only the old hub can deliver a move.
+
 **Cause.** Nothing checked. A page only told the operator to watch a gauge.
 
 **Fix.** In its settings poll, a hub machine tells the core when its hub has no tower and its current verdict table has no open

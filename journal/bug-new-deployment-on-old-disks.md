@@ -3,6 +3,8 @@
 Found by a model that tested the operator's commands. A new deployment on the same machines published with status 0, but towers
 stayed `not_ready`. Behind a firewall built from the table of ports, a core could not recover.
 
+With emptied data directories, the old deployment's stored settings still retired the name of the new authority.
+
 **Cause.** Nodes kept the old deployment's watermarks and data, and no page said to empty them. The table omitted the core's calls
 to hub machines.
 

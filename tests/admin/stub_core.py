@@ -59,7 +59,11 @@ class StubCore:
                 return messages.CoreSettings(version, encode_fleet(self.get_fleet()), package)
             case messages.GET_PROGRESS:
                 node_versions = dict.fromkeys(self.get_fleet().node_ids, version) | self.reported_versions
-                return {node_id: messages.NodeProgress(number, None) for node_id, number in node_versions.items()}
+                return {
+                    node_id: messages.NodeProgress(number, None)
+                    for node_id, number in node_versions.items()
+                    if number is not None
+                }
             case messages.LIST_SETTINGS:
                 return versions
             case messages.READ_SETTINGS:

@@ -8,7 +8,7 @@ from cellcascade.admin.authority import KeyKind
 from cellcascade.admin.deployment import create_deployment, migrate_fleet_file, open_deployment
 from cellcascade.admin.inventory import EXAMPLE_INVENTORY_PATH, read_inventory
 from cellcascade.cli.options import call_core
-from cellcascade.config.fleet import load_fleet
+from cellcascade.config.fleet import Tower, load_fleet
 from cellcascade.config.links import LinkSettings
 from cellcascade.errors import InputError
 from cellcascade.link.identity.credentials import load_credentials
@@ -194,3 +194,13 @@ def test_an_operator_learns_at_once_that_its_certificate_is_retired(fleet_path, 
     deployment.retire_old_keys(0, 0)
     with pytest.raises(InputError, match="retired authority 'cellcascade CA'; get these credentials again"):
         call_core(fleet_path, old, lambda client: client.get_status())
+
+
+@pytest.mark.parametrize("last_lines", ["", '\n[towers.routes]\nhub-1-a = "127.0.0.9"  # NAT'])
+def test_a_tower_is_added_to_a_file_without_a_final_newline(fleet_path, last_lines):
+    head, _, last_entry = fleet_path.read_text().rpartition("[[towers]]")
+    fleet_path.write_text(f"{head}[[towers]]" + last_entry.partition("\n\n")[0].rstrip() + last_lines)
+    towers = load_fleet(fleet_path).towers
+    with open_deployment(fleet_path) as deployment:
+        deployment.add_tower("added", "hub-1")
+    assert load_fleet(fleet_path).towers == (*towers, Tower(id="added", hub="hub-1"))

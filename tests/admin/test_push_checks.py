@@ -1,5 +1,6 @@
 """What a push refuses, and how an old deployment directory is brought up to date."""
 
+import asyncio
 import shutil
 
 import pytest
@@ -7,11 +8,15 @@ from msgspec.structs import replace
 
 from cellcascade.admin.authority import KeyKind
 from cellcascade.admin.push import Push
+from cellcascade.config.distribution import DistributionSettings
 from cellcascade.config.fleet import load_fleet
+from cellcascade.config.telemetry import TelemetrySettings
 from cellcascade.errors import InputError
+from cellcascade.lab.simulation.loop import VirtualLoop
 from cellcascade.link.identity.credentials import format_serial, load_credentials
 from cellcascade.link.rpc import UnreachableError
 from cellcascade.settings.messages import CORE_SCOPE
+from tests.admin.stub_core import FLEET, StubCore
 from tests.certificates import read_certificate
 
 
@@ -139,3 +144,28 @@ async def test_keys_are_not_retired_while_the_core_may_lack_generations(core, ch
         await core.push(operation=Push.retire_keys)
     await core.push()
     assert [key.last_generation for key in core.get_settings().verify_keys] == [None, None]
+
+
+@pytest.mark.parametrize("reported_version", [0, None])
+def test_a_repeated_push_reverts_what_an_interrupted_one_left_unconfirmed(tmp_path, reported_version):
+    """The tower has reverted the settings, or is cut off by them."""
+    fleet = replace(
+        FLEET, distribution=DistributionSettings(settings_trial_s=5), telemetry=TelemetrySettings(report_interval_s=0.5)
+    )
+    core = StubCore(tmp_path, fleet)
+    with (tmp_path / "fleet.toml").open("a") as file:
+        file.write("\n[links]\ntower_budget_mbps = 3.0\n")
+
+    async def push_twice():
+        core.reported_versions["tower-1"] = 0
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(core.push(), 2)
+        assert core.get_fleet().links != fleet.links
+        core.reported_versions["tower-1"] = reported_version
+        with pytest.raises(InputError, match=r"version 2 was reverted.* tower-1"):
+            await core.push()
+        assert core.get_fleet().links == fleet.links
+        core.reported_versions["tower-1"] = None
+        assert (await core.push()).disconnected_ids == ["tower-1"]
+
+    VirtualLoop(0).run_coroutine(push_twice())

@@ -30,7 +30,7 @@ from cellcascade.admin.authority import (
     generate_serial,
     read_json_file,
 )
-from cellcascade.admin.fleet_text import delete_tower_table
+from cellcascade.admin.fleet_text import delete_tower_table, parse_document
 from cellcascade.admin.inventory import DEFAULT_WATERMARK_DIRECTORY, check_addresses
 from cellcascade.admin.monitoring import render_prometheus_files
 from cellcascade.admin.systemd import render_drop_ins, render_units
@@ -82,7 +82,7 @@ def create_deployment(directory: Path, fleet: Fleet) -> None:
 def migrate_fleet_file(path: Path) -> list[str]:
     """Convert the settings of earlier releases, keeping the comments. Return a description of each change."""
     try:
-        document = tomlkit.parse(path.read_text(encoding="utf-8-sig"))
+        document = parse_document(path.read_text(encoding="utf-8-sig"))
     except (tomlkit.exceptions.TOMLKitError, UnicodeDecodeError) as error:
         raise InputError(f"{path}: {error}") from error
     if changes := migrate_settings(document) + _add_watermark_directories(document):
@@ -382,7 +382,7 @@ class Deployment:
     @contextlib.contextmanager
     def _edit_fleet(self, text: str | None = None) -> Iterator[Any]:
         """Yield `text` or the fleet file as a TOML document that keeps its comments, then write it to the file."""
-        document = tomlkit.parse(text or self.fleet_path.read_text(encoding="utf-8-sig"))
+        document = parse_document(text or self.fleet_path.read_text(encoding="utf-8-sig"))
         yield document
         self._write_fleet(tomlkit.dumps(document))
 

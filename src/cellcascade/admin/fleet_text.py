@@ -1,10 +1,17 @@
-"""Edits of the fleet file that would lose comments if tomlkit made them."""
+"""Edits of the fleet file that tomlkit alone would get wrong."""
 
 import re
+
+import tomlkit
 
 _ENTRY_HEADER = re.compile(r"""(?m)^[ \t]*\[\[[ \t"']*towers[ \t"']*\]\]""")
 _NEXT_HEADER = re.compile(r"""(?m)^[ \t]*\[(?![ \t"']*towers[ \t"']*\.)|\Z""")
 """A `[towers.routes]` table belongs to the preceding entry."""
+
+
+def parse_document(text: str) -> tomlkit.TOMLDocument:
+    """Without a final newline, tomlkit would append the next entry to the last line, which may be a comment."""
+    return tomlkit.parse(text if text.endswith("\n") else f"{text}\n")
 
 
 def delete_tower_table(text: str, index: int) -> str | None:

@@ -6,19 +6,21 @@ from collections import Counter
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from cellcascade.admin.core_calls import call_majority, call_nodes, format_errors
 from cellcascade.admin.core_client import CoreClient
 from cellcascade.admin.deployment import UNPUBLISHED_FILE, Deployment
 from cellcascade.admin.packages import build_packages
 from cellcascade.admin.pull import verify_core_package
-from cellcascade.admin.push_state import STATE_FILE, PushState, check_directory
+from cellcascade.admin.push_state import STATE_FILE, OpenPush, PushState, check_directory
 from cellcascade.config.fleet import Fleet, Hub, Role
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Release
 from cellcascade.link.identity.keyring import encode_signing_key
 from cellcascade.link.rpc import Empty, RejectedError, Transport, UnreachableError
 from cellcascade.settings import messages
-from cellcascade.settings.encoding import decode_fleet
+from cellcascade.settings.encoding import decode_fleet, encode_fleet
 from cellcascade.settings.messages import CoreSettings, Settings
 from cellcascade.settings.revert import revert_fleet
 
@@ -73,16 +75,23 @@ class Push:
         if state.key_step != deployment.authority.step_count:  # The command of that step may have been interrupted.
             deployment.update_shared_keys()
         self._member_ids = deployment.list_unrevoked_node_ids()
-        serials = deployment.fleet.revoked_certificates - (previous.revoked_certificates - running.adopted_serials)
-        self._replaced_ids = {key for serial, key in deployment.get_holder_ids().items() if serial in serials}
         for tower in deployment.fleet.towers:
             if (old := previous.towers_by_id.get(tower.id)) and old.hub != tower.hub:
                 state.former_hubs.setdefault(tower.id, set()).update((old.hub, tower.hub))
-        lost_ids = await self._distribute_fleet(deployment.fleet, previous)
+        open_push = state.open_push = self._open_push(
+            replace(previous, revoked_certificates=previous.revoked_certificates - running.adopted_serials)
+        )
+        previous = decode_fleet(open_push.previous_fleet)
+        serials = deployment.fleet.revoked_certificates - previous.revoked_certificates
+        self._replaced_ids = {key for serial, key in deployment.get_holder_ids().items() if serial in serials}
+        lost_ids = await self._distribute_fleet(deployment.fleet, previous, open_push.awaited_ids)
         reverted = revert_fleet(previous, deployment.fleet, self._replaced_ids)
-        if lost_ids and reverted != deployment.fleet:
-            causes = self._describe_nodes(lost_ids)
+        causes = self._describe_nodes(lost_ids)
+        if is_reverted := bool(lost_ids) and reverted != deployment.fleet:
             await self._send_fleet(reverted)
+        state.open_push = None
+        deployment.write_state(STATE_FILE, state)
+        if is_reverted:
             raise InputError(
                 f"settings version {self._version - 1} was reverted, because connected nodes did not confirm it: "
                 f"{causes}. Revocations, removals and keys stay in effect. Correct the fleet file, and push again"
@@ -115,6 +124,16 @@ class Push:
         deployment.retire_old_keys(*((release.head, release.sequence) if release else (0, 0)))
         await self._distribute_fleet(deployment.fleet, deployment.fleet)
         return self._summarize()
+
+    def _open_push(self, running: Fleet) -> OpenPush:
+        """If an interrupted push is still unconfirmed, the core runs its settings, and it may have cut nodes off."""
+        earlier, connected_ids = self._state.open_push, set(self._progress)
+        if earlier and any(
+            node_id not in connected_ids or self._progress[node_id].version < earlier.version
+            for node_id in earlier.awaited_ids & self._member_ids
+        ):
+            return OpenPush(self._version + 1, earlier.previous_fleet, earlier.awaited_ids | connected_ids)
+        return OpenPush(self._version + 1, encode_fleet(running), connected_ids)
 
     async def _read_current_release(self, consequence: str) -> Release | None:
         """Raise InputError while the core may lack generations that hubs or backups hold."""
@@ -180,10 +199,10 @@ class Push:
             await asyncio.sleep(PROGRESS_INTERVAL_S)
         return False
 
-    async def _distribute_fleet(self, fleet: Fleet, previous: Fleet) -> set[str]:
-        """Return the nodes that were connected before, and have not confirmed the new version."""
+    async def _distribute_fleet(self, fleet: Fleet, previous: Fleet, earlier_ids: Collection[str] = ()) -> set[str]:
+        """Return the connected nodes and those of `earlier_ids` that have not confirmed the new version."""
         loop, state = asyncio.get_running_loop(), self._state
-        remaining_ids = awaited_ids = self._progress.keys() & (self._member_ids - self._replaced_ids)
+        remaining_ids = awaited_ids = {*self._progress, *earlier_ids} & (self._member_ids - self._replaced_ids)
         awaited_counts = Counter(map(fleet.get_role, awaited_ids))
         await self._send_fleet(fleet)
         report_interval_s = max(previous.telemetry.report_interval_s, fleet.telemetry.report_interval_s)

@@ -9,6 +9,16 @@ from cellcascade.settings.messages import Settings
 STATE_FILE = f"{AUTHORITY_DIRECTORY}/push.v1.json"
 
 
+class OpenPush(msgspec.Struct, frozen=True):
+    """A push that has been neither confirmed nor reverted. After an interruption, the next push concludes it."""
+
+    version: int
+    previous_fleet: bytes
+    """What a revert restores."""
+    awaited_ids: set[str]
+    """The nodes that were connected before it."""
+
+
 class PushState(msgspec.Struct):
     former_hubs: dict[str, set[str]] = {}
     """The hubs that keep serving each moved tower, until it has confirmed its new one."""
@@ -18,6 +28,7 @@ class PushState(msgspec.Struct):
     key_step_pending_ids: set[str] = set()
     push_ids: dict[int, str] = {}
     """By version, the last settings that a majority of the core nodes stored, and those that were signed since."""
+    open_push: OpenPush | None = None
 
     def has_signed(self, settings: Settings) -> bool:
         """Return False if `settings` are from another copy of the directory, and this one was not updated since."""

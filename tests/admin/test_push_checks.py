@@ -169,3 +169,16 @@ def test_a_repeated_push_reverts_what_an_interrupted_one_left_unconfirmed(tmp_pa
         assert (await core.push()).disconnected_ids == ["tower-1"]
 
     VirtualLoop(0).run_coroutine(push_twice())
+
+
+async def test_a_hub_cannot_be_renamed(core):
+    path = core.directory / "fleet.toml"
+    path.write_text(path.read_text().replace('"hub-1"', '"cork"'))
+    with pytest.raises(InputError, match="hub-1-a is a machine of hub hub-1, and cannot become a machine of hub cork"):
+        await core.push(discarded_hub_ids=["hub-1"])
+    assert not core.packages
+
+
+async def test_every_push_gives_the_sites_the_signing_key(core):
+    await core.push()
+    assert core.signing_keys == {"core-1": (core.directory / "authority" / "generation.key").read_bytes()}

@@ -74,6 +74,9 @@ async def test_a_certificate_for_a_new_key_is_reported_and_not_installed(tmp_pat
     await store.install_package(package, store.verify_package(package))
     assert store.credentials.read_certificate() == certificate
     assert "copy credentials/fixed" in context.conditions["certificate_not_installed"]
+    shutil.copytree(tmp_path / "credentials" / "fixed", tmp_path / "node", dirs_exist_ok=True)
+    await SettingsSync(context, None, Router(), store)._maintain_store()
+    assert not context.conditions
 
 
 def test_revoked_towers_do_not_enlarge_the_settings_of_towers(tmp_path, monkeypatch):

@@ -183,3 +183,13 @@ def test_a_restart_confirms_no_settings_that_cut_a_machine_off(deployment, packa
         assert await run_process(200) == (LINKS if restart_s == 25 else FLEET.links)
 
     VirtualLoop(0).run_coroutine(run_machine())
+
+
+async def test_a_site_keeps_its_key_until_it_has_confirmed_that_it_is_the_witness(deployment):
+    _, store = start_node(deployment, "b")
+    cores = tuple(replace(core, witness=core.id == "b") for core in FLEET.cores)
+    await install_package(store, build_packages(deployment, replace(FLEET, cores=cores), 1, {})[-1])
+    await store.record_trial(set())
+    assert load_credentials(store.credentials.directory).keyring.signing_key
+    await store.confirm_settings()
+    assert not load_credentials(store.credentials.directory).keyring.signing_key

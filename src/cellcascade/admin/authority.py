@@ -157,9 +157,6 @@ class Authority:
                 _generate_key(self._directory, KeyKind.SIGNING, rotation.signing.newest)
         self.finish_step()
 
-    def has_rotated_signing_key(self) -> bool:
-        return self._rotation.signing.active > 1
-
     def add_key(self, kind: KeyKind) -> None:
         """Generate the next key, unless an interrupted rotation has left one that is not active yet."""
         numbers = self._rotation.ca if kind is KeyKind.CA else self._rotation.signing

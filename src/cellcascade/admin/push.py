@@ -69,6 +69,7 @@ class Push:
         deployment, state = self._deployment, self._state
         running = await self._read_core_settings()
         previous = decode_fleet(running.fleet)
+        _check_kept_nodes(previous, deployment.fleet)
         await self._check_removed_hubs(previous)
         await self._read_progress()
         deployment.adopt_revocations(previous)
@@ -89,6 +90,7 @@ class Push:
         causes = self._describe_nodes(lost_ids)
         if is_reverted := bool(lost_ids) and reverted != deployment.fleet:
             await self._send_fleet(reverted)
+            await self._send_signing_key()
         state.open_push = None
         deployment.write_state(STATE_FILE, state)
         if is_reverted:
@@ -250,7 +252,7 @@ class Push:
     async def _send_signing_key(self) -> None:
         """The private key goes only over the operator's own connections to the sites."""
         authority = self._deployment.authority
-        if authority.has_rotated_signing_key() and authority.signing_key:
+        if authority.signing_key:
             data = encode_signing_key(authority.signing_key)
             _, errors = await call_nodes(
                 self._member_ids.intersection(self._deployment.fleet.site_ids),
@@ -292,6 +294,21 @@ class Push:
 def format_list(items: Collection[str]) -> str:
     suffix = f" and {len(items) - MAX_LISTED_NODES:,} more" if len(items) > MAX_LISTED_NODES else ""
     return ", ".join(sorted(items)[:MAX_LISTED_NODES]) + suffix
+
+
+def _check_kept_nodes(previous: Fleet, fleet: Fleet) -> None:
+    """A node refuses settings that give it another role, and a hub machine those of another hub."""
+
+    def describe_node(source: Fleet, node_id: str) -> str:
+        role = source.get_role(node_id)
+        return f"a machine of hub {source.get_hub(node_id).id}" if role is Role.HUB else f"a {role} node"
+
+    for node_id in sorted(set(previous.node_ids).intersection(fleet.node_ids)):
+        if (old := describe_node(previous, node_id)) != (new := describe_node(fleet, node_id)):
+            raise InputError(
+                f"nothing was sent: {node_id} is {old}, and cannot become {new}. Add the hub or node under new IDs, "
+                "and remove the old one"
+            )
 
 
 def _has_majority(hub: Hub, machine_ids: Collection[str]) -> bool:

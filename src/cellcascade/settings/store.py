@@ -196,7 +196,7 @@ class SettingsStore:
         problem = None
         if trust and trust.version >= self._file_fleet.settings_version:  # Otherwise the copied credentials are newer.
             credentials.install_trust(trust.authority_certificates, trust.verify_keys, revocations.retired_authorities)
-            if self._is_witness():
+            if self._is_witness() and self._confirmed == self._newest:  # A revert could make it a site again.
                 credentials.install_signing_key(None)
         if self.get_version() >= self._file_fleet.settings_version:
             problem = self._install_certificate()

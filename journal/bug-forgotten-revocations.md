@@ -12,8 +12,6 @@ while that or its settings are unreadable. A moving tower's package has the revo
 package to a site that lists a lower version; the site verifies it and adopts its revocations and keys. A recovering core does not
 count a machine's report until then, so it commits no command first.
 
-Adopting each hub package as soon as the operator writes it was rejected: a push that revokes its own operator would stop halfway.
-
 **Cost.** A recovery after a restore of the credential directory takes a few seconds longer. An unreadable file stops a node's
 start. A read-only credential directory now reports `settings_not_stored` for a copied revocation too. A restored core that no hub
 has reached cannot know of a revocation, so it still serves that operator's `status` and `exclude`.

@@ -15,8 +15,8 @@ package grows with the fleet. A missing signing key is adopted as a public key a
 a site would have given it to every operator. A missing authority key cannot be replaced, because nodes accept only settings that
 it signs.
 
-**Cost.** Operators who share a fleet must share the directory or pull. A fleet file from version control needs the current
-`settings_version`. Settings have four more optional fields, about 30 bytes per certificate in a hub's package and none per
+**Cost.** Operators who share a fleet must share the directory or pull. Refusing every earlier fleet file was tried first, but restoring
+it is how operators undo a setting; the directory that pushed last may do so if the members are the same. Settings have four more optional fields, about 30 bytes per certificate in a hub's package and none per
 certificate in a tower's.
 
 **Test.** tests/admin/test_push_checks.py, and `test_a_higher_version_with_older_keys_restores_no_key` in

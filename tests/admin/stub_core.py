@@ -56,7 +56,7 @@ class StubCore:
             case messages.WRITE_SETTINGS:
                 self.packages[decode_settings(request).scope] = request
             case messages.GET_CORE_SETTINGS:
-                package = self.packages[max(versions, key=versions.get)] if versions else None
+                package = self.packages[max(reversed(versions), key=versions.get)] if versions else None
                 return messages.CoreSettings(version, encode_fleet(self.get_fleet()), package)
             case messages.GET_PROGRESS:
                 node_versions = dict.fromkeys(self.get_fleet().node_ids, version) | self.reported_versions

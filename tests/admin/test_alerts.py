@@ -44,6 +44,7 @@ HEALTHY_SERIES = {
         ({"fleet_escalated_total": "0+4900"}, "LateEscalations"),
         ({'fleet_fallbacks_total{reason="local_deadline"}': "0+2000"}, "LateLocalDecisions"),
         ({"failed_generation_timestamp_seconds": "_x30 1800+0"}, "CanaryRolledBack"),
+        ({"failed_generation_timestamp_seconds": "_x30 0+0"}, "CanaryRolledBack"),
         ({'fleet_client_errors_total{kind="non_finite"}': "0+200"}, "ClientErrors"),
         ({"fleet_log_loss": "0.25+0x50 0.4+0"}, "QualityDrop"),
         ({"fleet_log_loss": "0.25+0x50 0.4+0", "fleet_scored_rows": "50+0"}, None),

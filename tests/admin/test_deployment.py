@@ -3,6 +3,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from msgspec.structs import replace
 
 from cellcascade.admin.authority import KeyKind
 from cellcascade.admin.deployment import create_deployment, migrate_fleet_file, open_deployment
@@ -204,3 +205,12 @@ def test_a_tower_is_added_to_a_file_without_a_final_newline(fleet_path, last_lin
     with open_deployment(fleet_path) as deployment:
         deployment.add_tower("added", "hub-1")
     assert load_fleet(fleet_path).towers == (*towers, Tower(id="added", hub="hub-1"))
+
+
+def test_scrape_targets_follow_the_fleet_file_unless_the_configuration_is_edited(fleet_path):
+    path = fleet_path.parent / "prometheus" / "prometheus.yml"
+    for host in ("127.0.0.77", "127.0.0.78"):
+        with open_deployment(fleet_path) as deployment:
+            deployment.replace_fleet(replace(FLEET, cores=(replace(FLEET.cores[0], http_host=host),)))
+        assert "127.0.0.77:9500" in path.read_text()
+        path.write_text(path.read_text() + "alerting: {}\n")

@@ -7,7 +7,9 @@ import pytest
 from msgspec.structs import replace
 
 from cellcascade.admin.authority import KeyKind
+from cellcascade.admin.deployment import open_deployment
 from cellcascade.admin.push import Push
+from cellcascade.cli.push import run_push
 from cellcascade.config.distribution import DistributionSettings
 from cellcascade.config.fleet import load_fleet
 from cellcascade.config.telemetry import TelemetrySettings
@@ -33,7 +35,7 @@ async def rotate_key(core, kind):
 async def test_a_directory_with_an_old_part_sends_nothing(core, old_name):
     await core.push()
     old = core.copy_directory("old")
-    await core.push(lambda deployment: deployment.renew_credentials(["tower-1"]))
+    await core.push(lambda deployment: deployment.replace_machine("hub-1-a", "127.0.0.99"))
     if old_name == "fleet.toml":
         shutil.copytree(core.directory / "authority", old / "authority", dirs_exist_ok=True)
     elif old_name == "authority":
@@ -182,3 +184,28 @@ async def test_a_hub_cannot_be_renamed(core):
 async def test_every_push_gives_the_sites_the_signing_key(core):
     await core.push()
     assert core.signing_keys == {"core-1": (core.directory / "authority" / "generation.key").read_bytes()}
+
+
+def test_a_connected_node_that_does_not_confirm_fails_a_push_with_nothing_to_revert(tmp_path):
+    core = StubCore(tmp_path)
+    core.reported_versions["hub-1-a"] = 0
+    with pytest.raises(
+        InputError, match="version 1 is in effect, but these connected nodes did not confirm it: hub-1-a"
+    ):
+        VirtualLoop(0).run_coroutine(core.push(lambda deployment: deployment.revoke_credentials("tower-1")))
+
+
+def test_a_push_is_refused_with_a_certificate_that_it_revokes(core):
+    with open_deployment(core.directory / "fleet.toml") as deployment:
+        deployment.revoke_credentials("operator")
+        with pytest.raises(InputError, match=r"nothing was sent.*fleet renew"):
+            run_push(deployment, None, as_json=True)
+
+
+async def test_a_restored_fleet_file_with_the_same_members_undoes_a_setting_but_no_revocation(core):
+    text = (path := core.directory / "fleet.toml").read_text()
+    path.write_text(f"{text}\n[links]\ntower_budget_mbps = 3.0\n")
+    await core.push(lambda deployment: deployment.revoke_credentials("tower-1"))
+    path.write_text(text)
+    assert (await core.push()).version == 2
+    assert core.get_fleet().links == FLEET.links and len(core.get_fleet().revoked_certificates) == 1

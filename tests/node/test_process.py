@@ -4,7 +4,7 @@ import pytest
 
 from cellcascade.errors import InputError
 from cellcascade.node.process import open_data_directory
-from cellcascade.storage.file_disk import TEMPORARY_DIRECTORY
+from cellcascade.storage.file_disk import TEMPORARY_DIRECTORY, TEMPORARY_PREFIX
 
 
 def test_locked_data_directory_is_private_and_refuses_a_second_daemon(tmp_path):
@@ -17,5 +17,6 @@ def test_locked_data_directory_is_private_and_refuses_a_second_daemon(tmp_path):
 
 def test_a_restart_deletes_the_temporary_file_of_an_interrupted_write(tmp_path):
     (tmp_path / TEMPORARY_DIRECTORY).mkdir()
-    (tmp_path / TEMPORARY_DIRECTORY / "tensor").touch()
+    for prefix in ("", TEMPORARY_PREFIX):
+        (tmp_path / TEMPORARY_DIRECTORY / f"{prefix}{'a' * 32}").touch()
     assert open_data_directory(tmp_path).list_files(TEMPORARY_DIRECTORY) == []

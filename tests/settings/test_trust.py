@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from cellcascade.admin.authority import KeyKind
 from cellcascade.admin.deployment import create_deployment, open_deployment
 from cellcascade.admin.packages import build_packages
+from cellcascade.config.fleet import load_fleet
 from cellcascade.config.links import LinkSettings
 from cellcascade.errors import InputError
 from cellcascade.lab.simulation.loop import VirtualLoop
@@ -193,3 +194,13 @@ async def test_a_site_keeps_its_key_until_it_has_confirmed_that_it_is_the_witnes
     assert load_credentials(store.credentials.directory).keyring.signing_key
     await store.confirm_settings()
     assert not load_credentials(store.credentials.directory).keyring.signing_key
+
+
+async def test_a_hub_serves_a_moving_tower_after_its_file_is_copied(deployment):
+    context, store = start_node(deployment, "east-a")
+    deployment.rehome_tower("mobile", "west")
+    for version, former_hubs in ((1, {"mobile": {"east"}}), (2, {})):
+        await install_package(store, build_package(deployment, "east-a", version, former_hubs))
+        deployment.set_settings_version(version)
+        store.handle_fleet_file(load_fleet(deployment.fleet_path.parent / "hubs" / "east.toml"))
+        assert context.fleet.is_tower_of_hub("mobile", "east") == bool(former_hubs)

@@ -99,7 +99,14 @@ groups:
           summary: "No core site leads, so publishing and rollback are unavailable."
 
       - alert: CellcascadeCanaryRolledBack
-        expr: time() - max by (generation, verdict, reason) (cellcascade_core_failed_generation_timestamp_seconds) < 3600
+        # The timestamp is that of the commit. The second term covers a verdict that comes more than an hour later.
+        expr: |
+          time() - max by (generation, verdict, reason) (cellcascade_core_failed_generation_timestamp_seconds) < 3600
+          or (
+            max by (generation, verdict, reason) (cellcascade_core_failed_generation_timestamp_seconds)
+            unless on (generation) last_over_time(cellcascade_core_failed_generation_timestamp_seconds[1d] offset 1h)
+            and on () last_over_time(cellcascade_core_is_leader[1d] offset 1h)
+          )
         labels: { severity: warning }
         annotations:
           summary: "Generation {{ $labels.generation }} is {{ $labels.verdict }}: {{ $labels.reason }}"

@@ -32,7 +32,7 @@ from cellcascade.admin.authority import (
 )
 from cellcascade.admin.fleet_text import delete_tower_table, parse_document
 from cellcascade.admin.inventory import DEFAULT_WATERMARK_DIRECTORY, check_addresses
-from cellcascade.admin.monitoring import render_prometheus_files
+from cellcascade.admin.monitoring import CONFIGURATION_FILE, is_generated_configuration, render_prometheus_files
 from cellcascade.admin.systemd import render_drop_ins, render_units
 from cellcascade.admin.validation import check_fleet
 from cellcascade.config.fleet import Fleet, Hub, Role, check_node_id, load_fleet
@@ -356,11 +356,16 @@ class Deployment:
             )
 
     def split_fleet(self) -> None:
-        """Write each hub's fleet file, and each node's systemd drop-in."""
+        """Write each hub's fleet file, each node's systemd drop-in, and the targets of an unedited prometheus.yml."""
         for hub in self.fleet.hubs:
             tables = _convert_to_tables(extract_hub_part(self.fleet, hub))
             self._update_file(f"{HUBS_DIRECTORY}/{hub.id}.toml", HUB_FILE_HEADER + msgspec.toml.encode(tables))
         self._update_systemd_files(render_drop_ins(self.fleet))
+        name = f"prometheus/{CONFIGURATION_FILE}"
+        if self._disk.get_size(name) and is_generated_configuration(
+            self._disk.read_file(name).decode(errors="replace")
+        ):
+            self._update_file(name, render_prometheus_files(self.fleet)[CONFIGURATION_FILE].encode())
 
     def update_units(self) -> None:
         self._update_systemd_files(render_units(self.fleet))

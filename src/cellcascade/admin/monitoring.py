@@ -6,6 +6,7 @@ from pathlib import Path
 from cellcascade.config.fleet import Fleet
 from cellcascade.config.hosts import format_endpoint
 
+CONFIGURATION_FILE = "prometheus.yml"
 ALERT_RULES_PATH = Path(__file__).with_name("alerts.yml")
 
 CONFIGURATION_TEMPLATE = """\
@@ -20,6 +21,12 @@ scrape_configs:
 """
 
 
+def is_generated_configuration(text: str) -> bool:
+    """Return whether `text` differs from a generated prometheus.yml in nothing but its targets."""
+    head = CONFIGURATION_TEMPLATE.partition("{targets}")[0]
+    return text.startswith(head) and "\n" not in text[len(head) :].rstrip()
+
+
 def render_prometheus_files(fleet: Fleet) -> dict[str, str]:
     """Return the files by name. Only core nodes are scraped: a scrape of a tower would bypass its link budget."""
     targets = [
@@ -28,6 +35,6 @@ def render_prometheus_files(fleet: Fleet) -> dict[str, str]:
         if core.http_port
     ]
     return {
-        "prometheus.yml": CONFIGURATION_TEMPLATE.format(targets=json.dumps(sorted(set(targets)))),
+        CONFIGURATION_FILE: CONFIGURATION_TEMPLATE.format(targets=json.dumps(sorted(set(targets)))),
         ALERT_RULES_PATH.name: ALERT_RULES_PATH.read_text(),
     }

@@ -102,8 +102,8 @@ class Push:
         state.former_hubs = {key: hubs for key, hubs in state.former_hubs.items() if key not in moved_ids}
         is_rotating = (force or not state.key_step_pending_ids) and deployment.activate_new_keys()
         if moved_ids or is_rotating:
-            await self._distribute_fleet(deployment.fleet, deployment.fleet)
-        return self._summarize()
+            lost_ids = await self._distribute_fleet(deployment.fleet, deployment.fleet)
+        return self._summarize(() if force else lost_ids)
 
     async def retire_keys(self, force: bool) -> PushResult:
         deployment = self._deployment
@@ -124,8 +124,8 @@ class Push:
                 "Run `cellcascade restore` or `cellcascade publish` first"
             )
         deployment.retire_old_keys(*((release.head, release.sequence) if release else (0, 0)))
-        await self._distribute_fleet(deployment.fleet, deployment.fleet)
-        return self._summarize()
+        lost_ids = await self._distribute_fleet(deployment.fleet, deployment.fleet)
+        return self._summarize(() if force else lost_ids)
 
     def _open_push(self, running: Fleet) -> OpenPush:
         """If an interrupted push is still unconfirmed, the core runs its settings, and it may have cut nodes off."""
@@ -160,6 +160,7 @@ class Push:
         )
         candidates = [settings for _, settings in results if settings and settings.version == version]
         check_directory(deployment, self._state, version, candidates)
+        self._version = max(self._version, version, *self._state.push_ids)
         return newest
 
     async def _check_removed_hubs(self, previous: Fleet) -> None:
@@ -282,7 +283,13 @@ class Push:
         problems = self._get_problems()
         return format_list([f"{key} ({problems[key]})" if key in problems else key for key in node_ids])
 
-    def _summarize(self) -> PushResult:
+    def _summarize(self, lost_ids: Collection[str]) -> PushResult:
+        """Raise InputError if one of `lost_ids` is still connected, because no return will update it."""
+        if failed_ids := self._progress.keys() & lost_ids:
+            raise InputError(
+                f"settings version {self._version} is in effect, but these connected nodes did not confirm it: "
+                f"{self._describe_nodes(failed_ids)}. See their conditions and logs, and push again"
+            )
         confirmed_ids = self._list_confirmed_ids() & self._member_ids
         pending_ids = self._state.key_step_pending_ids if self._deployment.authority.has_overlapping_keys() else ()
         disconnected_ids = sorted(self._member_ids - confirmed_ids)

@@ -3,7 +3,9 @@
 import msgspec
 
 from cellcascade.admin.deployment import AUTHORITY_DIRECTORY, Deployment
+from cellcascade.config.fleet import Fleet
 from cellcascade.errors import InputError
+from cellcascade.settings.encoding import decode_fleet
 from cellcascade.settings.messages import Settings
 
 STATE_FILE = f"{AUTHORITY_DIRECTORY}/push.v1.json"
@@ -36,12 +38,31 @@ class PushState(msgspec.Struct):
         return is_superseded or not settings.push_id or self.push_ids.get(settings.version) == settings.push_id
 
 
+def _list_members(fleet: Fleet) -> set[tuple[str, str, str]]:
+    """Return the ID, hub and host of each node; for a tower, its `rehome_count` instead of a host."""
+    return (
+        {(core.id, "", core.host) for core in fleet.cores}
+        | {(machine.id, hub.id, machine.host) for hub in fleet.hubs for machine in hub.machines}
+        | {(tower.id, tower.hub, str(tower.rehome_count)) for tower in fleet.towers}
+    )
+
+
+def _is_restored_file(deployment: Deployment, state: PushState, settings: Settings) -> bool:
+    """Return whether the operator has only undone settings of this directory's pushes, with an earlier fleet file."""
+    return (
+        state.push_ids.get(settings.version) == settings.push_id
+        and settings.hub_id is None
+        and _list_members(decode_fleet(settings.fleet)) == _list_members(deployment.fleet)
+    )
+
+
 def check_directory(deployment: Deployment, state: PushState, version: int, candidates: list[Settings]) -> None:
     """Raise InputError unless `deployment` has everything in the core's newest settings, which have `version`.
 
     There are several `candidates` after concurrent pushes, and none if the core runs an earlier release.
     """
-    if version > (own_version := deployment.fleet.settings_version):
+    own_version = deployment.fleet.settings_version
+    if version > own_version and not any(_is_restored_file(deployment, state, item) for item in candidates):
         cause = f"{deployment.fleet_path.name} has settings_version {own_version}"
     elif candidates and not any(map(state.has_signed, candidates)):
         cause = "another copy of this directory pushed it"

@@ -115,7 +115,7 @@ class CoreSettingsService(SettingsSync):
                 self._adopted_version = settings.version
 
     async def _maintain_store(self) -> None:
-        """Adopt the trust of a hub's newer package. During a push, that could revoke the operator who sends it."""
+        """Adopt the trust of a hub's newer package. During a push, the node's own package follows."""
         await super()._maintain_store()
         version, explanation = self._get_newest_version(), None
         own_version = max(self._store.get_version(), self._context.fleet.settings_version)

@@ -225,7 +225,7 @@ class SettingsStore:
     def _update_context(self) -> None:
         context = self._context
         try:
-            fleet = self._select_fleet()
+            fleet = self._add_moving_towers(self._select_fleet())
         except InputError as error:
             self._apply_revert(str(error))
             return
@@ -266,6 +266,17 @@ class SettingsStore:
             # The newest settings of a moved tower do not list its previous hub.
             if self.role is not Role.TOWER or fleet.get_hub(node_id).id == newest.get_hub(node_id).id:
                 fleet = revert_fleet(fleet, newest, self._list_replaced_ids(fleet))
+        return fleet
+
+    def _add_moving_towers(self, fleet: Fleet) -> Fleet:
+        """A hub's fleet file omits the towers that are leaving it, but only this hub can tell them of their move."""
+        newest = self._newest
+        if not newest or self.role is not Role.HUB or fleet.settings_version != newest.version:
+            return fleet
+        if moving_ids := newest.departing_ids.difference(fleet.node_ids):
+            with contextlib.suppress(InputError):
+                towers = (tower for tower in decode_fleet(newest.fleet).towers if tower.id in moving_ids)
+                return replace(fleet, towers=(*fleet.towers, *towers))
         return fleet
 
     def _list_replaced_ids(self, previous: Fleet) -> frozenset[str]:

@@ -8,7 +8,7 @@ import shutil
 import pytest
 
 from cellcascade.admin.authority import KeyKind
-from cellcascade.admin.deployment import open_deployment
+from cellcascade.admin.deployment import ISSUED_FILE, open_deployment
 from cellcascade.admin.push import Push
 from cellcascade.config.fleet import load_fleet
 from cellcascade.errors import InputError
@@ -57,6 +57,7 @@ async def repeat_with_kills(core, run_command, check_result):
             assert write_index > 1
             return
         certificates = list(read_certificates(core).items())
+        assert all(format_serial(item) in (core.directory / ISSUED_FILE).read_text() for _, item in certificates)
         try:
             await run_command()
         except InputError as error:  # The change was complete, so only its push remains.

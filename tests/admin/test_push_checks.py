@@ -1,17 +1,24 @@
 """What a push refuses, and how an old deployment directory is brought up to date."""
 
+import asyncio
 import shutil
 
 import pytest
 from msgspec.structs import replace
 
 from cellcascade.admin.authority import KeyKind
+from cellcascade.admin.deployment import open_deployment
 from cellcascade.admin.push import Push
+from cellcascade.cli.push import run_push
+from cellcascade.config.distribution import DistributionSettings
 from cellcascade.config.fleet import load_fleet
+from cellcascade.config.telemetry import TelemetrySettings
 from cellcascade.errors import InputError
+from cellcascade.lab.simulation.loop import VirtualLoop
 from cellcascade.link.identity.credentials import format_serial, load_credentials
 from cellcascade.link.rpc import UnreachableError
 from cellcascade.settings.messages import CORE_SCOPE
+from tests.admin.stub_core import FLEET, StubCore
 from tests.certificates import read_certificate
 
 
@@ -28,7 +35,7 @@ async def rotate_key(core, kind):
 async def test_a_directory_with_an_old_part_sends_nothing(core, old_name):
     await core.push()
     old = core.copy_directory("old")
-    await core.push(lambda deployment: deployment.renew_credentials(["tower-1"]))
+    await core.push(lambda deployment: deployment.replace_machine("hub-1-a", "127.0.0.99"))
     if old_name == "fleet.toml":
         shutil.copytree(core.directory / "authority", old / "authority", dirs_exist_ok=True)
     elif old_name == "authority":
@@ -139,3 +146,66 @@ async def test_keys_are_not_retired_while_the_core_may_lack_generations(core, ch
         await core.push(operation=Push.retire_keys)
     await core.push()
     assert [key.last_generation for key in core.get_settings().verify_keys] == [None, None]
+
+
+@pytest.mark.parametrize("reported_version", [0, None])
+def test_a_repeated_push_reverts_what_an_interrupted_one_left_unconfirmed(tmp_path, reported_version):
+    """The tower has reverted the settings, or is cut off by them."""
+    fleet = replace(
+        FLEET, distribution=DistributionSettings(settings_trial_s=5), telemetry=TelemetrySettings(report_interval_s=0.5)
+    )
+    core = StubCore(tmp_path, fleet)
+    with (tmp_path / "fleet.toml").open("a") as file:
+        file.write("\n[links]\ntower_budget_mbps = 3.0\n")
+
+    async def push_twice():
+        core.reported_versions["tower-1"] = 0
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(core.push(), 2)
+        assert core.get_fleet().links != fleet.links
+        core.reported_versions["tower-1"] = reported_version
+        with pytest.raises(InputError, match=r"version 2 was reverted.* tower-1"):
+            await core.push()
+        assert core.get_fleet().links == fleet.links
+        core.reported_versions["tower-1"] = None
+        assert (await core.push()).disconnected_ids == ["tower-1"]
+
+    VirtualLoop(0).run_coroutine(push_twice())
+
+
+async def test_a_hub_cannot_be_renamed(core):
+    path = core.directory / "fleet.toml"
+    path.write_text(path.read_text().replace('"hub-1"', '"cork"'))
+    with pytest.raises(InputError, match="hub-1-a is a machine of hub hub-1, and cannot become a machine of hub cork"):
+        await core.push(discarded_hub_ids=["hub-1"])
+    assert not core.packages
+
+
+async def test_every_push_gives_the_sites_the_signing_key(core):
+    await core.push()
+    assert core.signing_keys == {"core-1": (core.directory / "authority" / "generation.key").read_bytes()}
+
+
+def test_a_connected_node_that_does_not_confirm_fails_a_push_with_nothing_to_revert(tmp_path):
+    core = StubCore(tmp_path)
+    core.reported_versions["hub-1-a"] = 0
+    with pytest.raises(
+        InputError, match="version 1 is in effect, but these connected nodes did not confirm it: hub-1-a"
+    ):
+        VirtualLoop(0).run_coroutine(core.push(lambda deployment: deployment.revoke_credentials("tower-1")))
+
+
+def test_a_push_is_refused_with_a_certificate_that_it_revokes(core):
+    with open_deployment(core.directory / "fleet.toml") as deployment:
+        deployment.revoke_credentials("operator")
+        with pytest.raises(InputError, match=r"nothing was sent.*fleet renew"):
+            run_push(deployment, None, as_json=True)
+
+
+async def test_a_restored_fleet_file_with_the_same_members_undoes_a_setting_but_no_revocation(core):
+    text = (path := core.directory / "fleet.toml").read_text()
+    path.write_text(f"{text}\n[links]\ntower_budget_mbps = 3.0\n")
+    await core.push(lambda deployment: deployment.revoke_credentials("tower-1"))
+    path.write_text(text)
+    assert (await core.push()).version == 2
+    assert core.get_fleet().links == FLEET.links and len(core.get_fleet().revoked_certificates) == 1

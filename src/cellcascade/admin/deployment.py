@@ -30,9 +30,9 @@ from cellcascade.admin.authority import (
     generate_serial,
     read_json_file,
 )
-from cellcascade.admin.fleet_text import delete_tower_table
+from cellcascade.admin.fleet_text import delete_tower_table, parse_document
 from cellcascade.admin.inventory import DEFAULT_WATERMARK_DIRECTORY, check_addresses
-from cellcascade.admin.monitoring import render_prometheus_files
+from cellcascade.admin.monitoring import CONFIGURATION_FILE, is_generated_configuration, render_prometheus_files
 from cellcascade.admin.systemd import render_drop_ins, render_units
 from cellcascade.admin.validation import check_fleet
 from cellcascade.config.fleet import Fleet, Hub, Role, check_node_id, load_fleet
@@ -82,7 +82,7 @@ def create_deployment(directory: Path, fleet: Fleet) -> None:
 def migrate_fleet_file(path: Path) -> list[str]:
     """Convert the settings of earlier releases, keeping the comments. Return a description of each change."""
     try:
-        document = tomlkit.parse(path.read_text(encoding="utf-8-sig"))
+        document = parse_document(path.read_text(encoding="utf-8-sig"))
     except (tomlkit.exceptions.TOMLKitError, UnicodeDecodeError) as error:
         raise InputError(f"{path}: {error}") from error
     if changes := migrate_settings(document) + _add_watermark_directories(document):
@@ -356,11 +356,16 @@ class Deployment:
             )
 
     def split_fleet(self) -> None:
-        """Write each hub's fleet file, and each node's systemd drop-in."""
+        """Write each hub's fleet file, each node's systemd drop-in, and the targets of an unedited prometheus.yml."""
         for hub in self.fleet.hubs:
             tables = _convert_to_tables(extract_hub_part(self.fleet, hub))
             self._update_file(f"{HUBS_DIRECTORY}/{hub.id}.toml", HUB_FILE_HEADER + msgspec.toml.encode(tables))
         self._update_systemd_files(render_drop_ins(self.fleet))
+        name = f"prometheus/{CONFIGURATION_FILE}"
+        if self._disk.get_size(name) and is_generated_configuration(
+            self._disk.read_file(name).decode(errors="replace")
+        ):
+            self._update_file(name, render_prometheus_files(self.fleet)[CONFIGURATION_FILE].encode())
 
     def update_units(self) -> None:
         self._update_systemd_files(render_units(self.fleet))
@@ -382,7 +387,7 @@ class Deployment:
     @contextlib.contextmanager
     def _edit_fleet(self, text: str | None = None) -> Iterator[Any]:
         """Yield `text` or the fleet file as a TOML document that keeps its comments, then write it to the file."""
-        document = tomlkit.parse(text or self.fleet_path.read_text(encoding="utf-8-sig"))
+        document = parse_document(text or self.fleet_path.read_text(encoding="utf-8-sig"))
         yield document
         self._write_fleet(tomlkit.dumps(document))
 

@@ -11,4 +11,8 @@ beat the constant although it never chose the other class. `--skip-validation` o
 **Cost.** A very weak model needs more rows or that option. Without labelled rows, or if the faulty file is better than a
 constant, `publish` still cannot know the framework's answers.
 
+**Failed attempt.** A model that tested the fix found that a correct model of a 1% class was refused for 7 of 8 files of 400 rows. In
+200 simulated draws each, a model with an AUC of 0.9 was refused in 30% with 10 rare rows, 2.5% with 20 and none with 50. The
+test now needs 50 rows outside the commonest label. A model with an AUC of 0.76 is then still refused in 6.5% of the draws.
+
 **Test.** `test_faulty_export_that_is_no_better_than_a_constant_is_refused` in `tests/model/onnx/test_probe.py`.

@@ -14,4 +14,5 @@ tree or `Where` hides it, and the row would get a wrong answer. Limiting the hal
 **Cost.** A few small nodes for each such operator. Other operators that reject a value, and those inside `If` or `Loop`,
 still use the halving.
 
-**Test.** `test_rejected_rows_cost_no_further_call_and_change_no_other_row` in `tests/model/onnx/test_guards.py`.
+**Test.** `test_rejected_rows_cost_no_further_call_and_change_no_other_row` in `tests/model/onnx/test_guards.py`. Its `branch`
+case shows the open part, and is expected to fail.

@@ -29,6 +29,8 @@ MAX_TOWER_GRAPH_BYTES = 2 << 20
 """Parsing a graph holds the GIL for about 5 ms per MiB, at every generation. Trees are part of the graph."""
 
 _DEFAULT_THRESHOLD = 0.05
+_MIN_MINORITY_ROWS = 50
+"""With fewer rows outside the commonest label, even a correct model cannot show that it beats a constant."""
 
 
 def load_model_pair(
@@ -131,7 +133,8 @@ def check_predictive_power(pair: ModelPair, rows: LabelledRows) -> None:
     for head, (role, probabilities) in itertools.product(pair.hub.spec.heads, answers.items()):
         mask = (rows.decision_types == head.decision_type) & ~np.isnan(probabilities).any(axis=1)
         labels = rows.labels[mask]
-        if len(set(labels.tolist())) > 1 and not is_better_than_constant(probabilities[mask], labels):
+        minority_count = len(labels) - np.bincount(labels).max(initial=0)
+        if minority_count >= _MIN_MINORITY_ROWS and not is_better_than_constant(probabilities[mask], labels):
             raise InputError(
                 f"the {role} model is no better than a constant on {len(labels):,} {head.decision_type.label} "
                 f"calibration rows: its accuracy is {(probabilities[mask].argmax(axis=1) == labels).mean():.1%}, and "

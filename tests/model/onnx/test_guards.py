@@ -56,6 +56,8 @@ LOOKUPS = {
     "division": "d = Sub(id, three) q = Div(id, d) e = Cast<to = 1>(q)",
     "modulo": "d = Sub(id, three) q = Mod(id, d) e = Cast<to = 1>(q)",
     "one_hot": "h = ai.onnx.ml.OneHotEncoder<cats_int64s = [0, 1, 2], zeros = 0>(id) e = MatMul(h, table)",
+    "branch": """t = Constant<value = bool {1}>() e = If<then_branch = g1 () => (float[N, 1, 1] p) {
+        p = Gather(table, id)}, else_branch = g2 () => (float[N, 1, 1] q) {q = Gather(table, id)}>(t)""",
 }
 
 
@@ -69,7 +71,10 @@ def import_lookup(directory, name):
     return read_model([str(path)]).model
 
 
-@pytest.mark.parametrize("name", LOOKUPS)
+UNGUARDED = pytest.mark.xfail(reason="a subgraph has no value checks", raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize("name", [pytest.param(name, marks=[UNGUARDED] * (name == "branch")) for name in LOOKUPS])
 def test_rejected_rows_cost_no_further_call_and_change_no_other_row(tmp_path, monkeypatch, name):
     model, ids = import_lookup(tmp_path, name), np.arange(200) % 4
     runtime, rows = load_runtime(model), model.schema.inputs[0].pack_values(ids)

@@ -170,6 +170,12 @@ def test_weak_model_for_a_rare_class_is_better_than_a_constant_only_on_its_own_l
         check_predictive_power(calibrate_pair(pair, rows, SETTINGS), rows)
 
 
+def test_few_rows_of_a_rare_class_refuse_no_model(tmp_path):
+    pair = import_pair(write_graph(tmp_path, "(float[N,2] x) => (float[N,2] handoff) {handoff = Neg(x)}"))
+    features = np.random.default_rng(0).normal(size=(400, 2)) + np.array([0, 5])
+    check_predictive_power(pair, create_rows(features, np.arange(400) < 4))
+
+
 def test_real_rows_freeze_only_the_sensitive_layer(tmp_path):
     pipeline = make_pipeline(PCA(whiten=True), MLPClassifier((16,), max_iter=60, random_state=0))
     spec = import_pair(export_classifier(tmp_path, pipeline), ROWS).tower.spec

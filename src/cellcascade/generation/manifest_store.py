@@ -30,18 +30,25 @@ class ManifestStore(ManifestChain):
         """Add the stored manifests to the chain, and delete the files that fail verification."""
         await self._load_files(await asyncio.to_thread(self._disk.list_files, "manifests"))
 
+    async def retry_unreadable_files(self) -> bool:
+        """Return whether a file that was unreadable has been read."""
+        names = self.unreadable_names
+        await self._load_files(names)
+        return self.unreadable_names != names
+
     async def _load_files(self, names: list[str]) -> None:
-        self.unreadable_names = []
+        unreadable_names = []
         for name in names:
             try:
                 self.add_manifest(decode_signed(await asyncio.to_thread(self._disk.read_file, f"manifests/{name}")))
             except FileNotFoundError:
                 pass
             except OSError:
-                self.unreadable_names.append(name)
+                unreadable_names.append(name)
             except InputError:
                 with contextlib.suppress(OSError):
                     await asyncio.to_thread(self._disk.delete_file, f"manifests/{name}")
+        self.unreadable_names = unreadable_names
 
     async def save_manifest(self, signed: Signed) -> Manifest:
         """Add `signed` as `add_manifest` does, and write it to disk if there is space."""
@@ -75,7 +82,7 @@ class ManifestStore(ManifestChain):
 
     async def prune_manifests(self, is_retained: Callable[[int], bool]) -> None:
         """Delete each manifest for whose number `is_retained` returns False, after a retry of the unreadable ones."""
-        await self._load_files(self.unreadable_names)
+        await self.retry_unreadable_files()
         numbers = [number for number in self.manifests if not is_retained(number)]
         for number in numbers:
             self.remove_manifest(number)

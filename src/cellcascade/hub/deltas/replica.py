@@ -27,6 +27,7 @@ from cellcascade.hub.deltas.verdicts import DeltaState, VerdictEntry, VerdictTab
 from cellcascade.hub.topology import check_hub_member, list_peer_ids
 from cellcascade.link.rpc import CallError, Method, Peer, RetryLaterError, Router, Transport
 from cellcascade.node.context import NodeContext
+from cellcascade.node.intervals import sleep_interval
 from cellcascade.node.log import FailureLog
 from cellcascade.storage.blob_ref import compute_blob_ref
 from cellcascade.storage.disk import is_resource_error
@@ -88,7 +89,7 @@ class DeltaReplica:
             tasks.create_task(self._replications.run())
             await self._repeat_until_success(self._recover_state)
             while not self._view.stored.has_copied_peers():
-                await asyncio.sleep(self._context.fleet.deltas.repair_interval_s / 4)
+                await sleep_interval(lambda: self._context.fleet.deltas.repair_interval_s, 0.25)
             self._context.log.emit_event("recovery_finished", component="deltas")
 
     def get_peers(self) -> dict[str, PeerStatus]:
@@ -173,7 +174,9 @@ class DeltaReplica:
                 absent_ids = " and ".join(peer_id for peer_id, peer in self.get_peers().items() if not peer.is_live)
                 cause = f"waiting for {absent_ids}" if absent_ids and isinstance(error, CallError) else error
                 self._context.conditions[RECOVERY_CONDITION] = f"may lack votes or copies of earlier deltas: {cause}"
-            await asyncio.sleep(self._context.fleet.deltas.repair_interval_s * self._context.random.uniform(0.1, 0.5))
+            await sleep_interval(
+                lambda: self._context.fleet.deltas.repair_interval_s, self._context.random.uniform(0.1, 0.5)
+            )
 
     async def _load_state(self) -> None:
         try:
@@ -276,7 +279,7 @@ class DeltaReplica:
                 if peer.state:
                     self._raise_horizon()
                     await self._fetch_missing_copies(peer_id, peer.state)
-            await asyncio.sleep(self._context.fleet.deltas.repair_interval_s)
+            await sleep_interval(lambda: self._context.fleet.deltas.repair_interval_s)
 
     async def _call_peer(self, peer_id: str, method: StateMethod, request: StateRequest) -> ReplicaState:
         peer = self.get_peers().get(peer_id)

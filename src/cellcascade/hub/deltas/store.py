@@ -13,6 +13,7 @@ from cellcascade.hub.deltas.screening import HubScreening
 from cellcascade.hub.deltas.verdicts import DeltaState, VerdictTable, VerdictTableV1
 from cellcascade.link.rpc import RetryLaterError
 from cellcascade.node.context import NodeContext
+from cellcascade.node.intervals import sleep_interval
 from cellcascade.node.log import FailureLog
 from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
 from cellcascade.storage.disk import describe_read_errors
@@ -50,7 +51,7 @@ class DeltaStore:
         """Delete the copies of refused and folded deltas, and verify the others in turn."""
         scrubbed_revisions = None
         while True:
-            await asyncio.sleep(self._context.fleet.deltas.repair_interval_s)
+            await sleep_interval(lambda: self._context.fleet.deltas.repair_interval_s)
             await self._retry_unreadable_files()
             if (revisions := (self.verdicts.revision, self.copies_revision)) != scrubbed_revisions:
                 with contextlib.suppress(OSError):

@@ -50,9 +50,6 @@ class EtcdSupervisor:
         self._member = member
         self._file = file
         self._get_unix_time_s = get_unix_time_s
-        self._poll_interval_s = 0.4 * context.fleet.release.heartbeat_interval_s
-        self._peer_timeout_s = max(STATUS_TIMEOUT_S, context.fleet.release.leader_timeout_s / 2)
-        """How long two nodes wait for the third before they form a cluster without it."""
         self._startup_end_s = asyncio.get_running_loop().time() + self._peer_timeout_s
         self._peer_ids = list_peer_ids(context)
         self._peer_statuses: dict[str, Stopped | Running] = {}
@@ -65,6 +62,15 @@ class EtcdSupervisor:
         """How many members in a row have exited before they had a quorum."""
         router.add_handler(GET_MEMBER_STATUS, self._get_status)
         router.add_handler(REPLACE_MEMBER, self._replace_member)
+
+    @property
+    def _poll_interval_s(self) -> float:
+        return 0.4 * self._context.fleet.release.heartbeat_interval_s
+
+    @property
+    def _peer_timeout_s(self) -> float:
+        """How long two nodes wait for the third before they form a cluster without it."""
+        return max(STATUS_TIMEOUT_S, self._context.fleet.release.leader_timeout_s / 2)
 
     async def run(self) -> None:
         async with contextlib.aclosing(self.store), asyncio.TaskGroup() as tasks:

@@ -12,8 +12,12 @@ A read error postpones garbage collection, because an unreadable spec hides its 
 backup deletes nothing on a read. An unreadable checkpoint is replaced only by the state of a live quorum; before, a
 start overwrote it with an empty one.
 
+Postponing the deletion of blobs was not enough. In the simulation, a hub dropped a generation with unreadable files from its
+stored ones, and then pruned its manifest while the core had lost it. A hub machine now collects nothing while a file has
+been unreadable for less than 6 hours.
+
 **Cost.** A single site with a permanently unreadable checkpoint, manifest list or ledger waits for the operator, where
-it used to recover from the hubs by itself. Hubs and towers postpone at most eight collections in a row.
+it used to recover from the hubs by itself. Towers postpone at most eight collections in a row.
 
 **Test.** `tests/core/store/test_disk_faults.py`, `tests/storage/test_blob_store.py`,
 `tests/generation/test_read_errors.py`.

@@ -31,3 +31,25 @@ async def check_unreadable_file(cluster, name):
         cluster.nodes[machine_id].disk.unreadable_names.clear()
     await cluster.wait_for_machines(1, 30)
     assert releases and None not in releases
+
+
+@pytest.mark.parametrize("prefix", ["blobs/", "manifests/1"])
+def test_generation_with_unreadable_files_is_not_collected(prefix):
+    async def check_files(cluster):
+        await cluster.advance_generations(5)
+        node = cluster.nodes["hub-a"]
+        await asyncio.sleep(5)
+        names = set(node.disk.files)
+        node.disk.unreadable_names.update(name for name in names if name.startswith(prefix))
+        node.disk.is_full = True  # No copy replaces the files.
+        cluster.restart_node("hub-a")
+        for _ in range(12):
+            cluster.core.publish_learned()
+            await asyncio.sleep(5)
+        assert names <= node.disk.files.keys()
+
+        node.disk.unreadable_names.clear()
+        node.disk.is_full = False
+        await cluster.wait_until(lambda: not names <= node.disk.files.keys(), 60)
+
+    run_on_cluster(check_files)

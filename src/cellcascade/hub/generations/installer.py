@@ -231,6 +231,8 @@ class GenerationInstaller:
         if state.release is None:
             return
         state.available &= numbers
+        if self._retention.has_recent_read_error():
+            return
         numbers |= self._retention.list_retained()
         if self._last_collection == (state.release.head, numbers):
             return

@@ -19,6 +19,9 @@ from cellcascade.node.context import NodeContext
 from cellcascade.node.log import FailureLog
 from cellcascade.storage.blob_store import BlobStore
 
+READ_ERROR_TIMEOUT_S = 6 * 3600
+"""A file that stays unreadable for this long counts as lost, so that it does not let the disk fill."""
+
 
 class GenerationRetention:
     """Implements StoredGenerations, and writes `state.stored`.
@@ -48,6 +51,7 @@ class GenerationRetention:
         self._state = state
         self._failures = FailureLog(context.log, "generation_retention_failed")
         self._scanned_loss_count: int | None = None
+        self._read_error_times_s: dict[str, float] = {}
         self._superseded: set[int] = set()
         """The generations whose deltas a stored one contains, according to the manifests."""
         self._known: set[int] = set()
@@ -56,6 +60,7 @@ class GenerationRetention:
     async def run(self) -> None:
         while True:
             try:
+                await self._retry_unreadable_files()
                 await self._scan_disk()
                 for number in self._list_missing():
                     with contextlib.suppress(CallError):  # The release tracker reports a core that does not answer.
@@ -84,6 +89,18 @@ class GenerationRetention:
     def list_retained(self) -> set[int]:
         """Return the generations whose files garbage collection must keep."""
         return {*self._state.stored, *self._list_missing()} if self._is_scanned() else set(self._store.manifests)
+
+    def has_recent_read_error(self) -> bool:
+        """Return whether an unreadable file may hide a generation, so that garbage collection must wait."""
+        now_s, names = asyncio.get_running_loop().time(), [*self._blobs.read_errors, *self._store.unreadable_names]
+        self._read_error_times_s = {name: self._read_error_times_s.get(name, now_s) for name in names}
+        return any(now_s - time_s < READ_ERROR_TIMEOUT_S for time_s in self._read_error_times_s.values())
+
+    async def _retry_unreadable_files(self) -> None:
+        if self.has_recent_read_error():
+            await asyncio.to_thread(self._blobs.retry_unreadable_blobs)
+            if await self._store.retry_unreadable_files():
+                self._scanned_loss_count = None
 
     async def download_models(self, fetcher: ModelFetcher, resident: Collection[int]) -> None:
         """Fetch the missing models that are not `resident`. The installer calls this, so no two downloads overlap."""

@@ -83,6 +83,7 @@ def test_peer_is_identified_only_while_its_socket_is_open(tmp_path):
             addresses = client.getsockname(), client.getpeername()
             assert peer_access._find_user_id(*addresses) == os.getuid()
         assert not peer_access.is_peer_permitted(*addresses, tmp_path)
+        assert peer_access._find_user_id(listener.getsockname(), ("127.0.0.1", 1)) is None
 
 
 @pytest.mark.parametrize(("group_offset", "mode", "expected"), [(0, 0o770, True), (0, 0o755, False), (7, 0o775, False)])

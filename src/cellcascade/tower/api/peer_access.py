@@ -4,13 +4,19 @@ import contextlib
 import ipaddress
 import os
 import pwd
+import socket
 import stat
 import struct
 from pathlib import Path
 from typing import Any
 
 SocketAddress = tuple[Any, ...]
-_SOCKET_TABLES = (Path("/proc/net/tcp"), Path("/proc/net/tcp6"))
+
+# See sock_diag(7).
+_NETLINK_SOCK_DIAG, _SOCK_DIAG_BY_FAMILY, _NLM_F_REQUEST, _TCP_LISTEN = 4, 20, 1, 10
+_ALL_STATES, _NO_COOKIE = 2**32 - 1, 2**64 - 1
+_REQUEST = struct.Struct("=IHH8x BB2xI 2s2s16s16s4xQ")  # struct nlmsghdr and struct inet_diag_req_v2.
+_RESPONSE = struct.Struct("=4xH10x xB2x 48x 12xII")  # The type in nlmsghdr; state, user and inode in inet_diag_msg.
 
 
 def is_peer_permitted(peer: SocketAddress | None, local: SocketAddress | None, socket_path: Path) -> bool:
@@ -34,22 +40,17 @@ def has_write_access(user_id: int, status: os.stat_result) -> bool:
 
 def _find_user_id(source: SocketAddress, destination: SocketAddress) -> int | None:
     """Return the owner of the open socket that is connected from `source` to `destination`."""
-    for path, is_ipv6 in zip(_SOCKET_TABLES, (False, True), strict=True):
-        endpoints = [_format_endpoint(address, is_ipv6) for address in (source, destination)]
-        with contextlib.suppress(FileNotFoundError), path.open() as lines:
-            for fields in (line.split() for line in lines if endpoints[0] in line):
-                if fields[1:3] == endpoints and fields[9] != "0":  # A closed socket has inode 0, and shows user 0.
-                    return int(fields[7])
-    return None
+    hosts = [_parse_host(address) for address in (source, destination)]
+    family = socket.AF_INET if hosts[0].version == 4 else socket.AF_INET6
+    ports = (address[1].to_bytes(2, "big") for address in (source, destination))
+    header = _REQUEST.size, _SOCK_DIAG_BY_FAMILY, _NLM_F_REQUEST, family, socket.IPPROTO_TCP, _ALL_STATES
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, _NETLINK_SOCK_DIAG) as netlink:
+        netlink.send(_REQUEST.pack(*header, *ports, *(host.packed for host in hosts), _NO_COOKIE))
+        message_type, state, user_id, inode = _RESPONSE.unpack_from(netlink.recv(8192).ljust(_RESPONSE.size, b"\0"))
+    # Without the connection, the kernel returns a listener on its port. A closed socket has inode 0, and shows user 0.
+    return int(user_id) if message_type == _SOCK_DIAG_BY_FAMILY and state != _TCP_LISTEN and inode else None
 
 
 def _parse_host(address: SocketAddress) -> ipaddress.IPv4Address | ipaddress.IPv6Address:
     host = ipaddress.ip_address(address[0])
     return getattr(host, "ipv4_mapped", None) or host
-
-
-def _format_endpoint(address: SocketAddress, is_ipv6: bool) -> str:
-    """The kernel prints each 32-bit word of an address in host byte order."""
-    host = _parse_host(address)
-    packed = ipaddress.IPv6Address(f"::ffff:{host}").packed if is_ipv6 and host.version == 4 else host.packed
-    return "".join(f"{word:08X}" for (word,) in struct.iter_unpack("=I", packed)) + f":{address[1]:04X}"

@@ -10,8 +10,10 @@ integer input. With `ignore_unknown`, the rest of the row was discarded and repl
 values of a named `features` input spilled into the next input. And a request with no known input at all was answered
 from defaults; it is now refused.
 
-**Cost.** Over HTTP, a `features` tensor no longer spans several inputs when the schema has an input of that name. That
-was not documented.
+**Failed attempt.** HTTP has only named tensors, and the first fix always read `features` by name there. A model that tested it
+found that a flat row of release 0.3 then got 400 or, with `ignore_unknown`, silently changed 29 of 200 actions.
+
+**Cost.** Over HTTP, such a row is refused with `ignore_unknown`, where its surplus values are ambiguous.
 
 **Test.** `tests/tower/decisions/test_schemas.py`: `test_flat_row_fills_the_float_inputs_in_order` and the two tests
 after it.

@@ -10,7 +10,8 @@ most of the local deadline with such a model.
 connection is not read while 128 of its rows wait, so it cannot fill the queue. A first version still ran two large
 batches in one loop iteration, one from the reader and one from the timer, which made the next caller late.
 
-**Cost.** A backlog for a slow model is computed in batches of 32 rows instead of 128, so it takes longer.
+**Cost.** A slow model computes a large request in batches of 32 rows instead of 128. With a 40 MB model, a call of 100 rows took
+18.6 ms instead of 14.1, and 37% of its rows were late instead of 5% (one run each, on shared CPUs).
 
 **Test.** `test_large_request_to_a_slow_model_leaves_other_callers_on_time`, on a simulated clock.
 

@@ -178,3 +178,14 @@ async def test_type_of_each_label_decides_whether_it_is_an_index_or_a_name(tower
         for labels in ([0, "2"], ["2", None], ["2", np.nan]):
             with pytest.raises(InputError, match="only class indices or only class names"):
                 await client.report_outcomes(0, np.ones((2, 2)), labels)
+
+
+@pytest.mark.parametrize(("ignore_unknown", "expected_rows"), [(False, [[1, 2, 3, 4]]), (True, [])])
+async def test_long_http_features_are_a_flat_row_unless_that_is_ambiguous(
+    tower, address, ignore_unknown, expected_rows
+):
+    rows = await activate_schema(tower, 2, EXTENDED)
+    tensor = {"name": "features", "datatype": "FP32", "shape": [1, 4], "data": [1, 2, 3, 4]}
+    body = {"inputs": [tensor], "parameters": {"ignore_unknown": ignore_unknown}}
+    async with aiohttp.request("POST", f"http://{address}/v2/models/handoff/infer", json=body) as response:
+        assert (response.ok, rows) == (not ignore_unknown, expected_rows)

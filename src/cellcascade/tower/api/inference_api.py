@@ -15,8 +15,8 @@ from aiohttp.typedefs import Handler
 from numpy.typing import NDArray
 
 from cellcascade.errors import InputError
-from cellcascade.model.client_schema import ClientSchema, count_rows
-from cellcascade.model.schema import IMPLICIT_INPUT_NAME
+from cellcascade.model.client_schema import FLAT_ROW_NAME, ClientSchema, count_rows
+from cellcascade.model.schema import IMPLICIT_INPUT_NAME, Schema
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import DecisionType
 from cellcascade.protocol.client import DELIVERY_MARGIN_NS, DecisionFlag, ErrorCode, FallbackReason, Source
@@ -189,7 +189,21 @@ def _decode_inputs(
     header, inputs = decode_request(request.headers, body)
     if IMPLICIT_INPUT_NAME in inputs and model.schema.inputs[0].shape:
         inputs[IMPLICIT_INPUT_NAME] = np.atleast_2d(inputs[IMPLICIT_INPUT_NAME])
+    if inputs.keys() - {"labels"} == {IMPLICIT_INPUT_NAME} and _spans_inputs(model.schema, inputs[IMPLICIT_INPUT_NAME]):
+        if header.ignore_unknown:
+            raise InputError(
+                f"with ignore_unknown, the surplus values of {IMPLICIT_INPUT_NAME!r} may be unknown ones or those of "
+                f"the other inputs; send each of {list(model.schema.column_slices)[:16]} by name"
+            )
+        inputs[FLAT_ROW_NAME] = inputs.pop(IMPLICIT_INPUT_NAME)
     return header, inputs
+
+
+def _spans_inputs(schema: Schema, features: NDArray[Any]) -> bool:
+    """Return whether `features` is longer than the first of several float32 inputs, which has that name."""
+    items = [item for item in schema.inputs if item.dtype == "float32"]
+    is_first = len(items) > 1 and items[0].name == IMPLICIT_INPUT_NAME
+    return is_first and features.ndim == 2 and features.shape[1] > items[0].value_count
 
 
 def _measure_age_ns(request: web.Request) -> int:

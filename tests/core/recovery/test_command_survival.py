@@ -324,3 +324,27 @@ async def test_connected_hubs_get_a_rollback_while_another_hub_is_absent(core):
     disconnect_machines(core, OTHER_MACHINE_IDS)
     restore_disks(core)
     await core.client.roll_back()
+
+
+@run_on_core(run_simulated_hub, hub_ids=TWO_HUBS)
+async def test_excluded_hub_that_leaves_again_during_its_return_blocks_no_command(core):
+    await asyncio.sleep(5)
+    disconnect_machines(core, MACHINE_IDS)
+    await core.client.publish_models(build_pair(1), True, True)
+    await asyncio.sleep(5)
+    disconnect_machines(core, OTHER_MACHINE_IDS)
+    restore_disks(core)
+    await exclude_hub(core, "other")
+    conditions = core.nodes[await core.get_leader_id()].context.conditions
+    for machine_id in OTHER_MACHINE_IDS:
+        core.nodes[machine_id].process.mean_thread_delay_s = 0.2
+    disconnect_machines(core, [])
+    await wait_until(lambda: "awaiting_hubs" in conditions)
+    disconnect_machines(core, OTHER_MACHINE_IDS)
+
+    await core.client.set_paused(True)
+
+    await assert_served(core, build_pair())
+    disconnect_machines(core, [])
+    await wait_until(lambda: not core.get_snapshot().state.excluded_hub_ids, timeout_s=300)
+    await assert_served(core, build_pair(1))

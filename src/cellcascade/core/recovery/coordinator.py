@@ -102,7 +102,8 @@ class RecoveryCoordinator:
         if self._leadership.get_leader_id() != self._context.node_id:
             return
         excluded_ids = [hub_id for hub_id in base.state.excluded_hub_ids if hub_id in fleet.hubs_by_id]
-        reports = await self._reports.collect_reports(base.record.epoch, hub_ids=excluded_ids)
+        max_age_s = CONNECTED_POLL_COUNT * fleet.distribution.poll_interval_s  # A hub can leave again.
+        reports = await self._reports.collect_reports(base.record.epoch, max_age_s, excluded_ids)
         if any(report.release.sequence > base.state.release.sequence for report in reports.values()):
             for machine_id, report in reports.items():  # It may have reached only the other site.
                 self._reports.add_report(machine_id, report.release, report.poll)

@@ -13,6 +13,7 @@ from cellcascade.config.fleet import Fleet
 from cellcascade.delta.records import DeltaId
 from cellcascade.errors import InputError
 from cellcascade.generation import operator_messages as messages
+from cellcascade.generation.command_progress import ROLLBACK_IN_PROGRESS
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.model_store import list_model_blobs, load_model
 from cellcascade.generation.recovery_messages import CONFIRM_REQUEST, DECLARE_NEW_FLEET, Confirmation
@@ -245,13 +246,15 @@ class CoreClient:
         loop = asyncio.get_running_loop()
         errors: dict[str, str] = {}
         deadline_s, timeout_s = None, timeout_s or self._timeout_s
-        resumption_count = 0
+        resumption_count, first_start_s = 0, loop.time()
         while True:
             site_id, start_s = self._site_ids[0], loop.time()
             try:
                 return await operation(site_id)
             except (RetryLaterError, UnreachableError) as error:
                 errors[site_id] = str(error)
+                if ROLLBACK_IN_PROGRESS in str(error) and loop.time() < first_start_s + COPY_TIMEOUT_S:
+                    deadline_s = None
             is_long = loop.time() - start_s > max(timeout_s, 2 * CALL_TIMEOUT_S)
             if deadline_s and is_long and resumption_count < MAX_RESUMPTION_COUNT:  # A transfer met another fault.
                 await self.get_status()

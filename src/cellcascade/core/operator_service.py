@@ -16,9 +16,10 @@ from cellcascade.core.store.state import Snapshot
 from cellcascade.delta.records import DeltaId, Receipt
 from cellcascade.errors import InputError
 from cellcascade.generation import operator_messages as messages
+from cellcascade.generation.command_progress import ROLLBACK_IN_PROGRESS
 from cellcascade.generation.manifest import Manifest
 from cellcascade.link.identity.keyring import Keyring
-from cellcascade.link.rpc import CallError, Empty, Peer, Router
+from cellcascade.link.rpc import CallError, Empty, Peer, RetryLaterError, Router
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.blob_store import MissingBlobError
 
@@ -48,6 +49,7 @@ class OperatorService:
         self._intake = intake
         self._releaser = releaser
         self._keyring = keyring
+        self._rollback_lock = asyncio.Lock()
         router.add_handler(messages.GET_STATUS, self._handle_status)
         router.add_handler(messages.LIST_GENERATIONS, self._list_generations)
         router.add_handler(messages.ROLL_BACK, self._roll_back)
@@ -98,6 +100,13 @@ class OperatorService:
         return len(msgspec.msgpack.decode(data, type=_ReceiptOutline).entries)
 
     async def _roll_back(self, peer: Peer, request: messages.RollbackRequest) -> messages.RollbackResult:
+        """A call continues after its caller's timeout. The repeated call must not send the same blobs again."""
+        if self._rollback_lock.locked():
+            raise RetryLaterError(ROLLBACK_IN_PROGRESS)
+        async with self._rollback_lock:
+            return await self._commit_rollback(peer, request)
+
+    async def _commit_rollback(self, peer: Peer, request: messages.RollbackRequest) -> messages.RollbackResult:
         base = await self._read_as_leader()
         self._leadership.check_can_commit()
         generation = base.state.get_request_result(request.request_id)
@@ -155,10 +164,13 @@ class OperatorService:
                 continue  # The core recovered this generation without its receipt.
             try:
                 data = await self._replica.blobs.read_blob(ref)
-            except CallError:
-                if number in (await self._replica.read_snapshot()).state.retained:
+            except CallError as error:
+                if (
+                    not self._replica.blobs.is_loss(error)
+                    and number in (await self._replica.read_snapshot()).state.retained
+                ):
                     raise
-                continue  # Garbage collection has just deleted it.
+                continue  # It is lost, or garbage collection has just deleted it.
             if encoded_id not in data:
                 continue
             receipt = await asyncio.to_thread(msgspec.msgpack.Decoder(Receipt).decode, data)

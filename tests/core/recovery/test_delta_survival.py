@@ -249,6 +249,7 @@ async def test_oldest_branch_expires_first_after_a_core_loss(core):
             restore_disks(core)
             await asyncio.sleep(6 * PERIOD_S)
             tips[-1] = core.get_snapshot().state.release.released  # Recovery renumbers the served generation.
+            assert sorted(core.get_snapshot().state.release.branch_tips) == tips
         lineage = await core.client.publish_models(build_pair(1 + sequence), True, True)
         await asyncio.sleep(5)
         await upload_delta(core, delta := build_delta(sequence, lineage))

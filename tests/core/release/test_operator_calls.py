@@ -168,3 +168,31 @@ async def test_long_operation_outlasts_a_second_fault(core):
         return "done"
 
     assert await core.client.run_on_leader(transfer) == "done"
+
+
+@run_on_core()
+async def test_slow_rollback_is_replicated_once_and_outlasts_the_timeout(core, monkeypatch):
+    await core.client.publish_models(build_pair(1))
+    blobs, proposals = core.services[await core.get_leader_id()].replica.blobs, []
+    replicate_proposal = blobs.replicate_proposal
+
+    async def replicate_slowly(proposal):
+        proposals.append(proposal)
+        await asyncio.sleep(50)
+        await replicate_proposal(proposal)
+
+    monkeypatch.setattr(blobs, "replicate_proposal", replicate_slowly)
+
+    assert await core.client.roll_back() == 3 and len(proposals) == 1
+
+
+@run_on_core(core_ids=("east",))
+async def test_lost_receipt_does_not_hide_an_older_delta(core):
+    for sequence in range(2):
+        await core.fold_deltas(build_delta(sequence))
+    core.nodes["east"].disk.corrupt_file(f"blobs/{core.get_snapshot().head.receipt.sha256}", core.network.loop.random)
+    core.nodes["east"].restart()
+
+    reports = [await core.client.look_up_delta(build_delta(sequence).id) for sequence in range(2)]
+
+    assert [(report.state, report.generation) for report in reports] == [("folded", 2), ("folded", None)]

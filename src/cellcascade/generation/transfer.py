@@ -21,7 +21,7 @@ from cellcascade.generation.messages import (
     ManifestRequest,
 )
 from cellcascade.generation.waiting import cancel_tasks
-from cellcascade.link.rpc import CallError, Peer, Router, Transport, UnreachableError
+from cellcascade.link.rpc import CallError, Peer, RetryLaterError, Router, Transport, UnreachableError
 from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
 from cellcascade.storage.blob_store import CHECKSUM_BLOCK_BYTES, CHECKSUM_BYTES, BlobStore
 
@@ -36,14 +36,21 @@ class BlobUnavailableError(CallError):
     """No reachable peer holds the blob."""
 
 
+class UnreadableCopyError(RetryLaterError):
+    """The file of a blob returns an I/O error."""
+
+
 class HashMismatchError(CallError):
     """The downloaded bytes did not match the blob's hash and were discarded."""
 
 
 class ChunkSource(Protocol):
-    chunk_bytes: int
     pipeline_depth: int
     """The number of chunk requests that one download keeps in flight."""
+
+    @property
+    def chunk_bytes(self) -> int:
+        """The largest request. It follows the link's budget."""
 
     async def read_chunk(self, request: BlobRequest) -> bytes:
         """Return exactly the requested range, or raise CallError."""
@@ -57,8 +64,11 @@ class PeerSource:
     def __init__(self, transport: Transport, peer_ids: Sequence[str], unreachable_ids: set[str] | None = None) -> None:
         self._transport = transport
         self._peer_ids = deque(peer_ids)
-        self.chunk_bytes = transport.chunk_bytes
         self._unreachable_ids = set() if unreachable_ids is None else unreachable_ids
+
+    @property
+    def chunk_bytes(self) -> int:
+        return self._transport.chunk_bytes
 
     async def read_chunk(self, request: BlobRequest) -> bytes:
         peer_ids = sorted(self._peer_ids, key=self._unreachable_ids.__contains__)
@@ -144,20 +154,30 @@ async def _repair_blocks(blobs: BlobStore, source: ChunkSource, ref: BlobRef) ->
         await run_job(blobs.repair_partial, ref.sha256, offset, data)
 
 
+def check_blob_absent(blobs: BlobStore, sha256: str) -> None:
+    """Raise UnreadableCopyError if a blob that counts as missing has a file, and so is not lost."""
+    if blobs.has_file(sha256):
+        raise UnreadableCopyError(f"cannot read blob {sha256}: {blobs.read_errors.get(sha256, 'try again')}")
+
+
+async def read_local_chunk(blobs: BlobStore, peer: Peer, request: BlobRequest) -> bytes | None:
+    """Core nodes and operators get an error for an unreadable blob, which is not lost."""
+    read_range = blobs.read_checksums if request.part is BlobPart.CHECKSUMS else blobs.read_range
+    data = await asyncio.to_thread(read_range, request.sha256, request.offset, request.length)
+    if data is None and peer.role in (Role.CORE, Role.OPERATOR):
+        await asyncio.to_thread(check_blob_absent, blobs, request.sha256)
+    return data
+
+
 def add_blob_handler(
     router: Router,
     blobs: BlobStore,
-    check_absent: Callable[[str], None] | None = None,
     caller_roles: tuple[Role, ...] = READ_BLOB.caller_roles,
 ) -> None:
-    """Serve READ_BLOB from `blobs`. `check_absent` may raise an error instead of the answer that a blob is absent."""
+    """Serve READ_BLOB from `blobs`."""
 
     async def read_blob(peer: Peer, request: BlobRequest) -> BlobChunk:
-        read_range = blobs.read_checksums if request.part is BlobPart.CHECKSUMS else blobs.read_range
-        data = await asyncio.to_thread(read_range, request.sha256, request.offset, request.length)
-        if data is None and check_absent:
-            check_absent(request.sha256)
-        return BlobChunk(data)
+        return BlobChunk(await read_local_chunk(blobs, peer, request))
 
     router.add_handler(dataclasses.replace(READ_BLOB, caller_roles=caller_roles), read_blob)
 

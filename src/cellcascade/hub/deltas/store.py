@@ -9,10 +9,11 @@ import msgspec
 from cellcascade.delta.records import Delta, DeltaId, parse_delta_id
 from cellcascade.errors import InputError
 from cellcascade.hub.coalescer import Coalescer
-from cellcascade.hub.deltas.screening import TowerScreening
+from cellcascade.hub.deltas.screening import HubScreening
 from cellcascade.hub.deltas.verdicts import DeltaState, VerdictTable, VerdictTableV1
 from cellcascade.link.rpc import RetryLaterError
 from cellcascade.node.context import NodeContext
+from cellcascade.node.intervals import sleep_interval
 from cellcascade.node.log import FailureLog
 from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
 from cellcascade.storage.disk import describe_read_errors
@@ -34,7 +35,7 @@ class DeltaStore:
         """The open deltas whose files cannot be read. They are not in `copies`, but may be intact, and are kept."""
         self.lineages: dict[DeltaId, int] = {}
         """The lineage of each delta that this process has stored and not yet deleted."""
-        self.screening = TowerScreening(context.conditions)
+        self.screening = HubScreening(context)
         self._context = context
         self._file = WatermarkedFile(context.disk, context.watermark, VERDICTS_NAME, VerdictTable, context.random)
         self._copy_locks = weakref.WeakValueDictionary[DeltaId, asyncio.Lock]()
@@ -50,7 +51,7 @@ class DeltaStore:
         """Delete the copies of refused and folded deltas, and verify the others in turn."""
         scrubbed_revisions = None
         while True:
-            await asyncio.sleep(self._context.fleet.deltas.repair_interval_s)
+            await sleep_interval(lambda: self._context.fleet.deltas.repair_interval_s)
             await self._retry_unreadable_files()
             if (revisions := (self.verdicts.revision, self.copies_revision)) != scrubbed_revisions:
                 with contextlib.suppress(OSError):

@@ -92,6 +92,10 @@ class HubReports:
                 with contextlib.suppress(CallError):
                     reports += (await self._transport.call_method(site_id, LIST_REPORTS, query, SITE_TIMEOUT_S)).items()
         reports += self._select_reports(query).items()
+        if self.needs_recovery():  # The other site may have adopted revocations that this one still lacks.
+            reports = [
+                item for item in reports if item[1].poll.revocations_version <= self._context.revocations_version
+            ]
         return dict(sorted(reports, key=lambda item: item[1].release.sequence))
 
     async def read_confirmed_time_s(self) -> float | None:

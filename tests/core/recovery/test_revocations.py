@@ -1,0 +1,30 @@
+"""A restored core accepts no command before it has the revocations that its hubs hold."""
+
+import asyncio
+
+import pytest
+
+from cellcascade.lab.simulation.daemons import run_simulated_hub
+from cellcascade.link.rpc import UnreachableError
+from tests.core.support import CORE_IDS, MACHINE_IDS, build_pair
+from tests.core.virtual_core import run_on_core
+
+
+@pytest.mark.parametrize("has_current_follower", [False, True])
+@run_on_core(run_simulated_hub)
+async def test_a_recovery_waits_for_the_revocations_of_the_hubs(core, has_current_follower):
+    await core.client.publish_models(build_pair(1), skip_canary=True)
+    for core_id in CORE_IDS:
+        core.nodes[core_id].power_off()
+    for machine_id in MACHINE_IDS:
+        core.nodes[machine_id].context.revocations_version = 3
+    for core_id in CORE_IDS:
+        core.nodes[core_id].restart()
+    await asyncio.sleep(15)
+    follower_id = "east" if (await core.client.get_status()).leader_id == "west" else "west"
+    core.nodes[follower_id].context.revocations_version = 3 * has_current_follower
+    with pytest.raises(UnreachableError):
+        await core.client.set_paused(True)
+    for core_id in CORE_IDS:
+        core.nodes[core_id].context.revocations_version = 3
+    await core.client.set_paused(True)

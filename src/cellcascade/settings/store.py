@@ -27,6 +27,10 @@ from cellcascade.storage.record_file import read_record, write_record
 STATE_FILE = "settings"
 PROBLEM_CONDITIONS = ("settings_reverted", "settings_not_stored", "certificate_not_installed")
 LISTENER_SETTINGS = ("host", "port", "http_host", "http_port", "worker_count")
+START_UP_SETTINGS = {
+    Role.TOWER: (("links", "budget_per_direction"), ("links", "mtu_bytes")),
+    Role.HUB: (("workers", "gpu_device"),),
+}
 
 RecordT = TypeVar("RecordT")
 
@@ -301,4 +305,7 @@ class SettingsStore:
 
 def _describe_listener(context: NodeContext) -> str:
     node = context.fleet.get_node(context.node_id)
-    return ", ".join(f"{name} {getattr(node, name)}" for name in LISTENER_SETTINGS if hasattr(node, name))
+    values = {name: getattr(node, name) for name in LISTENER_SETTINGS if hasattr(node, name)}
+    for section, name in START_UP_SETTINGS.get(context.fleet.get_role(context.node_id) or Role.OPERATOR, ()):
+        values[f"{section}.{name}"] = getattr(getattr(context.fleet, section), name)
+    return ", ".join(f"{name} {value}" for name, value in values.items())

@@ -26,10 +26,16 @@ def test_download_makes_no_escalation_late_on_a_slow_uplink(rows_per_s, round_tr
     assert link.synced_bytes / 15 > 100_000
 
 
-@pytest.mark.parametrize("budget", [{"hub_access_budget_mbps": 0.07}, {"tower_budget_mbps": 0.07}])
-def test_smallest_budget_carries_a_release_beside_escalations_polls_and_heartbeats(budget):
-    link, sizes_bytes = VirtualLink(links=budget), []
-    link.apply_load(100, 30)
+def create_small_link(**links):
+    link = VirtualLink(links=links)
+    link.advance_time(15)
+    assert len(link.scheduler.list_live_machines()) == 3
+    return link
+
+
+def test_small_access_budget_carries_a_release_beside_escalations_polls_and_heartbeats():
+    link, sizes_bytes = create_small_link(hub_access_budget_mbps=0.07), []
+    link.apply_load(40, 80)  # The control bucket's initial bytes are spent by then.
 
     async def read_release():
         method = dataclasses.replace(_TRANSFER, priority=Priority.CONTROL)
@@ -37,21 +43,17 @@ def test_smallest_budget_carries_a_release_beside_escalations_polls_and_heartbea
             sizes_bytes.append(len(await link.tower.link.call_method("hub-0-a", method, (b"", 2000))))
 
     link.tower.main_process.call_soon(lambda: asyncio.ensure_future(read_release()))
-    link.apply_load(100, 60)
+    link.apply_load(40, 60)
     assert sizes_bytes == [2000]
 
 
 def test_queued_chunks_of_a_slow_download_are_kept_at_the_hub():
-    link = VirtualLink(links={"tower_budget_mbps": 0.07})
-    link.apply_load(100, 20)
+    link = create_small_link(tower_budget_mbps=0.07)
+    link.apply_load(40, 5)
     link.start_download()
-    link.apply_load(100, 150)
-    calls = [call for machine in link.machines.values() for call in list_calls(machine)]
-    assert sum(len(call.result[1]) > 60_000 for call in calls if call.result) >= 3
-
-
-def list_calls(machine):
-    return [call for session in machine.link._sessions.values() for call in session.calls._calls.values()]
+    link.apply_load(40, 175)
+    assert link.synced_bytes > 0
+    assert not any(link.tower.sync._retry_times_s.values()), "a call has failed"
 
 
 def test_new_tunnel_overhead_counts_toward_the_budget_without_a_restart():

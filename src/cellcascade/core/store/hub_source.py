@@ -20,7 +20,10 @@ class HubSource(PeerSource):
         super().__init__(transport, machine_ids)
         budget_mbps = min(fleet.get_core_budget_mbps(hub.id) for hub in fleet.hubs)
         self._bytes_per_s = budget_mbps * BYTES_PER_S_PER_MBPS * BUDGET_SHARE
-        self.chunk_bytes = min(self.chunk_bytes, int(self._bytes_per_s))
+
+    @property
+    def chunk_bytes(self) -> int:
+        return min(super().chunk_bytes, int(self._bytes_per_s))
 
     async def read_chunk(self, request: BlobRequest) -> bytes:
         await asyncio.sleep(request.length / self._bytes_per_s)

@@ -139,7 +139,7 @@ class ChunkRelay:
 
     async def _handle_read(self, peer: Peer, request: BlobRequest) -> BlobChunk:
         """A tower may reach only this machine, so it also gets the blobs that only the peers could store."""
-        data = await read_local_chunk(self._blobs, request)
+        data = await read_local_chunk(self._blobs, peer, request)
         if data is None and peer.role is Role.TOWER:
             with contextlib.suppress(CallError):
                 data = await PeerSource(self._transport, sorted(self._state.peers)).read_chunk(request)

@@ -24,6 +24,7 @@ class StubCore:
         self.packages, self.reported_versions = {}, {}
         self.status = CoreStatus("core-1", Release(sequence=9, head=5, released=5), False, 0, None)
         self.accepts_writes = True
+        self.signing_keys = {}
 
     def get_settings(self, scope=messages.CORE_SCOPE):
         return decode_settings(self.packages[scope])
@@ -55,11 +56,17 @@ class StubCore:
             case messages.WRITE_SETTINGS:
                 self.packages[decode_settings(request).scope] = request
             case messages.GET_CORE_SETTINGS:
-                package = self.packages[max(versions, key=versions.get)] if versions else None
+                package = self.packages[max(reversed(versions), key=versions.get)] if versions else None
                 return messages.CoreSettings(version, encode_fleet(self.get_fleet()), package)
             case messages.GET_PROGRESS:
                 node_versions = dict.fromkeys(self.get_fleet().node_ids, version) | self.reported_versions
-                return {node_id: messages.NodeProgress(number, None) for node_id, number in node_versions.items()}
+                return {
+                    node_id: messages.NodeProgress(number, None)
+                    for node_id, number in node_versions.items()
+                    if number is not None
+                }
+            case messages.WRITE_SIGNING_KEY:
+                self.signing_keys[peer_id] = request
             case messages.LIST_SETTINGS:
                 return versions
             case messages.READ_SETTINGS:

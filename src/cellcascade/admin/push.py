@@ -6,19 +6,21 @@ from collections import Counter
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from cellcascade.admin.core_calls import call_majority, call_nodes, format_errors
 from cellcascade.admin.core_client import CoreClient
 from cellcascade.admin.deployment import UNPUBLISHED_FILE, Deployment
 from cellcascade.admin.packages import build_packages
 from cellcascade.admin.pull import verify_core_package
-from cellcascade.admin.push_state import STATE_FILE, PushState, check_directory
+from cellcascade.admin.push_state import STATE_FILE, OpenPush, PushState, check_directory
 from cellcascade.config.fleet import Fleet, Hub, Role
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Release
 from cellcascade.link.identity.keyring import encode_signing_key
 from cellcascade.link.rpc import Empty, RejectedError, Transport, UnreachableError
 from cellcascade.settings import messages
-from cellcascade.settings.encoding import decode_fleet
+from cellcascade.settings.encoding import decode_fleet, encode_fleet
 from cellcascade.settings.messages import CoreSettings, Settings
 from cellcascade.settings.revert import revert_fleet
 
@@ -67,22 +69,31 @@ class Push:
         deployment, state = self._deployment, self._state
         running = await self._read_core_settings()
         previous = decode_fleet(running.fleet)
+        _check_kept_nodes(previous, deployment.fleet)
         await self._check_removed_hubs(previous)
         await self._read_progress()
         deployment.adopt_revocations(previous)
         if state.key_step != deployment.authority.step_count:  # The command of that step may have been interrupted.
             deployment.update_shared_keys()
         self._member_ids = deployment.list_unrevoked_node_ids()
-        serials = deployment.fleet.revoked_certificates - (previous.revoked_certificates - running.adopted_serials)
-        self._replaced_ids = {key for serial, key in deployment.get_holder_ids().items() if serial in serials}
         for tower in deployment.fleet.towers:
             if (old := previous.towers_by_id.get(tower.id)) and old.hub != tower.hub:
                 state.former_hubs.setdefault(tower.id, set()).update((old.hub, tower.hub))
-        lost_ids = await self._distribute_fleet(deployment.fleet, previous)
+        open_push = state.open_push = self._open_push(
+            replace(previous, revoked_certificates=previous.revoked_certificates - running.adopted_serials)
+        )
+        previous = decode_fleet(open_push.previous_fleet)
+        serials = deployment.fleet.revoked_certificates - previous.revoked_certificates
+        self._replaced_ids = {key for serial, key in deployment.get_holder_ids().items() if serial in serials}
+        lost_ids = await self._distribute_fleet(deployment.fleet, previous, open_push.awaited_ids)
         reverted = revert_fleet(previous, deployment.fleet, self._replaced_ids)
-        if lost_ids and reverted != deployment.fleet:
-            causes = self._describe_nodes(lost_ids)
+        causes = self._describe_nodes(lost_ids)
+        if is_reverted := bool(lost_ids) and reverted != deployment.fleet:
             await self._send_fleet(reverted)
+            await self._send_signing_key()
+        state.open_push = None
+        deployment.write_state(STATE_FILE, state)
+        if is_reverted:
             raise InputError(
                 f"settings version {self._version - 1} was reverted, because connected nodes did not confirm it: "
                 f"{causes}. Revocations, removals and keys stay in effect. Correct the fleet file, and push again"
@@ -91,8 +102,8 @@ class Push:
         state.former_hubs = {key: hubs for key, hubs in state.former_hubs.items() if key not in moved_ids}
         is_rotating = (force or not state.key_step_pending_ids) and deployment.activate_new_keys()
         if moved_ids or is_rotating:
-            await self._distribute_fleet(deployment.fleet, deployment.fleet)
-        return self._summarize()
+            lost_ids = await self._distribute_fleet(deployment.fleet, deployment.fleet)
+        return self._summarize(() if force else lost_ids)
 
     async def retire_keys(self, force: bool) -> PushResult:
         deployment = self._deployment
@@ -113,8 +124,18 @@ class Push:
                 "Run `cellcascade restore` or `cellcascade publish` first"
             )
         deployment.retire_old_keys(*((release.head, release.sequence) if release else (0, 0)))
-        await self._distribute_fleet(deployment.fleet, deployment.fleet)
-        return self._summarize()
+        lost_ids = await self._distribute_fleet(deployment.fleet, deployment.fleet)
+        return self._summarize(() if force else lost_ids)
+
+    def _open_push(self, running: Fleet) -> OpenPush:
+        """If an interrupted push is still unconfirmed, the core runs its settings, and it may have cut nodes off."""
+        earlier, connected_ids = self._state.open_push, set(self._progress)
+        if earlier and any(
+            node_id not in connected_ids or self._progress[node_id].version < earlier.version
+            for node_id in earlier.awaited_ids & self._member_ids
+        ):
+            return OpenPush(self._version + 1, earlier.previous_fleet, earlier.awaited_ids | connected_ids)
+        return OpenPush(self._version + 1, encode_fleet(running), connected_ids)
 
     async def _read_current_release(self, consequence: str) -> Release | None:
         """Raise InputError while the core may lack generations that hubs or backups hold."""
@@ -139,6 +160,7 @@ class Push:
         )
         candidates = [settings for _, settings in results if settings and settings.version == version]
         check_directory(deployment, self._state, version, candidates)
+        self._version = max(self._version, version, *self._state.push_ids)
         return newest
 
     async def _check_removed_hubs(self, previous: Fleet) -> None:
@@ -180,10 +202,10 @@ class Push:
             await asyncio.sleep(PROGRESS_INTERVAL_S)
         return False
 
-    async def _distribute_fleet(self, fleet: Fleet, previous: Fleet) -> set[str]:
-        """Return the nodes that were connected before, and have not confirmed the new version."""
+    async def _distribute_fleet(self, fleet: Fleet, previous: Fleet, earlier_ids: Collection[str] = ()) -> set[str]:
+        """Return the connected nodes and those of `earlier_ids` that have not confirmed the new version."""
         loop, state = asyncio.get_running_loop(), self._state
-        remaining_ids = awaited_ids = self._progress.keys() & (self._member_ids - self._replaced_ids)
+        remaining_ids = awaited_ids = {*self._progress, *earlier_ids} & (self._member_ids - self._replaced_ids)
         awaited_counts = Counter(map(fleet.get_role, awaited_ids))
         await self._send_fleet(fleet)
         report_interval_s = max(previous.telemetry.report_interval_s, fleet.telemetry.report_interval_s)
@@ -231,7 +253,7 @@ class Push:
     async def _send_signing_key(self) -> None:
         """The private key goes only over the operator's own connections to the sites."""
         authority = self._deployment.authority
-        if authority.has_rotated_signing_key() and authority.signing_key:
+        if authority.signing_key:
             data = encode_signing_key(authority.signing_key)
             _, errors = await call_nodes(
                 self._member_ids.intersection(self._deployment.fleet.site_ids),
@@ -261,7 +283,13 @@ class Push:
         problems = self._get_problems()
         return format_list([f"{key} ({problems[key]})" if key in problems else key for key in node_ids])
 
-    def _summarize(self) -> PushResult:
+    def _summarize(self, lost_ids: Collection[str]) -> PushResult:
+        """Raise InputError if one of `lost_ids` is still connected, because no return will update it."""
+        if failed_ids := self._progress.keys() & lost_ids:
+            raise InputError(
+                f"settings version {self._version} is in effect, but these connected nodes did not confirm it: "
+                f"{self._describe_nodes(failed_ids)}. See their conditions and logs, and push again"
+            )
         confirmed_ids = self._list_confirmed_ids() & self._member_ids
         pending_ids = self._state.key_step_pending_ids if self._deployment.authority.has_overlapping_keys() else ()
         disconnected_ids = sorted(self._member_ids - confirmed_ids)
@@ -273,6 +301,21 @@ class Push:
 def format_list(items: Collection[str]) -> str:
     suffix = f" and {len(items) - MAX_LISTED_NODES:,} more" if len(items) > MAX_LISTED_NODES else ""
     return ", ".join(sorted(items)[:MAX_LISTED_NODES]) + suffix
+
+
+def _check_kept_nodes(previous: Fleet, fleet: Fleet) -> None:
+    """A node refuses settings that give it another role, and a hub machine those of another hub."""
+
+    def describe_node(source: Fleet, node_id: str) -> str:
+        role = source.get_role(node_id)
+        return f"a machine of hub {source.get_hub(node_id).id}" if role is Role.HUB else f"a {role} node"
+
+    for node_id in sorted(set(previous.node_ids).intersection(fleet.node_ids)):
+        if (old := describe_node(previous, node_id)) != (new := describe_node(fleet, node_id)):
+            raise InputError(
+                f"nothing was sent: {node_id} is {old}, and cannot become {new}. Add the hub or node under new IDs, "
+                "and remove the old one"
+            )
 
 
 def _has_majority(hub: Hub, machine_ids: Collection[str]) -> bool:

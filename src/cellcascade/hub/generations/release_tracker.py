@@ -28,6 +28,7 @@ from cellcascade.hub.topology import check_hub_member, list_peer_ids
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import CallError, Peer, RetryLaterError, Router, Transport
 from cellcascade.node.context import NodeContext
+from cellcascade.node.intervals import sleep_interval
 from cellcascade.node.log import FailureLog
 from cellcascade.node.notifier import Notifier
 from cellcascade.node.site_tasks import run_for_each_site
@@ -74,7 +75,7 @@ class ReleaseTracker:
         """
         while (problem := await self._load_release()) and not await self._copy_release_from_peers():
             self._context.set_condition("release_unreadable", f"waiting for the disk or for both peers: {problem}")
-            await asyncio.sleep(self._context.fleet.distribution.poll_interval_s)
+            await sleep_interval(lambda: self._context.fleet.distribution.poll_interval_s)
         self._context.set_condition("release_unreadable", None)
         self._state.start_time = asyncio.get_running_loop().time()
 

@@ -17,3 +17,7 @@ faults do not guarantee on a busy machine. That run also had 4 releases instead 
 no longer exists, so the same cause there is likely but not proven.
 
 A first attempt on 3 CPUs at the full load showed nothing about this. The lab runs core nodes at idle priority, and their restarts took over 30 s.
+
+A later run with the default seed missed it for another reason. Towers had run a generation only as the copy that a recovery
+committed, and the checker counted no withdrawal of a generation of the kind `rollback`. It now counts one whose content differs
+from the restored one.

@@ -36,13 +36,16 @@ def _compute_figures(
     ]
     released = [row for row in committed if row.rollout_seconds is not None]
     # A round that no tower ran is also followed by a rollback generation, which withdraws nothing.
+    manifests = history.archive.manifests
     rollback_count = sum(
         any(
-            restored < other.number < row.number and other.tower_share > 0 and other.kind != "rollback"
+            restored < other.number < row.number
+            and other.tower_share > 0
+            and (other.kind != "rollback" or manifests[other.number].content_hash != manifests[restored].content_hash)
             for other in rows
         )
         for row in released
-        if (restored := history.archive.manifests[row.number].restores)
+        if (restored := manifests[row.number].restores)
     )
     return {
         "release_count": sum(row.kind != "rollback" for row in released),

@@ -14,7 +14,10 @@ waits for no other hub.
 A comparison with the release from which the core had continued, as `restore` made it, cannot order commands across two
 recoveries.
 
-**Cost.** A release grows by about 70 bytes. Applying such a command makes the number jump again.
+At first a hub that left again during its return kept the core suspended, because its reports never aged. Only the
+reports of connected machines count now.
+
+**Cost.** Commands wait while the core reads that hub's models back. A release grows by about 70 bytes. Applying such a command makes the number jump again.
 
 **Test.** `tests/core/recovery/test_command_survival.py`:
 `test_commands_that_only_an_excluded_hub_stored_apply_at_its_return`.

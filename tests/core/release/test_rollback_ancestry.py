@@ -13,8 +13,8 @@ from cellcascade.lab.simulation.daemons import KEYRING
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import RejectedError
 from tests.core.release.scripted_fleet import ScriptedFleet
-from tests.core.release.test_trials import wait_for_verdict
-from tests.core.support import build_batch, build_delta, build_pair
+from tests.core.release.test_trials import scale_hub_logits, submit_samples, wait_for_verdict
+from tests.core.support import build_batch, build_delta, build_pair, wait_until
 from tests.core.virtual_core import run_on_core
 
 
@@ -97,3 +97,41 @@ async def test_archived_generation_of_another_deployment_is_refused(core, monkey
 
     context.archive.write_file(name, own)
     assert await core.client.roll_back(to=2) == 8
+
+
+@pytest.mark.parametrize("is_import_rolled_back", [True, False])
+@run_on_core()
+async def test_rollback_to_a_withheld_fold_discards_the_import_before_it(core, is_import_rolled_back):
+    ScriptedFleet(core)
+    await wait_for_verdict(core, 1)
+    await publish_healthy_pair(core, 1)
+    await core.fold_deltas(build_delta(0))
+    await core.wait_for_head(4)
+    if is_import_rolled_back:
+        await core.client.roll_back()
+
+    await core.client.roll_back(to=3)
+
+    assert core.get_snapshot().state.get_verdict(2) == "rolled_back"
+    await core.client.roll_back()
+    assert core.get_snapshot().released.restores == 1
+
+
+@pytest.mark.parametrize("is_replaced_by_import", [False, True])
+@run_on_core()
+async def test_deferred_validation_returns_with_its_import(core, is_replaced_by_import):
+    ScriptedFleet(core)
+    await wait_for_verdict(core, 1)
+    await wait_for_verdict(core, await core.client.publish_models(scale_hub_logits(-1), skip_validation=True))
+    if is_replaced_by_import:
+        await publish_healthy_pair(core, 1)
+        await submit_samples(core, 200)
+        await wait_until(lambda: 2 not in core.get_snapshot().state.unvalidated_imports)
+    else:
+        await core.client.roll_back()
+    await core.client.roll_back(to=2)
+
+    if not is_replaced_by_import:
+        await submit_samples(core, 200)
+
+    await wait_until(lambda: core.get_snapshot().state.get_verdict(2) == "unhealthy")

@@ -90,7 +90,7 @@ def _restore_records(
             reason = "it had failed before the core lost its state"
             records[ancestor] = replace(records[ancestor], verdict="unhealthy", reason=reason)
     earlier = set(state.released_generations)
-    if (end := trace_ancestry(records.values(), released).end) > known_head:
+    if (end := trace_ancestry(manifests, released).end) > known_head:
         # A rollback whose manifest no node holds may have discarded the generations before the gap.
         for number in [number for number in earlier - named if number < end]:
             earlier.remove(number)

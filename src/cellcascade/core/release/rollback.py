@@ -84,7 +84,8 @@ async def commit_rollback(
         restores=restores,
         request_id=request_id,
     )
-    return await replica.commit_generation(base, successor)
+    state = base.state.prepare_rollback(base.manifests, restores)
+    return await replica.commit_generation(base.replace_state(state), successor)
 
 
 async def load_archived_generation(

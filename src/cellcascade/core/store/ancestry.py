@@ -1,13 +1,15 @@
 """Finds the generations that a rollback discards or brings back. This module does no I/O."""
 
-from collections.abc import Iterable, Sequence
+import itertools
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from cellcascade.generation.history import ReleaseRecord
+from cellcascade.generation.manifest import Manifest
 
-_RELEASED_VERDICTS = ("healthy", "unverified", "unhealthy", "in_trial")
+_RELEASED_VERDICTS = ("healthy", "unverified", "unhealthy")
 
 
 class Ancestry(NamedTuple):
@@ -17,34 +19,47 @@ class Ancestry(NamedTuple):
     repeated: set[int]
     """Those of `numbers` that a later one, or the rollback itself, repeats."""
     end: int
-    """The first generation on the way back that has no record. Nothing is known about those below it."""
+    """The first generation on the way back that has no manifest. Nothing is known about those below it."""
 
 
-def trace_ancestry(history: Iterable[ReleaseRecord], restores: int) -> Ancestry:
-    records = {record.generation: record for record in history}
+def trace_ancestry(manifests: Mapping[int, Manifest], restores: int) -> Ancestry:
     number, numbers, repeated = restores, {restores}, {restores}
-    while record := records.get(number):
-        numbers.add(number := record.restores or number - 1)
-        if record.restores:
+    while manifest := manifests.get(number):
+        numbers.add(number := manifest.restores or _find_predecessor(manifests, manifest))
+        if manifest.restores:
             repeated.add(number)
     return Ancestry(numbers, repeated, number)
 
 
+def _find_predecessor(manifests: Mapping[int, Manifest], manifest: Manifest) -> int:
+    """A fold follows its own lineage, and an import the one that was served. Other folds can lie in between."""
+    earlier = list(itertools.takewhile(bool, map(manifests.get, range(manifest.number - 1, 0, -1))))
+    lineage = manifest.lineage
+    if manifest.kind == "import":
+        lineages = [item.lineage for item in earlier if item and item.kind != "learned"]
+        if not lineages:
+            return manifest.number - 1
+        lineage = lineages[0]
+    numbers = (item.number for item in earlier if item and item.lineage == lineage)
+    return next(numbers, manifest.number - 1 - len(earlier))
+
+
 def apply_rollback(
-    history: Sequence[ReleaseRecord], released: Sequence[int], restores: int, generation: int
+    history: Sequence[ReleaseRecord], released: Sequence[int], ancestry: Ancestry, generation: int
 ) -> tuple[tuple[ReleaseRecord, ...], list[int]]:
-    """Return `history` and the earlier `released` generations once `generation` has restored `restores`."""
-    ancestry, records = trace_ancestry(history, restores), []
+    """Return `history` and the earlier `released` generations after the rollback `generation`, with `ancestry`."""
+    records = []
     remaining = {number for number in released if number < ancestry.end or number in ancestry.numbers}
     for record in history:
         number, verdict = record.generation, record.verdict
+        is_in_fleet_trial = verdict == "in_trial" and number in released
         if number in ancestry.numbers:
             if verdict == "rolled_back":
                 reason = f"generation {generation} undid its rollback"
                 record = replace(record, verdict=record.earlier_verdict, reason=reason)
             if record.verdict in _RELEASED_VERDICTS:
                 remaining.add(number)
-        elif number > ancestry.end and verdict in ("healthy", "unverified", "in_trial"):
+        elif number > ancestry.end and (verdict in ("healthy", "unverified") or is_in_fleet_trial):
             earlier, reason = "unverified" if verdict == "in_trial" else verdict, f"by generation {generation}"
             record = replace(record, verdict="rolled_back", earlier_verdict=earlier, reason=reason)
         records.append(record)

@@ -5,7 +5,7 @@ together with its receipt, its release and the ledger of folded deltas.
 """
 
 import dataclasses
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Literal, NamedTuple
 
 import msgspec
@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from cellcascade.config.release import ReleaseSettings
 from cellcascade.core.store import commands
-from cellcascade.core.store.ancestry import apply_rollback
+from cellcascade.core.store.ancestry import apply_rollback, trace_ancestry
 from cellcascade.core.store.branches import add_branch_tip
 from cellcascade.core.store.interface import Record
 from cellcascade.core.store.ledger import Ledger
@@ -88,6 +88,8 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
     """The only site that may commit a round."""
     failed_ancestors: dict[int, int] = {}
     """By retained generation, the unhealthy generation or rejected import that it is, copies or descends from."""
+    inactive_validations: tuple[int, ...] = ()
+    """The retained imports that were replaced before their validation. A rollback to one of them resumes it."""
     inexact_tips: tuple[int, ...] = ()
     """Branch tips of releases up to 0.2. Only the core keeps them, because no hub can obtain their ledgers."""
     expired_branch_count: int = 0
@@ -119,11 +121,6 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
         assert number == self.next_generation, f"generation {number} is not the next one, {self.next_generation}"
         if (replaced := release.staged or release.canary) and self.get_verdict(replaced) == "in_trial":
             state = state.update_record(replaced, verdict="withheld", reason=f"generation {number} ended its trial")
-        restores = manifest.restores or number
-        released = list(self.released_generations)
-        if manifest.restores:
-            history, released = apply_rollback(state.history, released, manifest.restores, number)
-            state = replace(state, history=history)
         lineage_count = min(1 + settings.retained_branches, MAX_LINEAGE_COUNT)
         lineage_heads = {manifest.lineage: number} | self.lineage_heads
         # A hub that holds a delta of an older lineage also holds a generation of it.
@@ -131,10 +128,9 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
         candidates = (*self.retained, number)
         records = (*state.history, record)
         oldest_recent = records[-RECENT_RECORD_COUNT:][0].generation
-        unvalidated = {
-            key: value for key, value in self.unvalidated_imports.items() if oldest_recent <= key <= restores
-        }
-        released = [old for old in released if old in candidates]
+        unvalidated = {key: baseline for key, baseline in self.unvalidated_imports.items() if key >= oldest_recent}
+        inactive = {*self.inactive_validations, *(unvalidated.keys() - {number} if manifest.kind == "import" else ())}
+        released = [old for old in self.released_generations if old in candidates]
         released_before_import = [old for old in released if old < max(unvalidated, default=0)]
         required = {
             *candidates[-settings.retained_generations :],
@@ -158,6 +154,28 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
             history=tuple(item for item in records if item.generation >= oldest_recent or item.generation in recorded),
             lineage_heads=lineage_heads,
             unvalidated_imports=unvalidated,
+            inactive_validations=tuple(sorted(inactive & required)),
+        )
+
+    def prepare_rollback(self, manifests: Mapping[int, Manifest], restores: int) -> "CoreState":
+        """Return the state with the verdicts and validations that hold if the next generation restores `restores`."""
+        ancestry = trace_ancestry(manifests, restores)
+        history, released = apply_rollback(self.history, self.released_generations, ancestry, self.next_generation)
+        unvalidated = {
+            key: baseline
+            for key, baseline in self.unvalidated_imports.items()
+            if key in ancestry.numbers or key < ancestry.end
+        }
+        inactive = {*self.inactive_validations, *(self.unvalidated_imports.keys() - unvalidated.keys())}
+        origin = max((key for key in ancestry.numbers & manifests.keys() if manifests[key].kind == "import"), default=0)
+        if origin in inactive:
+            unvalidated.setdefault(origin, None)
+        return replace(
+            self,
+            history=history,
+            released_generations=tuple(released),
+            unvalidated_imports=unvalidated,
+            inactive_validations=tuple(sorted(inactive - {origin})),
         )
 
     def release_head(self, lineage: int, is_trial_enforced: bool = False) -> "CoreState":

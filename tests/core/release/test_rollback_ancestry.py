@@ -117,21 +117,14 @@ async def test_rollback_to_a_withheld_fold_discards_the_import_before_it(core, i
     assert core.get_snapshot().released.restores == 1
 
 
-@pytest.mark.parametrize("is_replaced_by_import", [False, True])
 @run_on_core()
-async def test_deferred_validation_returns_with_its_import(core, is_replaced_by_import):
+async def test_deferred_validation_returns_with_its_import(core):
     ScriptedFleet(core)
     await wait_for_verdict(core, 1)
     await wait_for_verdict(core, await core.client.publish_models(scale_hub_logits(-1), skip_validation=True))
-    if is_replaced_by_import:
-        await publish_healthy_pair(core, 1)
-        await submit_samples(core, 200)
-        await wait_until(lambda: 2 not in core.get_snapshot().state.unvalidated_imports)
-    else:
-        await core.client.roll_back()
+    await core.client.roll_back()
     await core.client.roll_back(to=2)
 
-    if not is_replaced_by_import:
-        await submit_samples(core, 200)
+    await submit_samples(core, 200)
 
     await wait_until(lambda: core.get_snapshot().state.get_verdict(2) == "unhealthy")

@@ -89,7 +89,7 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
     failed_ancestors: dict[int, int] = {}
     """By retained generation, the unhealthy generation or rejected import that it is, copies or descends from."""
     inactive_validations: tuple[int, ...] = ()
-    """The retained imports that were replaced before their validation. A rollback to one of them resumes it."""
+    """The retained imports that were rolled back before their validation. A rollback to one of them resumes it."""
     inexact_tips: tuple[int, ...] = ()
     """Branch tips of releases up to 0.2. Only the core keeps them, because no hub can obtain their ledgers."""
     expired_branch_count: int = 0
@@ -129,7 +129,6 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
         records = (*state.history, record)
         oldest_recent = records[-RECENT_RECORD_COUNT:][0].generation
         unvalidated = {key: baseline for key, baseline in self.unvalidated_imports.items() if key >= oldest_recent}
-        inactive = {*self.inactive_validations, *(unvalidated.keys() - {number} if manifest.kind == "import" else ())}
         released = [old for old in self.released_generations if old in candidates]
         released_before_import = [old for old in released if old < max(unvalidated, default=0)]
         required = {
@@ -154,7 +153,7 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
             history=tuple(item for item in records if item.generation >= oldest_recent or item.generation in recorded),
             lineage_heads=lineage_heads,
             unvalidated_imports=unvalidated,
-            inactive_validations=tuple(sorted(inactive & required)),
+            inactive_validations=tuple(key for key in self.inactive_validations if key in required),
         )
 
     def prepare_rollback(self, manifests: Mapping[int, Manifest], restores: int) -> "CoreState":

@@ -13,7 +13,10 @@ weights, and looked like one.
 A generation that has the only copy of another delta is still adopted, as is one that a pin or the newest command names:
 a second retained copy is the smaller harm.
 
-**Cost.** While a hub is excluded, those deltas wait, and count toward `deltas.max_unfolded_per_tower`. Hubs of release
-0.3 do not hold them.
+At first the held deltas counted toward `deltas.max_unfolded_per_tower`, so a full backlog stopped learning for as long as
+a hub was excluded. A model that tested this fix found it. They now have a limit of their own.
+
+**Cost.** While a hub is excluded, those deltas wait, and a hub can store twice its usual backlog. Hubs of release 0.3 do
+not hold them.
 
 **Test.** `tests/core/recovery/test_duplicates.py`. The lab's checker now reports a second restorable fold.

@@ -126,3 +126,19 @@ async def test_hubs_need_no_tip_of_an_earlier_release_whose_ledger_is_gone(core,
 
     await wait_until(lambda: not has_deltas(core))
     assert 2 in core.get_snapshot().state.branch_tips
+
+
+@run_on_core(run_simulated_hub, hub_ids=TWO_HUBS)
+async def test_held_deltas_do_not_stop_learning(core):
+    for context in (core.nodes[machine_id].context for machine_id in MACHINE_IDS):
+        context.fleet = replace(context.fleet, deltas=replace(context.fleet.deltas, max_unfolded_per_tower=1))
+    await fold_without_hub(core, held := build_delta(0))
+    disconnect_machines(core, OTHER_MACHINE_IDS)
+    restore_disks(core)
+    await exclude_hub(core, "other")
+    await asyncio.sleep(PERIOD_S)
+
+    delta, base = build_delta(1), core.get_snapshot().released.number
+    await upload_delta(core, replace(delta, content=replace(delta.content, base_generation=base)))
+
+    assert await find_generation(core, delta) and held.id not in core.get_snapshot().ledger

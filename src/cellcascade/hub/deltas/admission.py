@@ -197,7 +197,12 @@ class DeltaAdmission:
         if reason or header.payload.size_bytes > fleet.deltas.max_delta_bytes:
             self._vote_to_refuse(header, reason or RefusalReason.INVALID)
             return None
-        unfolded_count = sum(other.tower_id == header.id.tower_id for other in self._store.verdicts.open_entries)
+        min_base = self._replica.min_base_generation  # The deltas that the core holds back have a limit of their own.
+        unfolded_count = sum(
+            other.tower_id == header.id.tower_id
+            and (entry.base_generation < min_base) == (header.base_generation < min_base)
+            for other, entry in self._store.verdicts.open_entries.items()
+        )
         if unfolded_count >= fleet.deltas.max_unfolded_per_tower:
             raise RetryLaterError(f"the hub already stores {unfolded_count} unfolded deltas of {header.id.tower_id}")
         manifest = self._view.get_manifest(header.base_generation)

@@ -62,6 +62,8 @@ class DeltaReplica:
         self.loaded = asyncio.Event()
         self.max_horizon = 0
         """Set by the submitter: the horizon that the retention period permits."""
+        self.min_base_generation = 0
+        """Set by the submitter: see `InventoryStatus.min_base_generation`."""
         self.list_upload_bases: Callable[[], Iterable[int]] = tuple
         """Set by admission: returns the base generations of the payloads that are arriving."""
         self._context = context

@@ -118,6 +118,7 @@ class DeltaSubmitter:
         self._inventory, self._status = inventory, status
         stored.handle_known_generations(status.known, status.required)
         verdicts.raise_horizon(status.horizon)
+        self._replica.min_base_generation = status.min_base_generation
         max_horizon = head - self._context.fleet.deltas.verdict_retention_generations
         if max_horizon >= status.min_generation:  # Skipped generation numbers do not count.
             self._replica.max_horizon = max_horizon

@@ -148,7 +148,15 @@ class Upgrade:
         self.violations["crashes"] = len(self.fleet.read_events("node_failed"))
 
     def check_requests(self) -> dict[str, dict[str, float]]:
-        """Return the on-time share of each phase, and the count of each outcome."""
+        """Return the on-time share of each phase, the count of each outcome, and that of late confident rows."""
+        confident_rows = {
+            (generation, index)
+            for tower_id in self.list_tower_ids()
+            for _, _, first, answers in self.read_requests(tower_id)
+            for index, (source, generation, _, _) in enumerate(answers, first)
+            if source == "LOCAL"
+        }
+        late_confident_counts: Counter[str] = Counter()
         outcomes, first_answers = defaultdict(Counter), {}
         for tower_id in self.list_tower_ids():
             (restart_s, ready_s), newest = self.restarts_s[tower_id], 0
@@ -162,11 +170,14 @@ class Upgrade:
                     self.violations["changed answers"] += np.abs(np.subtract(expected, probabilities)).max() > 1e-4
                     self.violations["lower generations"] += generation < newest
                     newest = generation
-                    if source != "LOCAL":
+                    if reason == "LOCAL_DEADLINE" and (generation, index) in confident_rows:  # It is no escalation.
+                        late_confident_counts[phases[-1]] += 1
+                    elif source != "LOCAL":
                         timing = "on_time" if latency_s <= DEADLINE_S else "late"
                         outcomes[phases[-1]][timing if source == "ESCALATED" else reason.lower()] += 1
         return {
             name: {"share": outcomes[name]["on_time"] / max(outcomes[name].total(), 1), **outcomes[name]}
+            | {"late_confident": late_confident_counts[name]}
             for name in self.phase_starts_s
         }
 

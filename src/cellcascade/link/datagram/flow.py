@@ -59,6 +59,8 @@ class Exchange(msgspec.Struct, eq=False, gc=False):
     """When the response reached the tower's socket."""
     hold_s: float = 0.0
     """How long the hub machine held the request."""
+    is_worker_backlogged: bool = False
+    """Whether the response shows that its worker may have dropped the requests before it."""
 
     def get_round_trip_s(self) -> float:
         return self.arrival_s - self.sent_s - self.hold_s

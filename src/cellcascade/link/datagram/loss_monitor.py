@@ -59,7 +59,10 @@ class LossMonitor:
             if exchange.arrival_s == math.inf:
                 flow.loss_run_length += 1
                 continue
-            lost_count, flow.loss_run_length = flow.loss_run_length * (flow.loss_run_length <= _MAX_LOSS_RUN), 0
+            lost_count: float = flow.loss_run_length * (flow.loss_run_length <= _MAX_LOSS_RUN)
+            flow.loss_run_length = 0
+            if exchange.is_worker_backlogged:  # Copies against its drops would sustain the backlog, so keep the ratio.
+                lost_count = self._lost_count / max(self._exchange_count - self._lost_count, 1)
             self._lost_count = decay * self._lost_count + lost_count
             self._exchange_count = decay * self._exchange_count + lost_count + 1
             if self._window_start_s == -math.inf:
@@ -73,7 +76,7 @@ class LossMonitor:
 
     def _start_window(self, start_s: float) -> None:
         self._window_start_s = start_s
-        self._window_count = self._window_lost_count = self._window_bytes = 0
+        self._window_count = self._window_lost_count = self._window_bytes = 0.0
 
     def _finish_window(self, end_s: float, now_s: float) -> None:
         loss = self._window_lost_count / self._window_count

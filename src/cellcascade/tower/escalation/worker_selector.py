@@ -13,6 +13,7 @@ from cellcascade.link.datagram.envelope import CALL_CHANNEL, FIRST_WORKER_CHANNE
 from cellcascade.link.datagram.flow import Exchange, Flow
 from cellcascade.link.datagram.link_scheduler import LinkScheduler
 from cellcascade.link.datagram.tower_session import MachineState
+from cellcascade.model.serving.cost import HUB_CALL_S
 from cellcascade.node.context import NodeContext
 from cellcascade.protocol.escalation import PROBE_INTERVAL_S, Advice
 
@@ -150,6 +151,7 @@ class WorkerSelector:
     def record_response(self, worker: HubWorker, exchange: Exchange, advice: Advice | None) -> None:
         """`advice` is None if the worker is not ready."""
         unanswered, self._unanswered_count = worker.unanswered, 0
+        exchange.is_worker_backlogged = exchange.hold_s > HUB_CALL_S or bool(advice and advice.rate_limit)
         overdue_s = math.inf
         while unanswered and unanswered[0][0] <= exchange.sent_s:
             _, overdue_s = unanswered.popleft()

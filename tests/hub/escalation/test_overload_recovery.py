@@ -1,0 +1,19 @@
+"""An overload must leave no lasting effect, in virtual time."""
+
+import pytest
+
+from tests.hub.escalation.test_scheduler import create_hub
+
+
+@pytest.mark.parametrize(("round_trip_ms", "rows_per_s"), [(10, 550), (35, 250)])
+def test_worker_that_dropped_requests_serves_its_normal_load_again(round_trip_ms, rows_per_s):
+    with create_hub(
+        (8, rows_per_s),
+        (3, 8000),
+        (6, rows_per_s),
+        costs={"hub_call_us": 50, "hub_row_us": 2, "worker_datagram_us": 100, "worker_iteration_us": 50},
+        quotas={"hub_cores": 0.15, "tower_cores": 1},
+        network={"tower": {"rate_mbps": 2, "round_trip_ms": round_trip_ms}},
+    ) as fleet:
+        assert fleet.measure_interval(5, 8).on_time_share > 0.999
+        assert fleet.measure_interval(13, 17).on_time_share > 0.999

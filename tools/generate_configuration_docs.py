@@ -25,7 +25,8 @@ An unknown key or a value out of range is an error that names the key.
 
 Daemons load a changed file within about a second. They log `fleet_rejected` and keep the previous version if the new
 one is invalid. A node must be restarted for a change to its own `host`, `port`, `http_host`, `http_port` or
-`worker_count`. The IDs of the core nodes and of a hub's machines are fixed for the life of the fleet.
+`worker_count`. The IDs of a hub and of its machines are fixed for the life of the hub. For the set of core nodes, see
+[the core's topologies](core.md#topologies).
 """
 
 

@@ -10,7 +10,7 @@ from history import CLOCK_TOLERANCE_S, History
 
 BLOCK_SIZE = 128
 MAX_STALENESS = 3
-DEFAULT_RETAINED_BRANCHES = 8
+DEFAULT_RETAINED_BRANCHES = 32
 
 
 def format_delta_id(receipt_entry: list) -> str:

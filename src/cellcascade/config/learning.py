@@ -43,4 +43,4 @@ class LearningSettings(Section, frozen=True):
     max_import_loss_increase: NonNegative = 0.25
     """Validation rejects a published pair whose log loss exceeds the current pair's by more than this fraction."""
     max_trusted_loss_increase: NonNegative = 0.05
-    """With a trusted validation set, no release may raise the log loss on it by more than this fraction."""
+    """Validation rejects a pair whose log loss on the trusted validation set rises by more than this fraction."""

@@ -22,7 +22,7 @@ class ReleaseSettings(Section, frozen=True):
     canary_duration_s: NonNegative = 60.0
     """Time for which a canary must pass before all towers get it; at most a quarter of `generation_period_s`."""
     canary_timeout_s: Positive = 1200.0
-    """Limit of each trial stage, doubled during a download. A generation without enough evidence is rolled back."""
+    """Limit of each trial stage, doubled during a download. An import that is not released by then is rejected."""
     canary_min_decisions: Count = 500
     """Decisions that the canary towers must report, in total, before an import can pass."""
     canary_max_increase: Share = 0.1

@@ -6,7 +6,7 @@ from pathlib import Path
 import msgspec
 
 from cellcascade.core.recovery.numbering import MIN_SKIPPED_GENERATIONS
-from cellcascade.delta.records import Delta, Receipt, ReceiptEntry
+from cellcascade.delta.records import MAX_STALENESS, Delta, Receipt, ReceiptEntry
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.signing import compute_manifest_hash, decode_signed
@@ -84,7 +84,13 @@ class Archive:
                 violations.add_violation("content_hash", f"generation {manifest.number} has two different manifests")
             parent = by_hash.get(manifest.parent_hash or "")
             next_number = (parent.number if parent else 0) + 1
-            if parent and manifest.number > max(next_number, MIN_SKIPPED_GENERATIONS):
+            # Any other kind of generation can only follow a skip, which leaves the numbers before it unused.
+            is_skip = manifests.keys().isdisjoint(range(manifest.number - MAX_STALENESS, manifest.number))
+            if (
+                parent
+                and (is_skip or manifest.kind == "rollback")
+                and manifest.number > max(next_number, MIN_SKIPPED_GENERATIONS)
+            ):
                 self.lost_numbers |= {number for number in manifests if next_number <= number < manifest.number}
             elif manifest.number != next_number:
                 violations.add_violation("content_hash", f"generation {manifest.number} does not link to its parent")

@@ -47,7 +47,9 @@ class SimulationChecker:
             case "head_learned":
                 self._learned_heads.add(generation)
             case "commit_started":
-                self._heads_at_proposal.setdefault((generation, event["base_version"]), self._find_highest_head())
+                self._heads_at_proposal.setdefault(
+                    (generation, event["base_version"]), self._find_highest_head(generation)
+                )
                 if (state := self.archive.read_state(self._history.fleet)) and state.next_generation == generation:
                     self._retained_at_proposal[generation] = state.retained
             case "generation_committed":
@@ -114,8 +116,10 @@ class SimulationChecker:
         for decision in self.decisions:
             self._check_outputs(pairs, *decision)
 
-    def _find_highest_head(self) -> int:
-        """Return the highest head that a hub has learned. Nothing can order a random skip, which exceeds the clock."""
+    def _find_highest_head(self, generation: int) -> int:
+        """Return `generation` if a hub has learned it, else the highest learned head that no random skip has made."""
+        if generation in self._learned_heads:
+            return generation
         elapsed_s = self._nodes["operator"].get_unix_time_s() - EPOCH_ORIGIN_UNIX_S
         return max((head for head in self._learned_heads if head < 2 * MIN_SKIPPED_GENERATIONS + elapsed_s), default=0)
 

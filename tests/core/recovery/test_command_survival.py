@@ -7,6 +7,7 @@ import pytest
 from cellcascade.admin.backup import restore_backup, write_backup
 from cellcascade.admin.core_client import UnconfirmedError
 from cellcascade.core.recovery.numbering import MIN_SKIPPED_GENERATIONS
+from cellcascade.core.recovery.pending_imports import MAX_START_COUNT
 from cellcascade.core.store.commands import merge_commands
 from cellcascade.generation.manifest import Release
 from cellcascade.lab.simulation.daemons import run_simulated_hub
@@ -255,10 +256,7 @@ async def test_recovery_does_not_release_a_withheld_canary_in_place_of_a_lost_im
 
 @run_on_core(tower_count=25)
 async def test_queued_import_commits_after_a_failover_without_its_command(core):
-    await core.client.publish_models(build_pair(1), skip_validation=True)
-    command = asyncio.create_task(core.client.publish_models(build_pair(2), skip_validation=True))
-    await asyncio.sleep(5)
-    command.cancel()
+    await queue_import(core)
     core.nodes[await core.get_leader_id()].process.kill()
 
     ScriptedFleet(core)
@@ -347,4 +345,48 @@ async def test_excluded_hub_that_leaves_again_during_its_return_blocks_no_comman
     await assert_served(core, build_pair())
     disconnect_machines(core, [])
     await wait_until(lambda: not core.get_snapshot().state.excluded_hub_ids, timeout_s=300)
+    await assert_served(core, build_pair(1))
+
+
+async def queue_import(core):
+    await core.client.publish_models(build_pair(1), skip_validation=True)
+    command = asyncio.create_task(core.client.publish_models(build_pair(2), skip_validation=True))
+    await asyncio.sleep(5)
+    command.cancel()
+
+
+@run_on_core(tower_count=25)
+async def test_queued_import_outlasts_a_pause(core):
+    await queue_import(core)
+    await core.client.set_paused(True)
+    await asyncio.sleep(5)
+    with pytest.raises(RejectedError, match="paused canary"):
+        await core.client.publish_models(build_pair(3), True, True)
+    await core.client.set_paused(False)
+
+    ScriptedFleet(core)
+
+    await core.wait_for_head(3)
+    assert (await core.client.fetch_models(3)).hub.spec == build_pair(2).hub.spec
+
+
+@run_on_core(core_ids=("east",), tower_count=25)
+async def test_queued_import_is_dropped_after_it_has_met_too_many_restarts(core):
+    await queue_import(core)
+    for _ in range(MAX_START_COUNT + 1):
+        assert core.get_snapshot().state.queued_import
+        core.nodes["east"].restart()
+        await asyncio.sleep(10)
+    assert core.get_snapshot().state.queued_import is None and core.list_events("import_failed")
+
+
+@run_on_core(run_simulated_hub, core_ids=("east",))
+async def test_rollback_is_undone_across_a_jump_of_numbers(core):
+    await core.client.publish_models(build_pair(1), True, True)
+    await asyncio.sleep(5)
+    restore_disks(core, copy_disks(core))
+    number = await core.client.publish_models(build_pair(2), True, True)
+    assert number > MIN_SKIPPED_GENERATIONS
+    for target in (1, number, None):
+        await core.client.roll_back(target)
     await assert_served(core, build_pair(1))

@@ -142,3 +142,17 @@ async def test_held_deltas_do_not_stop_learning(core):
     await upload_delta(core, replace(delta, content=replace(delta.content, base_generation=base)))
 
     assert await find_generation(core, delta) and held.id not in core.get_snapshot().ledger
+
+
+@run_on_core(core_ids=("east",))
+async def test_restored_models_do_not_claim_the_deltas_of_another_generation(core):
+    await core.fold_deltas(delta := build_delta(0))
+    await core.client.roll_back(1)
+    await write_backup(core.client, backup := VirtualDisk())
+    restore_disks(core)
+    await exclude_hub(core, "hub")
+
+    await restore_backup(core.client, backup)
+
+    snapshot = core.get_snapshot()
+    assert delta.id in snapshot.ledger and snapshot.released.ledger == snapshot.manifests[1].ledger

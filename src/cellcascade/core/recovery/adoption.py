@@ -98,6 +98,7 @@ def _retain_generations(context: NodeContext, base: Snapshot, numbers: Collectio
             records.append(build_returned_record(context, base.state, manifest))
     state = replace(
         base.state,
+        ledger=None,  # It no longer names the merged ledger, for which `read_ledger` would take a generation's.
         retained=tuple(sorted({*base.state.retained, *numbers})),
         recovered=tuple(sorted({*base.state.recovered, *numbers})),
         recovered_until=base.state.next_generation + settings.retained_generations,

@@ -120,6 +120,7 @@ class HubRecovery:
             recovered_release=replace(newest, released=released),
             lineage_heads={},
             inexact_tips=(),
+            ledger=None,
         )
         base = Snapshot(stale.record, state, None, {}, {}, Ledger()).add_manifests(
             self._chain.signed_manifests.values()

@@ -7,9 +7,13 @@ from cellcascade.core.release.importer import Importer
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.state import RESUMED_REQUEST_PREFIX
+from cellcascade.errors import InputError
 from cellcascade.generation.operator_messages import PublishRequest
 from cellcascade.link.rpc import CallError
 from cellcascade.node.context import NodeContext
+
+MAX_START_COUNT = 5
+"""A queued import that ends the process which validates it must not do so at every start."""
 
 
 class PendingImports:
@@ -18,6 +22,7 @@ class PendingImports:
         self._replica = replica
         self._leadership = leadership
         self._importer = importer
+        self._counted_id: str | None = None
 
     async def run(self) -> None:
         await repeat_step(self._context, self._start_import, "import_failed")
@@ -33,7 +38,14 @@ class PendingImports:
             request = PublishRequest(request_id, manifest.tower.spec, manifest.hub.spec, manifest.gates, True, False)
             if self._importer.start_import(request, f"the core, which had lost the trial of {manifest.number}"):
                 return
-        if queued := state.queued_import:
+        if (queued := state.queued_import) and queued.request.request_id != self._counted_id:
+            is_dropped = queued.start_count >= MAX_START_COUNT
+            counted = None if is_dropped else replace(queued, start_count=queued.start_count + 1)
+            await self._replica.commit_state(base, replace(state, queued_import=counted))
+            self._counted_id = queued.request.request_id
+            if is_dropped:
+                raise InputError(f"dropped the queued import after {MAX_START_COUNT} restarts; publish it again")
+        elif queued:
             try:
                 for ref in queued.blobs:
                     await blobs.fetch_blob(ref)

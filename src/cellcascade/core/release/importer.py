@@ -12,7 +12,7 @@ from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.ledger import Ledger
 from cellcascade.core.store.replica import ConflictError, Replica, Successor, Transition
 from cellcascade.core.store.replicated_blobs import Proposal
-from cellcascade.core.store.state import CoreState, QueuedImport, Snapshot
+from cellcascade.core.store.state import RESUMED_REQUEST_PREFIX, CoreState, QueuedImport, Snapshot
 from cellcascade.core.validation.import_precision import validate_import_precision
 from cellcascade.core.validation.model_checks import validate_import
 from cellcascade.delta.records import MAX_STALENESS
@@ -92,6 +92,8 @@ class Importer:
             if missing := await self._replica.blobs.list_missing(refs):
                 return PublishProgress(missing=missing)
             queued = self._replica.snapshot.state.queued_import
+            if queued and queued.request != request:
+                _check_unpaused_canary(self._replica.snapshot.state)
             if self.is_importing() or (queued and queued.request != request):
                 await asyncio.sleep(LONG_POLL_S)
                 return PublishProgress()
@@ -125,10 +127,10 @@ class Importer:
             if not (canary or base.state.release.staged) or request.skip_canary:
                 with contextlib.suppress(ConflictError):
                     await self._commit_pair(base, pair, request, operator_id)
-            elif canary and base.state.paused:
-                raise InputError(f"generation {canary} is a paused canary; resume releases or roll it back first")
             else:
                 if base.state.queued_import is None:
+                    if not request.request_id.startswith(RESUMED_REQUEST_PREFIX):
+                        _check_unpaused_canary(base.state)
                     with contextlib.suppress(ConflictError):
                         await self._queue_import(base, request, operator_id)
                 await asyncio.sleep(self._context.fleet.release.heartbeat_interval_s)
@@ -190,6 +192,11 @@ class Importer:
             baseline = None if request.skip_canary else state.trial_baseline or state.release.released or None
             state = replace(state, unvalidated_imports=state.unvalidated_imports | {state.next_generation: baseline})
         await self._replica.commit_generation(base.replace_state(state), successor)
+
+
+def _check_unpaused_canary(state: CoreState) -> None:
+    if (canary := state.release.canary) and state.paused:
+        raise InputError(f"generation {canary} is a paused canary; resume releases or roll it back first")
 
 
 def _find_repeated_generation(base: Snapshot, pair: ModelPair) -> Manifest | None:

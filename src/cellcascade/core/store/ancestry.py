@@ -1,13 +1,14 @@
 """Finds the generations that a rollback discards or brings back. This module does no I/O."""
 
-import itertools
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
+import msgspec
 from msgspec.structs import replace
 
 from cellcascade.generation.history import ReleaseRecord
 from cellcascade.generation.manifest import Manifest
+from cellcascade.storage.blob_ref import compute_blob_ref
 
 _RELEASED_VERDICTS = ("healthy", "unverified", "unhealthy")
 
@@ -33,15 +34,25 @@ def trace_ancestry(manifests: Mapping[int, Manifest], restores: int) -> Ancestry
 
 def _find_predecessor(manifests: Mapping[int, Manifest], manifest: Manifest) -> int:
     """A fold follows its own lineage, and an import the one that was served. Other folds can lie in between."""
-    earlier = list(itertools.takewhile(bool, map(manifests.get, range(manifest.number - 1, 0, -1))))
-    lineage = manifest.lineage
-    if manifest.kind == "import":
-        lineages = [item.lineage for item in earlier if item and item.kind != "learned"]
-        if not lineages:
-            return manifest.number - 1
-        lineage = lineages[0]
-    numbers = (item.number for item in earlier if item and item.lineage == lineage)
-    return next(numbers, manifest.number - 1 - len(earlier))
+    earlier = _list_linked_manifests(manifests, manifest)
+    lineages = (
+        [manifest.lineage]
+        if manifest.kind == "learned"
+        else [item.lineage for item in earlier if item.kind != "learned"]
+    )
+    numbers = (item.number for item in earlier if not lineages or item.lineage == lineages[0])
+    return next(numbers, (manifest, *earlier)[-1].number - 1)
+
+
+def _list_linked_manifests(manifests: Mapping[int, Manifest], manifest: Manifest) -> list[Manifest]:
+    """Return the manifests before `manifest`, newest first, up to a missing one. Only a hash links across a jump."""
+    linked = [manifest]
+    for number in sorted((number for number in manifests if number < manifest.number), reverse=True):
+        child, parent = linked[-1], manifests[number]
+        if number != child.number - 1 and child.parent_hash != compute_blob_ref(msgspec.msgpack.encode(parent)).sha256:
+            break
+        linked.append(parent)
+    return linked[1:]
 
 
 def apply_rollback(

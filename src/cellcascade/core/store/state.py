@@ -47,6 +47,8 @@ class QueuedImport(msgspec.Struct, frozen=True):
     request: PublishRequest
     operator_id: str
     blobs: tuple[BlobRef, ...]
+    start_count: int = 0
+    """The number of processes that have continued it."""
 
 
 class CoreState(msgspec.Struct, frozen=True, kw_only=True):

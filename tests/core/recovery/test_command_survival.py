@@ -18,7 +18,7 @@ from tests.core.recovery.test_delta_survival import TWO_HUBS, exclude_hub, get_c
 from tests.core.release.scripted_fleet import ScriptedFleet
 from tests.core.release.test_rollback_ancestry import publish_healthy_pair
 from tests.core.release.test_trials import HEALTHY, IDLE, WEAK, scale_hub_logits, submit_samples, wait_for_verdict
-from tests.core.support import MACHINE_IDS, build_pair, wait_until
+from tests.core.support import MACHINE_IDS, build_delta, build_pair, wait_until
 from tests.core.virtual_core import run_on_core
 
 
@@ -390,3 +390,14 @@ async def test_rollback_is_undone_across_a_jump_of_numbers(core):
     for target in (1, number, None):
         await core.client.roll_back(target)
     await assert_served(core, build_pair(1))
+
+
+@run_on_core()
+async def test_publish_does_not_need_samples_that_every_core_node_has_lost(core):
+    await core.fold_deltas(build_delta(0))
+    await asyncio.sleep(5)
+    name = f"blobs/{core.get_snapshot().state.samples.sha256}"
+    for node in map(core.nodes.get, core.services):
+        del node.disk.files[name]
+        node.restart()
+    assert await core.client.publish_models(build_pair(1)) == 3

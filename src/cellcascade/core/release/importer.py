@@ -164,7 +164,11 @@ class Importer:
         samples, is_validated = await self._replica.read_samples(base), False
         if not request.skip_validation:
             if samples is None and base.state.samples is not None and blobs.has_peers:
-                samples = await blobs.read_blob(base.state.samples)
+                try:
+                    samples = await blobs.read_blob(base.state.samples)
+                except CallError as error:
+                    if not blobs.is_loss(error):  # Without them, the validation is deferred.
+                        raise
             current = await blobs.load_pair(base.released) if base.released else None
             trusted_rows = await self._replica.read_validation_rows(base)
             settings = self._context.fleet.learning

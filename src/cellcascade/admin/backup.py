@@ -5,22 +5,34 @@ import fcntl
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
+import msgspec
+
 from cellcascade.admin.core_client import CoreClient
 from cellcascade.errors import InputError
+from cellcascade.generation.manifest import Release
 from cellcascade.generation.recovery_messages import READ_BACKUP_INDEX, RESTORE_BACKUP, BackupIndex
 from cellcascade.generation.transfer import BlobUnavailableError, PeerSource, download_blob
 from cellcascade.generation.upload import compute_disk_timeout_s, upload_blob
 from cellcascade.link.rpc import Empty, RetryLaterError, UnreachableError
+from cellcascade.storage.blob_ref import BlobRef
 from cellcascade.storage.blob_store import BlobStore, MissingBlobError, UnreadableBlobError
 from cellcascade.storage.disk import Disk
 from cellcascade.storage.file_disk import FileDisk
 from cellcascade.storage.record_file import read_record, write_record
 
 INDEX_NAME = "backup-index"
-"""Written last, so a directory with this file holds a complete backup."""
+"""Written last, so a directory with this file holds a finished backup."""
 LOCK_NAME = "backup-lock"
 """Written first, so a directory without this file is not a backup, whatever names its files have."""
 INDEX_TIMEOUT_S = 60.0
+
+
+class _StateReferences(msgspec.Struct):
+    """The fields of the core's state that name what a complete backup holds."""
+
+    release: Release
+    retained: tuple[int, ...]
+    validation_rows: BlobRef | None = None
 
 
 @contextlib.contextmanager
@@ -58,6 +70,16 @@ async def write_backup(client: CoreClient, disk: Disk) -> BackupIndex:
     blobs.collect_garbage(index.blobs)
     write_record(disk, INDEX_NAME, index)
     return index
+
+
+def list_missing_content(index: BackupIndex) -> list[str]:
+    """Name what the backup's state refers to, but the core had lost."""
+    state = msgspec.msgpack.decode(index.state, type=_StateReferences)
+    numbers = {*state.retained, *state.release.pinned}.difference(index.generations)
+    missing = [f"generation {number}" for number in sorted(numbers)]
+    if state.validation_rows is not None and state.validation_rows not in index.blobs:
+        missing.append("the trusted validation rows")
+    return missing
 
 
 async def restore_backup(

@@ -33,13 +33,19 @@ def back_up_core(
     as_json: JsonOption = False,
 ) -> None:
     """Copy the state and the retained generations of the running core to a directory."""
-    from cellcascade.admin.backup import lock_backup_directory, write_backup
+    from cellcascade.admin.backup import list_missing_content, lock_backup_directory, write_backup
 
     with lock_backup_directory(directory) as disk:
         index = call_core(fleet, credentials, lambda client: write_backup(client, disk))
     size_bytes = sum(ref.size_bytes for ref in index.blobs)
     text = f"Wrote generations {_format_list(index.generations)} to {directory} ({size_bytes / 1e6:,.1f} MB)."
-    print_result(as_json, {"generations": index.generations, "size_bytes": size_bytes}, text)
+    missing = list_missing_content(index)
+    print_result(as_json, {"generations": index.generations, "size_bytes": size_bytes, "missing": missing}, text)
+    if missing:
+        raise InputError(
+            f"the backup is incomplete, because the core has lost {_format_list(missing)}. The rest is restorable. "
+            "Keep your earlier backups; `cellcascade restore` returns what they hold to the core"
+        )
 
 
 def restore_core(

@@ -5,7 +5,7 @@ import contextlib
 
 import pytest
 
-from cellcascade.admin.backup import restore_backup, write_backup
+from cellcascade.admin.backup import list_missing_content, restore_backup, write_backup
 from cellcascade.core.store import replica
 from cellcascade.core.store.replicated_blobs import IMPORT_IDLE_TIMEOUT_S
 from cellcascade.core.store.state import Snapshot
@@ -46,7 +46,8 @@ async def check_interrupted_reads(core, is_restarted, prefix):
 
     for node in nodes:
         node.disk.unreadable_names.clear()
-    assert (await write_backup(core.client, VirtualDisk())).generations == [1, 2]
+    index = await write_backup(core.client, VirtualDisk())
+    assert (index.generations, list_missing_content(index)) == ([1, 2], [])
     await asyncio.sleep(5)
     assert core.get_snapshot().state.history == state.history
     assert [node.disk.list_files("blobs") for node in nodes] == names

@@ -1,0 +1,44 @@
+"""A backup of a core that has lost data holds the rest, and `backup` fails."""
+
+import json
+
+import msgspec
+import pytest
+
+from cellcascade.admin.backup import list_missing_content, restore_backup, write_backup
+from cellcascade.cli import recovery
+from cellcascade.core.store.state import CoreState
+from cellcascade.errors import InputError
+from cellcascade.generation.recovery_messages import BackupIndex
+from cellcascade.lab.simulation.disk import VirtualDisk
+from cellcascade.model.format.rows import encode_rows
+from tests.core.store.test_disk_faults import SINGLE_SITE, publish_pair
+from tests.core.support import build_rows
+from tests.core.virtual_core import run_on_core
+
+
+@run_on_core(core_ids=SINGLE_SITE)
+async def test_backup_names_lost_content_and_holds_the_rest(core):
+    spec_ref = core.get_snapshot().head.hub.spec
+    await publish_pair(core, 1)
+    await core.client.set_validation_rows(encode_rows(build_rows(500, 0)))
+    assert list_missing_content(await write_backup(core.client, VirtualDisk())) == []
+    for ref in (spec_ref, core.get_snapshot().state.validation_rows):
+        core.nodes["east"].disk.delete_file(f"blobs/{ref.sha256}")
+
+    index = await write_backup(core.client, backup := VirtualDisk())
+
+    assert list_missing_content(index) == ["generation 1", "the trusted validation rows"]
+    assert await restore_backup(core.client, backup) == [2]
+
+
+def test_command_fails_only_for_an_incomplete_backup(tmp_path, monkeypatch, capsys):
+    state = msgspec.msgpack.encode(CoreState(retained=(1, 2)))
+    monkeypatch.setattr(recovery, "call_core", lambda *arguments: BackupIndex(state, [1, 2], []))
+    recovery.back_up_core(tmp_path / "complete", as_json=True)
+    assert json.loads(capsys.readouterr().out)["missing"] == []
+
+    monkeypatch.setattr(recovery, "call_core", lambda *arguments: BackupIndex(state, [2], []))
+    with pytest.raises(InputError, match="the core has lost generation 1"):
+        recovery.back_up_core(tmp_path / "incomplete", as_json=True)
+    assert json.loads(capsys.readouterr().out) == {"generations": [2], "size_bytes": 0, "missing": ["generation 1"]}

@@ -509,6 +509,22 @@ async def test_inverted_hub_model_is_rolled_back_only_if_no_later_import_replace
     assert (snapshot.released.lineage == 3) == (behavior is HEALTHY) and snapshot.state.release.rollback_target != 2
 
 
+@pytest.mark.parametrize("second_factor", [-1, -2])
+@run_on_core()
+async def test_two_inverted_hub_models_are_rolled_back_to_what_preceded_both(core, second_factor):
+    await start_fleet(core)
+    for factor in (-1, second_factor):
+        await wait_for_verdict(core, await core.client.publish_models(scale_hub_logits(factor), skip_validation=True))
+    await asyncio.sleep(5)
+
+    await submit_samples(core, 200)
+    await wait_until(lambda: core.get_snapshot().state.unvalidated_imports.keys().isdisjoint({2, 3}))
+
+    snapshot = core.get_snapshot()
+    assert (snapshot.released.number, snapshot.released.restores) == (4, 1)
+    assert [snapshot.state.get_verdict(number) for number in (2, 3)] == ["unhealthy", "rejected"]
+
+
 @run_on_core()
 async def test_rollback_of_an_operator_to_an_inverted_hub_model_is_only_reported(core):
     await start_fleet(core)

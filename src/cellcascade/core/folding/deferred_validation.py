@@ -10,6 +10,7 @@ from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.state import CoreState, Snapshot
 from cellcascade.core.validation.model_checks import validate_served_hub_model
 from cellcascade.errors import InputError
+from cellcascade.generation.history import Verdict
 from cellcascade.generation.manifest import Manifest
 from cellcascade.node.context import NodeContext
 
@@ -25,8 +26,11 @@ class DeferredValidator:
         """By import, what identifies the samples of its last validation that had no result."""
 
     async def validate_imports(self) -> None:
-        """An import that a later one has replaced is still checked, because a rollback can restore it."""
-        numbers = sorted(self._replica.snapshot.state.unvalidated_imports, reverse=True)
+        """An import that a later one has replaced is still checked, because a rollback can restore it.
+
+        The oldest goes first, so that the failure of a later one does not restore it.
+        """
+        numbers = sorted(self._replica.snapshot.state.unvalidated_imports)
         self._attempts = {number: attempt for number, attempt in self._attempts.items() if number in numbers}
         for number in numbers:
             if number in (base := self._replica.snapshot).state.unvalidated_imports:
@@ -34,18 +38,20 @@ class DeferredValidator:
 
     async def _validate_import(self, base: Snapshot, number: int) -> None:
         state = base.state
-        later_verdicts = {
-            record.verdict for record in state.history if record.kind == "import" and record.generation > number
-        }.difference(_DISCARDED_VERDICTS)
+        later_verdicts = _find_later_imports(state, number)
         if (manifest := _find_hub_model(base, number)) is None:
             await self._replica.commit_state(base, _remove_import(state, number))
             return
-        if later_verdicts - {"in_trial"} and state.unvalidated_imports[number] is not None:
-            unvalidated = state.unvalidated_imports | {number: None}  # A failure must not roll the later import back.
+        is_superseded = any(
+            verdict != "in_trial" and state.unvalidated_imports.get(key) is None
+            for key, verdict in later_verdicts.items()
+        )
+        if is_superseded and state.unvalidated_imports[number] is not None:
+            unvalidated = state.unvalidated_imports | {number: None}  # No automatic rollback can restore it any more.
             await self._replica.commit_state(base, replace(state, unvalidated_imports=unvalidated))
             return
         attempt = state.samples, self._intake.count_queued_deltas()
-        if "in_trial" in later_verdicts or attempt in (self._attempts.get(number), (None, 0)):
+        if "in_trial" in later_verdicts.values() or attempt in (self._attempts.get(number), (None, 0)):
             return
         self._attempts[number], queued_samples = attempt, self._intake.list_queued_samples()
         pair = await self._replica.blobs.load_pair(manifest)
@@ -70,13 +76,32 @@ class DeferredValidator:
 
     async def _reject_import(self, base: Snapshot, number: int, reason: str) -> None:
         baseline, state = base.state.unvalidated_imports[number], _remove_import(base.state, number)
-        if baseline is not None and baseline in state.retained:
+        if baseline in state.failed_ancestors:
+            earlier = (key for key in state.released_generations if key < number)
+            baseline = state.select_healthiest(earlier) or baseline
+        if baseline is not None and baseline in state.retained and not _find_later_imports(state, number):
             state = state.update_record(number, verdict="rejected", reason=reason)
             cause = f"generation {number} was rejected"
             await commit_rollback(self._replica, base.replace_state(state), baseline, cause)
         else:
+            state = _replace_baselines(base, state, number, baseline)
             await self._replica.commit_state(base, state.update_record(number, verdict="unhealthy", reason=reason))
         self._context.log.emit_event("deferred_validation_failed", "warning", generation=number, reason=reason)
+
+
+def _find_later_imports(state: CoreState, number: int) -> dict[int, Verdict]:
+    """Return the verdicts of the imports after `number` that have not been discarded."""
+    records = (record for record in state.history if record.kind == "import" and record.generation > number)
+    return {record.generation: record.verdict for record in records if record.verdict not in _DISCARDED_VERDICTS}
+
+
+def _replace_baselines(base: Snapshot, state: CoreState, failed_lineage: int, baseline: int | None) -> CoreState:
+    """Return `state` in which a failed import restores `baseline` instead of a generation of `failed_lineage`."""
+    failed_numbers = {key for key, manifest in base.manifests.items() if manifest.lineage == failed_lineage}
+    changes = {
+        key: baseline for key, value in state.unvalidated_imports.items() if baseline and value in failed_numbers
+    }
+    return replace(state, unvalidated_imports=state.unvalidated_imports | changes)
 
 
 def _find_hub_model(base: Snapshot, number: int) -> Manifest | None:

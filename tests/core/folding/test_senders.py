@@ -76,3 +76,13 @@ def test_one_tower_with_many_outcomes_cannot_hide_a_worse_import():
     state = encode_state(current, [Sample(SampleOrigin("biased", 10**9), rows), *draw_correct_samples(3)])
     with pytest.raises(InputError, match="and the current pair"):
         validate_import(worse, current, state, SETTINGS, is_learned=True)
+
+
+def test_one_of_two_towers_cannot_hide_a_worse_import():
+    current, rows = get_trained_pair(), draw_rows(600, seed=8, drift=1)
+    worse = train_model_pair(draw_rows(10000, drift=1), HEADS, 6, hub_widths=(48, 48), step_count=400)
+    state = encode_state(current, [Sample(SampleOrigin("biased"), rows), *draw_correct_samples(1)])
+    with pytest.raises(InputError, match="300 recent rows of one of two towers and the current pair"):
+        validate_import(worse, current, state, SETTINGS, is_learned=True)
+    retrained = train_model_pair(draw_rows(10000, seed=3), HEADS, 6, hub_widths=(48, 48), step_count=400)
+    assert validate_import(retrained, current, encode_state(current, draw_correct_samples(2)), SETTINGS)

@@ -11,6 +11,7 @@ from cellcascade.core.polling import repeat_step
 from cellcascade.core.release.importer import Importer
 from cellcascade.core.release.releaser import Releaser
 from cellcascade.core.release.rollback import commit_rollback
+from cellcascade.core.release.trusted_rows import read_trusted_rows
 from cellcascade.core.store.branch_limit import reserve_branch
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import ConflictError, Replica, Successor
@@ -117,15 +118,17 @@ class RoundCommitter:
         is_served = lineage == released.lineage
         samples = await self._replica.read_samples(base)
         trusted_rows = rejection = None
+        parent_pair = await self._replica.blobs.load_pair(parent)
         try:
-            trusted_rows = await self._replica.read_validation_rows(base) if is_served else None
+            if is_served:
+                trusted_rows, samples = await read_trusted_rows(self._replica, base, samples, parent_pair.schema)
         except InputError as error:
             rejection = str(error)
         candidate = await asyncio.to_thread(
             fold_batches,
             self._context.disk,
             parent,
-            await self._replica.blobs.load_pair(parent),
+            parent_pair,
             batch_sum,
             samples if is_served else None,
             self._context.fleet.learning,

@@ -8,6 +8,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from cellcascade.core.release.releaser import Releaser
+from cellcascade.core.release.trusted_rows import read_trusted_rows
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.ledger import Ledger
 from cellcascade.core.store.replica import ConflictError, Replica, Successor, Transition
@@ -164,9 +165,14 @@ class Importer:
             if samples is None and base.state.samples is not None and blobs.has_peers:
                 samples = await blobs.read_blob(base.state.samples)
             current = await blobs.load_pair(base.released) if base.released else None
-            trusted_rows = await self._replica.read_validation_rows(base)
+            arguments = self._replica, base, samples, (current or pair).schema, pair.schema
+            trusted_rows, samples = await read_trusted_rows(*arguments)
             settings = self._context.fleet.learning
             is_validated = await asyncio.to_thread(validate_import, pair, current, samples, settings, trusted_rows)
+        elif base.released and base.state.validation_rows:
+            with contextlib.suppress(CallError, InputError):  # This only records the schema of the trusted rows.
+                schema = await read_schema(base.released, blobs.read_blob)
+                _, samples = await read_trusted_rows(self._replica, base, samples, schema)
         pair = await asyncio.to_thread(validate_import_precision, pair, samples, request.skip_validation)
         repeated = _find_repeated_generation(base, pair)
         lineage = base.state.next_generation

@@ -20,7 +20,7 @@ from cellcascade.core.validation.recent_rows import (
 from cellcascade.core.validation.row_conversion import convert_rows
 from cellcascade.core.validation.senders import count_rows_outside_largest_sender, exclude_extreme_sender
 from cellcascade.errors import InputError
-from cellcascade.model.format.rows import allocate_rows, check_rows, decode_rows, encode_rows, select_rows
+from cellcascade.model.format.rows import allocate_rows, check_rows, decode_rows, encode_rows, has_schema, select_rows
 from cellcascade.model.format.tensors import compute_spec_ref
 from cellcascade.model.hardware import measure_precision_loss
 from cellcascade.model.spec import Floats, LabelledRows, ModelPair
@@ -67,7 +67,8 @@ def validate_import(
             _check_trusted_layout(trusted_rows, pair, current)
         _check_on_rows(pair, trusted, "trusted", settings, is_learned)
         if current is not None:
-            _compare_with_current(pair, current, trusted, _has_schema(trusted_rows, current), "trusted", settings)
+            is_of_current = has_schema(trusted_rows, current.schema)
+            _compare_with_current(pair, current, trusted, is_of_current, "trusted", settings)
     learning_state, row_limit = decode_state(state), _compute_import_row_limit(pair)
     recent = learning_state.get_rows(pair)[:row_limit]
     if has_recent_rows := len(recent) >= MIN_CALIBRATION_ROWS:
@@ -202,17 +203,9 @@ def _is_hub_worse(losses: dict[str, Floats], mask: Mask, weights: Floats, settin
     return compare_losses(losses["hub"][mask], limits, weights[mask]).is_significant
 
 
-def _has_schema(encoded_rows: bytes, pair: ModelPair) -> bool:
-    try:
-        decode_rows(encoded_rows, pair.schema)
-    except InputError:
-        return False
-    return True
-
-
 def _check_trusted_layout(trusted_rows: bytes, pair: ModelPair, current: ModelPair) -> None:
-    """The descendants of `pair` read the trusted rows unconverted, so their columns and labels must mean the same."""
-    if _has_schema(trusted_rows, pair):
+    """`pair` is checked on the unconverted trusted rows, so their columns and labels must mean the same."""
+    if has_schema(trusted_rows, pair.schema):
         return
     rows = weight_equally(decode_rows(trusted_rows))
     with contextlib.suppress(InputError):
@@ -235,6 +228,16 @@ def _has_excess(validation: WeightedRows, excess: Floats) -> bool:
         return True
     inner = exclude_extreme_sender(senders, values, exclude_extreme_sender(senders, -values, mask))
     return bool(inner.sum() >= _MIN_SERVED_ROWS and values[inner].sum() > 0)
+
+
+def _find_disputed_rows(validation: WeightedRows, excess: Floats) -> Mask | None:
+    """Return the rows of one of two towers if they have a significant `excess`. No third tower can outvote either."""
+    senders, values = validation.senders, excess * validation.weights
+    others = exclude_extreme_sender(senders, -values, np.ones(len(validation), bool))
+    if not exclude_extreme_sender(senders, values, others).sum() < _MIN_SERVED_ROWS <= others.sum():
+        return None
+    comparison = compare_losses(excess[others], np.zeros_like(excess[others]), validation.weights[others])
+    return others if comparison.is_significant else None
 
 
 def _check_on_rows(
@@ -283,19 +286,24 @@ def _compare_with_current(
     setting_name = "max_trusted_loss_increase" if source == "trusted" else "max_import_loss_increase"
     losses = PairAnswers(pair, pair_rows.rows).losses["cascade"]
     current_losses = PairAnswers(current, current_rows.rows).losses["cascade"]
-    if _has_excess(pair_rows, losses - current_losses * (1 + getattr(settings, setting_name))):
-        loss, current_loss = (np.average(item, weights=pair_rows.weights) for item in (losses, current_losses))
-        raise InputError(
-            f"the pair has log loss {loss:.3f} on {len(pair_rows)} {source} rows and the current pair "
-            f"{current_loss:.3f}; learning.{setting_name} is {getattr(settings, setting_name):.0%}"
-        )
-    return pair_rows
+    excess, mask = losses - current_losses * (1 + getattr(settings, setting_name)), np.ones(len(pair_rows), bool)
+    if not _has_excess(pair_rows, excess):
+        if (disputed := _find_disputed_rows(pair_rows, excess)) is None:
+            return pair_rows
+        mask = disputed
+    loss, current_loss = (np.average(item[mask], weights=pair_rows.weights[mask]) for item in (losses, current_losses))
+    description = f"{mask.sum()} {source} rows" + ("" if mask.all() else " of one of two towers")
+    raise InputError(
+        f"the pair has log loss {loss:.3f} on {description} and the current pair "
+        f"{current_loss:.3f}; learning.{setting_name} is {getattr(settings, setting_name):.0%}"
+    )
 
 
 def _check_class_order(pair: ModelPair, rows: LabelledRows, answers: PairAnswers) -> None:
     """Check, without labels, that the two models do not agree only after their classes are permuted."""
+    is_answered = np.isfinite(answers.probabilities["tower"] + answers.probabilities["hub"]).all(axis=1)
     for head in pair.tower.spec.heads:
-        if (mask := rows.decision_types == head.decision_type).sum() < MIN_COMPARISON_ROWS:
+        if (mask := is_answered & (rows.decision_types == head.decision_type)).sum() < MIN_COMPARISON_ROWS:
             continue
         tower, hub = (answers.probabilities[name][mask, : head.class_count] for name in ("tower", "hub"))
         with np.errstate(invalid="ignore", divide="ignore"):

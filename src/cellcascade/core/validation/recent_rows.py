@@ -22,6 +22,7 @@ from cellcascade.model.format.rows import (
     encode_rows,
     select_rows,
 )
+from cellcascade.model.schema import Schema
 from cellcascade.model.spec import Floats, LabelledRows, ModelPair
 from cellcascade.model.training.row_filter import mark_trainable_rows
 
@@ -58,6 +59,13 @@ class _RoundRows(msgspec.Struct, frozen=True):
     """Empty up to release 0.3."""
 
 
+class TrustedSchema(msgspec.Struct, frozen=True):
+    """What the columns and the labels of the trusted rows with `rows_sha256` mean."""
+
+    rows_sha256: str
+    schema: Schema
+
+
 class LearningState(msgspec.Struct):
     format_version: Literal[2] = 2
     rounds: list[_RoundRows] = []
@@ -68,6 +76,7 @@ class LearningState(msgspec.Struct):
     """The lowest log losses of a pair and its learned ancestors on the trusted rows."""
     trusted_losses_key: str = ""
     """Identifies that pair and those rows."""
+    trusted_schema: TrustedSchema | None = None
 
     def is_suspect(self, sample: Sample) -> bool:
         return self.rollback_generation is not None and sample.origin.first_generation <= self.rollback_generation
@@ -107,8 +116,11 @@ def decode_state(data: bytes | None) -> LearningState:
 
 def roll_back_samples(state: bytes | None, restored_generation: int, rollback_generation: int) -> bytes:
     """Return `state` without what the core has collected since `restored_generation`, or at an unknown time."""
-    rounds = [item for item in decode_state(state).rounds if 0 < item.generation < restored_generation]
-    return msgspec.msgpack.encode(LearningState(rounds=rounds, rollback_generation=rollback_generation))
+    previous = decode_state(state)
+    rounds = [item for item in previous.rounds if 0 < item.generation < restored_generation]
+    return msgspec.msgpack.encode(
+        LearningState(rounds=rounds, rollback_generation=rollback_generation, trusted_schema=previous.trusted_schema)
+    )
 
 
 def decode_samples(encoded_samples: Sequence[bytes], pair: ModelPair) -> list[Sample]:

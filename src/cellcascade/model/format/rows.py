@@ -68,6 +68,14 @@ def encode_rows(rows: LabelledRows, schema: Schema | None = None) -> bytes:
     return header + b"".join(column.tobytes() for column in columns) + _TRAILER.pack(schema.identity if schema else 0)
 
 
+def has_schema(encoded_rows: bytes, schema: Schema) -> bool:
+    try:
+        decode_rows(encoded_rows, schema)
+    except InputError:
+        return False
+    return True
+
+
 def decode_rows(data: bytes, schema: Schema | None = None) -> LabelledRows:
     """Return read-only views of `data`. If `schema` is given, raise InputError for rows of another schema."""
     if len(data) < _HEADER.size:

@@ -13,6 +13,7 @@ from onnx import TensorProto, helper, version_converter
 from cellcascade.errors import InputError
 from cellcascade.model.format.tensors import build_model
 from cellcascade.model.onnx.adapter import append_adapter
+from cellcascade.model.onnx.example_row import draw_unit_rows, store_example_row
 from cellcascade.model.onnx.file import OnnxFile, OnnxOutput, OnnxSource
 from cellcascade.model.onnx.graph import (
     FEATURES_NAME,
@@ -26,10 +27,11 @@ from cellcascade.model.onnx.graph import (
 )
 from cellcascade.model.onnx.probe import Arrays
 from cellcascade.model.onnx.sensitivity import find_sensitive_tensors
-from cellcascade.model.onnx.session import OnnxRuntimeError
+from cellcascade.model.onnx.session import OnnxRuntime, OnnxRuntimeError
 from cellcascade.model.onnx.training import list_dense_tensors
 from cellcascade.model.onnx.verification import verify_answers
 from cellcascade.model.schema import COLUMNS_PER_VALUE, LIMB_BITS, InputSpec, Schema, find_source_input
+from cellcascade.model.serving.heads import mark_defined_rows
 from cellcascade.model.serving.runtime import load_runtime
 from cellcascade.model.spec import Floats, Head, Model
 
@@ -38,6 +40,7 @@ _MAX_ADDED_PROBABILITY = 2e-5
 """The sum over the classes of what keeps the logarithm of each probability finite."""
 _TIE_BREAK_LOGIT = np.array(2e-5, np.float32)
 _MIN_OPSET_VERSION = 13
+_MAX_EXAMPLE_CANDIDATE_COUNT = 240
 
 
 def import_onnx_model(
@@ -83,7 +86,28 @@ def import_onnx_model(
         raise InputError(f"cannot convert {' and '.join(str(file.path) for file in files)}: {error}") from error
     for file in files:
         verify_answers(file, _pack_probe_rows(schema, file), heads, runtime)
+    assert isinstance(runtime, OnnxRuntime)
+    if (row := _select_example_row(runtime, model, features)) is not None:
+        store_example_row(proto, row)
+        model = build_model("onnx", feature_count, heads, tensors, trainable_names, proto.SerializeToString())
     return model
+
+
+def _select_example_row(runtime: OnnxRuntime, model: Model, features: Floats | None) -> Floats | None:
+    """Return a row that the model answers, or None if it also answers zeros and values of either sign.
+
+    Without real `features`, only values in [0, 1) qualify, because a model may be undefined on every real row.
+    """
+    spec, unit_rows = model.spec, draw_unit_rows(model.spec.feature_count)
+    synthetic_rows = np.concatenate([np.zeros_like(unit_rows[:1]), unit_rows, -unit_rows])
+    if mark_defined_rows(spec.heads, runtime.compute_substituted_logits(synthetic_rows)).all():
+        return None
+    for array in model.tensors.values():  # The cause must not be a weight. A vector may mask classes with -inf.
+        if array.dtype.kind == "f" and not (np.isfinite(array) if array.squeeze().ndim > 1 else array < np.inf).all():
+            return None
+    rows = unit_rows if features is None else features[:, : spec.feature_count]
+    rows = rows[np.random.default_rng(0).permutation(len(rows))[:_MAX_EXAMPLE_CANDIDATE_COUNT]]
+    return next(iter(rows[mark_defined_rows(spec.heads, runtime.compute_logits(rows))]), None)
 
 
 def _select_dense_tensors(

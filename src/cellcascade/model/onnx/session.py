@@ -12,6 +12,7 @@ import onnxruntime
 from numpy.typing import NDArray
 from onnx import helper, inliner, numpy_helper
 
+from cellcascade.model.onnx.example_row import read_example_row
 from cellcascade.model.onnx.graph import FEATURES_NAME
 from cellcascade.model.onnx.guards import add_value_checks, guard_integer_division
 from cellcascade.model.spec import Floats, ModelSpec
@@ -97,6 +98,7 @@ class OnnxRuntime:
     def __init__(
         self, spec: ModelSpec, graph: onnx.ModelProto, tensors: Mapping[str, NDArray[Any]], thread_count: int = 1
     ) -> None:
+        self.example_row = read_example_row(graph)
         self._session = OnnxSession(graph, tensors, thread_count, has_value_checks=True)
         self._row_axes: list[int | None] | None = None
         self._feature_count = spec.feature_count

@@ -58,3 +58,9 @@ def compute_row_losses(probabilities: Floats, labels: NDArray[np.uint8]) -> Floa
     """Return the log loss of each row. A NaN probability counts as the worst answer."""
     losses: Floats = -np.log(np.fmax(probabilities[np.arange(len(labels)), labels], _MIN_PROBABILITY))
     return losses
+
+
+def mark_defined_rows(heads: Sequence[Head], logits: Floats) -> NDArray[np.bool_]:
+    """Return a mask of the rows whose `logits` have a softmax for each of `heads`."""
+    starts = np.cumsum([0, *(head.class_count for head in heads[:-1])])
+    return np.asarray(np.isfinite(np.maximum.reduceat(logits, starts, axis=1)).all(axis=1))

@@ -8,6 +8,7 @@ from cellcascade.model.format.row_encoding import RowCodec
 from cellcascade.model.format.rows import MAX_FEATURE_MAGNITUDE, has_bounded_norm
 from cellcascade.model.onnx.session import OnnxRuntime
 from cellcascade.model.serving.gate import ConfidenceGate
+from cellcascade.model.serving.heads import mark_defined_rows
 from cellcascade.model.serving.runtime import Runtime, load_runtime
 from cellcascade.model.spec import Floats, Gate, Model
 
@@ -45,7 +46,13 @@ class ServedModel:
         return np.where(is_valid, self._runtime.compute_logits(np.where(is_valid, features, 0)), np.nan)
 
     def compute_test_logits(self, features: Floats) -> Floats:
-        """Evaluate synthetic rows, whose values need not be among the categories or indices that the model knows."""
-        if isinstance(self._runtime, OnnxRuntime):
-            return self._runtime.compute_substituted_logits(features)
-        return self.compute_logits(features)
+        """Evaluate synthetic rows, whose values need not be among the categories or indices that the model knows.
+
+        A row on which the model is undefined gets the logits of its example row, if it has one.
+        """
+        if not isinstance(self._runtime, OnnxRuntime):
+            return self.compute_logits(features)
+        logits = self._runtime.compute_substituted_logits(features)
+        if (row := self._runtime.example_row) is not None:
+            logits[~mark_defined_rows(self.heads, logits)] = self._runtime.compute_logits(row[np.newaxis])
+        return logits

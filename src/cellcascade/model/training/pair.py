@@ -6,6 +6,8 @@ import numpy as np
 
 from cellcascade.errors import InputError
 from cellcascade.model.format.rows import check_rows, select_rows
+from cellcascade.model.onnx.example_row import draw_unit_rows, read_example_row
+from cellcascade.model.onnx.graph import parse_graph
 from cellcascade.model.serving.mlp import INPUT_OFFSET_NAME, INPUT_SCALE_NAME, create_mlp
 from cellcascade.model.serving.runtime import load_runtime
 from cellcascade.model.serving.served_model import ServedModel
@@ -14,6 +16,7 @@ from cellcascade.model.training.calibration import calibrate_gates
 from cellcascade.model.training.fitting import fit_mlp
 
 _MAX_CALIBRATION_ROWS = 16384
+_EXAMPLE_LOG_DEVIATION = 0.1
 
 
 def train_model_pair(
@@ -67,17 +70,26 @@ def check_model_pair(pair: ModelPair) -> None:
             )
         if not 0 < gate.hub_weight <= 1:
             raise InputError(f"the {gate.decision_type.label} gate's hub_weight is {gate.hub_weight}; expected (0, 1]")
-    rows = np.random.default_rng(0).random((3, hub.feature_count), np.float32)  # Valid as indices too.
+    rows = draw_unit_rows(hub.feature_count)
     _check_output(pair.tower, pair.gates, rows, for_hub=False)
     _check_output(pair.hub, pair.gates, rows, for_hub=True)
 
 
 def draw_probe_features(pair: ModelPair, row_count: int) -> Floats:
-    """Return random rows, on the scale of the training rows if the hub model states it. Integer inputs are 0."""
+    """Return random rows, on the scale of the training rows if the hub model states it. Integer inputs are 0.
+
+    If a model has an example row, the rows keep its signs and its integer inputs.
+    """
     rows = np.random.default_rng(0).standard_normal((row_count, pair.hub.spec.feature_count), np.float32)
     if pair.hub.spec.kind == "mlp":
         rows = rows / pair.hub.tensors.get(INPUT_SCALE_NAME, 1) + pair.hub.tensors.get(INPUT_OFFSET_NAME, 0)
-    return np.where(pair.schema.is_integer_column, np.float32(0), rows)
+    is_integer_column = pair.schema.is_integer_column
+    factors = np.exp(_EXAMPLE_LOG_DEVIATION * np.where(is_integer_column, np.float32(0), rows.clip(-4, 4)))
+    rows = np.where(is_integer_column, np.float32(0), rows)
+    for model in (pair.hub, pair.tower):
+        if model.spec.kind == "onnx" and (example := read_example_row(parse_graph(model))) is not None:
+            rows[:, : len(example)] = example * factors[:, : len(example)]
+    return rows
 
 
 def _check_output(model: Model, gates: Sequence[Gate], rows: Floats, for_hub: bool) -> None:
@@ -91,9 +103,12 @@ def _check_output(model: Model, gates: Sequence[Gate], rows: Floats, for_hub: bo
     if logits.shape != expected_shape or logits.dtype != np.float32:
         raise InputError(f"the {role} model returns {logits.dtype} {logits.shape}; expected float32 {expected_shape}")
     trainable = (model.tensors[tensor.name] for tensor in model.spec.tensors if tensor.trainable)
-    # A logit of -inf excludes a class. Synthetic rows may exclude all of them.
-    if not ((logits < np.inf).all() and all(np.isfinite(array).all() for array in trainable)):
-        raise InputError(f"the {role} model has NaN or infinite weights or outputs")
+    message = f"the {role} model has NaN or infinite weights or outputs"
+    if not all(np.isfinite(array).all() for array in trainable):
+        raise InputError(message)
+    if not (logits < np.inf).all():  # A logit of -inf excludes a class. Synthetic rows may exclude all of them.
+        hint = "; if it is undefined for values in [0, 1), publish it with --calibration-rows"
+        raise InputError(message + hint * (model.spec.kind == "onnx"))
 
 
 def _format_heads(heads: Sequence[Head]) -> str:

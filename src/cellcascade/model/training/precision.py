@@ -52,7 +52,9 @@ class ReferenceAnswers:
         self.rows, self._probabilities = select_rows(rows, is_finite), probabilities[is_finite]
 
     def compare_logits(self, logits: Floats) -> PrecisionLoss:
-        """Return the mean loss over `self.rows`, given their reduced-precision `logits`."""
+        """Return the mean loss over `self.rows`, given their reduced-precision `logits`. It is NaN without rows."""
+        if not self.rows:
+            return PrecisionLoss(np.nan, np.nan)
         reduced, total = self._compute_probabilities(logits, self.rows), np.zeros(2)
         for head in self._pair.hub.spec.heads:
             if (mask := self.rows.decision_types == head.decision_type).any():

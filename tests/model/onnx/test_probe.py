@@ -217,3 +217,24 @@ def test_tree_with_few_distinct_confidences_escalates_its_share(tmp_path, featur
     pair = import_pair(save_model(tmp_path, to_onnx(classifier, features[:1])))
     rows = create_rows(pair.schema.inputs[0].pack_values(features), labels)
     assert PairAnswers(calibrate_pair(pair, rows, SETTINGS), rows).is_escalated.mean() == pytest.approx(0.05, abs=0.005)
+
+
+@pytest.mark.parametrize("shift", [-(10**6), 10**6])
+def test_unseen_integers_escalate_only_rows_of_the_tied_confidence(tmp_path, shift):
+    features = np.random.default_rng(0).normal(0, 100, (1500, 4)).astype(np.int64)
+    labels = np.int64(features[:, :3].sum(axis=1) > 0)
+    tower = DecisionTreeClassifier(max_depth=2, random_state=0).fit(features * [1, 1, 1, 0], labels)
+    hub = DecisionTreeClassifier(max_depth=8, random_state=0).fit(features, labels ^ (features[:, 3] > 100))
+    paths = [tmp_path / "tower.onnx", tmp_path / "hub.onnx"]
+    for path, classifier in zip(paths, (tower, hub), strict=True):
+        onnx.save(to_onnx(classifier, features[:1]), path)
+    pair = prepare_model_pair(*read_model_pair(*([f"handoff={path}"] for path in paths)), SETTINGS)
+    pack_values = pair.schema.inputs[0].pack_values
+    pair = calibrate_pair(pair, create_rows(pack_values(features), labels), SETTINGS)
+    margins = np.abs(np.diff(tower.predict_proba(features))).ravel()
+
+    is_escalated = PairAnswers(
+        pair, create_rows(pack_values(features + np.array([0, 0, 0, shift])), labels)
+    ).is_escalated
+
+    assert not is_escalated[margins > margins.min() + 0.02].any()

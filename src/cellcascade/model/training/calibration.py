@@ -29,6 +29,7 @@ _MAX_ESCALATED_LOSS_INCREASE = 0.01
 _MAX_SCORER_FEATURE_COUNT = 256  # The scorer is part of every manifest. Only ties justify a wider one.
 _MAX_RELATIVE_SHARE_ERROR = 0.2
 _MIN_SCORER_GAIN_RATIO = 1.1
+_TIE_TOLERANCE = 0.005
 _SCORER_RIDGE = 30.0
 _SCORER_ITERATION_COUNT = 10
 
@@ -146,11 +147,27 @@ class _GateFitter:
         for scorer in dict.fromkeys([b"", gate.scorer]):
             try_scorer(scorer)
         if len(margins) >= MIN_CALIBRATION_ROWS:
-            if len(self._is_integer_column) <= _MAX_SCORER_FEATURE_COUNT:
+            # Only a scorer separates equal margins, as those of a tree.
+            if len(self._is_integer_column) <= _MAX_SCORER_FEATURE_COUNT or _misses_share(share, escalation_share):
                 try_scorer(fit_scorer(self._rows.features * ~self._is_integer_column))
-            if _misses_share(share, escalation_share):  # Only a scorer separates equal margins, as those of a tree.
-                try_scorer(fit_scorer(self._rows.features))
+            if _misses_share(share, escalation_share) and self._is_integer_column.any():
+                try_scorer(self._restrict_to_ties(fit_scorer(self._rows.features), margins, escalation_share))
         return gate
+
+    def _restrict_to_ties(self, scorer: bytes, margins: Floats, escalation_share: float) -> bytes:
+        """Return `scorer` with the bias at which the threshold is just above the tied margin.
+
+        An unseen ID can have any score, but no score takes a row's confidence below its margin.
+        """
+        tied_margin = np.quantile(margins, escalation_share, weights=self._weights, method="inverted_cdf")
+        if not (limit := (1 - float(tied_margin)) * (1 - _TIE_TOLERANCE)) > 0:
+            return b""
+        weights, is_eligible = np.frombuffer(scorer, "<f4")[:-1], 1 - margins > limit
+        # A row escalates if the bias exceeds this value.
+        biases = -(self._rows.features[is_eligible] @ weights) - np.log((1 - margins[is_eligible]) / limit)
+        quantile = min(escalation_share / float(np.average(is_eligible, weights=self._weights)), 1)
+        bias = np.quantile(biases, quantile, weights=self._weights[is_eligible], method="inverted_cdf")
+        return np.append(weights, bias).astype("<f4").tobytes()
 
     def estimate_loss_increases(self, gate: Gate) -> dict[float, float]:
         """Return, by hub weight, a pessimistic estimate of what escalation adds to the least confident rows' loss."""

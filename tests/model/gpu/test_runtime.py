@@ -195,3 +195,19 @@ def test_lowest_integer_divided_by_minus_one_wraps_around(device):
 
     dividends, divisors = (torch.tensor(values, device=device) for values in ([-(2**63), 5, -7], [-1, -1, 2]))
     assert OPERATORS["Div"](dividends, divisors).tolist() == [-(2**63), -5, -3]
+
+
+@pytest.mark.parametrize("is_transposed", [False, True])
+@pytest.mark.parametrize("operator", ["Div", "Mod"])
+def test_integer_divisor_of_zero_fails_only_its_row(device, operator, is_transposed):
+    builder, permutation = GraphBuilder(), [1, 0] if is_transposed else [0, 1]
+    shifted = builder.add_node(
+        "Transpose", builder.add_node("Add", FEATURES_NAME, np.ones(1, np.float32)), perm=permutation
+    )
+    result = builder.add_node(operator, np.array([100]), builder.add_node("Cast", shifted, to=7))
+    builder.add_node("Cast", builder.add_node("Transpose", result, perm=permutation), to=1)
+    model, features = finish_model(builder), np.full((3, 32), 6, np.float32)
+    features[1, 5] = -1
+    expected = load_runtime(model).compute_logits(features)
+    assert np.isnan(expected).all(axis=1).tolist() == [False, True, False]
+    np.testing.assert_array_equal(load_on_gpu(model, device).compute_logits(features), expected)

@@ -1,6 +1,7 @@
 """Compiles an ONNX graph into a straight sequence of PyTorch calls for one batch size."""
 
 import functools
+import math
 import warnings
 from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple
@@ -19,6 +20,7 @@ from cellcascade.model.onnx.float16_emulation import MIN_HALF_WIDTH
 from cellcascade.model.onnx.graph import FEATURES_NAME, LOGITS_NAME
 
 _MIN_OPSET_VERSION = 13
+_ZERO_MASK_SUFFIX = "/cellcascade/is_divisor_zero"
 
 
 class _Node(NamedTuple):
@@ -61,6 +63,25 @@ class ProgramCompiler:
 
     def compile_program(self, features: Tensor) -> Callable[[Tensor], Tensor]:
         """Return a function from inputs like `features` to their logits. All programs share the weights."""
+        steps, zero_masks = self._compile_steps(features)
+        row_axes = _find_row_axes(zero_masks, self._compile_steps(features[:1])[1], len(features)) if zero_masks else {}
+
+        def run_program(features: Tensor) -> Tensor:
+            values = {FEATURES_NAME: features}
+            for step, unused_names in steps:
+                step.store_outputs(values)
+                for name in unused_names:
+                    del values[name]
+            logits = values[LOGITS_NAME]
+            for name, axis in row_axes.items():
+                is_invalid = values[name].movedim(axis, 0).reshape(len(logits), -1).any(dim=1, keepdim=True)
+                logits = logits.masked_fill(is_invalid, math.nan)
+            return logits
+
+        return run_program
+
+    def _compile_steps(self, features: Tensor) -> tuple[list[tuple[_Step, set[str]]], dict[str, Tensor]]:
+        """Return each step with the values that it uses last, and by name the masks of integer divisors that are 0."""
         constants, values = self._constants.copy(), {FEATURES_NAME: features}
         last_uses = {name: node for node in self._nodes for name in node.input_names if name != LOGITS_NAME}
         steps = []
@@ -70,16 +91,7 @@ class ProgramCompiler:
                 steps.append((step, unused_names))
                 for name in unused_names:
                     del values[name]
-
-        def run_program(features: Tensor) -> Tensor:
-            values = {FEATURES_NAME: features}
-            for step, unused_names in steps:
-                step.store_outputs(values)
-                for name in unused_names:
-                    del values[name]
-            return values[LOGITS_NAME]
-
-        return run_program
+        return steps, {name: value for name, value in values.items() if name.endswith(_ZERO_MASK_SUFFIX)}
 
     def _convert_node(self, proto: onnx.NodeProto) -> _Node:
         operator, inputs, outputs = proto.op_type, list(proto.input), list(proto.output)
@@ -103,6 +115,10 @@ class ProgramCompiler:
         is_constant = not isinstance(node.function, HalfProduct) and (
             node.operator == "Shape" or not any(name in values for name in node.input_names)
         )
+        divisor = values.get(node.input_names[1]) if node.operator in ("Div", "Mod") else None
+        if divisor is not None and not divisor.is_floating_point():
+            output_names = [node.output_names[0], node.output_names[0] + _ZERO_MASK_SUFFIX]
+            node = node._replace(function=functools.partial(_guard_divisor, node.function), output_names=output_names)
         arguments: list[Any] = []
         try:
             for index, name in enumerate(node.input_names):
@@ -133,6 +149,26 @@ class ProgramCompiler:
         if name not in self._device_constants:
             self._device_constants[name] = tensor.to(self._device)
         return self._device_constants[name]
+
+
+def _guard_divisor(divide: Callable[..., Tensor], dividend: Tensor, divisor: Tensor) -> tuple[Tensor, Tensor]:
+    """Return the result and the mask of the zeros in `divisor`, for which CUDA would give an arbitrary integer."""
+    is_zero = divisor == 0
+    return divide(dividend, divisor.masked_fill(is_zero, 1)), is_zero
+
+
+def _find_row_axes(masks: dict[str, Tensor], single_row_masks: dict[str, Tensor], row_count: int) -> dict[str, int]:
+    """Return the axis of each of `masks` that has one element for each of `row_count` rows, which must exceed 1."""
+    row_axes = {}
+    for name, mask in masks.items():
+        axes = [axis for axis, size in enumerate(mask.shape) if size != single_row_masks[name].shape[axis]]
+        if len(axes) != 1 or mask.shape[axes[0]] != row_count:
+            raise InputError(
+                f"a GPU hub cannot compute {name.removesuffix(_ZERO_MASK_SUFFIX)!r}: its integer divisor has shape "
+                f"{list(mask.shape)} for {row_count} rows, so a divisor of 0 cannot be assigned to a row"
+            )
+        row_axes[name] = axes[0]
+    return row_axes
 
 
 def _check_operators(graph: onnx.ModelProto) -> None:

@@ -48,6 +48,8 @@ class BlobStore:
         self._collection_lock = threading.Lock()
         self.lost_blob_count = 0
         """Rises when a blob is found corrupt, disappears after verification, or starts or stops being unreadable."""
+        self.damaged_blob_count = 0
+        """The blobs that were found corrupt, or that disappeared after verification. No unreadable blob counts."""
         self.read_errors: dict[str, str] = {}
         """By hash, the blobs whose last read failed. They count as missing, so that callers fetch them again."""
         self._has_new_read_error = False
@@ -76,6 +78,7 @@ class BlobStore:
         except FileNotFoundError:
             if self._block_checksums.pop(sha256, None) is not None:
                 self.lost_blob_count += 1
+                self.damaged_blob_count += 1
             return False
         if checksums is None:
             self._discard_corrupt_blob(sha256)
@@ -301,6 +304,7 @@ class BlobStore:
         if not self._is_archive:
             self.disk.delete_file(f"blobs/{sha256}")
         self.lost_blob_count += 1
+        self.damaged_blob_count += 1
 
 
 class BlobWriter:

@@ -67,12 +67,12 @@ def test_both_models_recover_from_drift_through_reproducible_patches():
     assert len(decode_state(state).get_rows(pair)) == SETTINGS.recent_sample_rows
 
 
-def fold_in_child(tmp_path, monkeypatch):
+def fold_in_child(tmp_path, monkeypatch, min_sample_count=4):
     """Return the result of `fold_batches`, which may not build a candidate in this process, and the expected one."""
     pair, disk = get_trained_pair(), FileDisk(tmp_path / "data")
     tower, hub = (ModelRef(save_model(BlobStore(disk), model)) for model in (pair.tower, pair.hub))
     arguments = pair, sum_contents(pair, train_contents(pair, 1)), None, SETTINGS, 1
-    monkeypatch.setattr(fold_process, "MIN_SAMPLE_COUNT", 4)
+    monkeypatch.setattr(fold_process, "MIN_SAMPLE_COUNT", min_sample_count)
     monkeypatch.setattr(fold_process, "build_candidate", mock.Mock(side_effect=AssertionError))
     manifest = SimpleNamespace(tower=tower, hub=hub, gates=pair.gates)
     return fold_process.fold_batches(disk, manifest, *arguments), build_candidate(*arguments)
@@ -105,6 +105,13 @@ def test_round_whose_rows_keep_crashing_the_child_is_folded_without_them_and_rej
 
     assert "ended with signal 8" in actual.rejection and actual.receipt.entries == expected.receipt.entries
     assert not decode_state(actual.state).rounds
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a native crash in a small round would end the site")
+def test_small_round_is_not_evaluated_in_the_process_of_the_core(tmp_path, monkeypatch):
+    actual, expected = fold_in_child(tmp_path, monkeypatch, fold_process.MIN_SAMPLE_COUNT)
+
+    assert actual.tower_patch == expected.tower_patch
 
 
 def test_harmful_delta_is_folded_with_a_smaller_step():

@@ -441,6 +441,17 @@ async def test_avalanche_that_starts_at_the_activation_rejects_nothing(core):
     assert (await wait_for_verdict(core)).verdict == "healthy"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without a replay, it looks like a weak generation")
+@run_on_core()
+async def test_avalanche_that_starts_at_the_activation_rejects_nothing_without_a_replay(core):
+    fleet = await start_fleet(core)
+    fleet.replayed_row_count = 0  # As after a restart of the towers or a change of the inputs.
+    fleet.get_behavior = lambda tower_id, content: WEAK if tower_id in fleet.towers_by_generation[2] else HEALTHY
+    await core.client.publish_models(build_pair(1))
+
+    assert (await wait_for_verdict(core)).verdict == "healthy"
+
+
 @pytest.mark.parametrize(
     ("round_trips_ms", "expected"), [((45,), "healthy"), ((45, 45), "rejected"), ((55, 55), "healthy")]
 )

@@ -170,6 +170,11 @@ class FleetStatus:
         self._expire_nodes()
         return ChainMap(self._connected_towers, self._connected_machines)
 
+    def get_known_nodes(self) -> Mapping[str, NodeReports]:
+        """Like `get_connected_nodes`, but include the nodes that have disconnected since this site started."""
+        self._expire_nodes()
+        return self._reports
+
     def compute_hub_totals(self, hub_id: str) -> HubTotals:
         towers = self._context.fleet.towers_by_hub_id.get(hub_id, ())
         self._update_totals(hub_id, [tower.id for tower in towers if tower.id in self._reports])

@@ -1,6 +1,7 @@
 """Validates the hub model of an import that was committed without labelled rows, as soon as hubs submit some."""
 
 import asyncio
+import functools
 
 from msgspec.structs import replace
 
@@ -24,6 +25,14 @@ class DeferredValidator:
         self._intake = intake
         self._attempts: dict[int, object] = {}
         """By import, what identifies the samples of its last validation that had no result."""
+        self._suspicions: dict[int, str] = {}
+        """By import, why it would fail if the outcomes of one tower sufficed."""
+
+    def discard_attempts(self) -> None:
+        """Call this while the site does not lead."""
+        self._attempts.clear()
+        self._suspicions.clear()
+        self._context.set_condition("import_suspect", None)
 
     async def validate_imports(self) -> None:
         """An import that a later one has replaced is still checked, because a rollback can restore it.
@@ -35,6 +44,10 @@ class DeferredValidator:
         for number in numbers:
             if number in (base := self._replica.snapshot).state.unvalidated_imports:
                 await self._validate_import(base, number)
+        state = self._replica.snapshot.state
+        self._suspicions = {key: text for key, text in self._suspicions.items() if key in state.unvalidated_imports}
+        texts = (text for key, text in self._suspicions.items() if not _find_later_imports(state, key))
+        self._context.set_condition("import_suspect", next(texts, None))
 
     async def _validate_import(self, base: Snapshot, number: int) -> None:
         state = base.state
@@ -56,16 +69,9 @@ class DeferredValidator:
         self._attempts[number], queued_samples = attempt, self._intake.list_queued_samples()
         pair = await self._replica.blobs.load_pair(manifest)
         samples, settings = await self._replica.read_samples(base), self._context.fleet.learning
+        validate_model = functools.partial(validate_served_hub_model, pair, number, samples, queued_samples, settings)
         try:
-            is_valid = await asyncio.to_thread(
-                validate_served_hub_model,
-                pair,
-                number,
-                samples,
-                queued_samples,
-                settings,
-                len(self._context.fleet.towers),
-            )
+            is_valid = await asyncio.to_thread(validate_model, tower_count := len(self._context.fleet.towers))
         except InputError as error:
             del self._attempts[number]
             await self._reject_import(base, number, str(error))
@@ -73,6 +79,12 @@ class DeferredValidator:
         if is_valid:
             del self._attempts[number]
             await self._replica.commit_state(base, _remove_import(state, number))
+        elif tower_count > 1:
+            try:
+                await asyncio.to_thread(validate_model, 1)
+                self._suspicions.pop(number, None)
+            except InputError as error:
+                self._suspicions[number] = f"generation {number}: {error}; no second tower has confirmed that"
 
     async def _reject_import(self, base: Snapshot, number: int, reason: str) -> None:
         baseline, state = base.state.unvalidated_imports[number], _remove_import(base.state, number)

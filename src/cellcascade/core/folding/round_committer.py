@@ -57,6 +57,7 @@ class RoundCommitter:
         has_new_head = state.release.head != self._observed_head
         self._observed_head = state.release.head
         if not self._leadership.can_commit():
+            self._validator.discard_attempts()
             if has_new_head:  # A follower tracks the leader's period, so a failover does not restart it.
                 self._period_start_s = now_s
             if self._leadership.get_leader_id() is not None:

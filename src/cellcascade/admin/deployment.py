@@ -12,7 +12,7 @@ import contextlib
 import fcntl
 import itertools
 import re
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any, TypeVar
@@ -238,6 +238,25 @@ class Deployment:
         """Return the holder of each certificate that was ever issued, by serial number."""
         return {certificate.serial: certificate.id for certificate in self._issued}
 
+    def list_successor_serials(self, revoked_serials: Set[str], unsent_serials: Set[str]) -> set[str]:
+        """Return those of `unsent_serials` that renew one of `revoked_serials`, directly or through each other."""
+        successors: set[str] = set()
+        revoked_ids: set[str] = set()
+        for record in self._issued:
+            if record.serial in revoked_serials:
+                revoked_ids.add(record.id)
+            elif record.serial not in unsent_serials:
+                revoked_ids.discard(record.id)
+            elif record.id in revoked_ids:
+                successors.add(record.serial)
+        return successors
+
+    def list_unrecorded_ids(self, certificates: Mapping[str, x509.Certificate]) -> list[str]:
+        """Return the holders of those `certificates` that only another copy of the directory knows."""
+        self._record_certificates(certificates)
+        known_serials = self.get_holder_ids()
+        return [key for key, certificate in certificates.items() if format_serial(certificate) not in known_serials]
+
     def read_certificates(self, holder_ids: Iterable[str]) -> dict[str, x509.Certificate]:
         """Return the unrevoked certificates in the credential directories of `holder_ids`."""
         return {
@@ -294,13 +313,16 @@ class Deployment:
         self._write_fleet(tomlkit.dumps(_convert_to_tables(fleet)))
         return self.fleet_path.with_name(name)
 
-    def adopt_revocations(self, running: Fleet) -> None:
-        """Keep what the core has revoked, even if the fleet file was edited or restored."""
+    def adopt_revocations(self, running: Fleet, unsent_serials: Set[str] = frozenset()) -> None:
+        """Keep what the core has revoked, even if the fleet file was edited or restored.
+
+        Also revoke those of `unsent_serials` that renew a certificate whose revocation the file lacked.
+        """
         if unknown_names := running.retired_authorities.difference(self.authority.list_retired_names()):
             raise InputError(f"the core has retired {min(unknown_names)!r}; {self.fleet_path.parent} is out of date")
-        if running.revoked_certificates - self.fleet.revoked_certificates:
+        if serials := running.revoked_certificates - self.fleet.revoked_certificates:
             with self._edit_fleet() as document:
-                self._add_revocations(document, running.revoked_certificates)
+                self._add_revocations(document, serials | self.list_successor_serials(serials, unsent_serials))
         self._write_retired_authorities()
 
     def set_settings_version(self, version: int) -> None:
@@ -407,7 +429,12 @@ class Deployment:
         if replace_keys:
             self._record_certificates(roles)
         kept_ids = {} if replace_keys else self.read_certificates(roles)
-        records = [IssuedCertificate(holder_id, role, generate_serial(), expiry) for holder_id, role in roles.items()]
+        revoked = self.fleet.revoked_certificates
+        renewed_ids = {key for key, record in self._get_newest_records().items() if record.serial not in revoked}
+        records = [
+            IssuedCertificate(holder_id, role, generate_serial(), expiry, is_renewal=holder_id in renewed_ids)
+            for holder_id, role in roles.items()
+        ]
         self._add_records(msgspec.structs.replace(record, is_pending=True) for record in records)
         for record in records:
             self.authority.issue_credentials(
@@ -428,8 +455,8 @@ class Deployment:
         """Store the records of unknown serial numbers, and those that complete a pending one."""
         known = {record.serial: record for record in self._issued}
         for record in records:
-            if record.serial not in known or known[record.serial].is_pending:
-                known[record.serial] = record
+            if (earlier := known.setdefault(record.serial, record)).is_pending:
+                known[record.serial] = msgspec.structs.replace(record, is_renewal=earlier.is_renewal)
         if (issued := list(known.values())) != self._issued:
             self._disk.write_file(ISSUED_FILE, msgspec.json.encode(issued))
             self._issued = issued

@@ -1,22 +1,24 @@
 """Brings an old copy of the deployment directory up to the signed settings that the core holds."""
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Set
 from dataclasses import dataclass
 
 from cryptography import x509
 from msgspec.structs import replace
 
-from cellcascade.admin.core_calls import call_majority
+from cellcascade.admin.core_calls import call_majority, call_nodes, format_errors
 from cellcascade.admin.deployment import Deployment
 from cellcascade.admin.push_state import STATE_FILE, PushState
 from cellcascade.config.fleet import Fleet
 from cellcascade.errors import InputError
 from cellcascade.link.identity.credentials import decode_certificate, format_serial
-from cellcascade.link.rpc import Empty, RejectedError, Transport
+from cellcascade.link.rpc import Empty, RejectedError, Transport, UnreachableError
 from cellcascade.settings import messages
 from cellcascade.settings.encoding import decode_fleet, verify_settings
 from cellcascade.settings.messages import CORE_SCOPE, Package, Settings
+
+ScopePackages = dict[str, tuple[Settings, Package]]
 
 
 @dataclass(frozen=True)
@@ -38,12 +40,16 @@ async def pull_settings(deployment: Deployment, transport: Transport) -> PullRes
     all_settings = sorted((settings for settings, _ in packages.values()), key=lambda settings: settings.version)
     own_version = deployment.fleet.settings_version
     newest = all_settings[-1] if all_settings else None
-    if newest is None or newest.version < min(own_version, min(state.push_ids, default=own_version)):
+    certificates = dict(_list_certificates(deployment, [package for _, package in packages.values()]))
+    # The settings of an earlier release have no push ID, so only their certificates reveal an old authority/.
+    lacks_records = bool(newest and not newest.push_id and deployment.list_unrecorded_ids(certificates))
+    is_core_behind = newest is not None and newest.version < min([own_version, *state.push_ids])
+    if newest is None or (is_core_behind and not lacks_records):
         raise InputError(
             f"the core has settings version {newest.version if newest else 0}, and {deployment.fleet_path} has "
             f"{own_version}; there is nothing to pull. Run `cellcascade fleet push`"
         )
-    if newest.version <= own_version and state.has_signed(newest) and authority.has_keys(newest):
+    if newest.version <= own_version and state.has_signed(newest) and authority.has_keys(newest) and not lacks_records:
         return PullResult(newest.version)
     fleet = _merge_fleets(
         decode_fleet(packages[CORE_SCOPE][0].fleet) if CORE_SCOPE in packages else running, all_settings
@@ -51,25 +57,29 @@ async def pull_settings(deployment: Deployment, transport: Transport) -> PullRes
     holder_ids = deployment.get_holder_ids()
     unsent_serials = deployment.fleet.revoked_certificates - fleet.revoked_certificates
     revoked_ids = {holder_ids[serial] for serial in unsent_serials & holder_ids.keys()}
-    authority.adopt_keys(newest)
-    certificates = dict(_list_certificates(deployment, [package for _, package in packages.values()]))
     issued = [record for settings in all_settings for record in settings.issued]
+    sent_serials = {*(record.serial for record in issued), *map(format_serial, certificates.values())}
+    renewed_serials = _list_revoked_renewals(deployment, fleet.revoked_certificates, sent_serials)
+    authority.adopt_keys(newest)
     superseded_ids = deployment.adopt_certificates(issued, certificates)
     serials = {record.serial for record in issued if record.id in revoked_ids}
     serials.update(format_serial(certificates[holder_id]) for holder_id in revoked_ids & certificates.keys())
     fleet = replace(
-        fleet,
+        deployment.fleet if is_core_behind else fleet,
         settings_version=max(newest.version, own_version),
-        revoked_certificates=fleet.revoked_certificates | unsent_serials | serials,
+        revoked_certificates=fleet.revoked_certificates | unsent_serials | serials | renewed_serials,
         retired_authorities=frozenset(authority.list_retired_names()),
     )
     previous_path = deployment.replace_fleet(fleet)
     deployment.update_shared_keys()
     # No rotation step counts as confirmed. This write is last, because it permits pushes.
-    deployment.write_state(
-        STATE_FILE,
-        PushState(_find_former_hubs(fleet, all_settings), key_step=-1, push_ids={newest.version: newest.push_id}),
+    state = PushState(
+        _find_former_hubs(fleet, all_settings),
+        key_step=-1,
+        push_ids={newest.version: newest.push_id},
+        sent_record_count=len(deployment.list_issued()),
     )
+    deployment.write_state(STATE_FILE, state)
     return PullResult(
         newest.version,
         str(previous_path) if previous_path else None,
@@ -79,25 +89,50 @@ async def pull_settings(deployment: Deployment, transport: Transport) -> PullRes
     )
 
 
-async def _read_packages(
-    deployment: Deployment, transport: Transport
-) -> tuple[Fleet, dict[str, tuple[Settings, Package]]]:
+def _list_revoked_renewals(deployment: Deployment, revoked_serials: Set[str], sent_serials: Set[str]) -> set[str]:
+    """Return the certificates that `deployment` renewed while it did not know of the holder's revocation.
+
+    A fleet file that was copied in since then has that revocation. Records of earlier releases lack `is_renewal`.
+    """
+    unsent = [record for record in deployment.list_issued() if record.serial not in sent_serials]
+    new_serials = revoked_serials - deployment.fleet.revoked_certificates
+    return deployment.list_successor_serials(
+        new_serials, {record.serial for record in unsent}
+    ) | deployment.list_successor_serials(revoked_serials, {record.serial for record in unsent if record.is_renewal})
+
+
+async def read_pushed_certificates(
+    deployment: Deployment, transport: Transport, core_ids: Iterable[str]
+) -> dict[str, x509.Certificate]:
+    """Return each node's newest certificate in the packages of `core_ids`, which must all answer."""
+    packages: ScopePackages = {}
+    _, errors = await call_nodes(core_ids, lambda core_id: _merge_packages(deployment, transport, core_id, packages))
+    if errors:
+        raise UnreachableError(f"nothing was sent, because the pushed settings were not read: {format_errors(errors)}")
+    return dict(_list_certificates(deployment, [package for _, package in packages.values()]))
+
+
+async def _read_packages(deployment: Deployment, transport: Transport) -> tuple[Fleet, ScopePackages]:
     """Return the fleet that the core runs, and the newest verified package of each scope."""
-    packages: dict[str, tuple[Settings, Package]] = {}
+    packages: ScopePackages = {}
 
     async def read_core(core_id: str) -> bytes:
-        for scope, version in (
-            await transport.call_method(core_id, messages.LIST_SETTINGS, messages.VersionQuery())
-        ).items():
-            if version > (packages[scope][0].version if scope in packages else 0):
-                package = await transport.call_method(core_id, messages.READ_SETTINGS, scope)
-                settings = verify_core_package(deployment, package)
-                if settings.scope not in packages or settings.version > packages[settings.scope][0].version:
-                    packages[settings.scope] = settings, package
+        await _merge_packages(deployment, transport, core_id, packages)
         return (await transport.call_method(core_id, messages.GET_CORE_SETTINGS, Empty())).fleet
 
     fleets, _ = await call_majority(deployment.fleet, read_core)
     return decode_fleet(fleets[0]), packages
+
+
+async def _merge_packages(deployment: Deployment, transport: Transport, core_id: str, packages: ScopePackages) -> None:
+    """Update `packages` with the newer ones that `core_id` holds."""
+    versions = await transport.call_method(core_id, messages.LIST_SETTINGS, messages.VersionQuery())
+    for scope, version in versions.items():
+        if version > (packages[scope][0].version if scope in packages else 0):
+            package = await transport.call_method(core_id, messages.READ_SETTINGS, scope)
+            settings = verify_core_package(deployment, package)
+            if settings.scope not in packages or settings.version > packages[settings.scope][0].version:
+                packages[settings.scope] = settings, package
 
 
 def verify_core_package(deployment: Deployment, package: Package) -> Settings:

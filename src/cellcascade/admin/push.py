@@ -12,7 +12,7 @@ from cellcascade.admin.core_calls import call_majority, call_nodes, format_error
 from cellcascade.admin.core_client import CoreClient
 from cellcascade.admin.deployment import UNPUBLISHED_FILE, Deployment
 from cellcascade.admin.packages import build_packages
-from cellcascade.admin.pull import verify_core_package
+from cellcascade.admin.pull import read_pushed_certificates, verify_core_package
 from cellcascade.admin.push_state import STATE_FILE, OpenPush, PushState, check_directory
 from cellcascade.config.fleet import Fleet, Hub, Role
 from cellcascade.errors import InputError
@@ -72,7 +72,8 @@ class Push:
         _check_kept_nodes(previous, deployment.fleet)
         await self._check_removed_hubs(previous)
         await self._read_progress()
-        deployment.adopt_revocations(previous)
+        unsent_records = deployment.list_issued()[state.sent_record_count :]
+        deployment.adopt_revocations(previous, {record.serial for record in unsent_records if record.is_renewal})
         if state.key_step != deployment.authority.step_count:  # The command of that step may have been interrupted.
             deployment.update_shared_keys()
         self._member_ids = deployment.list_unrevoked_node_ids()
@@ -146,11 +147,15 @@ class Push:
 
     async def _read_core_settings(self) -> CoreSettings:
         """Return the newest settings of a majority. Raise InputError if the deployment directory is behind them."""
-        deployment = self._deployment
+        deployment, upgraded_ids = self._deployment, []
 
         async def read_settings(core_id: str) -> tuple[CoreSettings, Settings | None]:
             response = await self._transport.call_method(core_id, messages.GET_CORE_SETTINGS, Empty())
-            return response, verify_core_package(deployment, response.package) if response.package else None
+            if response.package is None:
+                return response, None
+            settings = verify_core_package(deployment, response.package)
+            upgraded_ids.append(core_id)
+            return response, settings
 
         results, _ = await call_majority(deployment.fleet, read_settings)
         # Only a core node of an earlier release states a version without its signed package.
@@ -159,7 +164,11 @@ class Push:
             signed or [(response.newest_version, response) for response, _ in results], key=lambda item: item[0]
         )
         candidates = [settings for _, settings in results if settings and settings.version == version]
-        check_directory(deployment, self._state, version, candidates)
+        unrecorded_ids = []
+        if candidates and not any(settings.push_id for settings in candidates):  # An earlier release pushed last.
+            certificates = await read_pushed_certificates(deployment, self._transport, upgraded_ids)
+            unrecorded_ids = deployment.list_unrecorded_ids(certificates)
+        check_directory(deployment, self._state, version, candidates, unrecorded_ids)
         self._version = max(self._version, version, *self._state.push_ids)
         return newest
 
@@ -234,6 +243,7 @@ class Push:
         push_id = state.push_ids[self._version] = secrets.token_hex(16)
         packages = build_packages(deployment, fleet, self._version, state.former_hubs, self._replaced_ids, push_id)
         deployment.set_settings_version(self._version)
+        state.sent_record_count = len(deployment.list_issued())
         if state.key_step != deployment.authority.step_count:
             state.key_step, state.key_step_version = deployment.authority.step_count, self._version
             state.key_step_pending_ids = set(self._member_ids)

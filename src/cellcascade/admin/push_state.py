@@ -31,6 +31,8 @@ class PushState(msgspec.Struct):
     push_ids: dict[int, str] = {}
     """By version, the last settings that a majority of the core nodes stored, and those that were signed since."""
     open_push: OpenPush | None = None
+    sent_record_count: int = 0
+    """The number of certificate records that the directory had when it last signed or pulled settings."""
 
     def has_signed(self, settings: Settings) -> bool:
         """Return False if `settings` are from another copy of the directory, and this one was not updated since."""
@@ -56,10 +58,13 @@ def _is_restored_file(deployment: Deployment, state: PushState, settings: Settin
     )
 
 
-def check_directory(deployment: Deployment, state: PushState, version: int, candidates: list[Settings]) -> None:
+def check_directory(
+    deployment: Deployment, state: PushState, version: int, candidates: list[Settings], unrecorded_ids: list[str]
+) -> None:
     """Raise InputError unless `deployment` has everything in the core's newest settings, which have `version`.
 
     There are several `candidates` after concurrent pushes, and none if the core runs an earlier release.
+    `unrecorded_ids` are the nodes whose pushed certificates `deployment` has no record of.
     """
     own_version = deployment.fleet.settings_version
     if version > own_version and not any(_is_restored_file(deployment, state, item) for item in candidates):
@@ -68,6 +73,8 @@ def check_directory(deployment: Deployment, state: PushState, version: int, cand
         cause = "another copy of this directory pushed it"
     elif candidates and not any(map(deployment.authority.has_keys, candidates)):
         cause = f"{AUTHORITY_DIRECTORY}/ predates a step of a key rotation"
+    elif unrecorded_ids:
+        cause = f"{AUTHORITY_DIRECTORY}/ has no record of the certificate of {min(unrecorded_ids)}"
     else:
         return
     raise InputError(

@@ -20,6 +20,8 @@ class IssuedCertificate(msgspec.Struct, frozen=True, omit_defaults=True):
     expiry: datetime
     is_pending: bool = False
     """The serial number is recorded before the certificate is written. An interrupted command may not have done so."""
+    is_renewal: bool = False
+    """Whether the issuing directory held the holder's previous certificate to be unrevoked."""
 
 
 class Settings(msgspec.Struct, frozen=True, kw_only=True):

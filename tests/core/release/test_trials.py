@@ -441,6 +441,17 @@ async def test_avalanche_that_starts_at_the_activation_rejects_nothing(core):
     assert (await wait_for_verdict(core)).verdict == "healthy"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without a replay, it looks like a weak generation")
+@run_on_core()
+async def test_avalanche_that_starts_at_the_activation_rejects_nothing_without_a_replay(core):
+    fleet = await start_fleet(core)
+    fleet.replayed_row_count = 0  # As after a restart of the towers or a change of the inputs.
+    fleet.get_behavior = lambda tower_id, content: WEAK if tower_id in fleet.towers_by_generation[2] else HEALTHY
+    await core.client.publish_models(build_pair(1))
+
+    assert (await wait_for_verdict(core)).verdict == "healthy"
+
+
 @pytest.mark.parametrize(
     ("round_trips_ms", "expected"), [((45,), "healthy"), ((45, 45), "rejected"), ((55, 55), "healthy")]
 )
@@ -507,6 +518,22 @@ async def test_inverted_hub_model_is_rolled_back_only_if_no_later_import_replace
     snapshot = core.get_snapshot()
     assert snapshot.state.get_verdict(2) == expected
     assert (snapshot.released.lineage == 3) == (behavior is HEALTHY) and snapshot.state.release.rollback_target != 2
+
+
+@pytest.mark.parametrize("second_factor", [-1, -2])
+@run_on_core()
+async def test_two_inverted_hub_models_are_rolled_back_to_what_preceded_both(core, second_factor):
+    await start_fleet(core)
+    for factor in (-1, second_factor):
+        await wait_for_verdict(core, await core.client.publish_models(scale_hub_logits(factor), skip_validation=True))
+    await asyncio.sleep(5)
+
+    await submit_samples(core, 200)
+    await wait_until(lambda: core.get_snapshot().state.unvalidated_imports.keys().isdisjoint({2, 3}))
+
+    snapshot = core.get_snapshot()
+    assert (snapshot.released.number, snapshot.released.restores) == (4, 1)
+    assert [snapshot.state.get_verdict(number) for number in (2, 3)] == ["unhealthy", "rejected"]
 
 
 @run_on_core()

@@ -8,6 +8,6 @@ nodes that were connected at its own start.
 **Fix.** Before it sends, a push records the previous fleet and the connected nodes, and it deletes the record when it concludes.
 The next push takes both over, unless all of those nodes have confirmed the interrupted version.
 
-**Cost.** If one of those nodes has failed for another reason since, the next push reverts and must be repeated.
+**Cost.** If one of those nodes has failed for another reason before it confirmed, the next push reverts and must be repeated.
 
 **Test.** `test_a_repeated_push_reverts_what_an_interrupted_one_left_unconfirmed` in tests/admin/test_push_checks.py.

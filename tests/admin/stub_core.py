@@ -24,6 +24,7 @@ class StubCore:
         self.packages, self.reported_versions = {}, {}
         self.status = CoreStatus("core-1", Release(sequence=9, head=5, released=5), False, 0, None)
         self.accepts_writes = True
+        self.last_versions = {}
         self.signing_keys = {}
 
     def get_settings(self, scope=messages.CORE_SCOPE):
@@ -65,6 +66,8 @@ class StubCore:
                     for node_id, number in node_versions.items()
                     if number is not None
                 }
+            case messages.GET_REPORTED_VERSIONS:
+                return self.last_versions
             case messages.WRITE_SIGNING_KEY:
                 self.signing_keys[peer_id] = request
             case messages.LIST_SETTINGS:

@@ -1,7 +1,10 @@
 """What a push refuses, and how an old deployment directory is brought up to date."""
 
 import asyncio
+import contextlib
 import shutil
+import time
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -169,6 +172,30 @@ def test_a_repeated_push_reverts_what_an_interrupted_one_left_unconfirmed(tmp_pa
         assert core.get_fleet().links == fleet.links
         core.reported_versions["tower-1"] = None
         assert (await core.push()).disconnected_ids == ["tower-1"]
+
+    VirtualLoop(0).run_coroutine(push_twice())
+
+
+@pytest.mark.parametrize(
+    ("last_version", "age_s", "is_reverted"), [(1, 0, False), (0, 0, True), (0, 86400, True), (None, 86400, False)]
+)
+def test_an_interrupted_push_is_judged_by_the_last_report_of_a_disconnected_node(
+    tmp_path, monkeypatch, last_version, age_s, is_reverted
+):
+    core = StubCore(tmp_path)
+    with (tmp_path / "fleet.toml").open("a") as file:
+        file.write("\n[links]\ntower_budget_mbps = 3.0\n")
+
+    async def push_twice():
+        core.reported_versions["tower-1"] = 0
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(core.push(), 2)
+        core.reported_versions["tower-1"] = None
+        core.last_versions = {} if last_version is None else {"tower-1": last_version}
+        monkeypatch.setattr("cellcascade.admin.push.time", SimpleNamespace(time=lambda: time.time() + age_s))
+        with pytest.raises(InputError, match="was reverted") if is_reverted else contextlib.nullcontext():
+            await core.push()
+        assert (core.get_fleet().links == FLEET.links) == is_reverted
 
     VirtualLoop(0).run_coroutine(push_twice())
 

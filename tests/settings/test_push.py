@@ -2,12 +2,14 @@ import asyncio
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from cellcascade.admin import push
 from cellcascade.admin.authority import KeyKind
 from cellcascade.admin.deployment import open_deployment
 from cellcascade.admin.packages import build_packages
 from cellcascade.admin.push import Push
+from cellcascade.core.settings_service import HUB_PACKAGE_DIRECTORY
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Release
 from cellcascade.generation.signing import sign_record, verify_record
@@ -15,7 +17,15 @@ from cellcascade.generation.waiting import cancel_tasks
 from cellcascade.link.http.transport import HttpTransport
 from cellcascade.link.identity.credentials import load_credentials
 from cellcascade.link.rpc import CallError, Empty, RejectedError
-from cellcascade.settings.messages import GET_PROGRESS, LIST_SETTINGS, READ_SETTINGS, WRITE_SETTINGS
+from cellcascade.settings.messages import (
+    GET_PROGRESS,
+    GET_REPORTED_VERSIONS,
+    LIST_SETTINGS,
+    READ_SETTINGS,
+    WRITE_SETTINGS,
+)
+from cellcascade.storage.file_disk import FileDisk
+from cellcascade.storage.record_file import write_record
 from tests.local_fleet import format_host
 from tests.settings.settings_fleet import RELEASE, run_fleet
 from tests.waiting import wait_until
@@ -181,6 +191,39 @@ async def test_a_hub_is_removed_only_without_towers_and_unfolded_deltas(tmp_path
             await fleet.push()
         fleet.contexts["west-b"].has_unfolded_deltas = lambda: False
         assert (await fleet.push()).confirmed_count == 8
+
+
+async def test_a_site_keeps_the_version_of_a_disconnected_node(tmp_path):
+    async with run_fleet(tmp_path) as fleet:
+        await fleet.push()
+        await fleet.stop_node("fixed")
+        await fleet.wait_for_reports()
+        assert 1 in [(await fleet.call_core(site_id, GET_REPORTED_VERSIONS, Empty()))["fixed"] for site_id in "ab"]
+
+
+async def test_core_nodes_do_not_offer_each_other_the_package_of_a_removed_hub(tmp_path):
+    async with run_fleet(tmp_path) as fleet:
+        await fleet.push()
+        with fleet.edit_fleet_file() as document:
+            del document["hubs"][1]
+        with open_deployment(fleet.fleet_path) as deployment:
+            for package in build_packages(deployment, deployment.fleet, 2, {}):
+                await fleet.call_core("a", WRITE_SETTINGS, package)
+        assert await fleet.call_core("a", LIST_SETTINGS, Empty(), "witness") == {"_core": 2, "east": 2}
+
+
+async def test_an_invalid_package_does_not_block_the_sync_of_other_hubs(tmp_path):
+    async with run_fleet(tmp_path) as fleet:
+        for core_id in "ab":
+            await fleet.stop_node(core_id)
+        with open_deployment(fleet.fleet_path) as deployment:
+            east, west, _ = build_packages(deployment, deployment.fleet, 1, {})
+        disk = FileDisk(tmp_path / "nodes" / "a" / HUB_PACKAGE_DIRECTORY)
+        write_record(disk, "east", replace(east, signatures=[]))
+        write_record(disk, "west", west)
+        fleet.start_node("a")
+        await wait_until((tmp_path / "nodes" / "witness" / HUB_PACKAGE_DIRECTORY / "west").exists, 30)
+        assert not (tmp_path / "nodes" / "witness" / HUB_PACKAGE_DIRECTORY / "east").exists()
 
 
 async def test_an_old_directory_without_node_credentials_pulls_and_moves_a_tower(tmp_path):

@@ -2,6 +2,7 @@
 
 import asyncio
 import secrets
+import time
 from collections import Counter
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
@@ -28,6 +29,8 @@ PROGRESS_INTERVAL_S = 0.25
 MAX_LISTED_NODES = 10
 DRAINED_REPORT_TIMEOUT_S = 10.0
 """A hub machine reports to each site within this time."""
+UNREPORTED_NODE_TIMEOUT_S = 3600.0
+"""For this long after an interrupted push, a node of which no site has a report counts as cut off by it."""
 
 ProgressCallback = Callable[[int, Role, int, int], None]
 """Receives the version, a role, the number of its nodes that have confirmed the version, and the number awaited."""
@@ -80,7 +83,7 @@ class Push:
         for tower in deployment.fleet.towers:
             if (old := previous.towers_by_id.get(tower.id)) and old.hub != tower.hub:
                 state.former_hubs.setdefault(tower.id, set()).update((old.hub, tower.hub))
-        open_push = state.open_push = self._open_push(
+        open_push = state.open_push = await self._open_push(
             replace(previous, revoked_certificates=previous.revoked_certificates - running.adopted_serials)
         )
         previous = decode_fleet(open_push.previous_fleet)
@@ -128,15 +131,23 @@ class Push:
         lost_ids = await self._distribute_fleet(deployment.fleet, deployment.fleet)
         return self._summarize(() if force else lost_ids)
 
-    def _open_push(self, running: Fleet) -> OpenPush:
+    async def _open_push(self, running: Fleet) -> OpenPush:
         """If an interrupted push is still unconfirmed, the core runs its settings, and it may have cut nodes off."""
         earlier, connected_ids = self._state.open_push, set(self._progress)
-        if earlier and any(
-            node_id not in connected_ids or self._progress[node_id].version < earlier.version
-            for node_id in earlier.awaited_ids & self._member_ids
-        ):
-            return OpenPush(self._version + 1, earlier.previous_fleet, earlier.awaited_ids | connected_ids)
-        return OpenPush(self._version + 1, encode_fleet(running), connected_ids)
+        if earlier and (unconfirmed_ids := await self._list_unconfirmed_ids(earlier)):
+            return OpenPush(self._version + 1, earlier.previous_fleet, unconfirmed_ids | connected_ids, time.time())
+        return OpenPush(self._version + 1, encode_fleet(running), connected_ids, time.time())
+
+    async def _list_unconfirmed_ids(self, push: OpenPush) -> set[str]:
+        """A node that confirmed `push` and disconnected later does not count."""
+        views, _ = await call_nodes(
+            self._deployment.fleet.site_ids,
+            lambda site_id: self._transport.call_method(site_id, messages.GET_REPORTED_VERSIONS, Empty()),
+        )
+        views.append({node_id: node.version for node_id, node in self._progress.items()})
+        versions = dict(sorted((entry for view in views for entry in view.items()), key=lambda entry: entry[1]))
+        default_version = 0 if time.time() < push.start_time_s + UNREPORTED_NODE_TIMEOUT_S else push.version
+        return {key for key in push.awaited_ids & self._member_ids if versions.get(key, default_version) < push.version}
 
     async def _read_current_release(self, consequence: str) -> Release | None:
         """Raise InputError while the core may lack generations that hubs or backups hold."""

@@ -19,6 +19,8 @@ class OpenPush(msgspec.Struct, frozen=True):
     """What a revert restores."""
     awaited_ids: set[str]
     """The nodes that were connected before it."""
+    start_time_s: float = 0.0
+    """Unix time."""
 
 
 class PushState(msgspec.Struct):

@@ -54,6 +54,7 @@ class CoreSettingsService(SettingsSync):
         router.add_handler(messages.WRITE_SIGNING_KEY, self._write_signing_key)
         router.add_handler(messages.GET_CORE_SETTINGS, self._get_core_settings)
         router.add_handler(messages.GET_PROGRESS, self._get_progress)
+        router.add_handler(messages.GET_REPORTED_VERSIONS, self._get_reported_versions)
 
     def _get_version(self, scope: str) -> int:
         return self._store.get_version() if scope == CORE_SCOPE else self._hub_versions.get(scope, 0)
@@ -67,6 +68,10 @@ class CoreSettingsService(SettingsSync):
     def _get_newest_package(self) -> Package | None:
         return self._get_package(max([CORE_SCOPE, *self._hub_versions], key=self._get_version))
 
+    def _is_removed_hub(self, hub_id: str) -> bool:
+        """No push signs such a hub's package again. An unlisted hub with newer settings than this node's was added."""
+        return hub_id not in self._context.fleet.hubs_by_id and self._hub_versions[hub_id] < self._store.get_version()
+
     def _check_caller(self, peer: Peer) -> None:
         if peer.role is Role.HUB and self._context.node_id not in self._context.fleet.site_ids:
             raise RejectedError(f"{self._context.node_id} is a witness, which serves no hub")
@@ -75,7 +80,8 @@ class CoreSettingsService(SettingsSync):
         self._check_caller(peer)
         fleet = self._context.fleet
         if peer.role is not Role.HUB:
-            return {scope: self._get_version(scope) for scope in (CORE_SCOPE, *self._hub_versions)}
+            hub_ids = [key for key in self._hub_versions if peer.role is Role.OPERATOR or not self._is_removed_hub(key)]
+            return {scope: self._get_version(scope) for scope in (CORE_SCOPE, *hub_ids)}
         if request.drained_version is None:
             self._drained_reports.pop(peer.node_id, None)
         else:
@@ -180,3 +186,6 @@ class CoreSettingsService(SettingsSync):
             problems = filter(None, map(reports.newest.conditions.get, PROBLEM_CONDITIONS))
             progress[node_id] = NodeProgress(reports.newest.settings_version, next(problems, None))
         return progress
+
+    async def _get_reported_versions(self, peer: Peer, request: Empty) -> dict[str, int]:
+        return {key: reports.newest.settings_version for key, reports in self._fleet_status.get_known_nodes().items()}

@@ -96,3 +96,5 @@ WRITE_SIGNING_KEY = Method("settings.signing_key.v1", bytes, Empty, (Role.OPERAT
 GET_CORE_SETTINGS = Method("settings.core.v1", Empty, CoreSettings, (Role.OPERATOR,))
 GET_PROGRESS = Method("settings.progress.v1", Empty, dict[str, NodeProgress], (Role.OPERATOR,))
 """Returns an entry for each connected node."""
+GET_REPORTED_VERSIONS = Method("settings.reported.v1", Empty, dict[str, int], (Role.OPERATOR,))
+"""Returns the last `NodeProgress.version` of each node that has reported since the site started."""

@@ -107,11 +107,17 @@ class SettingsSync:
         timeout_s = self._context.fleet.distribution.poll_timeout_s * 2
         versions = await self._transport.call_method(source_id, LIST_SETTINGS, self._build_query(), timeout_s)
         self._contact_times[source_id] = send_time
+        errors = []
         for scope, version in versions.items():
             if version > self._get_version(scope):
-                await self._accept_package(await self._transport.call_method(source_id, READ_SETTINGS, scope))
+                try:
+                    await self._accept_package(await self._transport.call_method(source_id, READ_SETTINGS, scope))
+                except (InputError, OSError) as error:  # The packages of the other scopes may be valid.
+                    errors.append(error)
             elif version < self._get_version(scope) and self._is_site_of_hub(source_id) and self._store.package:
                 await self._transport.call_method(source_id, OFFER_SETTINGS, self._store.package)
+        if errors:
+            raise errors[0]
 
     def _is_site_of_hub(self, source_id: str) -> bool:
         return self._store.role is Role.HUB and source_id in self._context.fleet.site_ids

@@ -1,0 +1,16 @@
+# A later push reverted an interrupted push that every node had confirmed
+
+Found by a model that tested the operator's commands. A push was interrupted, and all nodes confirmed it. A tower was then switched off.
+The next `renew --push` reverted the fleet to the settings from before the first push.
+
+**Cause.** The [fix for repeated pushes](bug-repeated-push-keeps-bad-settings.md) counted every disconnected node as unconfirmed, because the
+core returned only the versions of connected nodes.
+
+**Fix.** The next push asks the sites for each node's last reported version (`settings.reported.v1`), and awaits only the disconnected
+nodes that had not confirmed. Sites keep reports in memory. A node without one counts as unconfirmed for an hour after the interrupted push.
+
+**Cost.** One call to each site after an interruption. If the sites have restarted, or run an earlier release, a push within that hour can still
+revert confirmed settings. A later one lists a node that was cut off as not connected, and reverts nothing.
+
+**Test.** `test_an_interrupted_push_is_judged_by_the_last_report_of_a_disconnected_node` in tests/admin/test_push_checks.py, and
+`test_a_site_keeps_the_version_of_a_disconnected_node` in tests/settings/test_push.py.

@@ -14,3 +14,4 @@ certificate without a record. `pull` then adopts those certificates. If the flee
 would also block revocations. The packages of 0.3.0 have no certificates of operators.
 
 **Test.** `test_an_old_authority_is_detected_in_settings_without_a_push_id` in tests/admin/test_old_directory_certificates.py.
+Two expected failures there show the limits.

@@ -9,7 +9,9 @@ from cellcascade.admin.packages import build_packages
 from cellcascade.config.fleet import load_fleet
 from cellcascade.errors import InputError
 from cellcascade.link.identity.credentials import format_serial
+from cellcascade.settings import messages
 from cellcascade.settings.encoding import decode_settings
+from cellcascade.settings.messages import CoreSettings
 from tests.certificates import read_certificate
 
 
@@ -95,3 +97,24 @@ async def test_the_current_authority_pushes_after_settings_without_a_push_id(cor
     renew_holder(core.directory, "tower-1")
     push_without_id(core)
     assert (await core.push()).version == 2
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the packages of 0.3.0 list no operators")
+async def test_an_old_authority_that_lacks_only_an_operator_certificate_is_detected(core):
+    old = core.copy_directory("old")
+    renew_holder(core.directory, "operator")
+    push_without_id(core)
+    shutil.copy(core.directory / "fleet.toml", old)
+    with pytest.raises(InputError, match="out of date"):
+        await core.push(directory=old)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a 0.3.0 core gives operators no package")
+async def test_an_old_authority_is_detected_before_the_core_is_upgraded(core, monkeypatch):
+    old = core.copy_directory("old")
+    renew_holder(core.directory, "tower-1")
+    push_without_id(core)
+    shutil.copy(core.directory / "fleet.toml", old)
+    monkeypatch.setattr(messages, "CoreSettings", lambda version, fleet, package: CoreSettings(version, fleet))
+    with pytest.raises(InputError, match="out of date"):
+        await core.push(directory=old)

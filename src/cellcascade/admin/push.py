@@ -2,6 +2,7 @@
 
 import asyncio
 import secrets
+import time
 from collections import Counter
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
@@ -12,7 +13,7 @@ from cellcascade.admin.core_calls import call_majority, call_nodes, format_error
 from cellcascade.admin.core_client import CoreClient
 from cellcascade.admin.deployment import UNPUBLISHED_FILE, Deployment
 from cellcascade.admin.packages import build_packages
-from cellcascade.admin.pull import verify_core_package
+from cellcascade.admin.pull import read_pushed_certificates, verify_core_package
 from cellcascade.admin.push_state import STATE_FILE, OpenPush, PushState, check_directory
 from cellcascade.config.fleet import Fleet, Hub, Role
 from cellcascade.errors import InputError
@@ -28,6 +29,8 @@ PROGRESS_INTERVAL_S = 0.25
 MAX_LISTED_NODES = 10
 DRAINED_REPORT_TIMEOUT_S = 10.0
 """A hub machine reports to each site within this time."""
+UNREPORTED_NODE_TIMEOUT_S = 3600.0
+"""For this long after an interrupted push, a node of which no site has a report counts as cut off by it."""
 
 ProgressCallback = Callable[[int, Role, int, int], None]
 """Receives the version, a role, the number of its nodes that have confirmed the version, and the number awaited."""
@@ -72,14 +75,15 @@ class Push:
         _check_kept_nodes(previous, deployment.fleet)
         await self._check_removed_hubs(previous)
         await self._read_progress()
-        deployment.adopt_revocations(previous)
+        unsent_records = deployment.list_issued()[state.sent_record_count :]
+        deployment.adopt_revocations(previous, {record.serial for record in unsent_records if record.is_renewal})
         if state.key_step != deployment.authority.step_count:  # The command of that step may have been interrupted.
             deployment.update_shared_keys()
         self._member_ids = deployment.list_unrevoked_node_ids()
         for tower in deployment.fleet.towers:
             if (old := previous.towers_by_id.get(tower.id)) and old.hub != tower.hub:
                 state.former_hubs.setdefault(tower.id, set()).update((old.hub, tower.hub))
-        open_push = state.open_push = self._open_push(
+        open_push = state.open_push = await self._open_push(
             replace(previous, revoked_certificates=previous.revoked_certificates - running.adopted_serials)
         )
         previous = decode_fleet(open_push.previous_fleet)
@@ -127,15 +131,23 @@ class Push:
         lost_ids = await self._distribute_fleet(deployment.fleet, deployment.fleet)
         return self._summarize(() if force else lost_ids)
 
-    def _open_push(self, running: Fleet) -> OpenPush:
+    async def _open_push(self, running: Fleet) -> OpenPush:
         """If an interrupted push is still unconfirmed, the core runs its settings, and it may have cut nodes off."""
         earlier, connected_ids = self._state.open_push, set(self._progress)
-        if earlier and any(
-            node_id not in connected_ids or self._progress[node_id].version < earlier.version
-            for node_id in earlier.awaited_ids & self._member_ids
-        ):
-            return OpenPush(self._version + 1, earlier.previous_fleet, earlier.awaited_ids | connected_ids)
-        return OpenPush(self._version + 1, encode_fleet(running), connected_ids)
+        if earlier and (unconfirmed_ids := await self._list_unconfirmed_ids(earlier)):
+            return OpenPush(self._version + 1, earlier.previous_fleet, unconfirmed_ids | connected_ids, time.time())
+        return OpenPush(self._version + 1, encode_fleet(running), connected_ids, time.time())
+
+    async def _list_unconfirmed_ids(self, push: OpenPush) -> set[str]:
+        """A node that confirmed `push` and disconnected later does not count."""
+        views, _ = await call_nodes(
+            self._deployment.fleet.site_ids,
+            lambda site_id: self._transport.call_method(site_id, messages.GET_REPORTED_VERSIONS, Empty()),
+        )
+        views.append({node_id: node.version for node_id, node in self._progress.items()})
+        versions = dict(sorted((entry for view in views for entry in view.items()), key=lambda entry: entry[1]))
+        default_version = 0 if time.time() < push.start_time_s + UNREPORTED_NODE_TIMEOUT_S else push.version
+        return {key for key in push.awaited_ids & self._member_ids if versions.get(key, default_version) < push.version}
 
     async def _read_current_release(self, consequence: str) -> Release | None:
         """Raise InputError while the core may lack generations that hubs or backups hold."""
@@ -146,11 +158,15 @@ class Push:
 
     async def _read_core_settings(self) -> CoreSettings:
         """Return the newest settings of a majority. Raise InputError if the deployment directory is behind them."""
-        deployment = self._deployment
+        deployment, upgraded_ids = self._deployment, []
 
         async def read_settings(core_id: str) -> tuple[CoreSettings, Settings | None]:
             response = await self._transport.call_method(core_id, messages.GET_CORE_SETTINGS, Empty())
-            return response, verify_core_package(deployment, response.package) if response.package else None
+            if response.package is None:
+                return response, None
+            settings = verify_core_package(deployment, response.package)
+            upgraded_ids.append(core_id)
+            return response, settings
 
         results, _ = await call_majority(deployment.fleet, read_settings)
         # Only a core node of an earlier release states a version without its signed package.
@@ -159,7 +175,11 @@ class Push:
             signed or [(response.newest_version, response) for response, _ in results], key=lambda item: item[0]
         )
         candidates = [settings for _, settings in results if settings and settings.version == version]
-        check_directory(deployment, self._state, version, candidates)
+        unrecorded_ids = []
+        if candidates and not any(settings.push_id for settings in candidates):  # An earlier release pushed last.
+            certificates = await read_pushed_certificates(deployment, self._transport, upgraded_ids)
+            unrecorded_ids = deployment.list_unrecorded_ids(certificates)
+        check_directory(deployment, self._state, version, candidates, unrecorded_ids)
         self._version = max(self._version, version, *self._state.push_ids)
         return newest
 
@@ -234,6 +254,7 @@ class Push:
         push_id = state.push_ids[self._version] = secrets.token_hex(16)
         packages = build_packages(deployment, fleet, self._version, state.former_hubs, self._replaced_ids, push_id)
         deployment.set_settings_version(self._version)
+        state.sent_record_count = len(deployment.list_issued())
         if state.key_step != deployment.authority.step_count:
             state.key_step, state.key_step_version = deployment.authority.step_count, self._version
             state.key_step_pending_ids = set(self._member_ids)

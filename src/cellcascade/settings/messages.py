@@ -20,6 +20,8 @@ class IssuedCertificate(msgspec.Struct, frozen=True, omit_defaults=True):
     expiry: datetime
     is_pending: bool = False
     """The serial number is recorded before the certificate is written. An interrupted command may not have done so."""
+    is_renewal: bool = False
+    """Whether the issuing directory held the holder's previous certificate to be unrevoked."""
 
 
 class Settings(msgspec.Struct, frozen=True, kw_only=True):
@@ -94,3 +96,5 @@ WRITE_SIGNING_KEY = Method("settings.signing_key.v1", bytes, Empty, (Role.OPERAT
 GET_CORE_SETTINGS = Method("settings.core.v1", Empty, CoreSettings, (Role.OPERATOR,))
 GET_PROGRESS = Method("settings.progress.v1", Empty, dict[str, NodeProgress], (Role.OPERATOR,))
 """Returns an entry for each connected node."""
+GET_REPORTED_VERSIONS = Method("settings.reported.v1", Empty, dict[str, int], (Role.OPERATOR,))
+"""Returns the last `NodeProgress.version` of each node that has reported since the site started."""

@@ -21,6 +21,7 @@ from cellcascade.node.intervals import sleep_interval
 from cellcascade.node.log import FailureLog
 from cellcascade.storage.blob_ref import BlobRef
 from cellcascade.storage.blob_store import BlobStore
+from cellcascade.storage.disk import describe_read_errors
 
 SetGenerations = Callable[[list[Manifest]], Awaitable[dict[int, LoadReport]]]
 """Returns when the workers serve exactly those of the generations whose report has no error."""
@@ -63,6 +64,7 @@ class GenerationInstaller:
         self._staged_number = 0
         """The last generation that this machine installed for the hub stage, unless towers were given it since."""
         self._scanned_loss_count: int | None = None
+        self._logged_damaged_count = 0
         self._last_collection: tuple[int, set[int]] | None = None
 
     def handle_release(self) -> None:
@@ -110,6 +112,8 @@ class GenerationInstaller:
                     await self._collect_garbage()
             except SYNC_ERRORS as error:
                 self._failures.record_failure(error)
+            read_errors = describe_read_errors(list(self._blobs.read_errors.values()), "blobs")
+            self._context.set_condition("blobs_unreadable", read_errors)
             await self._install_missing_generations()
             if not (self._release_changed.is_set() or self._has_lost_blobs()):
                 resident = self._state.select_resident_generations(settings.resident_generation_limit)
@@ -128,8 +132,9 @@ class GenerationInstaller:
             )
 
         self._state.available, hub_numbers = await asyncio.to_thread(find_intact_models)
-        if loss_count:
-            self._context.log.emit_event("damaged_blobs_deleted", "warning", total_count=loss_count)
+        if (damaged_count := self._blobs.damaged_blob_count) > self._logged_damaged_count:
+            self._context.log.emit_event("damaged_blobs_deleted", "warning", total_count=damaged_count)
+            self._logged_damaged_count = damaged_count
         self._scanned_loss_count = loss_count  # If the load fails, only the resident generations are retried.
         await self._load_generations(self._state.rank_generations(hub_numbers))
 

@@ -2,7 +2,7 @@
 
 A model that measured the core's load saw one of ten `status` calls fail ([core-load.md](core-load.md)). `round_full` had run only in virtual time.
 
-## `status`: open
+## `status`
 
 `tools/measure_core_failover.py`, with 60 hubs, 9,000 towers and one CPU per site. One run each:
 
@@ -12,9 +12,16 @@ A model that measured the core's load saw one of ten `status` calls fail ([core-
 | 1 | 2 | 0 of 10 | 1.7 s | 0 |
 | 3 | 3 | **10 of 10** | 8.0 s | 36 |
 
-With a quarter of a CPU, a site still accepts batches, but needs 3 to 8 s for a metrics request. Each attempt of `status` has a fixed timeout of 3 s,
-so a site that always takes longer never answers, however often the command retries. That cause was read in the code; the failed calls were not traced.
-`tests/admin/test_slow_core.py` shows it as an expected failure. No fix was tried. The dashboard answered within 0.7 s in that run.
+With a quarter of a CPU, a site still accepts batches, but needs 3 to 8 s for a metrics request. Each attempt of `status` had a fixed timeout of 3 s,
+so a site that always takes longer never answered, however often the command retried. That cause was read in the code; the failed calls were not traced.
+The dashboard answered within 0.7 s in that run.
+
+**Fix.** The first attempt of each query of `status` stays open for the command's 30 s, and the retries of 3 s run beside it. A longer timeout for
+every attempt was rejected, because a dead leader would then hide its successor for that long. The measurement above was not repeated.
+
+**Cost.** One more open request on a slow site. Without `--json`, the command still reports after 8 s that no site leads.
+
+**Test.** tests/admin/test_slow_core.py.
 
 In the second row, the simulated hubs got 0.75 cores instead of about 2.3. That probably explains its lack of batches, but its logs were not kept.
 

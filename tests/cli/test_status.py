@@ -23,10 +23,10 @@ def core_without_leader(monkeypatch):
     states = {key: NodeState(encode(report), encode(build_report(1, {}))) for key, report in reports.items()}
     summarizer = FleetSummarizer(build_fleet(), states, {})
 
-    async def call_leader(method, request):
+    async def query_leader(method, request):
         return summarizer.summarize_fleet() if method is GET_FLEET_SUMMARY else summarizer.list_towers(request.id)
 
-    client = SimpleNamespace(get_status=asyncio.Future, call_leader=call_leader)
+    client = SimpleNamespace(get_status=asyncio.Future, query_leader=query_leader)
     monkeypatch.setattr(status, "LEADER_TIMEOUT_S", 0.01)
     monkeypatch.setattr(status, "call_core", lambda fleet, credentials, operation: asyncio.run(operation(client)))
 
@@ -53,10 +53,10 @@ def test_query_is_answered_by_the_leader(monkeypatch, capsys):
     async def get_status():
         sites.insert(0, FleetSummarizer(build_fleet(), {"tower-0-0": state}, {}))
 
-    async def call_leader(method, request):
+    async def query_leader(method, request):
         return sites[0].list_towers(request.id)
 
-    client = SimpleNamespace(get_status=get_status, call_leader=call_leader)
+    client = SimpleNamespace(get_status=get_status, query_leader=query_leader)
     monkeypatch.setattr(status, "call_core", lambda fleet, credentials, operation: asyncio.run(operation(client)))
 
     status.show_status("hub-0", as_json=True)

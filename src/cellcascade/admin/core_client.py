@@ -73,11 +73,35 @@ class CoreClient:
 
     async def get_status(self) -> messages.CoreStatus:
         """Ask all sites at once, so that a dead one causes no delay. Later calls start at the site that answered."""
-        return await self.run_on_leader(lambda _: self._request_any_status())
+        return await self._run_query(lambda _, timeout_s: self._request_any_status(timeout_s))
 
-    async def _request_any_status(self) -> messages.CoreStatus:
+    async def query_leader(self, method: Method[RequestT, ResponseT], request: RequestT) -> ResponseT:
+        """Like `call_leader`, for a read-only `method` that a saturated site may answer after CALL_TIMEOUT_S."""
+        return await self._run_query(
+            lambda site_id, timeout_s: self.transport.call_method(site_id, method, request, timeout_s)
+        )
+
+    async def _run_query(self, query: Callable[[str, float], Awaitable[ResponseT]]) -> ResponseT:
+        """The first attempt stays open for a slow site, while retries with CALL_TIMEOUT_S follow a failover."""
+        first = asyncio.ensure_future(query(self._site_ids[0], max(self._timeout_s, CALL_TIMEOUT_S)))
+        attempts = [first]
+
+        def has_first_response() -> bool:
+            return first.done() and not isinstance(first.exception(), RetryLaterError | UnreachableError)
+
+        try:
+            await asyncio.wait(attempts, timeout=CALL_TIMEOUT_S)
+            if not has_first_response():
+                self._site_ids.rotate()
+                attempts.append(asyncio.create_task(self.run_on_leader(lambda key: query(key, CALL_TIMEOUT_S))))
+                await asyncio.wait(attempts, return_when=asyncio.FIRST_COMPLETED)
+            return await (first if has_first_response() else attempts[-1])
+        finally:
+            await cancel_tasks(attempts)
+
+    async def _request_any_status(self, timeout_s: float) -> messages.CoreStatus:
         async def request_status(site_id: str) -> tuple[str, messages.CoreStatus]:
-            return site_id, await self.transport.call_method(site_id, messages.GET_STATUS, Empty(), CALL_TIMEOUT_S)
+            return site_id, await self.transport.call_method(site_id, messages.GET_STATUS, Empty(), timeout_s)
 
         calls = [asyncio.create_task(request_status(site_id)) for site_id in self._site_ids]
         try:

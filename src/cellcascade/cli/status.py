@@ -56,10 +56,10 @@ def show_status(
     async def print_report(client: "CoreClient", core: CoreStatus | None) -> None:
         """Any site answers these calls, from the reports that reach it."""
         if request is None:
-            summary = await client.call_leader(GET_FLEET_SUMMARY, Empty())
+            summary = await client.query_leader(GET_FLEET_SUMMARY, Empty())
             print_result(as_json, build_status_document(core, summary), _format_status(core, summary))
         else:
-            nodes = await client.call_leader(LIST_TOWERS, request)
+            nodes = await client.query_leader(LIST_TOWERS, request)
             print_result(as_json, build_node_document(nodes), _format_nodes(nodes))
 
     async def report_status(client: "CoreClient") -> None:

@@ -14,5 +14,9 @@ In the second run, each of the 1,103 rows with `local_deadline` was confident: t
 Of 19,286 escalated answers none was late, and one more escalation timed out. A request holds ten rows, of which about one escalates, so one delayed
 request counted as nine misses. The delays were 21 to 64 ms, often on several towers at once, while the fleet shared 5 CPUs.
 
-The tool now reports such rows as `late_confident`, and they no longer fail it. A `local_deadline` row that is not known to be confident is still a miss,
-and the limit is still 99%. The tool has no test of its own.
+The tool now reports such rows as `late_confident`. A `local_deadline` row that is not known to be confident is still a missed escalation.
+
+The first change gave late confident rows no limit. A model that reviewed it showed that a phase with 900 of 900 late confident rows passed.
+Now 99% of each phase's confident rows must be on time too. The third run above was not judged by that limit.
+
+Test: `tests/upgrade/test_rehearsal_check.py`.

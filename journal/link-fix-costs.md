@@ -16,3 +16,17 @@ with the default seed. The full 150 towers need over an hour of CPU time for eac
 | Fullest 10 s window, of the budget | 95.9% | 95.9% |
 
 No cost is measurable. Most of the difference is in misses from random loss bursts (190 and 131), so it is no evidence of a gain.
+
+## The tower's decision path
+
+A shortened `cellcascade bench tower` ran alternately on both commits. `805d4d0` has the fixes to the tower's API and clients.
+
+| Figure | `088a54c` | `805d4d0` |
+| --- | --- | --- |
+| Small model, cores | 0.108 to 0.120 | 0.120 to 0.123 |
+| Small model, p99.9 | 9.4 to 9.6 ms | 9.4 to 9.6 ms |
+| Dense model, cores | 0.74 to 0.77 | 0.69 to 0.72 |
+| Dense model, p99.9 | 14.2 to 18.6 ms | 12.8 to 14.8 ms |
+| Dense model, deadline misses of each run | 44, 0, 0 | 0, 20 |
+
+One run of `805d4d0` had one violation. Its third run timed out on a busy host, and the cause was not found.

@@ -236,3 +236,14 @@ async def test_a_restored_fleet_file_with_the_same_members_undoes_a_setting_but_
     path.write_text(text)
     assert (await core.push()).version == 2
     assert core.get_fleet().links == FLEET.links and len(core.get_fleet().revoked_certificates) == 1
+
+
+@pytest.mark.parametrize("is_behind", [False, True])
+async def test_a_pulled_directory_cannot_claim_that_nothing_was_published(core, is_behind):
+    await core.push()
+    old = core.copy_directory("old")
+    if is_behind:
+        await core.push()
+    assert (old / "unpublished").exists()
+    await core.pull(old)
+    assert not (old / "unpublished").exists()

@@ -148,7 +148,7 @@ class Upgrade:
         self.violations["crashes"] = len(self.fleet.read_events("node_failed"))
 
     def check_requests(self) -> dict[str, dict[str, float]]:
-        """Return the on-time share of each phase, the count of each outcome, and that of late confident rows."""
+        """Return the outcome counts of each phase, and the lower on-time share of escalations and confident rows."""
         confident_rows = {
             (generation, index)
             for tower_id in self.list_tower_ids()
@@ -156,7 +156,7 @@ class Upgrade:
             for index, (source, generation, _, _) in enumerate(answers, first)
             if source == "LOCAL"
         }
-        late_confident_counts: Counter[str] = Counter()
+        confident_outcomes = defaultdict(Counter)
         outcomes, first_answers = defaultdict(Counter), {}
         for tower_id in self.list_tower_ids():
             (restart_s, ready_s), newest = self.restarts_s[tower_id], 0
@@ -171,15 +171,21 @@ class Upgrade:
                     self.violations["lower generations"] += generation < newest
                     newest = generation
                     if reason == "LOCAL_DEADLINE" and (generation, index) in confident_rows:  # It is no escalation.
-                        late_confident_counts[phases[-1]] += 1
-                    elif source != "LOCAL":
+                        confident_outcomes[phases[-1]]["late"] += 1
+                    elif source == "LOCAL":
+                        confident_outcomes[phases[-1]]["on_time"] += 1
+                    else:
                         timing = "on_time" if latency_s <= DEADLINE_S else "late"
                         outcomes[phases[-1]][timing if source == "ESCALATED" else reason.lower()] += 1
         return {
-            name: {"share": outcomes[name]["on_time"] / max(outcomes[name].total(), 1), **outcomes[name]}
-            | {"late_confident": late_confident_counts[name]}
+            name: {"share": min(map(compute_on_time_share, (outcomes[name], confident_outcomes[name])))}
+            | {**outcomes[name], "late_confident": confident_outcomes[name]["late"]}
             for name in self.phase_starts_s
         }
+
+
+def compute_on_time_share(outcome_counts: Counter[str]) -> float:
+    return outcome_counts["on_time"] / max(outcome_counts.total(), 1)
 
 
 def main() -> None:

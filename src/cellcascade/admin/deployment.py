@@ -53,7 +53,7 @@ FLEET_FILE = "fleet.toml"
 HUBS_DIRECTORY = "hubs"
 AUTHORITY_DIRECTORY = "authority"
 UNPUBLISHED_FILE = "unpublished"
-"""Exists until the first `publish`, which alone may create generation 1 without asking the hubs."""
+"""Exists until the first `publish` or `pull`. It permits a generation 1 without asking the hubs."""
 ISSUED_FILE = f"{AUTHORITY_DIRECTORY}/issued.v1.json"
 HUB_FILE_HEADER = b"# Generated. Edit the deployment's fleet.toml, and run `cellcascade fleet split`.\n"
 

@@ -8,7 +8,7 @@ from cryptography import x509
 from msgspec.structs import replace
 
 from cellcascade.admin.core_calls import call_majority, call_nodes, format_errors
-from cellcascade.admin.deployment import Deployment
+from cellcascade.admin.deployment import UNPUBLISHED_FILE, Deployment
 from cellcascade.admin.push_state import STATE_FILE, PushState
 from cellcascade.config.fleet import Fleet
 from cellcascade.errors import InputError
@@ -35,6 +35,8 @@ class PullResult:
 
 async def pull_settings(deployment: Deployment, transport: Transport) -> PullResult:
     """Adopt the members, settings, certificates and keys of the fleet. A repeated call finishes an interrupted one."""
+    # Another copy may have published, and an empty core does not prove otherwise.
+    deployment.fleet_path.with_name(UNPUBLISHED_FILE).unlink(missing_ok=True)
     authority, state = deployment.authority, deployment.read_state(STATE_FILE, PushState)
     running, packages = await _read_packages(deployment, transport)
     all_settings = sorted((settings for settings, _ in packages.values()), key=lambda settings: settings.version)

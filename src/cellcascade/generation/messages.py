@@ -41,6 +41,7 @@ class CoreRelease(msgspec.Struct, frozen=True):
 class Activation(msgspec.Struct, frozen=True, array_like=True):
     generation: int
     rehome_count: int
+    """Here and in polls and records, a tower with a persistent watermark sends the bitwise complement."""
 
 
 class ActivationRecord(msgspec.Struct, frozen=True, array_like=True):

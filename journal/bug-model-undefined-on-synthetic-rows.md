@@ -7,7 +7,7 @@ rows. A tower was not ready if its model failed on zeros. One unanswered row, ev
 passed if no row was answered. A hub's load check ignores the outputs, and was not affected.
 
 **Fix.** If a graph fails on synthetic rows, `publish` stores one calibration row that it answers in the graph's metadata. The tests of the core
-and of a tower fall back on that row, and the probe rows are drawn around it. A graph with a NaN or infinite weight gets no such row. The
+and of a tower fall back on that row, and the probe rows that the model does not answer are drawn around it. A graph with a NaN or infinite weight gets no such row. The
 class-order check skips unanswered rows, and the precision check fails without an answered one.
 
 Trying more synthetic distributions was rejected: none fits a model whose inputs have different signs, and it would accept a model that answers no real row.

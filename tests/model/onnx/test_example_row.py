@@ -11,8 +11,10 @@ from cellcascade.errors import InputError
 from cellcascade.model.format.rows import encode_rows
 from cellcascade.model.format.tensors import replace_spec
 from cellcascade.model.hardware import measure_precision_loss
+from cellcascade.model.onnx.example_row import read_example_row
+from cellcascade.model.onnx.graph import parse_graph
 from cellcascade.model.serving.served_model import ServedModel
-from cellcascade.model.training.pair import check_model_pair
+from cellcascade.model.training.pair import check_model_pair, draw_probe_features
 from cellcascade.tower.decisions.model_health import ModelHealth
 from tests.model.format.test_files import write_graph
 from tests.model.onnx.test_probe import SETTINGS, create_rows, import_pair
@@ -83,3 +85,14 @@ def test_reduced_precision_does_not_pass_without_an_answered_row(tmp_path):
     pair = dataclasses.replace(pair, hub=replace_spec(pair.hub, precision="float16", device="gpu"))
     assert measure_precision_loss(pair, True, ROWS).limit_ratio <= 1
     assert np.isnan(measure_precision_loss(pair, True, create_rows(-FEATURES, ROWS.labels)).limit_ratio)
+
+
+def test_probe_rows_that_a_model_answers_are_not_replaced_by_its_example_row(tmp_path):
+    def import_normalization(epsilon):
+        text = f"""(float[N,2] x) => (float[N,2] handoff) <float[2,2] w = {{0, 8, 0, -8}}, float e = {{{epsilon}}}> {{
+            a = Abs(x) s = Add(a, e) d = Div(x, s) handoff = MatMul(d, w)}}"""
+        return import_pair(write_graph(tmp_path, text))
+
+    pair = import_normalization(0)
+    assert read_example_row(parse_graph(pair.hub)) is not None
+    np.testing.assert_array_equal(draw_probe_features(pair, 64), draw_probe_features(import_normalization(0.5), 64))

@@ -6,10 +6,12 @@ import numpy as np
 
 from cellcascade.errors import InputError
 from cellcascade.model.format.rows import check_rows, select_rows
+from cellcascade.model.format.tensors import replace_spec
 from cellcascade.model.onnx.example_row import draw_unit_rows, read_example_row
 from cellcascade.model.onnx.graph import parse_graph
+from cellcascade.model.serving.heads import mark_defined_rows
 from cellcascade.model.serving.mlp import INPUT_OFFSET_NAME, INPUT_SCALE_NAME, create_mlp
-from cellcascade.model.serving.runtime import load_runtime
+from cellcascade.model.serving.runtime import compute_all_logits, load_runtime
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import Floats, Gate, Head, LabelledRows, Model, ModelPair
 from cellcascade.model.training.calibration import calibrate_gates
@@ -78,7 +80,7 @@ def check_model_pair(pair: ModelPair) -> None:
 def draw_probe_features(pair: ModelPair, row_count: int) -> Floats:
     """Return random rows, on the scale of the training rows if the hub model states it. Integer inputs are 0.
 
-    If a model has an example row, the rows keep its signs and its integer inputs.
+    A row that a model does not answer is replaced by one with the signs and integer inputs of its example row.
     """
     rows = np.random.default_rng(0).standard_normal((row_count, pair.hub.spec.feature_count), np.float32)
     if pair.hub.spec.kind == "mlp":
@@ -88,7 +90,9 @@ def draw_probe_features(pair: ModelPair, row_count: int) -> Floats:
     rows = np.where(is_integer_column, np.float32(0), rows)
     for model in (pair.hub, pair.tower):
         if model.spec.kind == "onnx" and (example := read_example_row(parse_graph(model))) is not None:
-            rows[:, : len(example)] = example * factors[:, : len(example)]
+            logits = compute_all_logits(replace_spec(model, precision="float32"), rows, model is pair.hub)
+            is_undefined = ~mark_defined_rows(model.spec.heads, logits)
+            rows[is_undefined, : len(example)] = example * factors[is_undefined, : len(example)]
     return rows
 
 

@@ -2,8 +2,15 @@ import asyncio
 
 import pytest
 
-from cellcascade.generation.messages import POLL_CORE
+from cellcascade.generation.messages import POLL_CORE, READ_MANIFESTS, ManifestList
 from tests.generation.sync_cluster import MACHINE_IDS, run_on_cluster
+
+
+def remove_manifests(node):
+    async def read_no_manifests(peer, request):
+        return ManifestList([])
+
+    node.router._routes[READ_MANIFESTS.name] = node.router._routes[READ_MANIFESTS.name][0], read_no_manifests
 
 
 @pytest.mark.parametrize("name", ["release", "manifests/1"])
@@ -21,6 +28,8 @@ async def check_unreadable_file(cluster, name):
         return await handle_poll(peer, poll)
 
     routes[POLL_CORE.name] = method, record_poll
+    if name != "release":
+        remove_manifests(cluster.nodes["core"])
     for machine_id in MACHINE_IDS:
         cluster.nodes[machine_id].disk.unreadable_names.add(name)
         cluster.restart_node(machine_id)
@@ -31,6 +40,39 @@ async def check_unreadable_file(cluster, name):
         cluster.nodes[machine_id].disk.unreadable_names.clear()
     await cluster.wait_for_machines(1, 30)
     assert releases and None not in releases
+
+
+@pytest.mark.parametrize("source_id", ["hub-c", "core"])
+def test_unreadable_manifest_is_replaced_from_a_single_source(source_id):
+    async def check_restart(cluster):
+        await asyncio.sleep(5)
+        cluster.partition_nodes(["hub-a"], {"hub-b", "hub-c", "core"} - {source_id})
+        cluster.nodes["hub-a"].disk.unreadable_names.add("manifests/1")
+        cluster.restart_node("hub-a")
+        await cluster.wait_for_machines(1, 20)
+        assert "release_unreadable" not in cluster.nodes["hub-a"].context.conditions
+
+    run_on_cluster(check_restart)
+
+
+@pytest.mark.parametrize("is_peer_newer", [True, False])
+def test_release_with_an_unavailable_manifest_is_replaced_only_by_a_newer_release(is_peer_newer):
+    async def check_restart(cluster):
+        await asyncio.sleep(5)
+        cluster.partition_nodes(["hub-a", "hub-b"] if is_peer_newer else ["hub-b", "hub-c"])
+        for _ in range(2 if is_peer_newer else 1):  # After two, the release no longer names generation 1.
+            cluster.core.publish_learned()
+        await asyncio.sleep(20)
+        cluster.heal_partitions()
+        cluster.partition_nodes(["core", "hub-b"])
+        if is_peer_newer:
+            cluster.nodes["hub-c"].view._store.remove_manifest(1)
+        cluster.nodes["hub-a"].disk.unreadable_names.add("manifests/1" if is_peer_newer else "manifests/2")
+        cluster.restart_node("hub-a")
+        await asyncio.sleep(40)
+        assert cluster.nodes["hub-a"].view.get_head() == (3 if is_peer_newer else 0)
+
+    run_on_cluster(check_restart)
 
 
 @pytest.mark.parametrize("prefix", ["blobs/", "manifests/1"])

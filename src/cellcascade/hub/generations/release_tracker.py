@@ -72,9 +72,12 @@ class ReleaseTracker:
         """Load the stored release. It may be old, so the machine does not count as caught up.
 
         While it is unreadable, wait until both peers have one: a recovering core would take no release for a new fleet.
+        If only manifests are unreadable, one peer or site is sufficient.
         """
-        while (problem := await self._load_release()) and not await self._copy_release_from_peers():
-            self._context.set_condition("release_unreadable", f"waiting for the disk or for both peers: {problem}")
+        while problem := await self._load_release():
+            if await self._complete_stored_release() or await self._copy_release_from_peers():
+                break
+            self._context.set_condition("release_unreadable", f"waiting for the disk or for a copy: {problem}")
             await sleep_interval(lambda: self._context.fleet.distribution.poll_interval_s)
         self._context.set_condition("release_unreadable", None)
         self._state.start_time = asyncio.get_running_loop().time()
@@ -83,22 +86,43 @@ class ReleaseTracker:
         """Return the read error that hides the stored release, if any."""
         try:
             await self._store.load_manifests()
-            signed = decode_signed(await asyncio.to_thread(self._context.disk.read_file, RELEASE_FILE))
-            self._set_release(verify_record(signed, Release, self._keyring), signed)
+            self._set_release(*await self._read_release_file())
         except (FileNotFoundError, InputError):
             return None
         except SYNC_ERRORS as error:
             return str(error) if isinstance(error, OSError) or self._store.unreadable_names else None
         return None
 
+    async def _read_release_file(self) -> tuple[Release, Signed]:
+        signed = decode_signed(await asyncio.to_thread(self._context.disk.read_file, RELEASE_FILE))
+        return verify_record(signed, Release, self._keyring), signed
+
+    async def _fetch_peer_release(self, peer_id: str) -> Signed | None:
+        poll, timeout_s = MachinePoll(has_changed=False), self._context.fleet.distribution.poll_timeout_s
+        return (await self._transport.call_method(peer_id, POLL_MACHINE, poll, timeout_s)).release
+
+    async def _complete_stored_release(self) -> bool:
+        """Adopt the stored release with the manifests of any peer or site, and return whether that succeeded.
+
+        A peer may have pruned those manifests, so its own release is adopted instead if it is newer.
+        """
+        try:
+            release, stored = await self._read_release_file()
+        except SYNC_ERRORS:
+            return False
+        peer_ids = list_peer_ids(self._context)
+        for source_id in (*peer_ids, *self._context.fleet.site_ids):
+            with contextlib.suppress(*SYNC_ERRORS):
+                offered = await self._fetch_peer_release(source_id) if source_id in peer_ids else None
+                is_newer = offered and verify_record(offered, Release, self._keyring).sequence > release.sequence
+                await self._adopt_release(source_id, offered if is_newer else stored)
+                return True
+        return False
+
     async def _copy_release_from_peers(self) -> bool:
         """Adopt the peers' newest release if both have one, and return whether that succeeded."""
-        poll, timeout_s = MachinePoll(has_changed=False), self._context.fleet.distribution.poll_timeout_s
         with contextlib.suppress(*SYNC_ERRORS):
-            releases = {
-                peer_id: (await self._transport.call_method(peer_id, POLL_MACHINE, poll, timeout_s)).release
-                for peer_id in list_peer_ids(self._context)
-            }
+            releases = {peer_id: await self._fetch_peer_release(peer_id) for peer_id in list_peer_ids(self._context)}
             if all(releases.values()):
                 for peer_id, signed in releases.items():
                     await self._adopt_release(peer_id, signed)

@@ -8,6 +8,7 @@ from cellcascade.config.fleet import CoreNode
 from cellcascade.core.relay import add_relay_handlers
 from cellcascade.generation.messages import POLL_CORE, WATCH_CORE, CoreRelease
 from cellcascade.generation.transfer import add_blob_handler, add_manifest_handler
+from cellcascade.link.relay import RELAY_CALL
 from cellcascade.storage.blob_store import BlobStore
 from tests.generation.sync_cluster import MACHINE_IDS, use_cluster
 
@@ -55,8 +56,7 @@ async def test_tower_that_reaches_only_a_full_machine_gets_the_generation(cluste
     await cluster.wait_for_towers(cluster.core.publish_import(), 90)
 
 
-@use_cluster
-async def test_hub_that_reaches_only_a_follower_without_the_blobs_gets_the_generation(cluster):
+def add_follower_without_blobs(cluster):
     async def run_follower(node):
         async def handle_poll(peer, poll):
             return CoreRelease(cluster.core.signed_release)
@@ -68,8 +68,32 @@ async def test_hub_that_reaches_only_a_follower_without_the_blobs_gets_the_gener
 
     add_follower(cluster, run_follower)
     add_relay_handlers((core := cluster.nodes["core"]).context, core, core.router)
+
+
+@use_cluster
+async def test_hub_that_reaches_only_a_follower_without_the_blobs_gets_the_generation(cluster):
+    add_follower_without_blobs(cluster)
     cluster.partition_nodes(["core"], MACHINE_IDS)
     await cluster.wait_for_towers(cluster.core.publish_import(), 120)
+
+
+@use_cluster
+async def test_hub_reads_directly_from_a_site_that_has_returned(cluster):
+    async def record_call(peer, call):
+        relayed_calls.append(call)
+        return await handle_call(peer, call)
+
+    add_follower_without_blobs(cluster)
+    cluster.partition_nodes(["core"], MACHINE_IDS)
+    await cluster.wait_for_towers(cluster.core.publish_import(), 120)
+    cluster.heal_partitions()
+    await asyncio.sleep(30)
+    routes, relayed_calls = cluster.nodes["follower"].router._routes, []
+    method, handle_call = routes[RELAY_CALL.name]
+    routes[RELAY_CALL.name] = method, record_call
+
+    await cluster.wait_for_machines(cluster.core.publish_import(), 60)
+    assert not relayed_calls
 
 
 @use_cluster

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import math
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -21,6 +22,8 @@ from cellcascade.storage.blob_store import BlobStore
 CACHED_CHUNK_COUNT = 16
 RELAY_TIMEOUT_S = 10.0
 """Includes the time that the owner waits for uplink budget."""
+DIRECT_RETRY_INTERVAL_S = 30.0
+"""After a failed direct read from a site, reads are relayed for this long. Each failure costs a call timeout."""
 
 
 @dataclass
@@ -47,6 +50,7 @@ class ChunkRelay:
         self._state = state
         self._cache: dict[BlobRequest, _CacheEntry] = {}
         self._unreachable_site_ids: set[str] = set()
+        self._direct_retry_s = -math.inf
         router.add_handler(READ_BLOB, self._handle_read)
         router.add_handler(RELAY_CHUNK, self._handle_relay)
         router.add_handler(COPY_CHUNK, self._handle_copy)
@@ -112,8 +116,18 @@ class ChunkRelay:
                     return await PeerSource(self._transport, [relay_id], unreachable_ids).read_chunk(request)
                 if relay_id not in unreachable_ids:
                     with contextlib.suppress(CallError):
-                        return await self._read_through_site(request, site_id, relay_id)
+                        return await self._read_from_unreachable_site(request, site_id, relay_id)
         return await PeerSource(self._transport, site_ids, unreachable_ids).read_chunk(request)
+
+    async def _read_from_unreachable_site(self, request: BlobRequest, site_id: str, relay_id: str) -> bytes:
+        """The site may have returned, and all hubs share the budget between the sites, so retry the direct link."""
+        loop = asyncio.get_running_loop()
+        if loop.time() >= self._direct_retry_s:
+            try:
+                return await PeerSource(self._transport, [site_id], self._unreachable_site_ids).read_chunk(request)
+            except UnreachableError:
+                self._direct_retry_s = loop.time() + DIRECT_RETRY_INTERVAL_S
+        return await self._read_through_site(request, site_id, relay_id)
 
     async def _read_through_site(self, request: BlobRequest, site_id: str, relay_id: str) -> bytes:
         source = PeerSource(RelayTransport(self._transport, relay_id, self._context.fleet.links), [site_id])

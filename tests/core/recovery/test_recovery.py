@@ -60,13 +60,34 @@ async def test_leader_with_a_full_disk_is_replaced(core):
     assert await core.client.publish_models(build_pair(1)) == 2
 
 
+async def send_tower_reports(core, site_id, uptimes_s):
+    for uptime_s in uptimes_s:
+        report = NodeReport(1, 1000 * uptime_s, ())
+        await core.nodes["m0"].call_method(site_id, REPORT_HUB, HubReport(report, {"t0": report}))
+        await asyncio.sleep(1)
+
+
+@pytest.mark.parametrize("fault", ["nearly_full", "read_only"])
+@run_on_core()
+async def test_site_that_cannot_write_does_not_replace_an_isolated_leader(core, monkeypatch, fault):
+    (follower_id,) = set(SITE_IDS) - {await core.get_leader_id()}
+    name, value = {
+        "nearly_full": ("get_free_bytes", lambda: 8192),
+        "read_only": ("write_file", mock.Mock(side_effect=OSError("read-only file system"))),
+    }[fault]
+    monkeypatch.setattr(core.nodes[follower_id].disk, name, value)
+    await send_tower_reports(core, follower_id, range(30))
+    assert len(core.list_events("leadership_acquired")) == 1
+
+    monkeypatch.undo()
+    await send_tower_reports(core, follower_id, range(30, 60))
+    assert [event["node"] for event in core.list_events("leadership_acquired")][1:] == [follower_id]
+
+
 @run_on_core()
 async def test_leader_with_a_quorum_but_no_hubs_is_replaced(core):
     (follower_id,) = set(SITE_IDS) - {await core.get_leader_id()}
-    for uptime_s in range(30):
-        report = NodeReport(1, 1000 * uptime_s, ())
-        await core.nodes["m0"].call_method(follower_id, REPORT_HUB, HubReport(report, {"t0": report}))
-        await asyncio.sleep(1)
+    await send_tower_reports(core, follower_id, range(30))
 
     assert [event["node"] for event in core.list_events("leadership_acquired")][1:] == [follower_id]
 

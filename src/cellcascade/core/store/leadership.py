@@ -16,6 +16,10 @@ from cellcascade.core.store.interface import Record, Store
 from cellcascade.link.rpc import RetryLaterError
 from cellcascade.node.context import NodeContext
 
+MIN_TAKEOVER_FREE_BYTES = 1 << 20
+"""Garbage collection can free a few blocks of a full disk, so a small write alone proves too little."""
+PROBE_FILE = "write_probe"
+
 
 class Heartbeat(msgspec.Struct, frozen=True):
     node_id: str
@@ -84,13 +88,29 @@ class Leadership:
             self._leader_connected_s = now_s
         is_leader_isolated = now_s - self._leader_connected_s > 2 * self._context.fleet.release.leader_timeout_s
         is_eligible = now_s >= self._resigned_until_s and self._can_sign()
-        if not is_eligible or not (leader_id in (None, own.node_id) or is_leader_isolated):
+        if not is_eligible:
             return
+        if leader_id not in (None, own.node_id):
+            if not is_leader_isolated or not await asyncio.to_thread(self._can_write_disk):
+                return
+            self._observe_record(await self._store.read_record("leader"))  # The probe may outlast a heartbeat.
         if record := await self._store.swap_record("leader", self._record, msgspec.msgpack.encode(own)):
             self._observe_record(record)
             if leader_id != own.node_id or not self._has_written_heartbeat:
                 self._context.log.emit_event("leadership_acquired")
             self._has_written_heartbeat = True
+
+    def _can_write_disk(self) -> bool:
+        """Return whether the disk has free space and accepts a write. This blocks."""
+        disk = self._context.disk
+        try:
+            if disk.get_free_bytes() < MIN_TAKEOVER_FREE_BYTES:
+                return False
+            disk.write_file(PROBE_FILE, bytes(4096))
+            disk.delete_file(PROBE_FILE)
+        except OSError:
+            return False
+        return True
 
     def _observe_record(self, record: Record) -> None:
         if record != self._record:

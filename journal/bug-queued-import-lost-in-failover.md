@@ -8,7 +8,7 @@ Found by a model that tested the core. Its `publish` had been interrupted, so no
 
 A model that tested this fix showed that `pause` still dropped it: a paused canary refused queued imports like new ones. It now
 refuses only new ones. It also pointed out that a queued import which ends the process would do so at every start, so the import is
-dropped, with `import_failed`, when a sixth process finds it.
+dropped, with `import_failed`, after [five starts that fail](bug-restarts-drop-queued-import.md).
 
 **Cost.** One more commit. A recovery that finds lost commits drops the request, because one of them may have overridden
 it.

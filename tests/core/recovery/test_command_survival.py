@@ -8,6 +8,7 @@ from cellcascade.admin.backup import restore_backup, write_backup
 from cellcascade.admin.core_client import UnconfirmedError
 from cellcascade.core.recovery.numbering import MIN_SKIPPED_GENERATIONS
 from cellcascade.core.recovery.pending_imports import MAX_START_COUNT
+from cellcascade.core.release.importer import Importer
 from cellcascade.core.store.commands import merge_commands
 from cellcascade.generation.manifest import Release
 from cellcascade.lab.simulation.daemons import run_simulated_hub
@@ -371,12 +372,24 @@ async def test_queued_import_outlasts_a_pause(core):
 
 
 @run_on_core(core_ids=("east",), tower_count=25)
-async def test_queued_import_is_dropped_after_it_has_met_too_many_restarts(core):
+async def test_queued_import_that_loads_survives_any_number_of_restarts(core):
     await queue_import(core)
+    await restart_with_queued_import(core)
+    assert core.get_snapshot().state.queued_import and not core.list_events("import_failed")
+
+
+async def restart_with_queued_import(core):
     for _ in range(MAX_START_COUNT + 1):
         assert core.get_snapshot().state.queued_import
         core.nodes["east"].restart()
         await asyncio.sleep(10)
+
+
+@run_on_core(core_ids=("east",), tower_count=25)
+async def test_queued_import_is_dropped_if_every_process_ends_while_it_loads(core, monkeypatch):
+    await queue_import(core)
+    monkeypatch.setattr(Importer, "_import_pair", lambda *arguments: asyncio.Event().wait())
+    await restart_with_queued_import(core)
     assert core.get_snapshot().state.queued_import is None and core.list_events("import_failed")
 
 

@@ -129,11 +129,15 @@ class Importer:
                 with contextlib.suppress(ConflictError):
                     await self._commit_pair(base, pair, request, operator_id)
             else:
-                if base.state.queued_import is None:
+                if (queued := base.state.queued_import) is None:
                     if not request.request_id.startswith(RESUMED_REQUEST_PREFIX):
                         _check_unpaused_canary(base.state)
                     with contextlib.suppress(ConflictError):
                         await self._queue_import(base, request, operator_id)
+                elif queued.start_count and queued.request == request:  # Its models have loaded in this process.
+                    state = replace(base.state, queued_import=replace(queued, start_count=0))
+                    with contextlib.suppress(ConflictError):
+                        await self._replica.commit_state(base, state)
                 await asyncio.sleep(self._context.fleet.release.heartbeat_interval_s)
 
     async def _queue_import(self, base: Snapshot, request: PublishRequest, operator_id: str) -> None:

@@ -87,8 +87,10 @@ async def test_narrow_outcomes_are_refused_before_they_are_widened(client):
         await client.report_outcomes(0, np.empty((250_000, 0)), 0)
 
 
-@pytest.mark.parametrize("is_native", [False, True])
-async def test_large_request_to_a_slow_model_leaves_other_callers_on_time(tower, connection, is_native):
+@pytest.mark.parametrize("caller", ["http", "native", "idle_native"])
+async def test_large_request_to_a_slow_model_leaves_other_callers_on_time(tower, connection, caller):
+    if caller == "idle_native":  # Its request is read in the loop iteration of the activation's step.
+        await wait_until(lambda: not tower.service._steps.polls)
     await tower.activate_generation(2, threshold=0)
     compute_logits, tasks = tower.service.active.compute_logits, []
 
@@ -104,7 +106,7 @@ async def test_large_request_to_a_slow_model_leaves_other_callers_on_time(tower,
         return record["source"]
 
     tower.service.active.compute_logits = compute_slowly
-    if is_native:
+    if caller != "http":
         await asyncio.get_running_loop().sock_sendall(connection, encode_requests(1000))
         await wait_until(lambda: tower.context.metrics["decisions_total"] >= 1002 + len(tasks))
     else:

@@ -76,8 +76,8 @@ class StepLoop:
         self._timer.set_time(min(self._batch_s, self._step_s))
 
     def is_step_pending(self) -> bool:
-        """Return whether the timer is about to decide queued rows."""
-        return self._decider.queued_row_count > 0 and self._batch_s == -math.inf
+        """Return whether the timer is about to decide queued rows, or to run the first step of a new model."""
+        return self._step_s == -math.inf or (self._decider.queued_row_count > 0 and self._batch_s == -math.inf)
 
     def run_step(self, due_s: float = -math.inf) -> None:
         """Do the work that is queued or due. A timer that expires early has made all work until `due_s` due."""

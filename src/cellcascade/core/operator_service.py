@@ -11,7 +11,7 @@ from cellcascade.core.release.rollback import StoredGeneration, commit_rollback,
 from cellcascade.core.store import commands
 from cellcascade.core.store.branch_limit import find_branch_state
 from cellcascade.core.store.leadership import Leadership
-from cellcascade.core.store.replica import Replica
+from cellcascade.core.store.replica import ConflictError, Replica
 from cellcascade.core.store.state import Snapshot
 from cellcascade.delta.records import DeltaId, Receipt
 from cellcascade.errors import InputError
@@ -50,6 +50,8 @@ class OperatorService:
         self._releaser = releaser
         self._keyring = keyring
         self._rollback_lock = asyncio.Lock()
+        self._rollback_errors: dict[str, CallError | InputError] = {}
+        """The error of the last failed attempt, by its request ID."""
         router.add_handler(messages.GET_STATUS, self._handle_status)
         router.add_handler(messages.LIST_GENERATIONS, self._list_generations)
         router.add_handler(messages.ROLL_BACK, self._roll_back)
@@ -100,11 +102,19 @@ class OperatorService:
         return len(msgspec.msgpack.decode(data, type=_ReceiptOutline).entries)
 
     async def _roll_back(self, peer: Peer, request: messages.RollbackRequest) -> messages.RollbackResult:
-        """A call continues after its caller's timeout. The repeated call must not send the same blobs again."""
+        """A call continues after its caller's timeout. The repeated call must not send the same blobs again.
+
+        After a failed attempt it gets that error, which the timed-out call did not deliver.
+        """
         if self._rollback_lock.locked():
-            raise RetryLaterError(ROLLBACK_IN_PROGRESS)
+            raise self._rollback_errors.get(request.request_id) or RetryLaterError(ROLLBACK_IN_PROGRESS)
         async with self._rollback_lock:
-            return await self._commit_rollback(peer, request)
+            try:
+                return await self._commit_rollback(peer, request)
+            except (CallError, InputError) as error:
+                if self._leadership.can_commit() and not isinstance(error, ConflictError):
+                    self._rollback_errors = {request.request_id: error}
+                raise
 
     async def _commit_rollback(self, peer: Peer, request: messages.RollbackRequest) -> messages.RollbackResult:
         base = await self._read_as_leader()

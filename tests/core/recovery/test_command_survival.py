@@ -362,7 +362,7 @@ async def test_queued_import_outlasts_a_pause(core):
     await core.client.set_paused(True)
     await asyncio.sleep(5)
     with pytest.raises(RejectedError, match="paused canary"):
-        await core.client.publish_models(build_pair(3), True, True)
+        await core.client.publish_models(build_pair(3), skip_validation=True)
     await core.client.set_paused(False)
 
     ScriptedFleet(core)
@@ -414,3 +414,30 @@ async def test_publish_does_not_need_samples_that_every_core_node_has_lost(core)
         del node.disk.files[name]
         node.restart()
     assert await core.client.publish_models(build_pair(1)) == 3
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+@run_on_core(tower_count=25)
+async def test_import_without_a_canary_supersedes_a_queued_import(core, is_paused):
+    await queue_import(core)
+    await core.client.set_paused(is_paused)
+
+    async with asyncio.timeout(20):
+        assert await core.client.publish_models(build_pair(3), True, True) == 3
+
+    await core.client.set_paused(False)
+    await asyncio.sleep(60)
+    assert core.get_snapshot().state.queued_import is None
+    await assert_served(core, build_pair(3))
+
+
+@run_on_core(tower_count=25)
+async def test_refused_import_without_a_canary_keeps_the_queued_import(core):
+    await queue_import(core)
+    with pytest.raises(RejectedError, match="another schema"):
+        await core.client.publish_models(build_pair(3, feature_count=3), True, True, base_schema="0" * 64)
+
+    ScriptedFleet(core)
+
+    await core.wait_for_head(3)
+    assert (await core.client.fetch_models(3)).hub.spec == build_pair(2).hub.spec

@@ -7,7 +7,7 @@ from cellcascade.delta.records import Refusal, RefusalReason
 from cellcascade.errors import InputError
 from cellcascade.generation.operator_messages import ROLL_BACK, RollbackRequest
 from cellcascade.generation.upload import UPLOAD_BLOB, UploadChunk
-from cellcascade.link.rpc import RejectedError, RetryLaterError
+from cellcascade.link.rpc import RejectedError, RetryLaterError, UnreachableError
 from cellcascade.storage.blob_ref import compute_blob_ref
 from tests.core.support import build_batch, build_delta, build_pair
 from tests.core.virtual_core import PERIOD_S, run_idle_node, run_on_core
@@ -196,3 +196,18 @@ async def test_lost_receipt_does_not_hide_an_older_delta(core):
     reports = [await core.client.look_up_delta(build_delta(sequence).id) for sequence in range(2)]
 
     assert [(report.state, report.generation) for report in reports] == [("folded", 2), ("folded", None)]
+
+
+@run_on_core()
+async def test_rollback_whose_attempts_fail_slowly_reports_their_cause(core, monkeypatch):
+    await core.client.publish_models(build_pair(1))
+
+    async def fail_slowly(proposal):
+        await asyncio.sleep(9)
+        raise UnreachableError("no source has the blob")
+
+    monkeypatch.setattr(core.services[await core.get_leader_id()].replica.blobs, "replicate_proposal", fail_slowly)
+
+    async with asyncio.timeout(90):
+        with pytest.raises(UnreachableError, match="no source has the blob"):
+            await core.client.roll_back()

@@ -133,3 +133,13 @@ async def test_pause_stops_the_timeout_of_a_canary_without_traffic(core):
     await core.client.set_paused(False)
 
     assert (await wait_for_verdict(core)).verdict == "healthy"
+
+
+@pytest.mark.parametrize("seed", range(4))
+@run_on_core(tower_count=2)
+async def test_hub_model_that_answers_a_few_of_few_escalations_does_not_pass(core, seed):
+    ScriptedFleet(core, lambda _, content: Behavior(100, fallback_share=0.92 * (content == 2)), seed)
+    await asyncio.sleep(7)
+    await core.client.publish_models(build_pair(1))
+
+    assert "unanswered" in (await wait_for_verdict(core)).reason

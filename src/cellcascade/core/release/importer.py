@@ -23,7 +23,7 @@ from cellcascade.generation.model_store import load_model
 from cellcascade.generation.operator_messages import PUBLISH, PublishProgress, PublishRequest
 from cellcascade.generation.schema_fetch import compute_schema_hash, read_schema
 from cellcascade.generation.transfer_time import check_model_sizes
-from cellcascade.link.rpc import CallError, Peer, Router
+from cellcascade.link.rpc import CallError, Peer, RetryLaterError, Router
 from cellcascade.model.format.tensors import compute_spec_ref, decode_spec
 from cellcascade.model.spec import ModelPair
 from cellcascade.model.training.pair import check_model_pair
@@ -54,6 +54,8 @@ class Importer:
         self._releaser = releaser
         self._job: _Job | None = None
         self._refused_id: str | None = None
+        self._is_waiting = False
+        """Whether the job sleeps until a trial ends. Clearing it ends the job."""
         self._queue: asyncio.Queue[_Job] = asyncio.Queue(1)
         router.add_handler(PUBLISH, self._handle_publish)
 
@@ -93,9 +95,12 @@ class Importer:
             if missing := await self._replica.blobs.list_missing(refs):
                 return PublishProgress(missing=missing)
             queued = self._replica.snapshot.state.queued_import
-            if queued and queued.request != request:
+            is_behind_queued = bool(queued and queued.request != request and not request.skip_canary)
+            if is_behind_queued:
                 _check_unpaused_canary(self._replica.snapshot.state)
-            if self.is_importing() or (queued and queued.request != request):
+            if request.skip_canary and self._is_waiting:
+                self._is_waiting = False
+            elif self.is_importing() or is_behind_queued:
                 await asyncio.sleep(LONG_POLL_S)
                 return PublishProgress()
             job = self._job = _Job(request, peer.node_id)
@@ -138,7 +143,16 @@ class Importer:
                     state = replace(base.state, queued_import=replace(queued, start_count=0))
                     with contextlib.suppress(ConflictError):
                         await self._replica.commit_state(base, state)
-                await asyncio.sleep(self._context.fleet.release.heartbeat_interval_s)
+                await self._wait_for_trial()
+
+    async def _wait_for_trial(self) -> None:
+        self._is_waiting = True
+        await asyncio.sleep(self._context.fleet.release.heartbeat_interval_s)
+        if not self._is_waiting:
+            raise RetryLaterError(
+                "a later `publish --skip-canary` runs first, and supersedes this import if it commits"
+            )
+        self._is_waiting = False
 
     async def _queue_import(self, base: Snapshot, request: PublishRequest, operator_id: str) -> None:
         """Commit the request, so that the import continues after a failover even if no command repeats it."""
@@ -202,6 +216,8 @@ class Importer:
             request_id=request.request_id,
         )
         state = self._releaser.close_record(base).state
+        if request.skip_canary:
+            state = replace(state, queued_import=None)
         if not is_validated:
             baseline = None if request.skip_canary else state.trial_baseline or state.release.released or None
             state = replace(state, unvalidated_imports=state.unvalidated_imports | {state.next_generation: baseline})

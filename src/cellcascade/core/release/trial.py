@@ -147,7 +147,7 @@ class TrialEvaluator:
                 if regression := check.find_regression(compared[key], control):
                     regressions[check][key] = regression
         failed_ids = {tower_id for by_tower in regressions.values() for tower_id in by_tower}
-        passed = {key: tower for key, tower in active.items() if key not in failed_ids and self._can_pass(tower)}
+        passed = {key: active[key] for key in active if key not in failed_ids and self._can_pass(compared[key])}
         lost_count = self._count_lost_members(fleet, history.member_ids, reports)
         stuck_count = _count_stuck_towers(fleet, [towers[key] for key in towers.keys() - active.keys()], age_s)
         failure = _find_failed_vote(regressions, len(towers), stuck_count)
@@ -298,13 +298,15 @@ class TrialEvaluator:
             return None
         return ControlGroup(statistics.median(values), max(statistics.median(rises), 0))
 
-    def _can_pass(self, tower: NodeReports) -> bool:
-        """A new hub model needs an answer as evidence, unless the tower has escalated nothing."""
-        is_learned = self.baseline.is_learned_step
+    def _can_pass(self, reports: checks.TrialReports) -> bool:
+        """A new hub model does not pass while its unanswered share is over the limit, even if not yet significantly."""
+        is_learned, tower = self.baseline.is_learned_step, reports.current
+        baseline_share = _UNANSWERED.measure_generation(reports.baseline).mean if reports.baseline else 0.0
+        max_share = min(baseline_share + MAX_OUTAGE_INCREASE, 1)
         return (
             tower.report_count >= (2 if is_learned else 3)  # A DeadlineCheck needs two intervals.
             and (tower.newest if is_learned else tower.previous).generation_decisions >= self._min_decision_count
-            and not (self._has_new_hub_model and _UNANSWERED.measure_generation(tower).mean == 1)
+            and not (self._has_new_hub_model and _UNANSWERED.measure_generation(tower).mean >= max_share)
         )
 
     def _count_votes(

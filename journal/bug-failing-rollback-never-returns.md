@@ -6,11 +6,10 @@ The command printed nothing for minutes.
 **Cause.** Each attempt failed after its call had timed out, so its error reached nobody. [The answer that a rollback is
 in progress](bug-slow-rollback-fails-and-commits.md) renewed the deadline.
 
-**Fix.** While a later attempt runs, a repeated call gets the error of the failed one, which does not renew the
-deadline.
+**Fix.** After three attempts that each failed after more than 2 s, the leader starts no other, and refuses the request with the
+last error. The first fix answered with the error while another attempt ran. A model that tested it showed that one transient error
+then made the command fail, although the rollback committed later.
 
-If the last call times out, the client adds the site's last answer to its error.
-
-**Cost.** If an attempt fails and the next takes over 30 s, the command fails although the rollback may commit.
+**Cost.** Three transient errors fail a rollback, which must then be repeated.
 
 **Test.** `tests/core/release/test_operator_calls.py`

@@ -9,6 +9,9 @@ now asserts it for an import with a canary.
 **Fix.** An import without a canary ends the waiting job, and its commit removes the queued import, so the newest
 command wins. If it is refused, the queued import continues.
 
-**Cost.** None. A superseded import whose command still runs is submitted again by that command.
+At first, a superseded import whose command still ran was submitted again, and replaced the newer one, as a model that tested
+the fix showed. The commit now records its request ID, and that command fails with the cause.
+
+**Cost.** The state field `superseded_request_id`.
 
 **Test.** `tests/core/recovery/test_command_survival.py`

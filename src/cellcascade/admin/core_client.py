@@ -269,7 +269,6 @@ class CoreClient:
     ) -> ResponseT:
         loop = asyncio.get_running_loop()
         errors: dict[str, str] = {}
-        answers: dict[str, str] = {}
         deadline_s, timeout_s = None, timeout_s or self._timeout_s
         resumption_count, first_start_s = 0, loop.time()
         while True:
@@ -278,10 +277,6 @@ class CoreClient:
                 return await operation(site_id)
             except (RetryLaterError, UnreachableError) as error:
                 errors[site_id] = str(error)
-                if isinstance(error, RetryLaterError):
-                    answers[site_id] = str(error)
-                elif site_id in answers:
-                    errors[site_id] += f" (its last answer: {answers[site_id]})"
                 if ROLLBACK_IN_PROGRESS in str(error) and loop.time() < first_start_s + COPY_TIMEOUT_S:
                     deadline_s = None
             is_long = loop.time() - start_s > max(timeout_s, 2 * CALL_TIMEOUT_S)

@@ -24,6 +24,8 @@ from cellcascade.node.context import NodeContext
 from cellcascade.storage.blob_store import MissingBlobError
 
 MAX_PINNED_COUNT = 16
+SLOW_FAILURE_S = 2.0
+MAX_SLOW_FAILURE_COUNT = 3
 
 
 class _ReceiptOutline(msgspec.Struct):
@@ -50,8 +52,8 @@ class OperatorService:
         self._releaser = releaser
         self._keyring = keyring
         self._rollback_lock = asyncio.Lock()
-        self._rollback_errors: dict[str, CallError | InputError] = {}
-        """The error of the last failed attempt, by its request ID."""
+        self._rollback_errors: dict[str, list[str]] = {}
+        """The errors of the slow attempts of the last request that had one, by its ID."""
         router.add_handler(messages.GET_STATUS, self._handle_status)
         router.add_handler(messages.LIST_GENERATIONS, self._list_generations)
         router.add_handler(messages.ROLL_BACK, self._roll_back)
@@ -104,16 +106,23 @@ class OperatorService:
     async def _roll_back(self, peer: Peer, request: messages.RollbackRequest) -> messages.RollbackResult:
         """A call continues after its caller's timeout. The repeated call must not send the same blobs again.
 
-        After a failed attempt it gets that error, which the timed-out call did not deliver.
+        The error of a slow attempt reaches no caller, so the request is refused with it after several of those.
         """
         if self._rollback_lock.locked():
-            raise self._rollback_errors.get(request.request_id) or RetryLaterError(ROLLBACK_IN_PROGRESS)
+            raise RetryLaterError(ROLLBACK_IN_PROGRESS)
+        errors = self._rollback_errors.get(request.request_id, [])
+        is_committed = self._replica.snapshot.state.get_request_result(request.request_id) is not None
+        if len(errors) >= MAX_SLOW_FAILURE_COUNT and not is_committed:
+            raise InputError(f"the rollback failed {len(errors)} times: {errors[-1]}")
+        loop = asyncio.get_running_loop()
         async with self._rollback_lock:
+            start_s = loop.time()
             try:
                 return await self._commit_rollback(peer, request)
             except (CallError, InputError) as error:
-                if self._leadership.can_commit() and not isinstance(error, ConflictError):
-                    self._rollback_errors = {request.request_id: error}
+                is_slow = loop.time() - start_s > SLOW_FAILURE_S
+                if is_slow and self._leadership.can_commit() and not isinstance(error, ConflictError):
+                    self._rollback_errors = {request.request_id: [*errors, str(error)]}
                 raise
 
     async def _commit_rollback(self, peer: Peer, request: messages.RollbackRequest) -> messages.RollbackResult:

@@ -441,3 +441,16 @@ async def test_refused_import_without_a_canary_keeps_the_queued_import(core):
 
     await core.wait_for_head(3)
     assert (await core.client.fetch_models(3)).hub.spec == build_pair(2).hub.spec
+
+
+@run_on_core(tower_count=25)
+async def test_running_command_of_a_superseded_import_is_refused(core):
+    await core.client.publish_models(build_pair(1), skip_validation=True)
+    command = asyncio.create_task(core.client.publish_models(build_pair(2), skip_validation=True))
+    await asyncio.sleep(5)
+
+    await core.client.publish_models(build_pair(3), True, True)
+
+    with pytest.raises(RejectedError, match="superseded"):
+        await command
+    await assert_served(core, build_pair(3))

@@ -67,12 +67,20 @@ async def send_tower_reports(core, site_id, uptimes_s):
         await asyncio.sleep(1)
 
 
-@pytest.mark.parametrize("fault", ["nearly_full", "read_only"])
+@pytest.mark.parametrize(
+    "fault",
+    [
+        "nearly_full",
+        "read_only",
+        pytest.param("no_reserve", marks=pytest.mark.xfail(strict=True, reason="the takeover needs only 1 MiB")),
+    ],
+)
 @run_on_core()
 async def test_site_that_cannot_write_does_not_replace_an_isolated_leader(core, monkeypatch, fault):
     (follower_id,) = set(SITE_IDS) - {await core.get_leader_id()}
     name, value = {
         "nearly_full": ("get_free_bytes", lambda: 8192),
+        "no_reserve": ("get_free_bytes", lambda: 4 << 20),
         "read_only": ("write_file", mock.Mock(side_effect=OSError("read-only file system"))),
     }[fault]
     monkeypatch.setattr(core.nodes[follower_id].disk, name, value)

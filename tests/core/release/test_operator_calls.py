@@ -209,5 +209,22 @@ async def test_rollback_whose_attempts_fail_slowly_reports_their_cause(core, mon
     monkeypatch.setattr(core.services[await core.get_leader_id()].replica.blobs, "replicate_proposal", fail_slowly)
 
     async with asyncio.timeout(90):
-        with pytest.raises(UnreachableError, match="no source has the blob"):
+        with pytest.raises(RejectedError, match="no source has the blob"):
             await core.client.roll_back()
+
+
+@run_on_core()
+async def test_slow_rollback_succeeds_after_a_failed_attempt(core, monkeypatch):
+    await core.client.publish_models(build_pair(1))
+    blobs, errors = core.services[await core.get_leader_id()].replica.blobs, [UnreachableError("the peer restarted")]
+    replicate_proposal = blobs.replicate_proposal
+
+    async def fail_once(proposal):
+        await asyncio.sleep(50)
+        if errors:
+            raise errors.pop()
+        await replicate_proposal(proposal)
+
+    monkeypatch.setattr(blobs, "replicate_proposal", fail_once)
+
+    assert await core.client.roll_back() == 3

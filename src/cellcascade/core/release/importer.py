@@ -129,6 +129,8 @@ class Importer:
         pair = await asyncio.to_thread(self._load_pair, request)
         while (base := await self._replica.read_snapshot()).state.get_request_result(request.request_id) is None:
             self._leadership.check_can_commit()
+            if request.request_id == base.state.superseded_request_id:
+                raise InputError("a later `publish --skip-canary` has superseded this import")
             canary = base.state.release.canary
             if not (canary or base.state.release.staged) or request.skip_canary:
                 with contextlib.suppress(ConflictError):
@@ -216,8 +218,8 @@ class Importer:
             request_id=request.request_id,
         )
         state = self._releaser.close_record(base).state
-        if request.skip_canary:
-            state = replace(state, queued_import=None)
+        if request.skip_canary and (queued := state.queued_import):
+            state = replace(state, queued_import=None, superseded_request_id=queued.request.request_id)
         if not is_validated:
             baseline = None if request.skip_canary else state.trial_baseline or state.release.released or None
             state = replace(state, unvalidated_imports=state.unvalidated_imports | {state.next_generation: baseline})

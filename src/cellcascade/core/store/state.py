@@ -103,6 +103,8 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
     """An import that the core had not released to all towers when it lost state. Its trial starts again."""
     queued_import: QueuedImport | None = None
     """An import that waits for the trial of another generation."""
+    superseded_request_id: str = ""
+    """The last queued import that a later one has removed. Its command may still be running."""
 
     @property
     def next_generation(self) -> int:

@@ -145,7 +145,7 @@ class StepLoop:
         self._link.set_polled(poll_s < math.inf, self.escalator.get_deadline_s() > poll_s + _READ_TIME_S)
 
     def _handle_response(self) -> None:
-        if not self._is_in_step:
+        if not self._is_in_step and self._step_s > -math.inf:  # A pending step must not be postponed.
             self._schedule_step()
             if not self._decider.queued_row_count:
                 self._timer.set_time(self._step_s)

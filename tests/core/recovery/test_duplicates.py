@@ -1,11 +1,13 @@
 """A delta is in one retained generation, also after the loss of the core's disks."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
 from cellcascade.admin.backup import restore_backup, write_backup
+from cellcascade.core.store.ledger import decode_ledger
 from cellcascade.generation.signing import sign_record
 from cellcascade.lab.simulation.daemons import KEYRING, run_simulated_hub
 from cellcascade.lab.simulation.disk import VirtualDisk
@@ -25,6 +27,22 @@ from tests.core.virtual_core import PERIOD_S, run_on_core
 def list_folding_generations(core, delta):
     numbers = core.get_snapshot().state.retained
     return [number for number in numbers if delta.id in {entry.id for entry in core.read_receipt(number).entries}]
+
+
+class DuplicateError(AssertionError):
+    """Distinguishes an expected failure from a failure of the test's preparation."""
+
+
+def check_single_fold(core, delta):
+    snapshot = core.get_snapshot()
+    tips = [
+        tip
+        for tip in snapshot.state.branch_tips
+        if delta.id in decode_ledger(core.read_blob(snapshot.manifests[tip].ledger), tip)
+    ]
+    assert tips
+    if len(tips) > 1 or len(list_folding_generations(core, delta)) > 1:
+        raise DuplicateError(f"{delta.id} is in the tips {tips} and the folds {list_folding_generations(core, delta)}")
 
 
 async def fold_without_hub(core, delta):
@@ -56,8 +74,8 @@ async def test_generation_whose_delta_was_folded_again_does_not_return(core, sou
     assert list_folding_generations(core, delta) == [number]
 
 
-@run_on_core(run_simulated_hub, hub_ids=TWO_HUBS)
-async def test_backup_with_the_only_copy_of_a_delta_is_restored_whole(core):
+async def restore_only_copy(core):
+    """Restore a generation with two deltas, and return them: one of a removed hub, and one that was folded again."""
     await core.submit_batch(build_batch(only_copy := build_delta(1), hub_id="other"), machine_id="m3")
     await fold_without_hub(core, delta := build_delta(0))
     assert len(core.read_receipt(2).entries) == 2
@@ -73,8 +91,61 @@ async def test_backup_with_the_only_copy_of_a_delta_is_restored_whole(core):
     assert await find_generation(core, delta) > 2
 
     await restore_backup(core.client, backup)
+    return only_copy, delta
 
+
+@run_on_core(run_simulated_hub, hub_ids=TWO_HUBS)
+async def test_backup_with_the_only_copy_of_a_delta_is_restored_whole(core):
+    only_copy, _ = await restore_only_copy(core)
     assert list_folding_generations(core, only_copy) == [2]
+
+
+@pytest.mark.xfail(strict=True, raises=DuplicateError, reason="one delta cannot be subtracted from a fold")
+@run_on_core(run_simulated_hub, hub_ids=TWO_HUBS)
+async def test_backup_with_the_only_copy_of_a_delta_duplicates_no_other(core):
+    _, delta = await restore_only_copy(core)
+    check_single_fold(core, delta)
+
+
+@pytest.mark.xfail(strict=True, raises=DuplicateError, reason="the core cannot know that a backup has such a command")
+@pytest.mark.parametrize("command", ["pin", "rollback"])
+@run_on_core(run_simulated_hub)
+async def test_command_that_only_a_backup_holds_duplicates_no_delta(core, command):
+    await fold_without_hub(core, delta := build_delta(0))
+    core.client.requires_hub = False
+    await asyncio.sleep(5)
+    await core.client.roll_back(1)
+    await (core.client.set_pinned(2, True) if command == "pin" else core.client.roll_back(2))
+    await write_backup(core.client, backup := VirtualDisk())
+    restore_disks(core)
+    disconnect_machines(core, [])
+    await wait_until(lambda: not has_deltas(core), timeout_s=200)
+
+    await restore_backup(core.client, backup)
+
+    check_single_fold(core, delta)
+
+
+@pytest.mark.parametrize("is_restored", [True, False])
+@run_on_core(run_simulated_hub)
+async def test_delta_that_a_lost_pinned_generation_may_contain_is_held(core, monkeypatch, is_restored):
+    await fold_without_hub(core, delta := build_delta(0))
+    for machine_id in MACHINE_IDS:  # They receive the release, but cannot download its generation.
+        monkeypatch.setattr(core.nodes[machine_id].disk, "append_file", mock.Mock(side_effect=OSError("I/O error")))
+    disconnect_machines(core, [])
+    await core.client.set_pinned(2, True)
+    await write_backup(core.client, backup := VirtualDisk())
+    restore_disks(core)
+    monkeypatch.undo()
+    await asyncio.sleep(3 * PERIOD_S)
+    assert has_deltas(core) and delta.id not in core.get_snapshot().ledger
+    assert "lost the pinned generations [2]" in await get_condition(core, "hubs_unread")
+
+    await (restore_backup(core.client, backup) if is_restored else core.client.set_pinned(2, False))
+    await wait_until(lambda: not has_deltas(core))
+
+    (number,) = list_folding_generations(core, delta)
+    assert (number == 2) == is_restored and await get_condition(core, "hubs_unread") is None
 
 
 @pytest.mark.parametrize("is_removed", [False, True])

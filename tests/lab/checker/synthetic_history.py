@@ -82,6 +82,16 @@ class SyntheticHistory:
         start_ns, end_ns = convert_to_ns(start_s), convert_to_ns(end_s)
         self.faults.append(FaultRecord(kind=kind, node_ids=[node_id], start_ns=start_ns, end_ns=end_ns))
 
+    def add_copy(self, number, source, parent, time_s, is_rollback=True):
+        """Commit `number` after generation `parent`: a rollback to `source`, or a repetition of its fold."""
+        parent_hash = hashlib.sha256(msgspec.msgpack.encode(self.manifests[parent])).hexdigest()
+        manifest = msgspec.structs.replace(self.manifests[source], number=number, parent_hash=parent_hash)
+        if is_rollback:
+            receipt = self._add_blob(msgspec.msgpack.encode(Receipt()))
+            manifest = msgspec.structs.replace(manifest, kind="rollback", restores=source, receipt=receipt)
+        self.manifests[number] = manifest
+        self._commit_manifest(manifest, time_s)
+
     def find_row(self, source):
         """Return the first row of generation 3 that has `source`."""
         return int(np.flatnonzero((self.decisions["source"] == source) & (self.decisions["generation"] == 3))[0])
@@ -183,6 +193,10 @@ class SyntheticHistory:
             gates=self.pair.gates,
             receipt=self._add_blob(msgspec.msgpack.encode(self._build_receipt([entry for _, entry in listed]))),
         )
+        self._commit_manifest(manifest, time_s)
+
+    def _commit_manifest(self, manifest, time_s):
+        number = manifest.number
         self.files[f"manifests/{number}"] = msgspec.msgpack.encode(Signed(msgspec.msgpack.encode(manifest), b""))
         fields = {"generation": number, "content_hash": manifest.content_hash}
         for name in ("commit_started", "generation_committed", "generation_released"):

@@ -29,3 +29,22 @@ def test_figures_of_generations_follow_the_interval_and_fail_without_data(tmp_pa
     ]
     results = [(row.value, row.is_met) for row in history.check(tmp_path).expectations]
     assert results == [(2, True), (pytest.approx(0.5), False), (None, False), (5, False)]
+
+
+@pytest.mark.parametrize(
+    ("restored", "is_activated", "expected"),
+    [
+        pytest.param([5], True, 1, id="withdraws a generation"),
+        pytest.param([5], False, 0, id="no tower ran the generation"),
+        pytest.param([6, 6], True, 0, id="withdraws a copy with the same content"),
+        pytest.param([6, 5], False, 1, id="towers ran only the copy"),
+    ],
+)
+def test_rollback_count_counts_withdrawals_from_towers(tmp_path, restored, is_activated, expected):
+    history = SyntheticHistory()
+    if not is_activated:
+        history.events.remove(*history.find_events("generation_activated", generation=6))
+    for number, source in enumerate(restored, 7):
+        history.add_copy(number, source, number - 1, time_s=2 * number - 1)
+    history.expectations = [Expectation("rollback_count", min=1)]
+    assert history.check(tmp_path).expectations[0].value == expected

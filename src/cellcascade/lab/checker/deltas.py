@@ -8,7 +8,7 @@ from cellcascade.delta.codec import parse_update
 from cellcascade.delta.fixed_point import compute_block_units
 from cellcascade.delta.fold import recompute_tower_patch
 from cellcascade.delta.patch import apply_patch
-from cellcascade.delta.records import Delta, DeltaId, Receipt, ReceiptEntry
+from cellcascade.delta.records import Delta, Receipt, ReceiptEntry
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest
 from cellcascade.lab.checker.events import DELAYING_FAULTS, Event
@@ -66,24 +66,12 @@ class DeltaChecker:
                 problem = "the same weights contain it twice"
             elif not all(archive.has_recovery_between(*pair) for pair in pairwise(numbers)):
                 problem = "the core lost no state between the folds"
-            elif any(
-                self._is_redundant(number, restorable) for number in sorted(restorable.intersection(numbers))[:-1]
-            ):
+            elif len(restorable.intersection(numbers)) > 1:
                 problem = "more than one of them can be restored"
             elif any(event.sha256 != sha256 for event in events for _, sha256 in folds):
                 problem = "with other bytes than were acknowledged"
             if problem:
                 self._add_violation("exactly_once", f"{delta_id} is in generations {numbers}: {problem}")
-
-    def _is_redundant(self, number: int, restorable: set[int]) -> bool:
-        """Return whether the core could drop `number` and its descendants without losing a delta."""
-        archive = self._history.archive
-        branch = {other for other in restorable if number in archive.list_ancestors([other])}
-
-        def list_delta_ids(numbers: set[int]) -> set[DeltaId]:
-            return {entry.id for other in numbers for entry in archive.receipts[other].entries}
-
-        return list_delta_ids(branch) <= list_delta_ids(restorable - branch)
 
     def recompute_generations(self) -> int:
         """Rebuild each learned generation's patch from the towers' raw deltas; return how many match bit for bit."""

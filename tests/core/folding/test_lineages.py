@@ -1,12 +1,13 @@
 import asyncio
 
 import msgspec
+import pytest
 from msgspec.structs import replace
 
 from cellcascade.delta.fold import recompute_tower_patch
 from cellcascade.delta.patch import apply_patch
 from tests.core.support import CORE_IDS, build_batch, build_delta, build_pair
-from tests.core.virtual_core import run_on_core
+from tests.core.virtual_core import PERIOD_S, run_on_core
 
 
 async def assert_folded(core, delta, number, parent):
@@ -106,3 +107,21 @@ async def test_state_of_format_version_1_keeps_its_generations_and_lineages(core
 
     await assert_folded(core, build_delta(0), 3, build_pair().tower)
     assert await core.client.roll_back() == 5 and core.get_snapshot().head.restores == 1
+
+
+@pytest.mark.parametrize(
+    "period_count",
+    [3, pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="one replaced lineage is folded per period"))],
+)
+@run_on_core()
+async def test_deltas_of_three_replaced_lineages_are_folded(core, period_count):
+    await core.client.set_paused(True)
+    deltas = [build_delta(lineage, lineage=lineage) for lineage in (1, 2, 3)]
+    for seed, delta in enumerate(deltas, 1):
+        await core.submit_batch(build_batch(delta))
+        await core.client.publish_models(build_pair(seed), True, True)
+    await core.client.set_paused(False)
+
+    await asyncio.sleep(period_count * PERIOD_S + 5)
+
+    assert core.list_folded_sequences() == [1, 2, 3]

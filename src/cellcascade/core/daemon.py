@@ -26,6 +26,8 @@ from cellcascade.settings.store import SettingsStore
 from cellcascade.telemetry.certificate_monitor import CertificateMonitor
 from cellcascade.telemetry.endpoints import HttpEndpoints
 
+BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
+
 
 async def run_core(
     context: NodeContext, credentials: Credentials, settings: SettingsStore, data_directory: Path
@@ -42,7 +44,7 @@ async def run_core(
     store: Store
     async with contextlib.AsyncExitStack() as stack:
         transport = await stack.enter_async_context(HttpTransport(context, credentials))
-        file = CheckpointFile(context)
+        file = CheckpointFile(context, BOOT_ID_PATH.read_text().strip())
         await file.import_old_store(context, data_directory)
         if len(context.fleet.cores) == 1:
             store = LocalStore(file, time.time())

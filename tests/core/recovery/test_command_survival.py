@@ -299,22 +299,6 @@ async def test_replaced_core_accepts_no_first_publish_from_an_old_deployment_dir
     assert await core.client.publish_models(build_pair(1), may_be_first=True) != 1
 
 
-@pytest.mark.xfail(strict=True, reason="a restored watermark matches the restored checkpoint")
-@run_on_core(run_simulated_hub, core_ids=("east",))
-async def test_machine_image_with_its_watermark_issues_no_number_again(core):
-    await asyncio.sleep(5)
-    site, disks = core.nodes["east"], copy_disks(core)
-    watermark = dict(site.watermark.files)
-    disconnect_machines(core, MACHINE_IDS)
-    await asyncio.sleep(5)
-    number = await core.client.publish_models(build_pair(1), True, True)
-    site.power_off()
-    site.disk.restore_files(disks["east"])
-    site.watermark.restore_files(watermark)
-    site.restart()
-    assert await core.client.publish_models(build_pair(2), True, True) != number
-
-
 @pytest.mark.xfail(strict=True, raises=UnreachableError, reason="the absent hub may hold a confirmed rollback")
 @run_on_core(run_simulated_hub, hub_ids=TWO_HUBS)
 async def test_connected_hubs_get_a_rollback_while_another_hub_is_absent(core):

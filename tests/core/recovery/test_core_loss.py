@@ -65,7 +65,7 @@ def test_restored_core_waits_for_the_most_advanced_hub_or_its_exclusion(core_ids
             await core.client.publish_models(build_pair(1))
         assert "cellcascade exclude" in core.nodes["east"].context.conditions["awaiting_hubs"]
         if is_excluded:
-            await core.client.call_leader(EXCLUDE_HUBS, Exclusion(["hub"]))
+            await core.client.call_leader(EXCLUDE_HUBS, Exclusion(["hub"], core.nodes["admin"].get_unix_time_s()))
             await core.get_leader_id()
         disconnect_machines(core, [])
         await wait_until(lambda: build_delta(1).id in core.get_snapshot().ledger)
@@ -100,7 +100,7 @@ def test_empty_core_creates_no_second_generation_1(core_ids):
         restore_disks(core)
         with pytest.raises(UnreachableError, match="waiting for hub:"):
             await core.client.publish_models(build_pair(1), may_be_first=False)
-        await core.client.call_leader(EXCLUDE_HUBS, Exclusion(["hub"]))
+        await core.client.call_leader(EXCLUDE_HUBS, Exclusion(["hub"], core.nodes["admin"].get_unix_time_s()))
         assert await core.client.publish_models(build_pair(1), may_be_first=False) > MIN_SKIPPED_GENERATIONS
 
     run_test()
@@ -208,7 +208,7 @@ def test_generations_of_a_backup_can_be_released_after_its_restore(core_ids, run
         await asyncio.sleep(5)
         restore_disks(core)
         if run_hub is run_idle_node:
-            await core.client.call_leader(EXCLUDE_HUBS, Exclusion(["hub"]))
+            await core.client.call_leader(EXCLUDE_HUBS, Exclusion(["hub"], core.nodes["admin"].get_unix_time_s()))
 
         assert await restore_backup(core.client, disk) == await restore_backup(core.client, disk) == [1, 2, 3]
         expected = build_pair(1 if run_hub is run_idle_node else 2)
@@ -235,7 +235,7 @@ async def test_damaged_backup_is_named_and_left_unchanged(core):
 async def test_restore_finishes_while_commits_outpace_its_transfer(core):
     await write_backup(core.client, disk := VirtualDisk())
     restore_disks(core)
-    await core.client.call_leader(EXCLUDE_HUBS, Exclusion(["hub"]))
+    await core.client.call_leader(EXCLUDE_HUBS, Exclusion(["hub"], core.nodes["admin"].get_unix_time_s()))
     await core.client.publish_models(build_pair(2), may_be_first=False)
     for core_id in CORE_IDS:
         core.nodes[core_id].chunk_bytes = 8

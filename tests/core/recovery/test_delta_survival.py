@@ -41,7 +41,7 @@ async def find_generation(core, delta):
 
 
 async def exclude_hub(core, hub_id):
-    await core.client.call_leader(EXCLUDE_HUBS, Exclusion([hub_id]))
+    await core.client.call_leader(EXCLUDE_HUBS, Exclusion([hub_id], core.nodes["admin"].get_unix_time_s()))
     await core.get_leader_id()
 
 
@@ -134,14 +134,17 @@ async def test_returning_hub_adds_no_delta_to_the_restored_generation_that_conta
 
 @pytest.mark.parametrize("seed", range(4))  # Either recovery can draw the larger skip.
 @pytest.mark.parametrize("boot_time_s", [0, 1_800_000_000])
+@pytest.mark.parametrize("hub_error_s", [0, 100])  # If no two clocks agree, the skips are random.
 @run_on_core(run_simulated_hub, hub_ids=TWO_HUBS)
-async def test_clock_that_repeats_at_each_boot_issues_no_number_twice(core, boot_time_s, seed):
+async def test_clock_that_repeats_at_each_boot_issues_no_number_twice(core, boot_time_s, hub_error_s, seed):
     await asyncio.sleep(5)
     disks = copy_disks(core)
     for model_seed, hub_id, machine_ids in ((1, "other", OTHER_MACHINE_IDS), (2, "hub", MACHINE_IDS)):
         disconnect_machines(core, machine_ids)
         for node in map(core.nodes.get, CORE_IDS):
             node.clock_error_s += boot_time_s - node.get_unix_time_s()
+        for index, machine_id in enumerate((*MACHINE_IDS, *OTHER_MACHINE_IDS), 1):
+            core.nodes[machine_id].clock_error_s = index * hub_error_s
         restore_disks(core, disks)
         await exclude_hub(core, hub_id)
         await core.client.publish_models(build_pair(model_seed), True, True)

@@ -3,6 +3,7 @@
 import asyncio
 from unittest import mock
 
+from cellcascade.core.recovery.numbering import MIN_SKIPPED_GENERATIONS
 from cellcascade.lab.simulation.daemons import SimulatedTower, run_simulated_hub
 from tests.core.recovery.test_core_loss import OTHER_MACHINE_IDS
 from tests.core.support import CORE_IDS, build_pair, wait_until
@@ -17,13 +18,28 @@ def cut_power(core, restarted_ids, stopped_ids):
 
 
 @run_on_core(run_simulated_hub, hub_ids=("hub", "other"))
-async def test_core_with_persistent_watermarks_waits_for_no_hub_and_skips_no_number(core):
+async def test_core_with_persistent_watermarks_waits_for_no_absent_hub(core):
     await core.client.publish_models(build_pair(1), True, True)
     for core_id in CORE_IDS:
         core.nodes[core_id].has_persistent_watermark = True
     cut_power(core, CORE_IDS, ("m2", *OTHER_MACHINE_IDS))
 
-    assert await core.client.roll_back() == 3
+    assert await core.client.roll_back() > MIN_SKIPPED_GENERATIONS
+    snapshot = core.get_snapshot()
+    assert snapshot.head.restores == 1 and not snapshot.state.unread_hub_ids
+    assert not core.list_events("core_state_recovered")
+
+
+@run_on_core(run_simulated_hub)
+async def test_core_nodes_that_reboot_in_turn_skip_no_number(core):
+    for core_id in CORE_IDS:
+        core.nodes[core_id].has_persistent_watermark = True
+        cut_power(core, [core_id], [])
+        await asyncio.sleep(20)
+    for core_id in CORE_IDS:
+        core.nodes[core_id].restart()
+
+    assert await core.client.publish_models(build_pair(1), True, True) == 2
 
 
 @run_on_core(run_simulated_hub, hub_ids=("hub", "other"))

@@ -64,7 +64,8 @@ def remove_generation_pin(monkeypatch):
 
 
 def remove_core_watermark(monkeypatch):
-    """A restarted core trusts its own disks."""
+    """A restarted core trusts its own disks, also after a reboot."""
+    monkeypatch.setattr("cellcascade.core.store.checkpoint.mark_skip_pending", lambda data: data)
     read_record = WatermarkedFile.read_record
 
     def trust_record(self):

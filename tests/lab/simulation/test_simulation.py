@@ -2,9 +2,14 @@ import json
 import os
 import subprocess
 import sys
+from unittest import mock
 
 import pytest
 
+from cellcascade.lab.simulation.checker import SimulationChecker
+from cellcascade.lab.simulation.loop import VirtualLoop
+from cellcascade.lab.simulation.network import VirtualNetwork
+from cellcascade.lab.simulation.plan import draw_plan
 from cellcascade.lab.simulation.run import simulate_seed
 from tests.lab.simulation.mutations import VIOLATED_PROMISES
 
@@ -32,3 +37,16 @@ def test_command_replays_a_seed_exactly_under_any_hash_seed():
     assert first.stderr.splitlines() == second.stderr.splitlines()
     assert b"generation_committed" in first.stderr
     assert json.loads(first.stdout)["failed_seeds"] == []
+
+
+@pytest.mark.parametrize(("number", "expected"), [(30_000_001, 0), (30_000_000, 1), (1_000_100, 1)])
+def test_commit_that_is_not_above_a_learned_head_violates_content_hash(number, expected):
+    network = VirtualNetwork(VirtualLoop(0), draw_plan(0).fleet, lambda event: None)
+    checker = SimulationChecker(network)
+    with mock.patch.multiple(checker.archive, copy_blobs=mock.Mock(), read_state=mock.Mock(return_value=None)):
+        network.nodes["core-a"] = mock.Mock()
+        checker.handle_event({"event": "head_learned", "node": "hub-0-a", "generation": 30_000_000})
+        for name in ("commit_started", "generation_committed"):
+            fields = {"generation": number, "base_version": 1, "content_hash": ""}
+            checker.handle_event({"event": name, "node": "core-a", **fields})
+    assert checker.violations.counts["content_hash"] == expected

@@ -9,6 +9,7 @@ from cellcascade.core.polling import repeat_step
 from cellcascade.core.recovery.generation_fetcher import GenerationFetcher
 from cellcascade.core.recovery.hub_recovery import HubRecovery
 from cellcascade.core.recovery.hub_reports import CONNECTED_POLL_COUNT, HubReports, Report, list_majority_hubs
+from cellcascade.core.recovery.numbering import skip_issued_numbers
 from cellcascade.core.store.checkpoint import CHECKPOINT_NAME
 from cellcascade.core.store.commands import has_newer_command
 from cellcascade.core.store.leadership import Leadership
@@ -49,6 +50,8 @@ class RecoveryCoordinator:
         self._start_s = asyncio.get_running_loop().time()
         self._incomplete_s = self._start_s
         """The last time at which the epoch changed, no recovery was needed, or a hub was awaited."""
+        self._skip_blocked_s = self._start_s
+        """The last time at which no skip was pending, or the pending one lacked a report."""
         self._epoch = 0
         leadership.suspension = "the site has just started"
         router.add_handler(DECLARE_NEW_FLEET, self._declare_new_fleet)
@@ -66,14 +69,47 @@ class RecoveryCoordinator:
             self._excluded_ids.clear()
             self._is_declared_new, self._incomplete_s = False, asyncio.get_running_loop().time()
             self._leadership.suspension = None
-            self._context.conditions.pop(HUBS_CONDITION, None)
+            await self._skip_after_reboot()
+
+    @property
+    def _grace_s(self) -> float:
+        return CONNECTED_POLL_COUNT * self._context.fleet.distribution.poll_interval_s
+
+    async def _skip_after_reboot(self) -> None:
+        """Skip the numbers that the core may have issued after a machine image, once connected hubs have reported.
+
+        The release keeps its sequence, so that a hub which returns later with a newer one still starts a recovery.
+        """
+        context, base, now_s = self._context, self._replica.snapshot, asyncio.get_running_loop().time()
+        if not (base.state.is_skip_pending and self._leadership.can_commit()):
+            self._skip_blocked_s = now_s
+            context.conditions.pop(HUBS_CONDITION, None)
+            return
+        try:
+            time_s = await self._reports.read_confirmed_time_s()
+        except RetryLaterError as error:
+            self._skip_blocked_s = now_s
+            context.conditions[HUBS_CONDITION] = f"the core has rebooted, and {error}"
+            return
+        reports = await self._reports.collect_reports(base.record.epoch)
+        for machine_id, report in reports.items():
+            if report.release.sequence > base.state.release.sequence:  # It may have reached only the other site.
+                base = await self._replica.read_snapshot()
+                self._reports.add_report(machine_id, report.release, report.poll)
+        is_ready = len(reports) == len(context.fleet.machines_by_id) or now_s > self._skip_blocked_s + self._grace_s
+        if is_ready and base.state.is_skip_pending and not self._reports.needs_recovery():
+            releases = [report.release for report in reports.values()]
+            state = skip_issued_numbers(base.state, releases, time_s, context.random)
+            state = replace(state, release=base.state.release, recovered_release=base.state.release)
+            await self._replica.commit_state(base, state.update_release())
+            context.log.emit_event("core_state_confirmed", head=state.release.head)
 
     async def _recover_if_ready(self) -> None:
         stale, fleet = await self._replica.read_snapshot(), self._context.fleet
         if not self._reports.needs_recovery():
             return
         reports = await self._reports.collect_reports(stale.record.epoch)
-        now_s, grace_s = asyncio.get_running_loop().time(), CONNECTED_POLL_COUNT * fleet.distribution.poll_interval_s
+        now_s = asyncio.get_running_loop().time()
         if stale.record.epoch != self._epoch:
             self._epoch, self._incomplete_s = stale.record.epoch, now_s
         is_empty = stale.head is None and not any(report.release.head for report in reports.values())
@@ -93,7 +129,7 @@ class RecoveryCoordinator:
         self._suspend_commits("comparing the core's generations with those of the hubs")
         if self._leadership.get_leader_id() != self._context.node_id:
             return
-        if is_complete or now_s > self._incomplete_s + grace_s:
+        if is_complete or now_s > self._incomplete_s + self._grace_s:
             await self._recover_state(stale, reports, is_complete)
 
     async def _readmit_hubs(self) -> None:
@@ -102,7 +138,7 @@ class RecoveryCoordinator:
         if self._leadership.get_leader_id() != self._context.node_id:
             return
         excluded_ids = [hub_id for hub_id in base.state.excluded_hub_ids if hub_id in fleet.hubs_by_id]
-        max_age_s = CONNECTED_POLL_COUNT * fleet.distribution.poll_interval_s  # A hub can leave again.
+        max_age_s = self._grace_s  # A hub can leave again.
         reports = await self._reports.collect_reports(base.record.epoch, max_age_s, excluded_ids)
         if any(report.release.sequence > base.state.release.sequence for report in reports.values()):
             for machine_id, report in reports.items():  # It may have reached only the other site.
@@ -130,7 +166,7 @@ class RecoveryCoordinator:
         try:
             await recovery.recover_state(stale, reports, is_complete)
         except SYNC_ERRORS as error:
-            self._suspend_commits(f"cannot read the newest generation back from the hubs yet: {error}")
+            self._suspend_commits(f"cannot continue from the hubs' newest generation yet: {error}")
             raise
 
     def _suspend_commits(self, reason: str) -> str:
@@ -156,9 +192,9 @@ class RecoveryCoordinator:
         snapshot, fleet = await self._replica.read_snapshot(), self._context.fleet
         if unknown_ids := sorted(set(exclusion.hub_ids) - {hub.id for hub in fleet.hubs}):
             raise InputError(f"the fleet has no hub {', '.join(unknown_ids)}")
-        if not self._reports.needs_recovery():
-            return RecoveryStatus(False, [])
         self._reports.operator_clock_offset_s = exclusion.unix_time_s - asyncio.get_running_loop().time()
+        if not self._reports.needs_recovery():
+            return RecoveryStatus(snapshot.state.is_skip_pending, [])
         if new_ids := sorted(set(exclusion.hub_ids) - self._excluded_ids):
             self._excluded_ids.update(new_ids)
             self._context.log.emit_event("operator_command", operator=peer.node_id, command="exclude", hubs=new_ids)

@@ -9,6 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from cellcascade.config.fleet import Fleet, Role
+from cellcascade.core.recovery.numbering import MAX_CLOCK_DIFFERENCE_S, select_confirmed_time_s
 from cellcascade.core.store.replica import Replica
 from cellcascade.generation.manifest import Release
 from cellcascade.generation.messages import CorePoll
@@ -20,7 +21,6 @@ from cellcascade.storage.watermarked_file import Freshness
 CONNECTED_POLL_COUNT = 3
 """A connected machine reports within this many poll intervals."""
 SITE_TIMEOUT_S = 1.0
-MAX_CLOCK_DIFFERENCE_S = 2.0
 
 
 class Report(msgspec.Struct, frozen=True):
@@ -99,12 +99,20 @@ class HubReports:
         return dict(sorted(reports, key=lambda item: item[1].release.sequence))
 
     async def read_confirmed_time_s(self) -> float | None:
-        """Return this site's wall clock, or None unless that of a hub machine or of the operator agrees with it."""
+        """Return a time on which two of this site, the hub machines and the operator agree, or None.
+
+        Without one, raise RetryLaterError until a hub has reported: no tower could receive a generation before that.
+        """
         reports = await self.collect_reports(self._replica.snapshot.record.epoch)
         times_s = [report.poll.unix_time_s for report in reports.values()]
         times_s.append(asyncio.get_running_loop().time() + self.operator_clock_offset_s)
-        now_s = self._context.get_unix_time_s()
-        return now_s if any(abs(time_s - now_s) <= MAX_CLOCK_DIFFERENCE_S for time_s in times_s) else None
+        time_s = select_confirmed_time_s(self._context.get_unix_time_s(), times_s)
+        if time_s is None and not list_majority_hubs(self._context.fleet, reports):
+            raise RetryLaterError(
+                "the next generation number needs a second clock: connect a hub, or run `cellcascade exclude HUB` "
+                f"on a machine whose clock is within {MAX_CLOCK_DIFFERENCE_S:g} s of that of {self._context.node_id}"
+            )
+        return time_s
 
     def _select_reports(self, query: ReportQuery) -> dict[str, Report]:
         hubs = (hub for hub in self._context.fleet.hubs if query.hub_ids is None or hub.id in query.hub_ids)

@@ -1,6 +1,6 @@
 """Chooses the next generation number after a loss of state (journal/core-loss.md). This module does no I/O."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from random import Random
 
 from msgspec.structs import replace
@@ -17,6 +17,18 @@ MIN_SKIPPED_GENERATIONS = 1_000_000
 RANDOM_SKIP_RANGE = 1 << 25
 """Generation numbers have 32 bits, which leaves room for at least 90 random skips."""
 MAX_CLOCK_WAIT_S = 20
+MAX_CLOCK_DIFFERENCE_S = 2.0
+
+
+def select_confirmed_time_s(own_s: float, others_s: Sequence[float]) -> float | None:
+    """Return `own_s` if another clock agrees with it, else the time on which most others, at least two, agree."""
+    valid_s = [time_s for time_s in (own_s, *others_s) if 0 <= time_s - EPOCH_ORIGIN_UNIX_S < MAX_CLOCK_EPOCH]
+
+    def count_clocks(time_s: float) -> int:
+        return sum(abs(other_s - time_s) <= MAX_CLOCK_DIFFERENCE_S for other_s in valid_s)
+
+    confirmed_s = [time_s for time_s in valid_s if count_clocks(time_s) >= 2]
+    return own_s if own_s in confirmed_s else max(confirmed_s, key=count_clocks, default=None)
 
 
 def skip_issued_numbers(
@@ -28,9 +40,8 @@ def skip_issued_numbers(
     """
     lowest = max([state.next_generation, *(release.head + 1 for release in releases)])
     lowest += MAX_STALENESS  # A hub takes a smaller gap for missing manifests.
-    elapsed_s = int(confirmed_time_s or 0) - EPOCH_ORIGIN_UNIX_S
-    min_generation = MIN_SKIPPED_GENERATIONS + elapsed_s + 1
-    if not 0 <= elapsed_s < MAX_CLOCK_EPOCH or min_generation < lowest - MAX_CLOCK_WAIT_S:
+    min_generation = MIN_SKIPPED_GENERATIONS + int(confirmed_time_s or 0) - EPOCH_ORIGIN_UNIX_S + 1
+    if confirmed_time_s is None or min_generation < lowest - MAX_CLOCK_WAIT_S:
         min_generation = lowest + MIN_SKIPPED_GENERATIONS + random.randrange(RANDOM_SKIP_RANGE)
     elif min_generation < lowest:
         raise RetryLaterError(f"waiting {lowest - min_generation} s for the clock to pass the last skip of numbers")
@@ -38,4 +49,4 @@ def skip_issued_numbers(
         min_generation * MAX_RELEASES_PER_GENERATION, *(item.sequence for item in (state.release, *releases))
     )
     release = replace(migrate_release(state.release), sequence=sequence)
-    return replace(state, release=release, min_generation=min_generation)
+    return replace(state, release=release, min_generation=min_generation, is_skip_pending=False)

@@ -12,6 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from cellcascade.core.store.interface import VERSIONS_PER_EPOCH, CorruptStoreError, Record, decode_record
+from cellcascade.core.store.state_codec import mark_skip_pending
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.record_file import read_record
 from cellcascade.storage.watermarked_file import Freshness, WatermarkedFile
@@ -30,6 +31,10 @@ class Checkpoint(msgspec.Struct, frozen=True):
     core_ids: tuple[str, ...]
     """A checkpoint proves nothing about the commits of another set of nodes."""
     format_version: Literal[1] = 1
+    boot_id: str = ""
+    """The boot of the machine in which this was written. Releases up to 0.4 wrote none."""
+    has_rebooted: bool = False
+    """Whether `state` is from an earlier boot. A restored machine image, watermark included, looks the same."""
 
 
 def select_first_state(checkpoints: Sequence[Checkpoint], quorum_size: int, unix_time_s: float) -> Record:
@@ -42,11 +47,16 @@ def select_first_state(checkpoints: Sequence[Checkpoint], quorum_size: int, unix
     epoch = max(epoch, min(int(unix_time_s) - EPOCH_ORIGIN_UNIX_S, MAX_CLOCK_EPOCH))
     # Under a wrong clock, a restored checkpoint can have a higher epoch than the current ones.
     states = [item.state for item in checkpoints if freshness < Freshness.CURRENT or item.state.freshness is freshness]
-    return Record(epoch * VERSIONS_PER_EPOCH, max(states).value, freshness)
+    value = max(states).value
+    same_boot_count = sum(item.state.freshness is Freshness.CURRENT and not item.has_rebooted for item in checkpoints)
+    if value and freshness is Freshness.CURRENT and same_boot_count < quorum_size:
+        value = mark_skip_pending(value)
+    return Record(epoch * VERSIONS_PER_EPOCH, value, freshness)
 
 
 class CheckpointFile:
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, context: NodeContext, boot_id: str = "") -> None:
+        self._boot_id = boot_id
         self._file = WatermarkedFile(context.disk, context.watermark, CHECKPOINT_NAME, Checkpoint, context.random)
         self._context = context
         self.checkpoint = Checkpoint(Record(freshness=Freshness.OUTDATED), 0, tuple(sorted(context.fleet.cores_by_id)))
@@ -78,7 +88,9 @@ class CheckpointFile:
         freshness = min(self._file.freshness, stored.state.freshness)
         if stored.core_ids != core_ids:
             freshness = min(freshness, Freshness.UNKNOWN)
-        self.checkpoint = Checkpoint(replace(stored.state, freshness=freshness), stored.promised_epoch, core_ids)
+        has_rebooted = stored.has_rebooted or stored.boot_id not in ("", self._boot_id)
+        state = replace(stored.state, freshness=freshness)
+        self.checkpoint = replace(stored, state=state, core_ids=core_ids, has_rebooted=has_rebooted)
         self.is_unreadable = False
 
     async def save_checkpoint(self, state: Record | None = None, promised_epoch: int = 0) -> None:
@@ -91,7 +103,9 @@ class CheckpointFile:
             with self._lock:
                 if request_index == self._request_count:  # Otherwise its caller was cancelled.
                     old = self.checkpoint
-                    new = Checkpoint(state or old.state, max(promised_epoch, old.promised_epoch), old.core_ids)
+                    new = replace(old, promised_epoch=max(promised_epoch, old.promised_epoch), boot_id=self._boot_id)
+                    if state is not None:
+                        new = replace(new, state=state, has_rebooted=False)
                     self._file.write_record(new, new.state.freshness is Freshness.CURRENT)
                     self.checkpoint, self.is_unreadable = new, False
 

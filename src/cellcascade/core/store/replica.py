@@ -179,6 +179,8 @@ class Replica:
 
     async def commit_generation(self, base: Snapshot, successor: Successor) -> Manifest:
         """Make `successor` durable in two locations, then commit and release it as the successor of `base`'s head."""
+        if base.state.is_skip_pending:
+            raise RetryLaterError("the core has rebooted, and needs a hub's report or `cellcascade exclude HUB` first")
         manifest, snapshot, contents = await asyncio.to_thread(self._build_successor, base, successor)
         state = await self._replicate_blobs(snapshot, contents, (successor.pair.tower, successor.pair.hub))
         self._log_generation("commit_started", manifest, base)

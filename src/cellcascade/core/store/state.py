@@ -105,6 +105,8 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
     """An import that waits for the trial of another generation."""
     superseded_request_id: str = ""
     """The last queued import that a later one has removed. Its command may still be running."""
+    is_skip_pending: bool = False
+    """The store started from rebooted machines. They may be restored images, so `next_generation` may be in use."""
 
     @property
     def next_generation(self) -> int:

@@ -46,6 +46,11 @@ def decode_state(data: bytes) -> CoreState:
     return msgspec.msgpack.decode(msgspec.msgpack.encode(fields), type=CoreState)
 
 
+def mark_skip_pending(data: bytes) -> bytes:
+    """Set `is_skip_pending` in an encoded state. The other fields keep the format of the release that wrote them."""
+    return msgspec.msgpack.encode(msgspec.msgpack.decode(data) | {"is_skip_pending": True})
+
+
 def _remove_scores(record: dict[str, Any]) -> int:
     """Remove the scores from the fields of a ReleaseRecord, and return their encoded size."""
     return sum(len(msgspec.msgpack.encode(record.pop(name))) for name in list(record) if name.endswith("_scores"))

@@ -6,8 +6,6 @@ from typing import Any
 
 import numpy as np
 
-from cellcascade.core.recovery.numbering import MIN_SKIPPED_GENERATIONS
-from cellcascade.core.store.checkpoint import EPOCH_ORIGIN_UNIX_S
 from cellcascade.lab.checker.deltas import DeltaChecker
 from cellcascade.lab.checker.generations import GenerationChecker
 from cellcascade.lab.simulation.history import SimulatedHistory
@@ -28,12 +26,12 @@ class SimulationChecker:
         self.decisions: list[tuple[str, LabelledRows, Records]] = []
         self.served_generations: dict[str, int] = {}
         """The newest generation that each tower's or hub machine's current process serves."""
-        self._loop, self._nodes = network.loop, network.nodes
+        self._loop = network.loop
         self._add_violation = self.violations.add_violation
         self._decision_generations: defaultdict[str, int] = defaultdict(int)
         self._served_hashes: dict[int, str] = {}
         self._committed_numbers: set[int] = set()
-        self._learned_heads: set[int] = set()
+        self._highest_head = 0
         self._heads_at_proposal: dict[tuple[int, int], int] = {}
         """By generation and base version. Of concurrent attempts, a loser may start after hubs have seen the winner."""
         self._retained_at_proposal: dict[int, tuple[int, ...]] = {}
@@ -45,11 +43,9 @@ class SimulationChecker:
             case "node_started":
                 self.served_generations.pop(node_id, None)
             case "head_learned":
-                self._learned_heads.add(generation)
+                self._highest_head = max(self._highest_head, generation)
             case "commit_started":
-                self._heads_at_proposal.setdefault(
-                    (generation, event["base_version"]), self._find_highest_head(generation)
-                )
+                self._heads_at_proposal.setdefault((generation, event["base_version"]), self._highest_head)
                 if (state := self.archive.read_state(self._history.fleet)) and state.next_generation == generation:
                     self._retained_at_proposal[generation] = state.retained
             case "generation_committed":
@@ -115,13 +111,6 @@ class SimulationChecker:
         }
         for decision in self.decisions:
             self._check_outputs(pairs, *decision)
-
-    def _find_highest_head(self, generation: int) -> int:
-        """Return `generation` if a hub has learned it, else the highest learned head that no random skip has made."""
-        if generation in self._learned_heads:
-            return generation
-        elapsed_s = self._nodes["operator"].get_unix_time_s() - EPOCH_ORIGIN_UNIX_S
-        return max((head for head in self._learned_heads if head < 2 * MIN_SKIPPED_GENERATIONS + elapsed_s), default=0)
 
     def _list_delta_ids(self, numbers: Iterable[int]) -> set[str]:
         return {str(entry.id) for number in numbers for entry in self.archive.receipts[number].entries}

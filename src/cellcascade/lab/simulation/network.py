@@ -66,6 +66,7 @@ class VirtualNode(Transport):
         self.has_persistent_watermark = False
         self.archive = VirtualDisk()
         self.clock_error_s = 0.0
+        self.boot_count = 0
         self._run_daemon = run_daemon
         self._start_process()
 
@@ -78,8 +79,9 @@ class VirtualNode(Transport):
         return EPOCH_ORIGIN_UNIX_S + self.network.loop.time() + self.clock_error_s
 
     def power_off(self) -> None:
-        """Like `lose_power`, but a watermark on tmpfs is lost too."""
+        """Like `lose_power`, but the boot ID changes, and a watermark on tmpfs is lost."""
         self.lose_power()
+        self.boot_count += 1
         if not self.has_persistent_watermark:
             self.watermark.restore_files({})
 

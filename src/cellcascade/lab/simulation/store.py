@@ -106,7 +106,7 @@ class VirtualMember:
 
 def start_virtual_store(node: VirtualNode, clusters: Clusters) -> Store:
     """Return the store of a core node, and run its supervisor in the node's process."""
-    file, get_unix_time_s = CheckpointFile(node.context), node.get_unix_time_s
+    file, get_unix_time_s = CheckpointFile(node.context, str(node.boot_count)), node.get_unix_time_s
     if len(node.context.fleet.cores) == 1:
         return LocalStore(file, get_unix_time_s())
     supervisor = EtcdSupervisor(node.context, node, node.router, VirtualMember(node, clusters), file, get_unix_time_s)

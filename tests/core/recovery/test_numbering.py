@@ -1,0 +1,174 @@
+"""One generation number has one content, also after the restore of a machine image and under a wrong clock."""
+
+import asyncio
+
+import msgspec
+import pytest
+
+from cellcascade.core.recovery.numbering import MIN_SKIPPED_GENERATIONS
+from cellcascade.core.store.checkpoint import CHECKPOINT_NAME, Checkpoint, CheckpointFile
+from cellcascade.generation.recovery_messages import EXCLUDE_HUBS, Exclusion
+from cellcascade.lab.simulation.daemons import run_simulated_hub
+from cellcascade.link.rpc import UnreachableError
+from cellcascade.storage.watermarked_file import WatermarkedFile
+from tests.core.recovery.test_command_survival import assert_served
+from tests.core.recovery.test_core_loss import (
+    OTHER_MACHINE_IDS,
+    TOPOLOGIES,
+    copy_disks,
+    disconnect_machines,
+    restore_disks,
+)
+from tests.core.recovery.test_delta_survival import TWO_HUBS, exclude_hub, get_condition
+from tests.core.support import MACHINE_IDS, build_pair, wait_until
+from tests.core.virtual_core import run_on_core
+
+YEAR_S = 365 * 86_400
+
+
+def copy_images(core):
+    return {key: (dict(core.nodes[key].disk.files), dict(core.nodes[key].watermark.files)) for key in core.services}
+
+
+def restore_images(core, images, is_reboot=True):
+    for core_id, (files, watermark_files) in images.items():
+        node = core.nodes[core_id]
+        node.power_off() if is_reboot else node.process.kill()
+        node.disk.restore_files(files)
+        node.watermark.restore_files(watermark_files)
+        node.restart()
+
+
+async def publish_unseen(core, seed):
+    disconnect_machines(core, MACHINE_IDS)
+    await asyncio.sleep(5)
+    return await core.client.publish_models(build_pair(seed), True, True)
+
+
+@TOPOLOGIES
+@pytest.mark.parametrize("is_hub_connected", [True, False])
+def test_machine_image_with_its_watermark_issues_no_number_again(core_ids, is_hub_connected):
+    @run_on_core(run_simulated_hub, core_ids=core_ids)
+    async def run_test(core):
+        await asyncio.sleep(5)
+        images, numbers = copy_images(core), [await publish_unseen(core, 1)]
+        for seed in (2, 3):
+            restore_images(core, images)
+            if is_hub_connected:
+                disconnect_machines(core, [])
+                await asyncio.sleep(20)
+            else:
+                await exclude_hub(core, "hub")
+            numbers.append(await publish_unseen(core, seed))
+        assert numbers == sorted(set(numbers))
+
+    run_test()
+
+
+@run_on_core(run_simulated_hub, core_ids=("east",))
+async def test_rebooted_core_creates_no_generation_before_a_hub_reports(core):
+    await asyncio.sleep(5)
+    disconnect_machines(core, MACHINE_IDS)
+    restore_images(core, copy_images(core))
+    assert "the core has rebooted" in await get_condition(core, "awaiting_hubs")
+    core.nodes["east"].restart()
+    with pytest.raises(UnreachableError, match="the core has rebooted"):
+        await core.client.publish_models(build_pair(1), True, True)
+    await assert_served(core, build_pair())
+
+    disconnect_machines(core, MACHINE_IDS[1:])
+
+    assert await core.client.publish_models(build_pair(1), True, True) > MIN_SKIPPED_GENERATIONS
+    assert await get_condition(core, "awaiting_hubs") is None
+
+
+@run_on_core(run_simulated_hub, core_ids=("east",), hub_ids=TWO_HUBS)
+async def test_hub_that_returns_after_the_skip_restores_the_commands_that_the_image_lacks(core):
+    await asyncio.sleep(5)
+    images = copy_images(core)
+    disconnect_machines(core, OTHER_MACHINE_IDS)
+    await core.client.publish_models(build_pair(1), True, True)
+    await asyncio.sleep(5)
+    disconnect_machines(core, MACHINE_IDS)
+    restore_images(core, images)
+    await wait_until(lambda: core.get_snapshot().state.min_generation > 1)
+
+    disconnect_machines(core, [])
+
+    await wait_until(lambda: core.list_events("core_state_recovered"))
+    await assert_served(core, build_pair(1))
+
+
+@run_on_core(core_ids=("east",))
+async def test_checkpoint_without_a_boot_id_causes_no_skip(core):
+    node = core.nodes["east"]
+    node.process.kill()
+    fields = msgspec.structs.asdict(CheckpointFile(node.context).checkpoint)
+    del fields["boot_id"], fields["has_rebooted"]
+    WatermarkedFile(node.disk, node.watermark, CHECKPOINT_NAME, Checkpoint, node.context.random).write_record(
+        fields, True
+    )
+    node.restart()
+
+    assert await core.client.publish_models(build_pair(1), True, True) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without a reboot, it equals a restart of the process")
+@run_on_core(run_simulated_hub, core_ids=("east",))
+async def test_watermark_that_is_restored_without_a_reboot_issues_no_number_again(core):
+    await asyncio.sleep(5)
+    images, number = copy_images(core), await publish_unseen(core, 1)
+    restore_images(core, images, is_reboot=False)
+    assert await publish_unseen(core, 2) != number
+
+
+@pytest.mark.parametrize("clock_error_s", [-YEAR_S, YEAR_S])
+@run_on_core(run_simulated_hub, core_ids=("east",))
+async def test_core_with_a_wrong_clock_skips_by_the_clocks_of_the_hub(core, clock_error_s):
+    await asyncio.sleep(5)
+    core.nodes["east"].clock_error_s = clock_error_s
+    restore_disks(core)
+
+    number = await core.client.publish_models(build_pair(1), True, True)
+
+    assert 0 < number - MIN_SKIPPED_GENERATIONS < asyncio.get_running_loop().time() + 5
+
+
+@run_on_core(run_simulated_hub, core_ids=("east",))
+async def test_core_without_a_hub_skips_only_when_its_clock_agrees_with_the_operator(core):
+    disconnect_machines(core, MACHINE_IDS)
+    core.nodes["east"].clock_error_s = YEAR_S
+    restore_disks(core)
+    await core.client.call_leader(EXCLUDE_HUBS, Exclusion(["hub"], core.nodes["admin"].get_unix_time_s()))
+    with pytest.raises(UnreachableError, match="needs a second clock"):
+        await core.client.publish_models(build_pair(1), may_be_first=False)
+
+    core.nodes["east"].clock_error_s = 0
+
+    assert await core.client.publish_models(build_pair(1), may_be_first=False) > MIN_SKIPPED_GENERATIONS
+
+
+@pytest.mark.parametrize(
+    "offset_s",
+    [
+        100,
+        pytest.param(
+            0, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="both recoveries have equal inputs")
+        ),
+    ],
+)
+@run_on_core(run_simulated_hub, core_ids=("east",), hub_ids=TWO_HUBS)
+async def test_all_clocks_that_repeat_at_each_boot_issue_no_number_twice(core, offset_s):
+    """Each recovery hears one hub. The clocks of its machines differ by multiples of `offset_s` from the core's."""
+    await asyncio.sleep(5)
+    disks = copy_disks(core)
+    for seed, hub_id, machine_ids in ((1, "other", OTHER_MACHINE_IDS), (2, "hub", MACHINE_IDS)):
+        disconnect_machines(core, machine_ids)
+        for index, node in enumerate(core.nodes.values()):
+            node.clock_error_s += 1_800_000_000 + index * offset_s - node.get_unix_time_s()
+        restore_disks(core, disks)
+        await exclude_hub(core, hub_id)
+        for _ in range(3):
+            await core.client.publish_models(build_pair(seed), True, True)
+    loads = {(event["generation"], event["content_hash"]) for event in core.list_events("generation_loaded")}
+    assert len(dict(loads)) == len(loads) >= 5

@@ -72,7 +72,7 @@ class OperatorService:
             state.paused,
             self._intake.count_queued_deltas(),
             self._leadership.suspension,
-            list(reversed(state.history)),
+            list(reversed(state.apply_suspicions().history)),
             self._releaser.get_progress(),
             state.validation_rows,
         )
@@ -89,7 +89,7 @@ class OperatorService:
         snapshot = await self._read_as_leader()
         self._leadership.check_can_commit()  # A suspended core may have an old state.
         numbers = [number for number in reversed(snapshot.manifests) if query.last is None or number <= query.last]
-        generations, state = [], self._releaser.add_current_scores(snapshot.state)
+        generations, state = [], self._releaser.add_current_scores(snapshot.state).apply_suspicions()
         for number in numbers[: query.count]:
             manifest, is_retained = snapshot.manifests[number], number in snapshot.state.retained
             delta_count = await asyncio.to_thread(self._count_deltas, manifest) if is_retained else None

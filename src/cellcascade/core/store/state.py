@@ -107,6 +107,8 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
     """The last queued import that a later one has removed. Its command may still be running."""
     is_skip_pending: bool = False
     """The store started from rebooted machines. They may be restored images, so `next_generation` may be in use."""
+    suspect_ancestors: dict[int, int] = {}
+    """By generation, the import that it is, copies or descends from, and that the outcomes of one tower would fail."""
 
     @property
     def next_generation(self) -> int:
@@ -152,11 +154,15 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
             *(self.recovered if number <= self.recovered_until else ()),
         }
         recorded = {*required, *self.failed_ancestors.values()}
+        suspects = {key: old for key, old in self.suspect_ancestors.items() if key >= oldest_recent or key in required}
+        if ancestor := self.suspect_ancestors.get(manifest.restores or self.lineage_heads.get(manifest.lineage, 0)):
+            suspects[number] = ancestor
         return replace(
             state._end_stage(head=number),
             retained=tuple(old for old in candidates if old in required),
             released_generations=tuple(old for old in released if old in required),
             history=tuple(item for item in records if item.generation >= oldest_recent or item.generation in recorded),
+            suspect_ancestors=suspects,
             lineage_heads=lineage_heads,
             unvalidated_imports=unvalidated,
             inactive_validations=tuple(key for key in self.inactive_validations if key in required),
@@ -220,6 +226,15 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
     def get_record(self, generation: int) -> ReleaseRecord | None:
         return next((record for record in reversed(self.history) if record.generation == generation), None)
 
+    def apply_suspicions(self) -> "CoreState":
+        """Return the state for display. The records keep the verdicts of the trials, which hold if a suspicion ends."""
+        state = self
+        for number, ancestor in self.suspect_ancestors.items():
+            if self.get_verdict(number) == "healthy":
+                reason = f"it passed its trial, but one tower's outcomes contradict the hub model of import {ancestor}"
+                state = state.update_record(number, verdict="unverified", reason=reason)
+        return state
+
     def get_verdict(self, generation: int) -> Verdict:
         record = self.get_record(generation)
         return record.verdict if record else "unverified"
@@ -265,11 +280,15 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
         )
 
     def select_healthiest(self, generations: Iterable[int]) -> int | None:
-        """Return the newest healthy generation, else the newest without a failed ancestor, else the newest."""
+        """Return the newest healthy generation, else the newest without a failed ancestor, else the newest.
 
-        def compute_rank(number: int) -> tuple[bool, bool, int]:
+        One with a suspect ancestor ranks below all others without a failed ancestor.
+        """
+
+        def compute_rank(number: int) -> tuple[bool, bool, bool, int]:
             verdict = self.get_verdict(number)
-            return number not in self.failed_ancestors and verdict != "unhealthy", verdict == "healthy", number
+            is_sound = number not in self.failed_ancestors and verdict != "unhealthy"
+            return is_sound, number not in self.suspect_ancestors, verdict == "healthy", number
 
         return max(generations, key=compute_rank, default=None)
 

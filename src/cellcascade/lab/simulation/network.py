@@ -29,6 +29,8 @@ class VirtualNetwork:
         """The number of active partitions that block each (source ID, destination ID)."""
         self.fault_probability = 0.0
         """Probability, for each message, of loss, of duplication and of a delay of up to MAX_DELAY_S."""
+        self.has_core_archive = True
+        """Whether core nodes start with `--archive`. Towers always do, because the checker reads their deltas there."""
 
     def add_node(self, node_id: str, run_daemon: Callable[["VirtualNode"], Coroutine[Any, Any, None]]) -> "VirtualNode":
         """Add a node with empty disks, and start it."""
@@ -122,7 +124,9 @@ class VirtualNode(Transport):
     def _start_process(self) -> None:
         node_id, loop = self.identity.node_id, self.network.loop
         log, random = EventLog(node_id, self._emit_event), Random(loop.random.getrandbits(64))
-        self.context = NodeContext(node_id, self.network.fleet, self.disk, log, random, self.archive)
+        has_archive = self.network.has_core_archive or node_id not in self.network.fleet.cores_by_id
+        archive = self.archive if has_archive else None
+        self.context = NodeContext(node_id, self.network.fleet, self.disk, log, random, archive)
         self.context.watermark, self.context.has_persistent_watermark = self.watermark, self.has_persistent_watermark
         self.context.get_unix_time_s = self.get_unix_time_s
         self.router = Router()

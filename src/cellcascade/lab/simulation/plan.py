@@ -22,6 +22,8 @@ class Plan:
     fleet: Fleet
     fault_duration_s: float
     """The length of the phase with faults and new deltas."""
+    has_core_archive: bool
+    """If not, as by default, the core sites get an archive only if they report `branch_limit` after the faults."""
 
     @property
     def period_s(self) -> float:
@@ -78,4 +80,4 @@ def draw_plan(seed: int) -> Plan:
         ),
         telemetry=TelemetrySettings(report_interval_s=4 * poll_s),
     )
-    return Plan(fleet, LONG_DURATION_S if is_long else SHORT_PERIOD_COUNT * period_s)
+    return Plan(fleet, LONG_DURATION_S if is_long else SHORT_PERIOD_COUNT * period_s, random.random() < 0.5)

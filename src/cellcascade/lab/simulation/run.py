@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from cellcascade.admin.core_client import CoreClient
+from cellcascade.core.store.branch_limit import CONDITION_NAME as BRANCH_LIMIT_CONDITION
 from cellcascade.lab.checker.violations import Violations
 from cellcascade.lab.simulation.checker import SimulationChecker
 from cellcascade.lab.simulation.daemons import SimulatedTower, run_simulated_core, run_simulated_hub
@@ -45,6 +46,7 @@ class Simulation:
         self._plan = draw_plan(seed)
         self._loop = VirtualLoop(seed)
         self._network = VirtualNetwork(self._loop, self._plan.fleet, self._handle_event)
+        self._network.has_core_archive = self._plan.has_core_archive
         self._checker = SimulationChecker(self._network)
         self._convergence_s = 0.0
         self._recovery_count = 0
@@ -109,8 +111,20 @@ class Simulation:
         remaining_s = self._plan.fault_duration_s + CONVERGENCE_LIMIT_S - self._loop.time()
         if await self._wait_until_empty(self._list_outdated_nodes, remaining_s):
             self._convergence_s = self._loop.time() - self._plan.fault_duration_s
+            archive_task = asyncio.create_task(self._add_archive_at_branch_limit())
             await self._wait_until_empty(self._list_unfinished_work, CONVERGENCE_LIMIT_S + 3 * self._plan.period_s)
+            archive_task.cancel()
         self._checker.check_final_state()
+
+    async def _add_archive_at_branch_limit(self) -> None:
+        """Restart the core nodes with an archive once one of them reports the condition that asks for it."""
+        core_nodes = [self._network.nodes[core_id] for core_id in self._plan.fleet.cores_by_id]
+        while not self._network.has_core_archive:
+            await asyncio.sleep(self._plan.poll_interval_s)
+            if any(BRANCH_LIMIT_CONDITION in node.context.conditions for node in core_nodes):
+                self._network.has_core_archive = True
+                for node in core_nodes:
+                    node.restart()
 
     async def _wait_until_empty(self, list_problems: Callable[[], list[str]], timeout_s: float) -> bool:
         """Report a `convergence` violation if problems remain after `timeout_s`. Return False on any violation."""

@@ -16,3 +16,5 @@ constant, `publish` still cannot know the framework's answers.
 test now needs 50 rows outside the commonest label. A model with an AUC of 0.76 is then still refused in 6.5% of the draws.
 
 **Test.** `test_faulty_export_that_is_no_better_than_a_constant_is_refused` in `tests/model/onnx/test_probe.py`.
+`test_faulty_export_that_is_better_than_a_constant_is_refused` is expected to fail. No fix is possible: that file is also the
+correct export of a model that ignores one feature.

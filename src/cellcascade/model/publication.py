@@ -22,7 +22,8 @@ from cellcascade.model.schema_change import add_missing_defaults, inherit_declar
 from cellcascade.model.serving.mlp import INPUT_OFFSET_NAME
 from cellcascade.model.spec import DecisionType, Gate, LabelledRows, ModelPair
 from cellcascade.model.training.calibration import MIN_CALIBRATION_ROWS, calibrate_gates
-from cellcascade.model.training.evaluation import compute_model_probabilities, is_better_than_constant
+from cellcascade.model.training.class_order import check_class_order
+from cellcascade.model.training.evaluation import PairAnswers, compute_model_probabilities, is_better_than_constant
 from cellcascade.model.training.pair import check_model_pair
 
 MAX_TOWER_GRAPH_BYTES = 2 << 20
@@ -125,7 +126,9 @@ def calibrate_pair(pair: ModelPair, rows: LabelledRows, settings: LearningSettin
 
 
 def check_predictive_power(pair: ModelPair, rows: LabelledRows) -> None:
-    """Raise InputError if a model's own, uncalibrated answers are no better than a constant on the labelled `rows`."""
+    """Raise InputError if a model's own, uncalibrated answers are no better than a constant on the labelled `rows`,
+    or if the two models order their classes differently there.
+    """
     answers = {
         role: compute_model_probabilities(model, (), rows, for_hub=role == "hub")
         for role, model in (("tower", pair.tower), ("hub", pair.hub))
@@ -142,6 +145,7 @@ def check_predictive_power(pair: ModelPair, rows: LabelledRows) -> None:
                 "with its framework, and check the order of the classes and of the columns. "
                 "--skip-validation omits this test"
             )
+    check_class_order(pair, rows, PairAnswers(pair, rows))
 
 
 def _replace_schema(pair: ModelPair, schema: Schema) -> ModelPair:

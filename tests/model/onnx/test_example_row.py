@@ -13,6 +13,7 @@ from cellcascade.model.format.tensors import replace_spec
 from cellcascade.model.hardware import measure_precision_loss
 from cellcascade.model.onnx.example_row import read_example_row
 from cellcascade.model.onnx.graph import parse_graph
+from cellcascade.model.publication import check_predictive_power
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.training.pair import check_model_pair, draw_probe_features
 from cellcascade.tower.decisions.model_health import ModelHealth
@@ -96,3 +97,22 @@ def test_probe_rows_that_a_model_answers_are_not_replaced_by_its_example_row(tmp
     pair = import_normalization(0)
     assert read_example_row(parse_graph(pair.hub)) is not None
     np.testing.assert_array_equal(draw_probe_features(pair, 64), draw_probe_features(import_normalization(0.5), 64))
+
+
+def test_swapped_classes_are_found_on_calibration_rows_with_a_rare_class(tmp_path):
+    """The tower model is constant near the example row, and 30 rare labels are too few to compare with a constant."""
+    is_rare = FEATURES[:, 0] > np.sort(FEATURES[:, 0])[-31]
+    features = FEATURES * np.where(is_rare, 0.2, 1)[:, np.newaxis]
+    rows = create_rows(features, is_rare)
+    text = """(float[N,2] x) => (float[N,2] handoff) <float[2,2] w = {0, 1, 0, 0}, float b = {40}, float e = {-4},
+        float f = {4}> {s = Add(x, b) c = Clip(s, e, f) handoff = MatMul(c, w)}"""
+    tower = import_pair(write_graph(tmp_path, text), rows).tower
+
+    def import_with_hub(sign):
+        text = f"""(float[N,2] x) => (float[N,2] handoff) <float[2,2] w = {{0, {-9 * sign}, 0, 0}}, float b = {{3.6}},
+            float m = {{-5}}> {{n = Sub(m, x) g = Log(n) s = Sub(g, b) handoff = MatMul(s, w)}}"""
+        return dataclasses.replace(import_pair(write_graph(tmp_path, text), rows), tower=tower)
+
+    check_predictive_power(import_with_hub(1), rows)
+    with pytest.raises(InputError, match="order their classes alike"):
+        check_predictive_power(import_with_hub(-1), rows)

@@ -25,7 +25,8 @@ from cellcascade.model.format.tensors import compute_spec_ref
 from cellcascade.model.hardware import measure_precision_loss
 from cellcascade.model.spec import Floats, LabelledRows, ModelPair
 from cellcascade.model.training.calibration import MIN_CALIBRATION_ROWS
-from cellcascade.model.training.evaluation import MIN_COMPARISON_ROWS, PairAnswers, compare_losses
+from cellcascade.model.training.class_order import check_class_order
+from cellcascade.model.training.evaluation import PairAnswers, compare_losses
 from cellcascade.model.training.pair import check_model_pair, draw_probe_features
 from cellcascade.model.training.precision import LIMITS_TEXT
 from cellcascade.storage.blob_ref import compute_blob_ref
@@ -38,7 +39,6 @@ _MAX_PRECISION_LIMIT_RATIO = 1.4
 _MIN_SERVED_ROWS = 100
 _MIN_TRUSTED_ROW_LIMIT = 4096
 _PROBE_ROW_COUNT = 512
-_MIN_PERMUTED_CORRELATION = 0.6
 
 Mask = NDArray[np.bool_]
 
@@ -86,7 +86,7 @@ def validate_import(
         rows.features[:] = draw_probe_features(pair, len(rows))
         rows.features[: len(recent)] = recent.rows.features
         rows.decision_types[:] = np.resize([gate.decision_type for gate in pair.gates], len(rows))
-        _check_class_order(pair, rows, PairAnswers(pair, rows))
+        check_class_order(pair, rows, PairAnswers(pair, rows))
     return has_recent_rows or (trusted_rows is not None and has_same_schema)
 
 
@@ -245,7 +245,7 @@ def _check_on_rows(
 ) -> None:
     rows, weights, description = validation.rows, validation.weights, f"{len(validation)} {source} rows"
     answers = PairAnswers(pair, rows)
-    _check_class_order(pair, rows, answers)
+    check_class_order(pair, rows, answers)
     if _has_excess(validation, answers.is_escalated.astype(np.float32) - settings.max_import_escalation_share):
         raise InputError(
             f"the pair escalates {np.average(answers.is_escalated, weights=weights):.1%} of {description}; "
@@ -297,20 +297,3 @@ def _compare_with_current(
         f"the pair has log loss {loss:.3f} on {description} and the current pair "
         f"{current_loss:.3f}; learning.{setting_name} is {getattr(settings, setting_name):.0%}"
     )
-
-
-def _check_class_order(pair: ModelPair, rows: LabelledRows, answers: PairAnswers) -> None:
-    """Check, without labels, that the two models do not agree only after their classes are permuted."""
-    is_answered = np.isfinite(answers.probabilities["tower"] + answers.probabilities["hub"]).all(axis=1)
-    for head in pair.tower.spec.heads:
-        if (mask := is_answered & (rows.decision_types == head.decision_type)).sum() < MIN_COMPARISON_ROWS:
-            continue
-        tower, hub = (answers.probabilities[name][mask, : head.class_count] for name in ("tower", "hub"))
-        with np.errstate(invalid="ignore", divide="ignore"):
-            correlations = np.nan_to_num(np.corrcoef(tower.T, hub.T))[: head.class_count, head.class_count :]
-        index = int(correlations.diagonal().argmin())
-        if correlations[index, index] < 0 and correlations.max(axis=1).min() > _MIN_PERMUTED_CORRELATION:
-            raise InputError(
-                f"{head.decision_type.label} class {index} of the tower model matches class "
-                f"{correlations[index].argmax()} of the hub model; the two models must order their classes alike"
-            )

@@ -234,6 +234,20 @@ async def test_stall_during_the_gate_marks_the_answer_as_a_fallback(tower, clien
     assert (decision.source, decision.reason) == (Source.LOCAL_FALLBACK, FallbackReason.LOCAL_DEADLINE)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the tower can compute the fallback")
+async def test_fallback_arrives_within_the_deadline_although_the_tower_stalls_first(tower, client, monkeypatch):
+    gate, start_ns = tower.service.active.gate, tower.now_ns
+    answer_rows = gate.answer_rows
+
+    def answer_after_stall(*arguments):
+        tower.now_ns += 100_000_000
+        return answer_rows(*arguments)
+
+    monkeypatch.setattr(gate, "answer_rows", answer_after_stall)
+    decision = await client.request_decision(0, FEATURES[0])
+    assert decision.source == Source.LOCAL_FALLBACK and tower.now_ns - start_ns <= 60_000_000
+
+
 async def test_escalations_expire_after_the_polling_of_their_connection_stops(tower):
     await tower.activate_generation(1, threshold=2)
     tower.held_responses = asyncio.Queue()

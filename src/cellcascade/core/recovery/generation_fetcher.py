@@ -6,7 +6,7 @@ from collections.abc import Collection, Iterable
 import msgspec
 
 from cellcascade.core.recovery.hub_reports import list_majority_hubs
-from cellcascade.core.store.hub_source import HubSource
+from cellcascade.core.store.hub_source import HubSource, compute_read_rate
 from cellcascade.core.store.ledger import EMPTY_LEDGER, Ledger
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.replicated_blobs import Proposal, list_audit_blobs, list_essential_blobs, list_peer_ids
@@ -57,6 +57,7 @@ class GenerationFetcher:
             except CallError:
                 failed_ids.add(machine_id)
                 continue
+            await asyncio.sleep(len(msgspec.msgpack.encode(response)) / compute_read_rate(self._context.fleet))
             manifests |= {verify_record(item, Manifest, self._keyring).number: item for item in response.manifests}
             if number in manifests:
                 break

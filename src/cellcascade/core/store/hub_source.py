@@ -13,13 +13,17 @@ BUDGET_SHARE = 0.05
 """Hub machines own their uplink's budget. These reads fit in the headroom that the machines leave."""
 
 
+def compute_read_rate(fleet: Fleet) -> float:
+    """Return the bytes per second that the core may read from hub machines."""
+    return min(fleet.get_core_budget_mbps(hub.id) for hub in fleet.hubs) * BYTES_PER_S_PER_MBPS * BUDGET_SHARE
+
+
 class HubSource(PeerSource):
     pipeline_depth = 1
 
     def __init__(self, fleet: Fleet, transport: Transport, machine_ids: Sequence[str]) -> None:
         super().__init__(transport, machine_ids)
-        budget_mbps = min(fleet.get_core_budget_mbps(hub.id) for hub in fleet.hubs)
-        self._bytes_per_s = budget_mbps * BYTES_PER_S_PER_MBPS * BUDGET_SHARE
+        self._bytes_per_s = compute_read_rate(fleet)
 
     @property
     def chunk_bytes(self) -> int:

@@ -39,7 +39,7 @@ class CoreService:
         self.replica = replica = Replica(context, transport, router, store, keyring)
         telemetry = CoreTelemetry(context, transport, partial(self.fleet_status.store_core_report, context.node_id))
         self._runners = [Maintenance(context, replica).run, telemetry.run]
-        leadership = Leadership(context, store, self.fleet_status.count_connected_towers, keyring.can_sign)
+        leadership = Leadership(context, store, replica, self.fleet_status.count_connected_towers, keyring.can_sign)
         intake = BatchIntake(context, site_router, replica, leadership)
         releaser = Releaser(context, replica, leadership, self.fleet_status)
         importer = Importer(context, site_router, replica, leadership, releaser)

@@ -10,6 +10,7 @@ from cellcascade.generation.messages import POLL_CORE, READ_MANIFESTS, CorePoll,
 from cellcascade.generation.signing import compute_manifest_hash
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.link.rpc import RejectedError, RetryLaterError, UnreachableError
+from cellcascade.storage.blob_store import RESERVE_BYTES
 from cellcascade.telemetry.messages import REPORT_HUB, HubReport, NodeReport
 from tests.core.support import CORE_IDS, MACHINE_IDS, SITE_IDS, build_batch, build_delta, build_pair, wait_until
 from tests.core.virtual_core import run_on_core
@@ -67,20 +68,14 @@ async def send_tower_reports(core, site_id, uptimes_s):
         await asyncio.sleep(1)
 
 
-@pytest.mark.parametrize(
-    "fault",
-    [
-        "nearly_full",
-        "read_only",
-        pytest.param("no_reserve", marks=pytest.mark.xfail(strict=True, reason="the takeover needs only 1 MiB")),
-    ],
-)
+@pytest.mark.parametrize("fault", ["nearly_full", "read_only", "no_reserve", "only_reserve"])
 @run_on_core()
 async def test_site_that_cannot_write_does_not_replace_an_isolated_leader(core, monkeypatch, fault):
     (follower_id,) = set(SITE_IDS) - {await core.get_leader_id()}
     name, value = {
         "nearly_full": ("get_free_bytes", lambda: 8192),
         "no_reserve": ("get_free_bytes", lambda: 4 << 20),
+        "only_reserve": ("get_free_bytes", lambda: RESERVE_BYTES + 100),
         "read_only": ("write_file", mock.Mock(side_effect=OSError("read-only file system"))),
     }[fault]
     monkeypatch.setattr(core.nodes[follower_id].disk, name, value)
@@ -93,7 +88,33 @@ async def test_site_that_cannot_write_does_not_replace_an_isolated_leader(core, 
 
 
 @run_on_core()
-async def test_leader_with_a_quorum_but_no_hubs_is_replaced(core):
+async def test_site_without_space_leads_only_while_the_other_is_down(core):
+    leader = core.nodes[leader_id := await core.get_leader_id()]
+    (follower_id,) = set(SITE_IDS) - {leader_id}
+    core.nodes[follower_id].disk.capacity_bytes = 4 << 20
+    leader.process.kill()
+    assert await core.get_leader_id() == follower_id
+
+    leader.restart()
+    await send_tower_reports(core, follower_id, range(60))
+
+    assert [event["node"] for event in core.list_events("leadership_acquired")] == [leader_id, follower_id, leader_id]
+
+
+@run_on_core()
+async def test_import_that_fills_the_leader_first_causes_no_takeover(core, monkeypatch):
+    for site_id in SITE_IDS:
+        free_bytes = RESERVE_BYTES + (-1 if site_id == await core.get_leader_id() else 1) * (1 << 20)
+        monkeypatch.setattr(core.nodes[site_id].disk, "get_free_bytes", mock.Mock(return_value=free_bytes))
+    await asyncio.sleep(60)
+    assert len(core.list_events("leadership_acquired")) == 1
+
+
+@pytest.mark.parametrize("capacity_bytes", [1 << 40, 4 << 20])
+@run_on_core()
+async def test_leader_with_a_quorum_but_no_hubs_is_replaced(core, capacity_bytes):
+    for site_id in SITE_IDS:
+        core.nodes[site_id].disk.capacity_bytes = capacity_bytes
     (follower_id,) = set(SITE_IDS) - {await core.get_leader_id()}
     await send_tower_reports(core, follower_id, range(30))
 

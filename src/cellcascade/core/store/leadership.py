@@ -13,8 +13,11 @@ import msgspec
 
 from cellcascade.core.polling import repeat_step
 from cellcascade.core.store.interface import Record, Store
+from cellcascade.core.store.replica import Replica
+from cellcascade.core.store.replicated_blobs import list_essential_blobs
 from cellcascade.link.rpc import RetryLaterError
 from cellcascade.node.context import NodeContext
+from cellcascade.storage.blob_store import RESERVE_BYTES
 
 MIN_TAKEOVER_FREE_BYTES = 1 << 20
 """Garbage collection can free a few blocks of a full disk, so a small write alone proves too little."""
@@ -25,27 +28,41 @@ class Heartbeat(msgspec.Struct, frozen=True):
     node_id: str
     tower_count: int
     """Towers whose reports reach the leader. A site that keeps hearing from over twice as many takes over."""
+    free_bytes: int | None = None
+    """None before the first measurement, and from releases up to 0.4."""
 
 
 class Leadership:
     def __init__(
-        self, context: NodeContext, store: Store, count_towers: Callable[[], int], can_sign: Callable[[], bool]
+        self,
+        context: NodeContext,
+        store: Store,
+        replica: Replica,
+        count_towers: Callable[[], int],
+        can_sign: Callable[[], bool],
     ) -> None:
         self.suspension: str | None = None
         """If set, the reason why this site must not commit."""
         self._context = context
         self._store = store
+        self._replica = replica
+        self._free_bytes: int | None = None
+        self._required_bytes = RESERVE_BYTES
+        """The free space for an import of the released generation's size."""
         self._count_towers = count_towers
         self._can_sign = can_sign
         self._record = Record()
         self._heartbeat: Heartbeat | None = None
-        self._leader_connected_s = asyncio.get_running_loop().time()
+        self._leader_preferred_s = asyncio.get_running_loop().time()
         self._heartbeat_seen_s = -math.inf
         self._resigned_until_s = -math.inf
         self._has_written_heartbeat = False
 
     async def run(self) -> None:
-        await repeat_step(self._context, self._update_heartbeat, "heartbeat_failed")
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(repeat_step(self._context, self._update_heartbeat, "heartbeat_failed"))
+            if len(self._context.fleet.cores) > 1:  # A slow disk must not delay the heartbeat.
+                tasks.create_task(repeat_step(self._context, self._update_space, "heartbeat_failed"))
 
     def get_leader_id(self) -> str | None:
         """Return the site whose heartbeat changed within `leader_timeout_s`, by this site's clock."""
@@ -82,16 +99,16 @@ class Leadership:
 
     async def _update_heartbeat(self) -> None:
         self._observe_record(await self._store.read_record("leader"))
-        own = Heartbeat(self._context.node_id, self._count_towers())
+        own = Heartbeat(self._context.node_id, self._count_towers(), self._free_bytes)
         leader_id, now_s = self.get_leader_id(), asyncio.get_running_loop().time()
-        if self._heartbeat is None or own.tower_count <= 2 * self._heartbeat.tower_count:
-            self._leader_connected_s = now_s
-        is_leader_isolated = now_s - self._leader_connected_s > 2 * self._context.fleet.release.leader_timeout_s
+        if self._heartbeat is None or not self._is_preferred(own, self._heartbeat):
+            self._leader_preferred_s = now_s
+        is_takeover_due = now_s - self._leader_preferred_s > 2 * self._context.fleet.release.leader_timeout_s
         is_eligible = now_s >= self._resigned_until_s and self._can_sign()
         if not is_eligible:
             return
         if leader_id not in (None, own.node_id):
-            if not is_leader_isolated or not await asyncio.to_thread(self._can_write_disk):
+            if not is_takeover_due or not await asyncio.to_thread(self._can_write_disk):
                 return
             self._observe_record(await self._store.read_record("leader"))  # The probe may outlast a heartbeat.
         if record := await self._store.swap_record("leader", self._record, msgspec.msgpack.encode(own)):
@@ -99,6 +116,26 @@ class Leadership:
             if leader_id != own.node_id or not self._has_written_heartbeat:
                 self._context.log.emit_event("leadership_acquired")
             self._has_written_heartbeat = True
+
+    async def _update_space(self) -> None:
+        blobs, released = self._replica.blobs.local, self._replica.snapshot.released
+
+        def measure_space() -> tuple[int, int]:
+            refs = list_essential_blobs(blobs, released) if released else []
+            return blobs.get_free_bytes(), RESERVE_BYTES + sum(ref.size_bytes for ref in refs)
+
+        self._free_bytes, self._required_bytes = await asyncio.to_thread(measure_space)
+
+    def _is_preferred(self, own: Heartbeat, leader: Heartbeat) -> bool:
+        """Space ranks above reports: hubs can relay through the follower, but an import needs the leader's disk."""
+        if own.free_bytes is not None:
+            leader_bytes = math.inf if leader.free_bytes is None else leader.free_bytes
+            if own.free_bytes < self._required_bytes <= leader_bytes:
+                return False
+            # The margin covers an import that only the leader has received so far.
+            if leader_bytes < self._required_bytes <= own.free_bytes - leader_bytes:
+                return True
+        return own.tower_count > 2 * leader.tower_count
 
     def _can_write_disk(self) -> bool:
         """Return whether the disk has free space and accepts a write. This blocks."""

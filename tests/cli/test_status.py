@@ -6,6 +6,7 @@ import pytest
 from msgspec.msgpack import encode
 
 from cellcascade.cli import status
+from cellcascade.generation.operator_messages import CoreStatus
 from cellcascade.link.rpc import UnreachableError
 from cellcascade.telemetry.summarizer import FleetSummarizer, NodeState
 from cellcascade.telemetry.summary import GET_FLEET_SUMMARY
@@ -26,7 +27,11 @@ def core_without_leader(monkeypatch):
     async def query_leader(method, request):
         return summarizer.summarize_fleet() if method is GET_FLEET_SUMMARY else summarizer.list_towers(request.id)
 
-    client = SimpleNamespace(get_status=asyncio.Future, query_leader=query_leader)
+    async def get_status():
+        await asyncio.sleep(0.05)
+        raise UnreachableError("no core site served the call")
+
+    client = SimpleNamespace(get_status=get_status, query_leader=query_leader)
     monkeypatch.setattr(status, "LEADER_TIMEOUT_S", 0.01)
     monkeypatch.setattr(status, "call_core", lambda fleet, credentials, operation: asyncio.run(operation(client)))
 
@@ -63,3 +68,20 @@ def test_query_is_answered_by_the_leader(monkeypatch, capsys):
 
     towers = json.loads(capsys.readouterr().out)["towers"]
     assert [(tower["generation"], tower["outbox_deltas"]) for tower in towers] == [(7, 0), (None, None)]
+
+
+def test_leader_that_answers_after_the_first_report_is_shown(monkeypatch, capsys):
+    summarizer, has_reported = FleetSummarizer(build_fleet(), {}, {}), asyncio.Event()
+
+    async def get_status():
+        await has_reported.wait()
+        return CoreStatus("core-a", None, False, 0)
+
+    async def query_leader(method, request):
+        has_reported.set()
+        return summarizer.summarize_fleet()
+
+    client = SimpleNamespace(get_status=get_status, query_leader=query_leader)
+    monkeypatch.setattr(status, "call_core", lambda fleet, credentials, operation: asyncio.run(operation(client)))
+    status.show_status()
+    assert "core-a" in capsys.readouterr().out.rpartition("Leader")[2].splitlines()[0]

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import sys
 from collections.abc import Mapping
 from typing import TYPE_CHECKING, Annotated
 
@@ -17,7 +18,7 @@ from cellcascade.cli.options import (
 )
 from cellcascade.cli.tables import format_fields, format_share, format_table, remove_control_characters
 from cellcascade.generation.operator_messages import CoreStatus
-from cellcascade.link.rpc import CallError, Empty, UnreachableError
+from cellcascade.link.rpc import CallError, Empty
 from cellcascade.model.training.scores import Quality
 from cellcascade.telemetry.escalations import BUCKET_BOUNDS_MS, STAGES, StageTime
 from cellcascade.telemetry.problems import build_node_document, build_status_document, has_read_state, list_problems
@@ -37,7 +38,7 @@ if TYPE_CHECKING:
     from cellcascade.admin.core_client import CoreClient
 
 LEADER_TIMEOUT_S = 8.0
-"""The text form then shows what a site knows without a leader. The JSON form waits as long as other commands do."""
+"""The text form then shows what a site knows without a leader. Both forms wait as long as other commands do."""
 UNKNOWN = "?"
 
 
@@ -63,17 +64,16 @@ def show_status(
             print_result(as_json, build_node_document(nodes), _format_nodes(nodes))
 
     async def report_status(client: "CoreClient") -> None:
-        try:
-            async with asyncio.timeout(None if as_json else LEADER_TIMEOUT_S):
-                core = await client.get_status()  # Later calls start at the leader.
-        except (CallError, TimeoutError) as error:
+        leader_call = asyncio.ensure_future(client.get_status())  # Later calls start at the leader.
+        await asyncio.wait([leader_call], timeout=None if as_json else LEADER_TIMEOUT_S)
+        if not leader_call.done() or leader_call.exception():
             with contextlib.suppress(CallError, TimeoutError):
                 async with asyncio.timeout(LEADER_TIMEOUT_S):
                     await print_report(client, None)
-            if isinstance(error, CallError):
-                raise
-            raise UnreachableError(f"no core site has answered as the leader for {LEADER_TIMEOUT_S:g} s") from error
-        await print_report(client, core)
+            if not leader_call.done():
+                sys.stdout.flush()
+                print("No site has answered as the leader yet; waiting for one.", file=sys.stderr)
+        await print_report(client, await leader_call)
 
     call_core(fleet, credentials, report_status)
 

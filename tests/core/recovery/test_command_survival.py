@@ -2,7 +2,9 @@
 
 import asyncio
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 
 from cellcascade.admin.backup import restore_backup, write_backup
 from cellcascade.admin.core_client import UnconfirmedError
@@ -11,6 +13,7 @@ from cellcascade.core.recovery.pending_imports import MAX_START_COUNT
 from cellcascade.core.release.importer import Importer
 from cellcascade.core.store.commands import merge_commands
 from cellcascade.generation.manifest import Release
+from cellcascade.generation.recovery_record import RecoveryRecord
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.link.rpc import RejectedError, UnreachableError
@@ -217,6 +220,34 @@ async def test_deferred_validation_survives_empty_disks(core):
 
     await wait_until(lambda: core.get_snapshot().state.get_verdict(2) == "rejected")
     await assert_served(core, build_pair())
+
+
+@pytest.mark.parametrize("source", ["hubs", "backup"])
+@run_on_core(run_simulated_hub)
+async def test_rollback_to_an_import_resumes_its_validation_after_a_loss_of_state(core, source):
+    RecoveryFleet(core)
+    await wait_for_verdict(core, 1)
+    await wait_for_verdict(core, await core.client.publish_models(scale_hub_logits(-1), skip_validation=True))
+    await core.fold_deltas(build_delta(0, lineage=2))  # Hubs keep a generation only for its deltas.
+    await core.client.roll_back(to=1)
+    await write_backup(core.client, backup := VirtualDisk())
+    await lose_state(core)
+    if source == "backup":  # Hubs list only the newest imports, and none if an earlier release signed their release.
+        replica = core.services[await core.get_leader_id()].replica
+        await asyncio.sleep(10)
+        base = await replica.read_snapshot()
+        await replica.commit_state(base, replace(base.state, inactive_validations=()))
+        await restore_backup(core.client, backup)
+    await wait_until(lambda: 3 in core.get_snapshot().state.retained)
+    await core.client.roll_back(to=3)
+
+    await submit_samples(core, 200)
+
+    await wait_until(lambda: core.get_snapshot().state.get_verdict(2) == "unhealthy")
+
+
+def test_recovery_record_of_release_0_4_is_read():
+    assert msgspec.convert([[], [1], [], None, [], None], RecoveryRecord) == RecoveryRecord(healthy=(1,))
 
 
 @pytest.mark.parametrize("is_stored", [True, False])

@@ -74,7 +74,13 @@ def adopt_records(state: CoreState, other: CoreState, chain: ManifestChain, numb
                 record = replace(record, verdict=verdict)
         records[number] = record
     history = tuple(records[number] for number in sorted(records))
-    return replace(state, history=history, failed_ancestors=failed_ancestors | state.failed_ancestors)
+    lost = (number for number in other.inactive_validations if number not in state.released_generations)
+    return replace(
+        state,
+        history=history,
+        failed_ancestors=failed_ancestors | state.failed_ancestors,
+        inactive_validations=tuple(sorted({*state.inactive_validations, *lost})),
+    )
 
 
 def build_returned_record(context: NodeContext, state: CoreState, manifest: Manifest) -> ReleaseRecord:

@@ -60,6 +60,7 @@ async def continue_release(
         release=replace(state.release, released=released, staged=None, canary=None),
         trial_baseline=recovery.trial_baseline if released == newest.released else None,
         unvalidated_imports=dict(recovery.unvalidated_imports),
+        inactive_validations=tuple(sorted({*state.inactive_validations, *recovery.inactive_validations})),
         interrupted_import=find_interrupted_import(base, newest, released),
     )
     if released:

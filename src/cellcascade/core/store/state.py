@@ -29,6 +29,8 @@ RECENT_RECORD_COUNT = 64
 MAX_LINEAGE_COUNT = 9
 RELEASED_UNVALIDATED_COUNT = 2
 """The newest unvalidated imports, whose validation survives the loss of the core's disks. Hubs store their weights."""
+RELEASED_INACTIVE_COUNT = 32
+"""The newest of `inactive_validations`. They stay listed without their weights, which a hub or a backup may return."""
 RESUMED_REQUEST_PREFIX = "resume-import-"
 """Marks the requests with which the core itself repeats `interrupted_import`."""
 NO_RELEASE = Release(sequence=0, head=0, released=0)
@@ -91,7 +93,7 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
     failed_ancestors: dict[int, int] = {}
     """By retained generation, the unhealthy generation or rejected import that it is, copies or descends from."""
     inactive_validations: tuple[int, ...] = ()
-    """The retained imports that were rolled back before their validation. A rollback to one of them resumes it."""
+    """The imports that were rolled back before their validation. A rollback to one of them resumes it."""
     inexact_tips: tuple[int, ...] = ()
     """Branch tips of releases up to 0.2. Only the core keeps them, because no hub can obtain their ledgers."""
     expired_branch_count: int = 0
@@ -153,6 +155,7 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
             *release.pinned,
             *(self.recovered if number <= self.recovered_until else ()),
         }
+        inactive = {*required, *self.inactive_validations[-RELEASED_INACTIVE_COUNT:]}
         recorded = {*required, *self.failed_ancestors.values()}
         suspects = {key: old for key, old in self.suspect_ancestors.items() if key >= oldest_recent or key in required}
         if ancestor := self.suspect_ancestors.get(manifest.restores or self.lineage_heads.get(manifest.lineage, 0)):
@@ -165,7 +168,7 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
             suspect_ancestors=suspects,
             lineage_heads=lineage_heads,
             unvalidated_imports=unvalidated,
-            inactive_validations=tuple(key for key in self.inactive_validations if key in required),
+            inactive_validations=tuple(key for key in self.inactive_validations if key in inactive),
         )
 
     def prepare_rollback(self, manifests: Mapping[int, Manifest], restores: int) -> "CoreState":
@@ -214,6 +217,7 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
             trial_baseline=self.trial_baseline,
             unvalidated_imports=tuple(unvalidated[-RELEASED_UNVALIDATED_COUNT:]),
             interrupted_import=self.interrupted_import,
+            inactive_validations=self.inactive_validations[-RELEASED_INACTIVE_COUNT:],
         )
 
     def set_lineage_head(self, lineage: int, generation: int) -> "CoreState":

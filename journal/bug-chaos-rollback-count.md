@@ -21,3 +21,5 @@ A first attempt on 3 CPUs at the full load showed nothing about this. The lab ru
 A later run with the default seed missed it for another reason. Towers had run a generation only as the copy that a recovery
 committed, and the checker counted no withdrawal of a generation of the kind `rollback`. It now counts one whose content differs
 from the restored one.
+
+**Test.** `test_rollback_count_counts_withdrawals_from_towers` in `tests/lab/checker/test_expectations.py`.

@@ -10,13 +10,25 @@ or the hub is removed. The core does not adopt a generation of another branch wh
 names it. A first version asked only whether it was an ancestor of the tip; a second fold of the same deltas has equal
 weights, and looked like one.
 
-A generation that has the only copy of another delta is still adopted, as is one that a pin or the newest command names:
-a second retained copy is the smaller harm.
+`restore` must keep a pinned generation. If the recovered release pins one that hubs had not downloaded, they therefore
+hold those deltas until `restore` or `unpin`.
+
+**Open.** A second fold cannot be undone: its generation has other deltas too, hubs have deleted the raw ones, and a fold is
+rounded and clipped, so one delta cannot be subtracted. It can only be prevented, and in two cases the core has no sign of a need to wait:
+
+| The backup's generation | Leaving it out would |
+| --- | --- |
+| Has the only copy of another delta, for example of a hub that was since removed | Lose an acknowledged delta |
+| Is named by a `pin` or `rollback` that no hub has stored | Ignore the operator's newest command |
+
+Holding all deltas after each recovery until some `restore` would cover both, but would never fold them in a fleet without a backup. So the core
+keeps both generations. No weights contain the delta twice.
 
 At first the held deltas counted toward `deltas.max_unfolded_per_tower`, so a full backlog stopped learning for as long as
 a hub was excluded. A model that tested this fix found it. They now have a limit of their own.
 
-**Cost.** While a hub is excluded, those deltas wait, and a hub can store twice its usual backlog. Hubs of release 0.3 do
+**Cost.** While a hub is excluded or such a pinned generation is lost, those deltas wait, and a hub can store twice its usual backlog. Hubs of release 0.3 do
 not hold them.
 
-**Test.** `tests/core/recovery/test_duplicates.py`. The lab's checker now reports a second restorable fold.
+**Test.** `tests/core/recovery/test_duplicates.py`. Three expected failures there show the open cases. The lab's checker reports
+every second restorable fold, those included (`tests/lab/checker/test_contributions.py`).

@@ -5,11 +5,15 @@ and could store no import.
 
 **Cause.** The rule that replaces a leader that hears from too few towers compared only the tower counts.
 
-**Fix.** Before such a takeover, the site checks that its disk has 1 MiB free and accepts a write. A site still takes a
-vacant leadership without that check.
+**Fix.** Before a takeover, the site checks that its disk accepts a write. The first fix also required 1 MiB. A model that tested it showed that a site
+with 4 MB free still took over, and that a full site took a vacant leadership after its etcd member restarted.
 
-**Cost.** One small write and one more quorum read for each takeover. The isolated leader stays while the other disk is full.
-A site with more than 1 MiB free, but too little for the next generation, can still take over. A model that tested
-this fix showed that with 4 MB free. No fix for it was tried, and its test case is marked `xfail`.
+The heartbeat now carries the leader's free space. A site without room for the released generation and the blob store's reserve does not replace a
+leader that has room. It still takes a vacant leadership, because a rollback needs little space, and the other site takes it back. That site needs the whole
+room in excess of the leader's free space: otherwise an upload that crosses the limit would move the leadership, and then do the same on the other site.
 
-**Test.** `test_site_that_cannot_write_does_not_replace_an_isolated_leader` in `tests/core/recovery/test_recovery.py`.
+**Cost.** One more field in the heartbeat, and one measurement per heartbeat interval. An isolated leader stays while only it has room, and a leader without room
+yields even to a site that no hub reaches. A model that is larger than the released one can still be refused by the leader although it would fit on the other site.
+
+**Test.** In `tests/core/recovery/test_recovery.py`: `test_site_that_cannot_write_does_not_replace_an_isolated_leader`,
+`test_site_without_space_leads_only_while_the_other_is_down` and `test_import_that_fills_the_leader_first_causes_no_takeover`.

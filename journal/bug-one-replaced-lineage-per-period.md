@@ -12,3 +12,5 @@ refuse a delta that is more than three numbers behind. These options were consid
 | Count staleness in released generations | It changes the promise and the admission rule of hubs of earlier releases |
 
 The first two lose deltas of the served model in order to hasten those of a replaced one.
+
+**Test.** `test_deltas_of_three_replaced_lineages_are_folded` in `tests/core/folding/test_lineages.py` passes for three periods, and is an expected failure for one.

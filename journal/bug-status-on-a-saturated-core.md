@@ -19,9 +19,11 @@ The dashboard answered within 0.7 s in that run.
 **Fix.** The first attempt of each query of `status` stays open for the command's 30 s, and the retries of 3 s run beside it. A longer timeout for
 every attempt was rejected, because a dead leader would then hide its successor for that long. The measurement above was not repeated.
 
-**Cost.** One more open request on a slow site. Without `--json`, the command still reports after 8 s that no site leads.
+Without `--json`, the command still gave up after 8 s. It now prints what a site knows then, keeps waiting, and prints the leader's report when it arrives.
 
-**Test.** tests/admin/test_slow_core.py.
+**Cost.** One more open request on a slow site. Without a leader, the command exits after 30 s instead of 8 s.
+
+**Test.** tests/admin/test_slow_core.py and tests/cli/test_status.py.
 
 In the second row, the simulated hubs got 0.75 cores instead of about 2.3. That probably explains its lack of batches, but its logs were not kept.
 

@@ -15,8 +15,7 @@ is rejected. The deltas stay in that generation, and the next round starts witho
 
 ## Cost
 
-Such a round is not served. Rounds with under 1,000 samples, and the validation of imports, still evaluate models in the core's
-process.
+Such a round is not served. Small rounds and imports [followed later](bug-core-evaluates-models-in-process.md).
 
 ## Test
 

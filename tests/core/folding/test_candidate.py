@@ -1,6 +1,5 @@
 import dataclasses
 import subprocess
-from types import SimpleNamespace
 from unittest import mock
 
 import numpy as np
@@ -19,7 +18,6 @@ from cellcascade.delta.merge import BatchBuilder, BatchSum
 from cellcascade.delta.patch import apply_patch
 from cellcascade.delta.records import Delta
 from cellcascade.errors import InputError
-from cellcascade.generation.manifest import ModelRef
 from cellcascade.generation.model_store import save_model
 from cellcascade.model.format.files import read_model, write_model_pair
 from cellcascade.model.format.rows import allocate_rows, encode_rows
@@ -67,15 +65,14 @@ def test_both_models_recover_from_drift_through_reproducible_patches():
     assert len(decode_state(state).get_rows(pair)) == SETTINGS.recent_sample_rows
 
 
-def fold_in_child(tmp_path, monkeypatch, min_sample_count=4):
+def fold_in_child(tmp_path, monkeypatch):
     """Return the result of `fold_batches`, which may not build a candidate in this process, and the expected one."""
     pair, disk = get_trained_pair(), FileDisk(tmp_path / "data")
-    tower, hub = (ModelRef(save_model(BlobStore(disk), model)) for model in (pair.tower, pair.hub))
-    arguments = pair, sum_contents(pair, train_contents(pair, 1)), None, SETTINGS, 1
-    monkeypatch.setattr(fold_process, "MIN_SAMPLE_COUNT", min_sample_count)
+    for model in (pair.tower, pair.hub):
+        save_model(BlobStore(disk), model)
+    arguments = sum_contents(pair, train_contents(pair, 1)), None, SETTINGS, 1
     monkeypatch.setattr(fold_process, "build_candidate", mock.Mock(side_effect=AssertionError))
-    manifest = SimpleNamespace(tower=tower, hub=hub, gates=pair.gates)
-    return fold_process.fold_batches(disk, manifest, *arguments), build_candidate(*arguments)
+    return fold_process.fold_batches(disk, pair, None, *arguments), build_candidate(pair, *arguments)
 
 
 def crash_children(monkeypatch, crash_count):
@@ -88,7 +85,7 @@ def crash_children(monkeypatch, crash_count):
 
 
 @pytest.mark.parametrize("crash_count", [0, 1])
-def test_large_round_has_the_same_result_in_a_child_process_or_after_its_failure(tmp_path, monkeypatch, crash_count):
+def test_round_has_the_same_result_in_a_child_process_or_after_its_failure(tmp_path, monkeypatch, crash_count):
     crash_children(monkeypatch, crash_count)
 
     actual, expected = fold_in_child(tmp_path, monkeypatch)
@@ -105,13 +102,6 @@ def test_round_whose_rows_keep_crashing_the_child_is_folded_without_them_and_rej
 
     assert "ended with signal 8" in actual.rejection and actual.receipt.entries == expected.receipt.entries
     assert not decode_state(actual.state).rounds
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a native crash in a small round would end the site")
-def test_small_round_is_not_evaluated_in_the_process_of_the_core(tmp_path, monkeypatch):
-    actual, expected = fold_in_child(tmp_path, monkeypatch, fold_process.MIN_SAMPLE_COUNT)
-
-    assert actual.tower_patch == expected.tower_patch
 
 
 def test_harmful_delta_is_folded_with_a_smaller_step():

@@ -46,7 +46,27 @@ def validate_samples(pair, samples, is_stored, tower_count=6):
 def test_one_tower_cannot_fail_a_served_hub_model(correct_count, is_stored):
     pair = get_trained_pair()
     samples = [draw_biased_sample(pair), *draw_correct_samples(correct_count)]
-    assert validate_samples(pair, samples, is_stored) == bool(correct_count)
+    result = validate_samples(pair, samples, is_stored)
+    assert result.is_valid == (result.suspicion is None) == bool(correct_count)
+
+
+@pytest.mark.parametrize("correct_row_count", [150, 600])
+def test_one_of_two_towers_cannot_pass_a_bad_hub_model(correct_row_count):
+    untrained = train_model_pair(draw_rows(2000), HEADS, 6, step_count=0).hub
+    pair, rows = dataclasses.replace(get_trained_pair(), hub=untrained), draw_rows(2000, seed=9)
+    labels = PairAnswers(pair, rows).probabilities["hub"].argmax(axis=1).astype(np.uint8)
+    biased = Sample(SampleOrigin("biased"), dataclasses.replace(rows, labels=labels))
+    samples = [biased, Sample(SampleOrigin("correct"), draw_rows(correct_row_count, seed=1))]
+
+    result = validate_samples(pair, samples, is_stored=False)
+
+    assert not result.is_valid and bool(result.suspicion) == (correct_row_count == 600)
+    with pytest.raises(InputError, match="the hub model is wrong"):
+        validate_samples(pair, [*samples, *draw_correct_samples(1)], is_stored=False)
+
+
+def test_two_towers_pass_a_healthy_hub_model():
+    assert validate_samples(get_trained_pair(), draw_correct_samples(2), is_stored=False) == (True, None)
 
 
 def test_two_towers_or_the_only_tower_of_a_fleet_fail_an_untrained_hub_model():
@@ -67,7 +87,7 @@ def test_sample_without_a_tower_id_is_not_a_second_tower():
     pair = get_trained_pair()
     sample = draw_biased_sample(pair)
     for samples in ([sample._replace(origin=SampleOrigin())], [sample, sample._replace(origin=SampleOrigin())]):
-        assert not validate_samples(pair, samples, is_stored=False)
+        assert not validate_samples(pair, samples, is_stored=False).is_valid
 
 
 def test_one_tower_with_many_outcomes_cannot_hide_a_worse_import():

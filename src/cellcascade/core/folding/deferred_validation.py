@@ -1,7 +1,6 @@
 """Validates the hub model of an import that was committed without labelled rows, as soon as hubs submit some."""
 
 import asyncio
-import functools
 
 from msgspec.structs import replace
 
@@ -9,7 +8,8 @@ from cellcascade.core.folding.batch_intake import BatchIntake
 from cellcascade.core.release.rollback import commit_rollback
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.state import CoreState, Snapshot
-from cellcascade.core.validation.model_checks import validate_served_hub_model
+from cellcascade.core.validation.child_process import run_in_child
+from cellcascade.core.validation.model_checks import ServedModelResult, validate_served_hub_model
 from cellcascade.errors import InputError
 from cellcascade.generation.history import Verdict
 from cellcascade.generation.manifest import Manifest
@@ -69,22 +69,22 @@ class DeferredValidator:
         self._attempts[number], queued_samples = attempt, self._intake.list_queued_samples()
         pair = await self._replica.blobs.load_pair(manifest)
         samples, settings = await self._replica.read_samples(base), self._context.fleet.learning
-        validate_model = functools.partial(validate_served_hub_model, pair, number, samples, queued_samples, settings)
+        arguments = pair, number, samples, queued_samples, settings, len(self._context.fleet.towers)
         try:
-            is_valid = await asyncio.to_thread(validate_model, tower_count := len(self._context.fleet.towers))
+            result = await asyncio.to_thread(
+                lambda: run_in_child(self._context.disk, validate_served_hub_model, *arguments)
+            )
+        except ChildProcessError as error:  # The rows of one tower can cause that.
+            result = ServedModelResult(False, f"the reported outcomes cannot be evaluated: {error}")
         except InputError as error:
             del self._attempts[number]
             await self._reject_import(base, number, str(error))
             return
-        if is_valid:
+        if result.is_valid:
             del self._attempts[number]
             await self._replica.commit_state(base, _remove_import(state, number))
-        elif tower_count > 1:
-            try:
-                await asyncio.to_thread(validate_model, 1)
-                self._suspicions.pop(number, None)
-            except InputError as error:
-                self._suspicions[number] = f"generation {number}: {error}; no second tower has confirmed that"
+        elif result.suspicion:
+            self._suspicions[number] = f"generation {number}: {result.suspicion}; no second tower has confirmed that"
 
     async def _reject_import(self, base: Snapshot, number: int, reason: str) -> None:
         baseline, state = base.state.unvalidated_imports[number], _remove_import(base.state, number)

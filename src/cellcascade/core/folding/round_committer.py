@@ -16,7 +16,6 @@ from cellcascade.core.store.branch_limit import reserve_branch
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import ConflictError, Replica, Successor
 from cellcascade.core.store.state import CoreState, Snapshot
-from cellcascade.core.validation.model_checks import validate_import
 from cellcascade.delta.merge import BatchSum
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest
@@ -125,11 +124,13 @@ class RoundCommitter:
                 trusted_rows, samples = await read_trusted_rows(self._replica, base, samples, parent_pair.schema)
         except InputError as error:
             rejection = str(error)
+        # A withheld parent has not been compared with what the towers serve.
+        is_compared = is_served and not rejection and parent.content_hash != released.content_hash
         candidate = await asyncio.to_thread(
             fold_batches,
             self._context.disk,
-            parent,
             parent_pair,
+            await self._replica.blobs.load_pair(released) if is_compared else None,
             batch_sum,
             samples if is_served else None,
             self._context.fleet.learning,
@@ -137,15 +138,6 @@ class RoundCommitter:
             trusted_rows,
         )
         rejection = rejection or candidate.rejection
-        if is_served and not rejection and parent.content_hash != released.content_hash:
-            # The parent was withheld, so the candidate has not yet been compared with what the towers serve.
-            current, settings = await self._replica.blobs.load_pair(released), self._context.fleet.learning
-            try:
-                await asyncio.to_thread(
-                    validate_import, candidate.pair, current, samples, settings, trusted_rows, is_learned=True
-                )
-            except InputError as error:
-                rejection = str(error)
         if candidate.hub_error is not None:
             self._context.log.emit_event("hub_training_failed", "warning", error=candidate.hub_error)
         start_trial = self._releaser.plan_trial(lineage, has_new_hub_model=False)

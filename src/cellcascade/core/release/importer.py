@@ -2,11 +2,14 @@
 
 import asyncio
 import contextlib
+import dataclasses
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 
 from msgspec.structs import replace
 
+from cellcascade.config.learning import LearningSettings
 from cellcascade.core.release.releaser import Releaser
 from cellcascade.core.release.trusted_rows import read_trusted_rows
 from cellcascade.core.store.leadership import Leadership
@@ -14,6 +17,7 @@ from cellcascade.core.store.ledger import Ledger
 from cellcascade.core.store.replica import ConflictError, Replica, Successor, Transition
 from cellcascade.core.store.replicated_blobs import Proposal
 from cellcascade.core.store.state import RESUMED_REQUEST_PREFIX, CoreState, QueuedImport, Snapshot
+from cellcascade.core.validation.child_process import ResultT, run_in_child
 from cellcascade.core.validation.import_precision import validate_import_precision
 from cellcascade.core.validation.model_checks import validate_import
 from cellcascade.delta.records import MAX_STALENESS
@@ -25,7 +29,7 @@ from cellcascade.generation.schema_fetch import compute_schema_hash, read_schema
 from cellcascade.generation.transfer_time import check_model_sizes
 from cellcascade.link.rpc import CallError, Peer, RetryLaterError, Router
 from cellcascade.model.format.tensors import compute_spec_ref, decode_spec
-from cellcascade.model.spec import ModelPair
+from cellcascade.model.spec import Gate, ModelPair
 from cellcascade.model.training.pair import check_model_pair
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.blob_ref import BlobRef
@@ -170,8 +174,14 @@ class Importer:
             if blobs.has_blob(ref) and len(blobs.map_blob(ref)) != ref.size_bytes:
                 raise InputError(f"blob {ref.sha256} does not have the declared size of {ref.size_bytes} bytes")
         pair = ModelPair(load_model(blobs, request.tower_spec), load_model(blobs, request.hub_spec), request.gates)
-        check_model_pair(pair)
+        self._evaluate_models(check_model_pair, pair)
         return pair
+
+    def _evaluate_models(self, function: Callable[..., ResultT], *arguments: object) -> ResultT:
+        try:
+            return run_in_child(self._context.disk, function, *arguments)
+        except ChildProcessError as error:  # The other site would fail likewise.
+            raise InputError(f"the pair cannot be validated: {error}") from error
 
     async def _commit_pair(self, base: Snapshot, pair: ModelPair, request: PublishRequest, operator_id: str) -> None:
         blobs = self._replica.blobs
@@ -182,7 +192,7 @@ class Importer:
                     f"generation {base.released.number} was released with another schema after `publish` had started. "
                     "Publish the pair again, so that it inherits from that schema and is checked against it"
                 )
-        samples, is_validated = await self._replica.read_samples(base), False
+        samples, current, trusted_rows = await self._replica.read_samples(base), None, None
         if not request.skip_validation:
             if samples is None and base.state.samples is not None and blobs.has_peers:
                 try:
@@ -193,13 +203,13 @@ class Importer:
             current = await blobs.load_pair(base.released) if base.released else None
             arguments = self._replica, base, samples, (current or pair).schema, pair.schema
             trusted_rows, samples = await read_trusted_rows(*arguments)
-            settings = self._context.fleet.learning
-            is_validated = await asyncio.to_thread(validate_import, pair, current, samples, settings, trusted_rows)
         elif base.released and base.state.validation_rows:
             with contextlib.suppress(CallError, InputError):  # This only records the schema of the trusted rows.
                 schema = await read_schema(base.released, blobs.read_blob)
                 _, samples = await read_trusted_rows(self._replica, base, samples, schema)
-        pair = await asyncio.to_thread(validate_import_precision, pair, samples, request.skip_validation)
+        inputs = pair, current, samples, self._context.fleet.learning, trusted_rows, request.skip_validation
+        is_validated, gates = await asyncio.to_thread(lambda: self._evaluate_models(_validate_pair, *inputs))
+        pair = dataclasses.replace(pair, gates=gates)
         repeated = _find_repeated_generation(base, pair)
         lineage = base.state.next_generation
         if base.released is None or request.skip_canary:
@@ -224,6 +234,19 @@ class Importer:
             baseline = None if request.skip_canary else state.trial_baseline or state.release.released or None
             state = replace(state, unvalidated_imports=state.unvalidated_imports | {state.next_generation: baseline})
         await self._replica.commit_generation(base.replace_state(state), successor)
+
+
+def _validate_pair(
+    pair: ModelPair,
+    current: ModelPair | None,
+    samples: bytes | None,
+    settings: LearningSettings,
+    trusted_rows: bytes | None,
+    skip_validation: bool,
+) -> tuple[bool, tuple[Gate, ...]]:
+    """Return whether `pair` was validated on labelled rows, and its gates with their row encodings."""
+    is_validated = not skip_validation and validate_import(pair, current, samples, settings, trusted_rows)
+    return is_validated, validate_import_precision(pair, samples, skip_validation).gates
 
 
 def _check_unpaused_canary(state: CoreState) -> None:

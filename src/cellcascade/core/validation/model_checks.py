@@ -2,6 +2,7 @@
 
 import contextlib
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -41,6 +42,13 @@ _PROBE_ROW_COUNT = 512
 _MIN_PERMUTED_CORRELATION = 0.6
 
 Mask = NDArray[np.bool_]
+
+
+class ServedModelResult(NamedTuple):
+    is_valid: bool
+    """False while the rows are too few to decide."""
+    suspicion: str | None = None
+    """Why the rows of one tower would fail the model, if too few others have confirmed or refuted that."""
 
 
 def validate_import(
@@ -97,17 +105,17 @@ def validate_served_hub_model(
     queued_samples: Sequence[bytes],
     settings: LearningSettings,
     tower_count: int,
-) -> bool:
-    """Check the hub model of the import `generation` on the samples since then. Return whether there were enough.
+) -> ServedModelResult:
+    """Check the hub model of the import `generation` on the samples since then.
 
     It must also choose more wrong classes, because drift and wrong labels raise the more confident model's loss most.
-    If `tower_count` is above 1, the rows of one tower can neither fail nor pass it.
+    If `tower_count` is above 1, the rows of one tower can neither fail nor pass it, so two that disagree need a third.
     """
     stored = LearningState(rounds=[item for item in decode_state(state).rounds if item.generation >= generation])
     queued = weight_by_traffic(remove_outliers(decode_samples(queued_samples, pair)), pair)
     stored.add_round(generation, queued, pair, _compute_import_row_limit(pair))
     if not (served := stored.get_rows(pair)):
-        return False
+        return ServedModelResult(False)
     rows, senders = served.rows, served.senders
     answers, weights = PairAnswers(pair, rows), np.ones(len(rows), np.float32)  # No busy tower may decide it.
     errors = {
@@ -117,20 +125,27 @@ def validate_served_hub_model(
     excess = errors["hub"] - errors["tower"]
 
     def is_hub_worse(mask: Mask) -> bool:
-        masks = mask, exclude_extreme_sender(senders, excess, mask) if tower_count > 1 else mask
-        return mask.sum() >= _MIN_SERVED_ROWS and all(
-            _is_hub_worse(losses, part, weights, settings) for part in masks for losses in (answers.losses, errors)
-        )
+        return all(_is_hub_worse(losses, mask, weights, settings) for losses in (answers.losses, errors))
 
+    is_disputed, suspicion = False, None
     for gate in pair.gates:
-        mask = rows.decision_types == gate.decision_type
-        if is_hub_worse(mask) or is_hub_worse(mask := exclude_extreme_sender(senders, -excess, mask)):
-            raise InputError(
+        all_senders = rows.decision_types == gate.decision_type
+        others = exclude_extreme_sender(senders, -excess, all_senders)
+        is_refutable = exclude_extreme_sender(senders, excess, others).sum() >= _MIN_SERVED_ROWS
+        for mask in filter(is_hub_worse, (all_senders, others)):
+            is_disputed |= not is_refutable
+            if mask.sum() < _MIN_SERVED_ROWS:
+                continue
+            reason = (
                 f"the hub model is wrong on {errors['hub'][mask].mean():.0%} of {mask.sum()} reported "
                 f"{gate.decision_type.label} outcomes, and the tower model on {errors['tower'][mask].mean():.0%}"
             )
+            if tower_count <= 1 or is_hub_worse(exclude_extreme_sender(senders, excess, mask)):
+                raise InputError(reason)
+            if not is_refutable:
+                suspicion = suspicion or reason
     has_enough_senders = tower_count <= 1 or count_rows_outside_largest_sender(senders) >= _MIN_SERVED_ROWS
-    return len(rows) >= MIN_CALIBRATION_ROWS and has_enough_senders
+    return ServedModelResult(len(rows) >= MIN_CALIBRATION_ROWS and has_enough_senders and not is_disputed, suspicion)
 
 
 def validate_learned_pair(pair: ModelPair, parent: ModelPair, recent: WeightedRows) -> None:

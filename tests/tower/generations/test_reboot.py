@@ -1,13 +1,14 @@
 """A tower that lost its watermark. The cluster fails any test in which a tower's generation decreases."""
 
 import asyncio
+import itertools
 
 import pytest
 
 from cellcascade.config.fleet import Tower
 from cellcascade.generation.messages import POLL_HUB, RECORD_ACTIVATION, Activation, HubPoll
 from cellcascade.link.rpc import RetryLaterError
-from tests.generation.sync_cluster import MACHINE_IDS, use_cluster
+from tests.generation.sync_cluster import MACHINE_IDS, run_on_cluster, use_cluster
 
 
 async def move_tower_to_a_stale_hub(cluster, rehome_count):
@@ -138,13 +139,21 @@ async def test_towers_of_a_hub_that_was_restored_whole_take_their_bound_from_the
     await cluster.wait_for_towers(4, 30)
 
 
-@use_cluster
-async def test_towers_serve_generation_1_after_a_regional_power_loss(cluster):
-    await asyncio.sleep(5)  # A tower's first record becomes current on a machine with its first poll there.
+async def lose_regional_power(cluster, watermark_ids):
     cluster.partition_nodes(["core"])
     for node_id in (*MACHINE_IDS, "tower-0", "tower-1"):
-        cluster.restart_node(node_id, keep_watermark=node_id in MACHINE_IDS)  # As `init` sets them up.
+        cluster.restart_node(node_id, keep_watermark=node_id in watermark_ids)
     await cluster.wait_for_towers(1, 5)
+
+
+@pytest.mark.parametrize("watermark_ids", [MACHINE_IDS, *itertools.combinations(MACHINE_IDS, 2)], ids="+".join)
+def test_towers_serve_generation_1_after_a_regional_power_loss(watermark_ids):
+    run_on_cluster(lambda cluster: lose_regional_power(cluster, watermark_ids))
+
+
+@pytest.mark.xfail(strict=True, reason="without any watermark, a power loss looks like a restore of all disks")
+def test_towers_serve_generation_1_after_a_regional_power_loss_without_watermarks():
+    run_on_cluster(lambda cluster: lose_regional_power(cluster, ()))
 
 
 @use_cluster

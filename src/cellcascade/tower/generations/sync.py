@@ -39,6 +39,7 @@ RECORD_KEY_FILE = "record-key"
 """On a persistent watermark: the record key that two hub machines have stored."""
 MAX_HOLD_S = 1.0
 RECORD_TIMEOUT_S = 5.0
+FIRST_RECORD_TIMEOUT_S = 1.0
 MAX_PREFETCH_DELAY_S = 10.0
 
 
@@ -265,6 +266,8 @@ class TowerGenerationSync:
             raise InputError(f"cannot load the tower model of generation {number}: {error}") from error
         if not self._state.is_recorded_at_hub(number):
             await self._record_at_hub(number)
+            if not self._state.get_active():
+                await self._make_records_current(number)
         if number > self._watermark_number:
             await asyncio.to_thread(self._write_activation, self._store.signed_manifests[number])
         self._state.handle_activation(number)
@@ -293,6 +296,19 @@ class TowerGenerationSync:
                 return
         awaited_ids = ", ".join(sorted(set(machine_ids) - recorded_ids))
         raise RetryLaterError(f"two hub machines must record the activation first; awaiting {awaited_ids}")
+
+    async def _make_records_current(self, number: int) -> None:
+        """Write to each responsive machine, because a forwarded first record gives no bound after a power loss.
+
+        A machine that misses this call gets a current record from the tower's next poll.
+        """
+        activation = Activation(number, self._get_record_key())
+
+        async def write_machine_record(machine_id: str) -> None:
+            with contextlib.suppress(CallError):
+                await self._transport.call_method(machine_id, RECORD_ACTIVATION, activation, FIRST_RECORD_TIMEOUT_S)
+
+        await asyncio.gather(*map(write_machine_record, sorted(self._responsive_ids)))
 
     async def _save_record_key(self, key: int) -> None:
         if self._has_persistent_watermark:

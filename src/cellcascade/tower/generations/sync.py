@@ -41,6 +41,7 @@ MAX_HOLD_S = 1.0
 RECORD_TIMEOUT_S = 5.0
 FIRST_RECORD_TIMEOUT_S = 1.0
 MAX_PREFETCH_DELAY_S = 10.0
+RELEASE_WAIT_S = 0.5
 
 
 class TowerGenerationSync:
@@ -92,6 +93,22 @@ class TowerGenerationSync:
 
     def is_downloading(self) -> bool:
         return self._fetcher.remaining_bytes > 0
+
+    async def load_baseline(self, active: int, previous: int) -> tuple[Manifest, Model] | None:
+        """Wait for a release, and return the baseline of the trial of `active`, unless `previous` has its content.
+
+        Raise MissingBlobError if its tower model is not on the disk.
+        """
+        while (release := self._state.release) is None:
+            await asyncio.sleep(RELEASE_WAIT_S)
+        number = release.released if active == release.canary else None
+        if active == release.released and release.recovery and active not in release.recovery.healthy:
+            number = release.recovery.trial_baseline or release.rollback_target
+        baseline, predecessor = map(self._store.manifests.get, (number or 0, previous))
+        if baseline is None or (predecessor and predecessor.content_hash == baseline.content_hash):
+            return None
+        spec_ref = baseline.tower.spec
+        return baseline, self._recent_models.get(spec_ref) or await run_job(copy_model, self._blobs, spec_ref)
 
     async def _read_activation(self, disk: Disk) -> int:
         try:

@@ -41,6 +41,15 @@ def test_random_loss_is_not_reported_as_a_lower_mtu_or_kept_as_a_policer():
     assert link.synced_bytes / 20 > 140_000
 
 
+def test_random_loss_on_a_fast_link_never_lowers_the_mtu():
+    link = VirtualLink(links={"tower_budget_mbps": 20}, rate_mbps=20, loss=0.05)
+    link.start_download()
+    for _ in range(50):
+        link.advance_time(0.1)
+        assert link.scheduler.mtu.size_bytes == 1500
+    assert link.synced_bytes > 3_000_000
+
+
 @pytest.mark.parametrize("has_download", [True, False])
 def test_policer_is_treated_as_congestion(has_download):
     link = VirtualLink(policer_mbps=0.5, round_trip_ms=25)

@@ -39,6 +39,8 @@ class Flow:
     sent_s: float = -math.inf
     loss_run_length: int = 1 << 30
     """The consecutive exchanges that were lost. The time before the first response counts as an outage."""
+    delivery_times_s: tuple[dict[int, float], dict[int, float]] = field(default_factory=lambda: ({}, {}))
+    """For requests and for responses above the minimum MTU, by wire size: when the last answered exchange was sent."""
 
 
 class Exchange(msgspec.Struct, eq=False, gc=False):

@@ -195,7 +195,7 @@ class LinkScheduler:
         self._metrics["link_bytes_total:down"] += wire_bytes
         exchange.arrival_s = machine.answered_s = arrival_s
         exchange.flow.unanswered_since_s, machine.is_reset, machine.missed_heartbeat_count = math.inf, False, 0
-        self.mtu.record_delivery(exchange.request_bytes, wire_bytes)
+        self.mtu.record_delivery(exchange, wire_bytes)
         if exchange.hold_s < MAX_HOLD_TIME_S:
             self.model.record_response(exchange, wire_bytes)
         on_response(payload, exchange, now_s)
@@ -209,7 +209,7 @@ class LinkScheduler:
                 if now_s > exchange.deadline_s + RESPONSE_GRACE_S:
                     self._release_exchange(exchange_id, 0, now_s)
                     if machine.answered_s > exchange.sent_s + EXPIRY_INTERVAL_S:
-                        self.mtu.record_loss(max(exchange.request_bytes, exchange.response_bytes))
+                        self.mtu.record_loss(exchange)
 
     def _handle_ping(self, payload: bytes, exchange: Exchange, now_s: float) -> None:
         flows = [flow for machine in self.machines.values() for flow in machine.flows.values()]

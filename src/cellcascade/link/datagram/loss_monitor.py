@@ -105,14 +105,25 @@ class PathMtu:
         """Return whether a probe should confirm `size_bytes`."""
         return len(self._lost_sizes) > 1
 
-    def record_loss(self, packet_bytes: int) -> None:
-        """An exchange with a machine that answers other requests has been lost."""
-        if self.min_bytes < packet_bytes <= self.size_bytes:
-            self._lost_sizes.append(packet_bytes)
+    def record_loss(self, exchange: Exchange) -> None:
+        """`exchange` has been lost, although its machine answers other requests.
+
+        Losses expire in groups, so one counts only if its flow has since carried no packet as large in its direction.
+        """
+        sizes = exchange.request_bytes, exchange.response_bytes
+        if self.min_bytes < max(sizes) <= self.size_bytes and any(
+            lost_bytes > max([self.min_bytes, *(size for size, sent_s in times_s.items() if sent_s >= exchange.sent_s)])
+            for lost_bytes, times_s in zip(sizes, exchange.flow.delivery_times_s, strict=True)
+        ):
+            self._lost_sizes.append(max(sizes))
             if len(self._lost_sizes) == _BLACK_HOLE_LOSS_COUNT:
                 self.size_bytes, self._lost_sizes = self.min_bytes, []
 
-    def record_delivery(self, request_bytes: int, response_bytes: int) -> None:
+    def record_delivery(self, exchange: Exchange, response_bytes: int) -> None:
+        if (request_bytes := exchange.request_bytes) > self.min_bytes:
+            exchange.flow.delivery_times_s[0][request_bytes] = exchange.sent_s
+        if response_bytes > self.min_bytes:
+            exchange.flow.delivery_times_s[1][response_bytes] = exchange.sent_s
         if self._lost_sizes:
             self._lost_sizes = [size for size in self._lost_sizes if size > max(request_bytes, response_bytes)]
         if request_bytes == response_bytes == self.max_bytes:

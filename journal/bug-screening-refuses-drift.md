@@ -8,11 +8,21 @@ two periods, although no other tower had reported between them.
 
 **Fix.** A tower is faulty only if it is also an outlier among the samples that arrived since its first outlier, at
 least half a period later. Samples of removed towers are dropped, and others expire after six periods on the machine's
-clock. Deltas carry no time; deriving one from the sequence number was rejected, because a tower with few outcomes skips
-periods.
+clock.
 
-**Cost.** A tower that becomes faulty during an outage gets its queued deltas accepted. Four towers must report before
-one is refused. Towers that need over half a period to upload samples from before the drift can still make a faster one
-an outlier.
+That left a race: towers that needed over half a period to upload samples from before the drift still made a faster one
+an outlier. Arrival says nothing about a sample's age, so a sample now carries the wall-clock time at which its period
+ended, and counts only if that is after the earlier outlier's. That alone failed when drift began within a period:
+a tower's second sample had all of it, and the others' latest samples only a part. So the first outlier must also be an
+outlier among the later samples, which have at least as much drift. The condition on arrival stays, so a clock error
+can only remove samples from the comparison.
 
-**Test.** The last three tests in `tests/hub/deltas/test_screening.py`.
+Three alternatives were rejected. The sequence number gives no time,
+because a tower with few outcomes skips periods. An age in the upload's header reaches only one of the three machines.
+A monotonic time needs an offset, which a restarted machine has lost.
+
+**Cost.** 9 bytes per sample, which older releases ignore. Four towers must report before one is refused, and towers
+whose clocks are behind delay that by their error. A tower that becomes faulty during an outage gets its queued deltas
+accepted. The race remains for towers of 0.4.0 and earlier, and for a tower whose clock is periods behind the others'.
+
+**Test.** The tests of drift, of clocks and of forgotten samples in `tests/hub/deltas/test_screening.py`.

@@ -28,6 +28,8 @@ class SampleOrigin(msgspec.Struct, frozen=True, array_like=True):
     """The generation that was active when the first of them was reported."""
     excess_loss: Annotated[float, msgspec.Meta(ge=-100, le=100)] | None = None
     """A lower confidence bound on how much their log loss exceeded the loss that the tower model predicted."""
+    end_unix_s: Annotated[float, msgspec.Meta(ge=-(2**53), le=2**53)] | None = None
+    """When the tower stopped collecting them, on its wall clock."""
 
 
 UNKNOWN_ORIGIN = SampleOrigin()

@@ -14,10 +14,10 @@ from tests.hub.deltas.delta_cluster import run_on_cluster
 from tests.model.synthetic import draw_rows
 
 
-def encode_delta(tower_index, period, excess_loss=0.0, scale=1.0):
+def encode_delta(tower_index, period, excess_loss=0.0, scale=1.0, end_unix_s=None):
     rows = draw_rows(32, seed=100 * period + tower_index)
     rows = dataclasses.replace(rows, features=rows.features * np.float32(scale))
-    origin = SampleOrigin(f"tower-{tower_index}", 1000, period, excess_loss)
+    origin = SampleOrigin(f"tower-{tower_index}", 1000, period, excess_loss, end_unix_s)
     content = build_delta_content(period, 1, np.ones(4, np.float32), 100, rows, origin)
     return msgspec.msgpack.encode(Delta(DeltaId(origin.tower_id, "0" * 16, period), content))
 
@@ -64,6 +64,41 @@ def test_drift_during_an_outage_refuses_none_of_the_queued_deltas():
         for period in range(2, 6 + (index < 2)):
             now_s = 6 + (index >= 2 or period == 6)
             assert not screening.screen_delta(encode_delta(index, period, excess_loss=2), now_s, period_s=1)
+
+
+@pytest.mark.parametrize("excess_losses", [(0, 2, 2, 2), (0, 0.9, 2, 2)], ids=["between_periods", "within_a_period"])
+@pytest.mark.parametrize("lag_count", [1, 2])
+def test_drift_refuses_no_tower_that_empties_its_outbox_faster_than_the_others(excess_losses, lag_count):
+    screening = TowerScreening({})
+    screen_period(screening, 1)
+    for step in range(4 + lag_count):  # Each upload takes a period, and tower 0 is `lag_count` deltas ahead.
+        for index in range(8):
+            if 0 <= (position := step - lag_count * (index > 0)) < 4:
+                data = encode_delta(index, 2 + position, excess_losses[position], end_unix_s=2 + position + index / 10)
+                assert not screening.screen_delta(data, now_s=6 + step, period_s=1, now_unix_s=6 + step)
+
+
+@pytest.mark.parametrize(
+    ("faulty_offset_s", "other_offset_s", "expected_periods"),
+    [(0, 0, [2, 3, 4, 5]), (1e6, 0, [2, 3, 4, 5]), (-1e6, 0, [2, 3, 4, 5]), (0, 1e6, [2, 3, 4, 5]), (0, -2, [3, 4, 5])],
+)
+def test_wrong_clock_at_most_delays_a_refusal(faulty_offset_s, other_offset_s, expected_periods):
+    screening, refusals = TowerScreening({}), []
+    for period in range(1, 6):
+        for index in reversed(range(8)):
+            end_unix_s = period + (other_offset_s if index else faulty_offset_s)
+            data = encode_delta(index, period, excess_loss=2 * (index == 0), end_unix_s=end_unix_s)
+            if screening.screen_delta(data, now_s=period, period_s=1, now_unix_s=period):
+                refusals.append((index, period))
+    assert refusals == [(0, period) for period in expected_periods]
+
+
+def test_tower_that_becomes_faulty_just_after_drift_is_refused_from_its_second_faulty_period():
+    screening = TowerScreening({})
+    screen_period(screening, 1)
+    assert not screening.screen_delta(encode_delta(0, 2, excess_loss=2), now_s=2, period_s=1)
+    refusals = [screen_period(screening, period, {"excess_loss": 5}, excess_loss=2) for period in (3, 4, 5)]
+    assert refusals == [[], [0], [0]]
 
 
 def test_silent_towers_do_not_make_the_drift_of_the_others_a_fault():

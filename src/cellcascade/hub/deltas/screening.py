@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import time
 from collections.abc import Container
 from typing import NamedTuple
 
@@ -26,8 +27,10 @@ class _Observation(NamedTuple):
     lineage: int
     summary: Floats
     arrival_s: float
-    outlier_since_s: float = math.inf
-    """When the first of the tower's consecutive outliers arrived."""
+    end_unix_s: float
+    """When the tower completed the sample. A later time than its arrival, or none, counts as its arrival."""
+    first_outlier: "_Observation | None" = None
+    """The first of the tower's consecutive outliers."""
     explanation: str | None = None
     """Why the sample was an outlier, if it was."""
     is_faulty: bool = False
@@ -36,9 +39,9 @@ class _Observation(NamedTuple):
 class TowerScreening:
     """A tower is faulty from its second consecutive outlier until its next usual sample.
 
-    Drift makes outliers of the first towers to report it, so the later outlier must also be one among the samples that
-    have arrived since the first. A machine also sees the copies from its peers, so each compares all towers of the hub.
-    A restart only delays a refusal.
+    Drift makes outliers of the first towers to report it, so both outliers must also be outliers among the samples
+    that were completed and have arrived since the first. Those have at least as much drift as the first. A machine also
+    sees the copies from its peers, so each compares all towers of the hub. A restart only delays a refusal.
     """
 
     def __init__(self, conditions: dict[str, str]) -> None:
@@ -53,23 +56,22 @@ class TowerScreening:
         }
         self._update_condition()
 
-    def screen_delta(self, data: bytes, now_s: float, period_s: float) -> str | None:
+    def screen_delta(self, data: bytes, now_s: float, period_s: float, now_unix_s: float = math.inf) -> str | None:
         """Record the validated, encoded delta, unless it is a repeat. Return why its tower is faulty, or None."""
         delta = msgspec.msgpack.decode(data, type=Delta)
         previous, sample = self._observations.get(delta.id.tower_id), decode_sample(delta.content.sample)
         if not sample.rows:
             return None
         if previous is None or previous.delta_id != delta.id:
-            content, since_s = delta.content, previous.outlier_since_s if previous else math.inf
-            summary = summarize_sample(sample)
-            self._add_observation(
-                _Observation(delta.id, content.base_generation, content.lineage, summary, now_s, since_s), period_s
-            )
+            content, summary = delta.content, summarize_sample(sample)
+            end_unix_s = now_unix_s if sample.origin.end_unix_s is None else min(sample.origin.end_unix_s, now_unix_s)
+            new = _Observation(delta.id, content.base_generation, content.lineage, summary, now_s, end_unix_s)
+            self._add_observation(new, previous.first_outlier if previous else None, period_s)
             self._update_condition()
         observation = self._observations[delta.id.tower_id]
         return observation.explanation if observation.is_faulty else None
 
-    def _add_observation(self, new: _Observation, period_s: float) -> None:
+    def _add_observation(self, new: _Observation, first_outlier: _Observation | None, period_s: float) -> None:
         self._observations = {
             tower_id: item
             for tower_id, item in (self._observations | {new.delta_id.tower_id: new}).items()
@@ -80,13 +82,21 @@ class TowerScreening:
             for item in self._observations.values()
             if (item.lineage, len(item.summary)) == (new.lineage, len(new.summary))
         ]
-        explanation = OutlierDetector([item.summary for item in items]).explain_outlier(new.summary)
-        since_s, is_faulty = min(new.outlier_since_s, new.arrival_s) if explanation else math.inf, False
+        if not (explanation := OutlierDetector([item.summary for item in items]).explain_outlier(new.summary)):
+            return
+        first, is_faulty = first_outlier or new, False
         # After an outage, a tower's queued deltas arrive together, and before those of other towers.
-        if new.arrival_s >= since_s + period_s / 2:
-            later_summaries = [item.summary for item in items if item.arrival_s >= since_s]
-            is_faulty = OutlierDetector(later_summaries).explain_outlier(new.summary) is not None
-        new = new._replace(outlier_since_s=since_s, explanation=explanation, is_faulty=is_faulty)
+        if new.arrival_s >= first.arrival_s + period_s / 2:
+            later_summaries = [
+                item.summary
+                for item in items
+                if item is new or (item.arrival_s >= first.arrival_s and item.end_unix_s >= first.end_unix_s)
+            ]
+            detector = OutlierDetector(later_summaries)
+            if detector.explain_outlier(new.summary):
+                is_faulty = detector.explain_outlier(first.summary) is not None
+                first = first if is_faulty else new
+        new = new._replace(first_outlier=first, explanation=explanation, is_faulty=is_faulty)
         self._observations[new.delta_id.tower_id] = new
 
     def _update_condition(self) -> None:
@@ -112,4 +122,4 @@ class HubScreening:
         tower_ids = {tower.id for tower in fleet.towers_by_hub_id[fleet.get_hub(self._context.node_id).id]}
         max_age_s = _MAX_SAMPLE_AGE * max(period_s, fleet.release.generation_period_s)
         self._screening.expire_samples(now_s - max_age_s, tower_ids)
-        return self._screening.screen_delta(data, now_s, period_s)
+        return self._screening.screen_delta(data, now_s, period_s, time.time())

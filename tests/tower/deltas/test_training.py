@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 import dataclasses
+import time
 from random import Random
 from types import SimpleNamespace
 
@@ -56,6 +57,14 @@ async def test_delta_improves_the_model_and_leaves_the_served_weights_unchanged(
     assert (content.base_generation, content.row_count, len(decode_sample(content.sample).rows)) == (5, 968, 32)
     assert compute_loss(apply_patch(model, content.update), test_rows) < 0.9 * loss_before
     assert compute_loss(model, test_rows) == loss_before
+
+
+async def test_sample_states_the_end_of_its_period():
+    async with run_trainer() as (trainer, results):
+        start_unix_s = time.time()
+        trainer.add_outcomes(draw_rows(100))
+        content = await results.get()
+    assert start_unix_s <= decode_sample(content.sample).origin.end_unix_s <= time.time()
 
 
 async def test_too_few_outcomes_carry_over_to_the_next_period_and_generation():

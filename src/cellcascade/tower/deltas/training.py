@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import time
 from collections.abc import Awaitable, Callable, Generator
 from random import Random
 
@@ -91,7 +92,9 @@ class TowerTrainer:
         if self._active is None or self._reservoir is None or self._reservoir.added_count < settings.min_outcome_rows:
             return
         manifest, model, served_model = self._active
-        origin = SampleOrigin(self._context.node_id, self._reservoir.added_count, self._first_generation, 0.0)
+        origin = SampleOrigin(
+            self._context.node_id, self._reservoir.added_count, self._first_generation, 0.0, end_unix_s=time.time()
+        )
         rows, self._reservoir, seed = self._reservoir.get_rows(), None, self._context.random.getrandbits(64)
         arguments = model, manifest.number, manifest.lineage, rows, settings, seed, origin
         try:

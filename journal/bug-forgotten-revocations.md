@@ -14,7 +14,7 @@ count a machine's report until then, so it commits no command first.
 
 **Cost.** A recovery after a restore of the credential directory takes a few seconds longer. An unreadable file stops a node's
 start. A read-only credential directory now reports `settings_not_stored` for a copied revocation too. A restored core that no hub
-has reached cannot know of a revocation, so it still serves that operator's `status` and `exclude`.
+has reached needed [another fix](bug-restored-core-obeys-revoked-operator.md).
 
 **Test.** tests/settings/test_trust.py, and `test_a_restored_core_adopts_the_revocations_and_keys_of_its_hubs` in
 tests/settings/test_push.py.

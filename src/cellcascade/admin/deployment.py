@@ -21,7 +21,7 @@ import msgspec
 import tomlkit
 from cryptography import x509
 
-from cellcascade.admin import CREDENTIALS_DIRECTORY, DEFAULT_OPERATOR_ID
+from cellcascade.admin import AUTHORITY_DIRECTORY, CREDENTIALS_DIRECTORY, DEFAULT_OPERATOR_ID
 from cellcascade.admin.authority import (
     DEFAULT_VALIDITY_DAYS,
     Authority,
@@ -51,7 +51,6 @@ from cellcascade.storage.file_disk import FileDisk
 
 FLEET_FILE = "fleet.toml"
 HUBS_DIRECTORY = "hubs"
-AUTHORITY_DIRECTORY = "authority"
 UNPUBLISHED_FILE = "unpublished"
 """Exists until the first `publish` or `pull`. It permits a generation 1 without asking the hubs."""
 ISSUED_FILE = f"{AUTHORITY_DIRECTORY}/issued.v1.json"

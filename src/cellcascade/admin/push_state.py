@@ -2,7 +2,8 @@
 
 import msgspec
 
-from cellcascade.admin.deployment import AUTHORITY_DIRECTORY, Deployment
+from cellcascade.admin import AUTHORITY_DIRECTORY
+from cellcascade.admin.deployment import Deployment
 from cellcascade.config.fleet import Fleet
 from cellcascade.errors import InputError
 from cellcascade.settings.encoding import decode_fleet

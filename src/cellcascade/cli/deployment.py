@@ -10,9 +10,9 @@ from typing import Annotated
 import typer
 from rich.console import Console
 
+from cellcascade.admin import AUTHORITY_DIRECTORY
 from cellcascade.admin.authority import DEFAULT_VALIDITY_DAYS
 from cellcascade.admin.deployment import (
-    AUTHORITY_DIRECTORY,
     FLEET_FILE,
     Deployment,
     create_deployment,

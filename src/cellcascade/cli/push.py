@@ -21,8 +21,6 @@ from cellcascade.cli.options import (
     print_result,
 )
 from cellcascade.config.fleet import Role
-from cellcascade.errors import InputError
-from cellcascade.link.identity.credentials import format_serial
 
 if TYPE_CHECKING:
     from cellcascade.admin.push import PushResult
@@ -126,11 +124,7 @@ def run_push(
 
     async def run_operation() -> "PushResult":
         with open_operator_credentials(deployment.fleet, deployment.fleet_path, credentials_path) as credentials:
-            if format_serial(credentials.read_certificate()) in deployment.fleet.revoked_certificates:
-                raise InputError(
-                    f"nothing was sent: the certificate in {credentials.directory} is revoked in the fleet file, so it "
-                    "could not follow the push. Pass another operator's --credentials, or run `fleet renew ID` first"
-                )
+            credentials.check_unrevoked(deployment.fleet)
             async with HttpTransport.for_operator(deployment.fleet, credentials) as transport:
                 push = Push(deployment, transport, show_progress, discarded_hub_ids)
                 return await (push.retire_keys if is_retirement else push.push_settings)(force)

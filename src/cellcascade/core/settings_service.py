@@ -12,6 +12,7 @@ from cellcascade.node.context import NodeContext
 from cellcascade.settings import messages
 from cellcascade.settings.encoding import decode_settings, encode_fleet
 from cellcascade.settings.messages import CORE_SCOPE, NodeProgress, Package, Settings, VersionQuery
+from cellcascade.settings.statements import StatementService
 from cellcascade.settings.store import PROBLEM_CONDITIONS, SettingsStore
 from cellcascade.settings.sync import SettingsSync
 from cellcascade.storage.file_disk import FileDisk
@@ -32,6 +33,7 @@ class CoreSettingsService(SettingsSync):
     ) -> None:
         super().__init__(context, transport, router, store)
         self._fleet_status = status
+        self._statements = StatementService(context, transport, router, store, self._install_lock)
         self._directory = store.credentials.directory / HUB_PACKAGE_DIRECTORY
         self._hub_packages: dict[str, Package] = {}
         self._hub_versions: dict[str, int] = {}
@@ -120,6 +122,10 @@ class CoreSettingsService(SettingsSync):
                 await self._store.adopt_trust(settings)
                 self._adopted_version = settings.version
 
+    async def _poll_source(self, source_id: str) -> None:
+        await super()._poll_source(source_id)
+        await self._statements.forward_statement(source_id)
+
     async def _maintain_store(self) -> None:
         """Adopt the trust of a hub's newer package. During a push, the node's own package follows."""
         await super()._maintain_store()
@@ -178,6 +184,7 @@ class CoreSettingsService(SettingsSync):
             encode_fleet(self._context.fleet),
             Package(newest.body, newest.signatures) if newest else None,
             self._store.get_adopted_serials(),
+            self._statements.nonce,
         )
 
     async def _get_progress(self, peer: Peer, request: Empty) -> dict[str, NodeProgress]:

@@ -35,6 +35,8 @@ class NodeContext:
     """The version of the signed settings that a hub machine offers to towers, or that a tower has been offered."""
     revocations_version: int = 0
     """The highest version of signed settings whose revocations are in `fleet`, even if the node has reverted it."""
+    may_lack_revocations: bool = False
+    """Set on a core node until the certificate authority has stated the revocations to this process."""
     has_unfolded_deltas: Callable[[], bool] = lambda: True
     """Set on a hub machine. It returns False only if the machine's verdict table is current and has no open entry."""
     metrics: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))

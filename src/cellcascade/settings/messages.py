@@ -11,6 +11,10 @@ from cellcascade.link.rpc import Empty, Method, Priority
 
 CORE_SCOPE = "_core"
 """A scope names the readers of a package: the core nodes, or, by its ID, one hub. No hub ID has an underscore."""
+REVOCATIONS_UNCONFIRMED = (
+    "the core may lack revocations, because it is recovering and no hub has reported; connect two machines of a hub, "
+    "or run this command in the deployment directory that has authority/"
+)
 
 
 class IssuedCertificate(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -53,9 +57,18 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
         return self.hub_id or CORE_SCOPE
 
 
+class RevocationStatement(msgspec.Struct, frozen=True):
+    """The revocations of a deployment directory, for a recovering core that no hub can give them."""
+
+    revoked_certificates: frozenset[str]
+    retired_authorities: frozenset[str]
+    nonces: frozenset[str]
+    """`CoreSettings.nonce` of the core nodes. It prevents the replay of a statement from before a revocation."""
+
+
 class Package(msgspec.Struct, frozen=True):
     body: bytes
-    """Compressed Settings."""
+    """Compressed Settings, or a RevocationStatement."""
     signatures: list[bytes]
     """One by each certificate authority that is not retired."""
     certificates: dict[str, bytes] = {}
@@ -72,6 +85,8 @@ class CoreSettings(msgspec.Struct, frozen=True):
     """A package of `newest_version`, which proves that version."""
     adopted_serials: frozenset[str] = frozenset()
     """The revocations in `fleet` that came from other settings than its addresses."""
+    nonce: str = ""
+    """Random for each start of the node. Releases up to 0.4.0 have none."""
 
 
 class VersionQuery(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -92,6 +107,7 @@ OFFER_SETTINGS = Method("settings.offer.v1", Package, Empty, (Role.HUB,), Priori
 """Returns a hub's package to a core site that has lost it."""
 LIST_DRAINED_MACHINES = Method("settings.drained.v1", Empty, list[str], (Role.OPERATOR,))
 WRITE_SETTINGS = Method("settings.write.v1", Package, Empty, (Role.OPERATOR,))
+WRITE_REVOCATIONS = Method("settings.revocations.v1", Package, Empty, (Role.OPERATOR, Role.CORE))
 WRITE_SIGNING_KEY = Method("settings.signing_key.v1", bytes, Empty, (Role.OPERATOR,))
 GET_CORE_SETTINGS = Method("settings.core.v1", Empty, CoreSettings, (Role.OPERATOR,))
 GET_PROGRESS = Method("settings.progress.v1", Empty, dict[str, NodeProgress], (Role.OPERATOR,))

@@ -20,7 +20,7 @@ from cellcascade.node.deployment_marker import check_deployment_id
 from cellcascade.settings.encoding import decode_fleet, decode_settings, verify_settings
 from cellcascade.settings.messages import CORE_SCOPE, Package, Settings
 from cellcascade.settings.revert import revert_fleet
-from cellcascade.settings.revocations import REVOCATIONS_FILE, Revocations
+from cellcascade.settings.revocations import REVOCATIONS_FILE, Revocations, RevocationSource
 from cellcascade.storage.file_disk import FileDisk
 from cellcascade.storage.record_file import read_record, write_record
 
@@ -138,6 +138,13 @@ class SettingsStore:
             self._trust_settings = settings
         await self._save_state()
         self.restore_revocations(settings)
+
+    async def adopt_revocations(self, source: RevocationSource) -> bool:
+        """Return whether `source` has added any."""
+        previous, self._revocations = self._revocations, self._revocations.merge_source(source)
+        self._update_context()
+        await self._save_state()
+        return self._revocations != previous
 
     def restore_revocations(self, settings: Settings) -> None:
         """Apply the revocations of `settings`, which this node has stored."""

@@ -129,6 +129,14 @@ class Credentials:
             return
         raise InputError(f"the certificate in {self.identity_path} {problem}")
 
+    def check_unrevoked(self, fleet: Fleet) -> None:
+        """Raise InputError if an operator who sent the revocations of `fleet` would lose access."""
+        if format_serial(self.read_certificate()) in fleet.revoked_certificates:
+            raise InputError(
+                f"nothing was sent: the certificate in {self.directory} is revoked in the fleet file. Pass another "
+                "operator's --credentials, or run `fleet renew ID` first"
+            )
+
     def install_trust(
         self, authority_certificates: bytes, verify_keys: list[VerifyKey], retired_names: Container[str]
     ) -> None:

@@ -1,0 +1,19 @@
+# A restored core that no hub had reached obeyed a revoked operator
+
+Left open by the fix for [forgotten revocations](bug-forgotten-revocations.md), whose author noted it. The operator could `exclude` every
+hub, or `publish` a first generation to an empty core, and then run any command.
+
+**Cause.** Only hubs returned revocations, and both commands end the wait for hubs. A certificate was all that they required.
+
+**Fix.** Until two machines of a hub have reported, the core refuses both. The command then signs the revocations of the fleet file, with
+a nonce of each core process, by the certificate authority's key. The core adopts them, and accepts the repeated call. Whoever holds that
+key can issue certificates anyway. Core nodes store the statement and forward it to a peer that was down.
+
+**Rejected.** Requiring a push first: a revoked operator can replay a package from before the revocation, and an automatic push would send
+unrelated edits. Refusing queries too: `status` is the only diagnosis of this state, and a core without hubs holds nothing newer than
+its image, which that operator was entitled to read. A revocation in the watermark: a restore empties it.
+
+**Cost.** Without `authority/`, these two commands need one connected hub. Method `settings.revocations.v1`, and the file
+`revocation-statement`. A hub that missed the revoking push still counts as a report.
+
+**Test.** tests/core/recovery/test_revoked_operator.py and tests/settings/test_statements.py.

@@ -9,8 +9,12 @@ core returned only the versions of connected nodes.
 **Fix.** The next push asks the sites for each node's last reported version (`settings.reported.v1`), and awaits only the disconnected
 nodes that had not confirmed. Sites keep reports in memory. A node without one counts as unconfirmed for an hour after the interrupted push.
 
-**Cost.** One call to each site after an interruption. If the sites have restarted, or run an earlier release, a push within that hour can still
-revert confirmed settings. A later one lists a node that was cut off as not connected, and reverts nothing.
+**Cost.** One call to each site after an interruption. After that hour, a push lists a node that was cut off as not connected, and reverts nothing.
+
+**Second fix.** After a restart of both sites, a push within the hour still reverted confirmed settings. Sites now store each node's highest
+confirmed version (`confirmed-versions`, `settings.stored.v1`). Only a stored confirmation counts; a lower version may be from a restored
+file or a site that was down. It costs one write every 2 s while nodes confirm. A confirmation that no site has stored still causes a revert within
+the hour, because it cannot be told from a node that the settings cut off.
 
 **Test.** `test_an_interrupted_push_is_judged_by_the_last_report_of_a_disconnected_node` in tests/admin/test_push_checks.py, and
-`test_a_site_keeps_the_version_of_a_disconnected_node` in tests/settings/test_push.py.
+`test_a_push_keeps_an_interrupted_one_that_a_node_confirmed_before_both_sites_restarted` in tests/settings/test_push.py.

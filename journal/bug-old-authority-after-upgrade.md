@@ -10,8 +10,6 @@ certificate without a record. `pull` then adopts those certificates. If the flee
 
 **Cost.** The first push after the upgrade reads every package once.
 
-**Limits.** A 0.3.0 core node gives operators no package, so nothing is checked until one core node is upgraded. Refusing every push until then
-would also block revocations. The packages of 0.3.0 have no certificates of operators.
+That left two gaps, which [group serials](bug-revoke-misses-unrecorded-certificates.md) closed.
 
 **Test.** `test_an_old_authority_is_detected_in_settings_without_a_push_id` in tests/admin/test_old_directory_certificates.py.
-Two expected failures there show the limits.

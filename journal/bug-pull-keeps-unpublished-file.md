@@ -7,8 +7,8 @@ committed a second generation 1.
 **Cause.** Only the copy that published deleted the file, which lets an empty core create generation 1 without asking
 the hubs.
 
-**Fix.** `pull` deletes the file before it reads anything. An empty core is no proof that nothing was published, so the
-deletion has no condition.
+**Fix.** `pull` deletes the file once the core has answered, even if there is nothing to pull: an empty core is no proof that nothing was
+published. The first fix deleted it before any call, so a `pull` that reached no core changed the directory too.
 
 **Cost.** In a new fleet, the first `publish` from a pulled copy waits for the hubs.
 

@@ -25,7 +25,7 @@ ROLE_LAYERS = {
     "core": [
         {"daemon"},
         {"service", "settings_service", "dashboard"},
-        {"operator_service", "release_server"},
+        {"operator_service", "release_server", "confirmed_versions"},
         {"recovery"},
         {"folding"},
         {"release"},

@@ -24,7 +24,8 @@ class StubCore:
         self.packages, self.reported_versions = {}, {}
         self.status = CoreStatus("core-1", Release(sequence=9, head=5, released=5), False, 0, None)
         self.accepts_writes = True
-        self.last_versions = {}
+        self.last_versions, self.stored_versions = {}, {}
+        self.nonce = "nonce"
         self.signing_keys = {}
 
     def get_settings(self, scope=messages.CORE_SCOPE):
@@ -58,7 +59,7 @@ class StubCore:
                 self.packages[decode_settings(request).scope] = request
             case messages.GET_CORE_SETTINGS:
                 package = self.packages[max(reversed(versions), key=versions.get)] if versions else None
-                return messages.CoreSettings(version, encode_fleet(self.get_fleet()), package)
+                return messages.CoreSettings(version, encode_fleet(self.get_fleet()), package, nonce=self.nonce)
             case messages.GET_PROGRESS:
                 node_versions = dict.fromkeys(self.get_fleet().node_ids, version) | self.reported_versions
                 return {
@@ -68,6 +69,8 @@ class StubCore:
                 }
             case messages.GET_REPORTED_VERSIONS:
                 return self.last_versions
+            case messages.GET_STORED_VERSIONS:
+                return self.stored_versions
             case messages.WRITE_SIGNING_KEY:
                 self.signing_keys[peer_id] = request
             case messages.LIST_SETTINGS:

@@ -12,7 +12,7 @@ from cellcascade.cli.options import call_core
 from cellcascade.config.fleet import Tower, load_fleet
 from cellcascade.config.links import LinkSettings
 from cellcascade.errors import InputError
-from cellcascade.link.identity.credentials import load_credentials
+from cellcascade.link.identity.credentials import format_group_serial, load_credentials
 from tests.certificates import read_certificate
 from tests.telemetry.support import build_fleet
 
@@ -75,7 +75,11 @@ def test_changes_keep_comments_and_settings(fleet_path, deployment):
     deployment.add_tower("tower-3", "hub-1", budget_mbps=4.0, round_trip_ms=None)
     fleet = load_fleet(fleet_path)
     assert [(tower.id, tower.budget_mbps) for tower in fleet.towers] == [("tower-3", 4)]
-    assert fleet.revoked_certificates == {read_serial(fleet_path, "tower-1"), read_serial(fleet_path, "tower-2")}
+    assert fleet.revoked_certificates == {
+        serial
+        for key in ("tower-1", "tower-2")
+        for serial in (read_serial(fleet_path, key), format_group_serial(key, 0))
+    }
     assert fleet.links.mtu_bytes == 1400 and "# IPsec" in fleet_path.read_text()
 
 
@@ -97,8 +101,8 @@ def test_revocation_covers_certificates_from_before_a_renewal(fleet_path, deploy
     deployment.revoke_credentials("operator")
     assert (
         load_fleet(fleet_path).revoked_certificates
-        == {first_serial, read_serial(fleet_path, "operator")}
-        != {first_serial}
+        == {first_serial, read_serial(fleet_path, "operator"), format_group_serial("operator", 0)}
+        != {first_serial, format_group_serial("operator", 0)}
     )
 
 
@@ -112,7 +116,10 @@ def test_replaced_machine_gets_a_new_host_and_only_its_old_certificate_is_revoke
     old_serial = read_serial(fleet_path, "hub-1-b")
     deployment.replace_machine("hub-1-b", "127.0.0.9")
     fleet = load_fleet(fleet_path)
-    assert (fleet.machines_by_id["hub-1-b"].host, fleet.revoked_certificates) == ("127.0.0.9", {old_serial})
+    assert (fleet.machines_by_id["hub-1-b"].host, fleet.revoked_certificates) == (
+        "127.0.0.9",
+        {old_serial, format_group_serial("hub-1-b", 0)},
+    )
     assert read_serial(fleet_path, "hub-1-b") != old_serial
 
 

@@ -8,7 +8,7 @@ from cellcascade.admin.deployment import open_deployment
 from cellcascade.admin.packages import build_packages
 from cellcascade.config.fleet import load_fleet
 from cellcascade.errors import InputError
-from cellcascade.link.identity.credentials import format_serial
+from cellcascade.link.identity.credentials import format_serial, is_revoked
 from cellcascade.settings import messages
 from cellcascade.settings.encoding import decode_settings
 from cellcascade.settings.messages import CoreSettings
@@ -99,22 +99,36 @@ async def test_the_current_authority_pushes_after_settings_without_a_push_id(cor
     assert (await core.push()).version == 2
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the packages of 0.3.0 list no operators")
-async def test_an_old_authority_that_lacks_only_an_operator_certificate_is_detected(core):
-    old = core.copy_directory("old")
-    renew_holder(core.directory, "operator")
+@pytest.mark.parametrize("holder_id", ["second", "tower-1", "hub-1-a"])
+@pytest.mark.parametrize("is_reinstated", [False, True])
+async def test_a_revocation_covers_certificates_of_which_the_directory_has_no_record(core, holder_id, is_reinstated):
+    with open_deployment(core.directory / "fleet.toml") as deployment:
+        deployment.add_operator("second")
+        if is_reinstated:
+            deployment.revoke_credentials(holder_id)
     push_without_id(core)
-    shutil.copy(core.directory / "fleet.toml", old)
-    with pytest.raises(InputError, match="out of date"):
-        await core.push(directory=old)
+    old = core.copy_directory("old")
+    unknown = renew_holder(core.directory, holder_id)
+    await core.push(lambda deployment: deployment.revoke_credentials(holder_id), old)
+    assert is_revoked(unknown, core.get_settings().revoked_certificates)
+    assert not is_revoked(renew_holder(old, holder_id), core.get_settings().revoked_certificates)
+    shutil.copy(old / "fleet.toml", core.directory)
+    assert renew_holder(core.directory, holder_id).public_key() != unknown.public_key()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a 0.3.0 core gives operators no package")
-async def test_an_old_authority_is_detected_before_the_core_is_upgraded(core, monkeypatch):
+async def test_the_revocation_of_an_operator_fails_while_a_core_node_ignores_group_serials(core):
+    await core.push(lambda deployment: deployment.add_operator("second"))
+    core.nonce = ""
+    with pytest.raises(InputError, match=r"in effect, but until core-1 .* any certificate of second"):
+        await core.push(lambda deployment: deployment.revoke_credentials("second"))
+    assert is_revoked(read_certificate(core.directory / "credentials/second"), core.get_settings().revoked_certificates)
+
+
+async def test_nothing_is_pushed_over_the_settings_of_a_core_that_cannot_show_them(core, monkeypatch):
     old = core.copy_directory("old")
     renew_holder(core.directory, "tower-1")
     push_without_id(core)
     shutil.copy(core.directory / "fleet.toml", old)
-    monkeypatch.setattr(messages, "CoreSettings", lambda version, fleet, package: CoreSettings(version, fleet))
+    monkeypatch.setattr(messages, "CoreSettings", lambda version, fleet, package, nonce: CoreSettings(version, fleet))
     with pytest.raises(InputError, match="out of date"):
         await core.push(directory=old)

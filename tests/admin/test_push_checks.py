@@ -18,7 +18,7 @@ from cellcascade.config.fleet import load_fleet
 from cellcascade.config.telemetry import TelemetrySettings
 from cellcascade.errors import InputError
 from cellcascade.lab.simulation.loop import VirtualLoop
-from cellcascade.link.identity.credentials import format_serial, load_credentials
+from cellcascade.link.identity.credentials import format_group_serial, format_serial, load_credentials
 from cellcascade.link.rpc import UnreachableError
 from cellcascade.settings.messages import CORE_SCOPE
 from tests.admin.stub_core import FLEET, StubCore
@@ -98,7 +98,10 @@ async def test_a_pulled_directory_revokes_an_operator_that_another_copy_added(co
     await core.push(lambda deployment: deployment.add_operator("second"))
     assert (await core.pull(old)).previous_fleet_path is None
     await core.push(lambda deployment: deployment.revoke_credentials("second"), old)
-    assert core.get_settings().revoked_certificates == {read_serial(core.directory, "second")}
+    assert core.get_settings().revoked_certificates == {
+        read_serial(core.directory, "second"),
+        format_group_serial("second", 0),
+    }
 
 
 async def test_a_pulled_directory_replaces_a_signing_key_that_it_lacks(core):
@@ -177,10 +180,18 @@ def test_a_repeated_push_reverts_what_an_interrupted_one_left_unconfirmed(tmp_pa
 
 
 @pytest.mark.parametrize(
-    ("last_version", "age_s", "is_reverted"), [(1, 0, False), (0, 0, True), (0, 86400, True), (None, 86400, False)]
+    ("last_version", "stored_version", "age_s", "is_reverted"),
+    [
+        (1, 0, 0, False),
+        (0, 0, 0, True),
+        (0, 0, 86400, True),
+        (None, 0, 86400, False),
+        (None, 1, 0, False),
+        (None, 0, 0, True),
+    ],
 )
 def test_an_interrupted_push_is_judged_by_the_last_report_of_a_disconnected_node(
-    tmp_path, monkeypatch, last_version, age_s, is_reverted
+    tmp_path, monkeypatch, last_version, stored_version, age_s, is_reverted
 ):
     core = StubCore(tmp_path)
     with (tmp_path / "fleet.toml").open("a") as file:
@@ -192,6 +203,7 @@ def test_an_interrupted_push_is_judged_by_the_last_report_of_a_disconnected_node
             await asyncio.wait_for(core.push(), 2)
         core.reported_versions["tower-1"] = None
         core.last_versions = {} if last_version is None else {"tower-1": last_version}
+        core.stored_versions = {"tower-1": stored_version}
         monkeypatch.setattr("cellcascade.admin.push.time", SimpleNamespace(time=lambda: time.time() + age_s))
         with pytest.raises(InputError, match="was reverted") if is_reverted else contextlib.nullcontext():
             await core.push()
@@ -235,7 +247,7 @@ async def test_a_restored_fleet_file_with_the_same_members_undoes_a_setting_but_
     await core.push(lambda deployment: deployment.revoke_credentials("tower-1"))
     path.write_text(text)
     assert (await core.push()).version == 2
-    assert core.get_fleet().links == FLEET.links and len(core.get_fleet().revoked_certificates) == 1
+    assert core.get_fleet().links == FLEET.links and len(core.get_fleet().revoked_certificates) == 2
 
 
 @pytest.mark.parametrize("is_behind", [False, True])
@@ -247,3 +259,13 @@ async def test_a_pulled_directory_cannot_claim_that_nothing_was_published(core, 
     assert (old / "unpublished").exists()
     await core.pull(old)
     assert not (old / "unpublished").exists()
+
+
+async def test_a_pull_that_reaches_no_core_keeps_the_file_unpublished(core, monkeypatch):
+    async def fail_call(*arguments):
+        raise UnreachableError("connection refused")
+
+    monkeypatch.setattr(core, "call_method", fail_call)
+    with pytest.raises(UnreachableError):
+        await core.pull(core.directory)
+    assert (core.directory / "unpublished").exists()

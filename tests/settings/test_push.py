@@ -9,6 +9,7 @@ from cellcascade.admin.authority import KeyKind
 from cellcascade.admin.deployment import open_deployment
 from cellcascade.admin.packages import build_packages
 from cellcascade.admin.push import Push
+from cellcascade.config.fleet import Role
 from cellcascade.core.settings_service import HUB_PACKAGE_DIRECTORY
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Release
@@ -20,6 +21,7 @@ from cellcascade.link.rpc import CallError, Empty, RejectedError
 from cellcascade.settings.messages import (
     GET_PROGRESS,
     GET_REPORTED_VERSIONS,
+    GET_STORED_VERSIONS,
     LIST_SETTINGS,
     READ_SETTINGS,
     WRITE_SETTINGS,
@@ -68,7 +70,7 @@ async def test_settings_that_cut_a_tower_off_revert_everywhere_but_a_revocation_
         await wait_until(lambda: all(context.settings_version == 2 for context in contexts))
         for context in contexts:
             assert context.fleet.links.tower_budget_mbps == 2
-            assert len(context.fleet.revoked_certificates) == (
+            assert len(context.fleet.revoked_certificates) == 2 * (
                 context.node_id != "mobile"
             )  # It has no tower as a peer.
             assert "settings_reverted" not in context.conditions
@@ -83,13 +85,37 @@ async def test_a_tower_that_fails_during_a_revocation_is_only_listed(tmp_path):
         await fleet.wait_for_reports(missing_ids={"west-a"})
 
 
+@pytest.mark.parametrize("revocation_count", [0, 1])
+async def test_nodes_refuse_certificates_that_the_revoking_directory_has_no_record_of(tmp_path, revocation_count):
+    async with run_fleet(tmp_path) as fleet:
+        await fleet.stop_node("fixed")
+        with open_deployment(fleet.fleet_path) as deployment:
+            deployment.add_operator("second")
+            shutil.rmtree(tmp_path / "credentials" / "fixed")  # A push would replace the unknown certificate.
+            for holder_id in ["fixed", "second"] * revocation_count:
+                deployment.revoke_credentials(holder_id)
+            for directory, role in (("nodes/fixed", Role.TOWER), ("credentials/unknown", Role.OPERATOR)):
+                holder_id = "fixed" if role is Role.TOWER else "second"
+                deployment.authority.issue_credentials(
+                    tmp_path / directory, holder_id, role, revocation_count=revocation_count
+                )
+        fleet.start_node("fixed")
+        await fleet.push()
+        await wait_until(lambda: fleet.contexts["fixed"].settings_version == 1)
+        await fleet.call_core("a", GET_PROGRESS, Empty(), "unknown")
+        await fleet.push(lambda deployment: list(map(deployment.revoke_credentials, ["fixed", "second"])))
+        await fleet.wait_for_reports(missing_ids={"fixed"})
+        with pytest.raises(RejectedError, match="is revoked"):
+            await fleet.call_core("a", GET_PROGRESS, Empty(), "unknown")
+
+
 async def test_a_machine_is_replaced_while_the_core_still_counts_it_as_connected(tmp_path):
     async with run_fleet(tmp_path) as fleet:
         await fleet.stop_node("east-a")
         result = await fleet.push(lambda deployment: deployment.replace_machine("east-a", UNUSED_HOST))
         assert (result.version, result.disconnected_ids) == (1, ["east-a"])
         tower_fleet = fleet.contexts["mobile"].fleet
-        assert (tower_fleet.get_node("east-a").host, len(tower_fleet.revoked_certificates)) == (UNUSED_HOST, 1)
+        assert (tower_fleet.get_node("east-a").host, len(tower_fleet.revoked_certificates)) == (UNUSED_HOST, 2)
 
 
 async def test_long_intervals_can_be_corrected(tmp_path):
@@ -199,6 +225,28 @@ async def test_a_site_keeps_the_version_of_a_disconnected_node(tmp_path):
         await fleet.stop_node("fixed")
         await fleet.wait_for_reports()
         assert 1 in [(await fleet.call_core(site_id, GET_REPORTED_VERSIONS, Empty()))["fixed"] for site_id in "ab"]
+
+
+async def test_a_push_keeps_an_interrupted_one_that_a_node_confirmed_before_both_sites_restarted(tmp_path):
+    async with run_fleet(tmp_path) as fleet:
+        with fleet.edit_fleet_file() as document:
+            document["links"] = {"tower_budget_mbps": 3.0}
+        push = asyncio.create_task(fleet.push())
+        await wait_until(lambda: fleet.stores["a"].get_version() and fleet.stores["b"].get_version())
+        await cancel_tasks([push])
+        async with asyncio.timeout(30):
+            while (await fleet.call_core("a", GET_STORED_VERSIONS, Empty())).get("fixed") != 1:
+                await asyncio.sleep(0.1)
+        for node_id in ("fixed", "a", "b"):
+            await fleet.stop_node(node_id)
+        await asyncio.sleep(1)  # The hub forwards the last report of the tower.
+        for site_id in "ab":
+            fleet.start_node(site_id)
+        await asyncio.sleep(0)
+        await fleet.wait_for_reports()
+        assert "fixed" not in await fleet.call_core("a", GET_REPORTED_VERSIONS, Empty())
+        assert (await fleet.push()).disconnected_ids == ["fixed"]
+        assert fleet.contexts["east-a"].fleet.links.tower_budget_mbps == 3.0
 
 
 async def test_core_nodes_do_not_offer_each_other_the_package_of_a_removed_hub(tmp_path):

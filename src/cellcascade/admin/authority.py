@@ -214,6 +214,7 @@ class Authority:
         is_site: bool = False,
         keep_key: bool = False,
         serial: str | None = None,
+        revocation_count: int = 0,
     ) -> str:
         """Create or renew the credentials in `directory`, and return the certificate's serial number."""
         check_node_id(node_id)
@@ -222,12 +223,10 @@ class Authority:
             usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
         identity_path = directory / IDENTITY_FILE
         key = read_key_file(identity_path, _decode_key) if keep_key else ec.generate_private_key(ec.SECP256R1())
-        subject = x509.Name(
-            [
-                x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, role.value),
-                x509.NameAttribute(NameOID.COMMON_NAME, node_id),
-            ]
-        )
+        attributes = {NameOID.ORGANIZATIONAL_UNIT_NAME: role.value, NameOID.COMMON_NAME: node_id}
+        if revocation_count:
+            attributes[NameOID.GENERATION_QUALIFIER] = str(revocation_count)
+        subject = x509.Name([x509.NameAttribute(oid, value) for oid, value in attributes.items()])
         certificate = (
             _start_certificate(subject, key, validity_days, serial or generate_serial(), is_ca=False)
             .issuer_name(self.certificate.subject)

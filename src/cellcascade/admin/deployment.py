@@ -12,6 +12,7 @@ import contextlib
 import fcntl
 import itertools
 import re
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -40,8 +41,11 @@ from cellcascade.config.migration import migrate_settings
 from cellcascade.errors import InputError
 from cellcascade.link.identity.credentials import (
     IDENTITY_FILE,
+    format_group_serial,
     format_serial,
     get_common_name,
+    get_revocation_count,
+    is_revoked,
     read_key_file,
     replace_certificate,
 )
@@ -109,8 +113,10 @@ def _check_whole_fleet(fleet: Fleet) -> None:
 
 def _describe_certificate(certificate: x509.Certificate) -> IssuedCertificate:
     role = Role(str(certificate.subject.get_attributes_for_oid(x509.NameOID.ORGANIZATIONAL_UNIT_NAME)[0].value))
-    holder_id = get_common_name(certificate.subject)
-    return IssuedCertificate(holder_id, role, format_serial(certificate), certificate.not_valid_after_utc)
+    holder_id, expiry = get_common_name(certificate.subject), certificate.not_valid_after_utc
+    return IssuedCertificate(
+        holder_id, role, format_serial(certificate), expiry, revocation_count=get_revocation_count(certificate)
+    )
 
 
 def _convert_to_tables(fleet: Fleet) -> Any:
@@ -157,7 +163,7 @@ class Deployment:
         entry = {"id": tower_id, "hub": hub_id} | {name: value for name, value in settings.items() if value is not None}
         listed = self.fleet.towers_by_id.get(tower_id)
         newest = self._get_newest_records().get(tower_id)
-        has_certificate = newest and newest.serial not in self.fleet.revoked_certificates
+        has_certificate = newest and not newest.is_revoked(self.fleet.revoked_certificates)
         if not listed or has_certificate or msgspec.structs.replace(listed, **entry) != listed:
             self._check_unused(tower_id)
             with self._edit_fleet() as document:
@@ -220,22 +226,34 @@ class Deployment:
             holder_id
             for holder_id in self._get_roles()
             if holder_id not in newest
-            or (newest[holder_id].expiry < limit and newest[holder_id].serial not in self.fleet.revoked_certificates)
+            or (newest[holder_id].expiry < limit and not newest[holder_id].is_revoked(self.fleet.revoked_certificates))
         ]
 
     def list_unrevoked_node_ids(self) -> set[str]:
-        serials = {holder_id: record.serial for holder_id, record in self._get_newest_records().items()}
-        return {
-            node_id for node_id in self.fleet.node_ids if serials.get(node_id) not in self.fleet.revoked_certificates
-        }
+        newest, revoked = self._get_newest_records(), self.fleet.revoked_certificates
+        return {key for key in self.fleet.node_ids if key not in newest or not newest[key].is_revoked(revoked)}
 
     def list_issued(self) -> Sequence[IssuedCertificate]:
         """Return the records in the order of issue."""
         return self._issued
 
     def get_holder_ids(self) -> dict[str, str]:
-        """Return the holder of each certificate that was ever issued, by serial number."""
-        return {certificate.serial: certificate.id for certificate in self._issued}
+        """Return the holder of each certificate that was ever issued and of each revoked group, by serial number."""
+        return {certificate.serial: certificate.id for certificate in self._issued} | {
+            format_group_serial(holder_id, count): holder_id
+            for holder_id, revocation_count in self._count_revocations().items()
+            for count in range(revocation_count)
+        }
+
+    def _count_revocations(self) -> dict[str, int]:
+        """Return the `revocation_count` of each holder's next certificate. A restored fleet file does not lower it."""
+        counts: dict[str, int] = {}
+        for record in self._issued:
+            counts[record.id] = max(counts.get(record.id, 0), record.revocation_count)
+        for holder_id in counts:
+            while format_group_serial(holder_id, counts[holder_id]) in self.fleet.revoked_certificates:
+                counts[holder_id] += 1
+        return counts
 
     def list_successor_serials(self, revoked_serials: Set[str], unsent_serials: Set[str]) -> set[str]:
         """Return those of `unsent_serials` that renew one of `revoked_serials`, directly or through each other."""
@@ -261,7 +279,7 @@ class Deployment:
         return {
             holder_id: certificate
             for holder_id, certificate in self._record_certificates(holder_ids, skip_invalid=False).items()
-            if format_serial(certificate) not in self.fleet.revoked_certificates
+            if not is_revoked(certificate, self.fleet.revoked_certificates)
         }
 
     def _record_certificates(self, holder_ids: Iterable[str], skip_invalid: bool = True) -> dict[str, x509.Certificate]:
@@ -429,9 +447,17 @@ class Deployment:
             self._record_certificates(roles)
         kept_ids = {} if replace_keys else self.read_certificates(roles)
         revoked = self.fleet.revoked_certificates
-        renewed_ids = {key for key, record in self._get_newest_records().items() if record.serial not in revoked}
+        renewed_ids = {key for key, record in self._get_newest_records().items() if not record.is_revoked(revoked)}
+        counts = defaultdict(int, self._count_revocations())
         records = [
-            IssuedCertificate(holder_id, role, generate_serial(), expiry, is_renewal=holder_id in renewed_ids)
+            IssuedCertificate(
+                holder_id,
+                role,
+                generate_serial(),
+                expiry,
+                is_renewal=holder_id in renewed_ids,
+                revocation_count=counts[holder_id],
+            )
             for holder_id, role in roles.items()
         ]
         self._add_records(msgspec.structs.replace(record, is_pending=True) for record in records)
@@ -444,6 +470,7 @@ class Deployment:
                 is_site=record.id in self.fleet.site_ids,
                 keep_key=record.id in kept_ids,
                 serial=record.serial,
+                revocation_count=record.revocation_count,
             )
             if record.id not in kept_ids:
                 self.new_key_paths.append(root / record.id)
@@ -472,9 +499,14 @@ class Deployment:
             document["revoked_certificates"].multiline(True).extend(serials)
 
     def _list_serials(self, holder_id: str) -> list[str]:
+        """Return the entries of `revoked_certificates` that cover every certificate of `holder_id`."""
         check_node_id(holder_id)
         self._record_certificates([holder_id])
-        return [certificate.serial for certificate in self._issued if certificate.id == holder_id]
+        if serials := [certificate.serial for certificate in self._issued if certificate.id == holder_id]:
+            serials += (
+                format_group_serial(holder_id, count) for count in range(self._count_revocations()[holder_id] + 1)
+            )
+        return serials
 
     def _get_roles(self) -> dict[str, Role]:
         return (

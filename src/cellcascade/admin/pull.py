@@ -35,10 +35,10 @@ class PullResult:
 
 async def pull_settings(deployment: Deployment, transport: Transport) -> PullResult:
     """Adopt the members, settings, certificates and keys of the fleet. A repeated call finishes an interrupted one."""
-    # Another copy may have published, and an empty core does not prove otherwise.
-    deployment.fleet_path.with_name(UNPUBLISHED_FILE).unlink(missing_ok=True)
     authority, state = deployment.authority, deployment.read_state(STATE_FILE, PushState)
     running, packages = await _read_packages(deployment, transport)
+    # Another copy may have published, and an empty core does not prove otherwise, even if there is nothing to pull.
+    deployment.fleet_path.with_name(UNPUBLISHED_FILE).unlink(missing_ok=True)
     all_settings = sorted((settings for settings, _ in packages.values()), key=lambda settings: settings.version)
     own_version = deployment.fleet.settings_version
     newest = all_settings[-1] if all_settings else None

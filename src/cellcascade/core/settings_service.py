@@ -5,6 +5,7 @@ import contextlib
 import math
 
 from cellcascade.config.fleet import Role
+from cellcascade.core.confirmed_versions import ConfirmedVersions
 from cellcascade.core.fleet_status import FleetStatus
 from cellcascade.link.identity.keyring import decode_signing_key, derive_verify_key
 from cellcascade.link.rpc import Empty, Peer, RejectedError, RetryLaterError, Router, Transport
@@ -34,6 +35,7 @@ class CoreSettingsService(SettingsSync):
         super().__init__(context, transport, router, store)
         self._fleet_status = status
         self._statements = StatementService(context, transport, router, store, self._install_lock)
+        self._confirmed_versions = ConfirmedVersions(context, router, status, store.credentials.directory)
         self._directory = store.credentials.directory / HUB_PACKAGE_DIRECTORY
         self._hub_packages: dict[str, Package] = {}
         self._hub_versions: dict[str, int] = {}
@@ -138,6 +140,7 @@ class CoreSettingsService(SettingsSync):
                 f"a hub has settings version {version}, and this node {own_version}; run `cellcascade fleet push`"
             )
         self._context.set_condition("settings_outdated", explanation)
+        await self._confirmed_versions.save_versions(version)
 
     async def _install_package(self, package: Package, settings: Settings) -> None:
         if settings.hub_id is None:

@@ -1,11 +1,13 @@
 """The signed settings, and the calls that carry them from the operator to every node."""
 
+from collections.abc import Container
 from datetime import datetime
 from typing import Literal
 
 import msgspec
 
 from cellcascade.config.fleet import NodeId, Role
+from cellcascade.link.identity.credentials import format_group_serial
 from cellcascade.link.identity.keyring import VerifyKey
 from cellcascade.link.rpc import Empty, Method, Priority
 
@@ -26,6 +28,11 @@ class IssuedCertificate(msgspec.Struct, frozen=True, omit_defaults=True):
     """The serial number is recorded before the certificate is written. An interrupted command may not have done so."""
     is_renewal: bool = False
     """Whether the issuing directory held the holder's previous certificate to be unrevoked."""
+    revocation_count: int = 0
+    """See `get_revocation_count`."""
+
+    def is_revoked(self, revoked_serials: Container[str]) -> bool:
+        return self.serial in revoked_serials or format_group_serial(self.id, self.revocation_count) in revoked_serials
 
 
 class Settings(msgspec.Struct, frozen=True, kw_only=True):
@@ -114,3 +121,5 @@ GET_PROGRESS = Method("settings.progress.v1", Empty, dict[str, NodeProgress], (R
 """Returns an entry for each connected node."""
 GET_REPORTED_VERSIONS = Method("settings.reported.v1", Empty, dict[str, int], (Role.OPERATOR,))
 """Returns the last `NodeProgress.version` of each node that has reported since the site started."""
+GET_STORED_VERSIONS = Method("settings.stored.v1", Empty, dict[str, int], (Role.OPERATOR,))
+"""Like GET_REPORTED_VERSIONS, but includes the reports from before the site's start."""

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import hashlib
 import os
 import ssl
 import tempfile
@@ -48,6 +49,25 @@ def format_server_name(node_id: str) -> str:
 
 def format_serial(certificate: x509.Certificate) -> str:
     return f"{certificate.serial_number:x}"
+
+
+def format_group_serial(holder_id: str, revocation_count: int) -> str:
+    """Return the entry of `revoked_certificates` that covers each certificate with this holder and count.
+
+    It also covers those that only another copy of the deployment directory has a record of.
+    """
+    return "c" + hashlib.sha256(f"{holder_id} {revocation_count}".encode()).hexdigest()[:31]
+
+
+def get_revocation_count(certificate: x509.Certificate) -> int:
+    """Return how often the holder had been revoked when `certificate` was issued. Releases up to 0.4.0 state none."""
+    attributes = certificate.subject.get_attributes_for_oid(x509.NameOID.GENERATION_QUALIFIER)
+    return int(attributes[0].value) if attributes else 0
+
+
+def is_revoked(certificate: x509.Certificate, revoked_serials: Container[str]) -> bool:
+    group_serial = format_group_serial(get_common_name(certificate.subject), get_revocation_count(certificate))
+    return format_serial(certificate) in revoked_serials or group_serial in revoked_serials
 
 
 def get_common_name(name: x509.Name) -> str:
@@ -131,7 +151,7 @@ class Credentials:
 
     def check_unrevoked(self, fleet: Fleet) -> None:
         """Raise InputError if an operator who sent the revocations of `fleet` would lose access."""
-        if format_serial(self.read_certificate()) in fleet.revoked_certificates:
+        if is_revoked(self.read_certificate(), fleet.revoked_certificates):
             raise InputError(
                 f"nothing was sent: the certificate in {self.directory} is revoked in the fleet file. Pass another "
                 "operator's --credentials, or run `fleet renew ID` first"
@@ -229,6 +249,7 @@ class PeerCertificate:
     serial: str
     expiry_unix_s: float
     issuer: str = ""
+    group_serial: str = ""
 
     @classmethod
     def parse_fields(cls, fields: dict[str, Any]) -> "PeerCertificate":
@@ -243,12 +264,13 @@ class PeerCertificate:
             f"{int(fields['serialNumber'], 16):x}",
             _parse_certificate_time(fields["notAfter"]),
             issuer.get("commonName", ""),
+            format_group_serial(peer.node_id, int(subject.get("generationQualifier", 0))),
         )
 
     def check_membership(self, fleet: Fleet) -> None:
         """Raise RejectedError if the certificate is revoked or expired, or if `fleet` does not list its node."""
         node_id, role = self.peer.node_id, self.peer.role
-        if self.serial in fleet.revoked_certificates:
+        if self.serial in fleet.revoked_certificates or self.group_serial in fleet.revoked_certificates:
             raise RejectedError(f"certificate {self.serial} of {node_id} is revoked")
         if self.issuer in fleet.retired_authorities:
             raise RejectedError(f"certificate {self.serial} of {node_id} is from the retired authority {self.issuer!r}")

@@ -1,0 +1,40 @@
+"""The settings version that each node has confirmed, kept across a restart of the site."""
+
+import asyncio
+import contextlib
+from pathlib import Path
+
+from cellcascade.core.fleet_status import FleetStatus
+from cellcascade.link.rpc import Empty, Peer, Router
+from cellcascade.node.context import NodeContext
+from cellcascade.settings.messages import GET_STORED_VERSIONS
+from cellcascade.storage.file_disk import FileDisk
+from cellcascade.storage.record_file import read_dispensable_record, write_record
+
+VERSIONS_FILE = "confirmed-versions"
+
+
+class ConfirmedVersions:
+    def __init__(self, context: NodeContext, router: Router, status: FleetStatus, directory: Path) -> None:
+        self._context = context
+        self._status = status
+        self._directory = directory
+        disk = FileDisk(directory, is_read_only=True)
+        self._versions = read_dispensable_record(disk, VERSIONS_FILE, dict[str, int]) or {}
+        router.add_handler(GET_STORED_VERSIONS, self._get_versions)
+
+    async def save_versions(self, newest_version: int) -> None:
+        """Decode only the reports of nodes that are behind `newest_version`, which also bounds what a node claims."""
+        versions, changes = self._versions, {}
+        for node_id, reports in self._status.get_known_nodes().items():
+            stored = versions.get(node_id, 0)
+            if stored < newest_version and (version := min(reports.newest.settings_version, newest_version)) > stored:
+                changes[node_id] = version
+        if changes:
+            versions = {key: item for key, item in (versions | changes).items() if self._context.fleet.get_role(key)}
+            with contextlib.suppress(OSError):  # The next call repeats the write.
+                await asyncio.to_thread(lambda: write_record(FileDisk(self._directory), VERSIONS_FILE, versions))
+                self._versions = versions
+
+    async def _get_versions(self, peer: Peer, request: Empty) -> dict[str, int]:
+        return self._versions

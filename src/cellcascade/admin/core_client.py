@@ -9,6 +9,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 from typing import TypeVar
 
+from cellcascade.admin.revocation_statement import send_revocations
 from cellcascade.config.fleet import Fleet
 from cellcascade.delta.records import DeltaId
 from cellcascade.errors import InputError
@@ -36,6 +37,7 @@ from cellcascade.link.rpc import (
 from cellcascade.model.format.tensors import collect_blobs, compute_spec_ref
 from cellcascade.model.schema import Schema
 from cellcascade.model.spec import ModelPair
+from cellcascade.settings.messages import REVOCATIONS_UNCONFIRMED
 from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
 from cellcascade.storage.blob_store import BlobStore
 from cellcascade.storage.file_disk import FileDisk
@@ -63,6 +65,8 @@ class CoreClient:
         self.transport = transport
         self.requires_hub = True
         """Whether a command other than `publish` raises UnconfirmedError if no hub is connected."""
+        self.send_revocations: Callable[[], Awaitable[None]] | None = None
+        """Runs before a call is repeated that a site has refused with REVOCATIONS_UNCONFIRMED."""
         self._timeout_s = timeout_s
         self._site_ids = deque(fleet.site_ids)
 
@@ -277,6 +281,8 @@ class CoreClient:
                 return await operation(site_id)
             except (RetryLaterError, UnreachableError) as error:
                 errors[site_id] = str(error)
+                if REVOCATIONS_UNCONFIRMED in str(error) and self.send_revocations:
+                    await self.send_revocations()
                 if ROLLBACK_IN_PROGRESS in str(error) and loop.time() < first_start_s + COPY_TIMEOUT_S:
                     deadline_s = None
             is_long = loop.time() - start_s > max(timeout_s, 2 * CALL_TIMEOUT_S)
@@ -295,7 +301,11 @@ class CoreClient:
 
 @contextlib.asynccontextmanager
 async def connect_core(
-    fleet: Fleet, credentials: Credentials, timeout_s: float = DEFAULT_TIMEOUT_S
+    fleet: Fleet, credentials: Credentials, timeout_s: float = DEFAULT_TIMEOUT_S, directory: Path | None = None
 ) -> AsyncIterator[CoreClient]:
+    """`directory` is the deployment directory; by default, the one that contains `credentials`."""
+    directory = directory or credentials.directory.parent.parent
     async with HttpTransport.for_operator(fleet, credentials) as transport:
-        yield CoreClient(fleet, transport, timeout_s)
+        client = CoreClient(fleet, transport, timeout_s)
+        client.send_revocations = lambda: send_revocations(fleet, transport, credentials, directory)
+        yield client

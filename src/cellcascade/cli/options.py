@@ -71,7 +71,7 @@ def call_core(
     fleet = load_fleet_without_towers(fleet_path)
 
     async def run_operation(credentials: Credentials) -> ResultT:
-        async with connect_core(fleet, credentials) as client:
+        async with connect_core(fleet, credentials, directory=fleet_path.parent) as client:
             return await operation(client)
 
     with open_operator_credentials(fleet, fleet_path, credentials_directory) as credentials:

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from cellcascade.generation.recovery_messages import EXCLUDE_HUBS, Exclusion
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.link.rpc import UnreachableError
 from tests.core.support import CORE_IDS, MACHINE_IDS, build_pair
@@ -28,3 +29,19 @@ async def test_a_recovery_waits_for_the_revocations_of_the_hubs(core, has_curren
     for core_id in CORE_IDS:
         core.nodes[core_id].context.revocations_version = 3
     await core.client.set_paused(True)
+
+
+@run_on_core(run_simulated_hub)
+async def test_the_reports_of_a_hub_let_an_operator_without_the_authority_exclude(core):
+    await core.client.publish_models(build_pair(1), skip_canary=True)
+    for node_id in (*CORE_IDS, *MACHINE_IDS):
+        core.nodes[node_id].power_off()
+    for core_id in CORE_IDS:
+        core.nodes[core_id].restart()
+        core.nodes[core_id].context.may_lack_revocations = True
+    await asyncio.sleep(15)
+    with pytest.raises(UnreachableError, match="may lack revocations"):
+        await core.client.call_leader(EXCLUDE_HUBS, Exclusion([], 0.0))
+    for machine_id in MACHINE_IDS[:2]:
+        core.nodes[machine_id].restart()
+    assert (await core.client.call_leader(EXCLUDE_HUBS, Exclusion([], 0.0))).is_recovering

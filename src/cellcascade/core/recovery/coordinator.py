@@ -21,6 +21,7 @@ from cellcascade.generation.waiting import SYNC_ERRORS
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import Empty, Peer, RetryLaterError, Router, Transport
 from cellcascade.node.context import NodeContext
+from cellcascade.settings.messages import REVOCATIONS_UNCONFIRMED
 from cellcascade.storage.watermarked_file import Freshness
 
 HUBS_CONDITION = "awaiting_hubs"
@@ -183,7 +184,15 @@ class RecoveryCoordinator:
         is_current = snapshot.record.freshness is Freshness.CURRENT
         return self._excluded_ids.union(snapshot.state.excluded_hub_ids if is_current else ())
 
+    async def _check_revocations(self) -> None:
+        """A restored core accepts a revoked operator's certificate, so that must not suffice to end its recovery."""
+        if self._context.may_lack_revocations and self._reports.needs_recovery():
+            reports = await self._reports.collect_reports(self._replica.snapshot.record.epoch)
+            if not list_majority_hubs(self._context.fleet, reports):
+                raise RetryLaterError(REVOCATIONS_UNCONFIRMED)
+
     async def _declare_new_fleet(self, peer: Peer, request: Empty) -> Empty:
+        await self._check_revocations()
         self._is_declared_new = True
         return Empty()
 
@@ -192,6 +201,7 @@ class RecoveryCoordinator:
         snapshot, fleet = await self._replica.read_snapshot(), self._context.fleet
         if unknown_ids := sorted(set(exclusion.hub_ids) - {hub.id for hub in fleet.hubs}):
             raise InputError(f"the fleet has no hub {', '.join(unknown_ids)}")
+        await self._check_revocations()
         self._reports.operator_clock_offset_s = exclusion.unix_time_s - asyncio.get_running_loop().time()
         if not self._reports.needs_recovery():
             return RecoveryStatus(snapshot.state.is_skip_pending, [])

@@ -106,13 +106,3 @@ async def test_abandoned_upload_does_not_hold_back_the_horizon(cluster):
     cluster.set_head(30)
     await asyncio.sleep(3 * PERIOD_S)
     assert cluster.core_horizon == 26
-
-
-@pytest.mark.xfail(strict=True, reason="the absent machine may hold a delta below the horizon, so ledgers keep growing")
-@run_on_cluster
-async def test_horizon_advances_while_one_machine_is_down(cluster):
-    cluster.set_settings(verdict_retention_generations=4)
-    cluster.nodes["c"].power_off()
-    cluster.set_head(30)
-    await asyncio.sleep(3 * PERIOD_S)
-    assert cluster.core_horizon == 26

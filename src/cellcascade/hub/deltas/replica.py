@@ -237,6 +237,23 @@ class DeltaReplica:
                 horizon = min(horizon, entry.base_generation)
         verdicts.raise_horizon(horizon)
 
+    async def _raise_horizon_with_one_peer(self) -> None:
+        """Let two machines pass the votes that only the third may hold.
+
+        A delta needs two votes to be accepted. Once both machines durably withhold theirs below a generation, every
+        delta below it that can still be acknowledged is an open entry of one of them.
+        """
+        verdicts, peers = self._store.verdicts, self.get_peers().values()
+        states = [peer.state for peer in peers if peer.is_live and peer.state and peer.state.votable_ids is None]
+        if self._votable_ids is not None or len(states) != 1:
+            return
+        open_bases = (entry.base_generation for entry in verdicts.open_entries.values())
+        limit = min(self._get_max_horizon(), states[0].max_horizon, *open_bases)
+        verdicts.raise_min_vote_base(limit)
+        horizon = min(limit, states[0].verdicts.min_vote_base)
+        if horizon > verdicts.folded.horizon and await self._store.flush_verdicts():
+            verdicts.raise_horizon(horizon)
+
     def _get_max_horizon(self) -> int:
         """An unreadable copy may be intact, so no machine may pass it as it passes a delta without any copy."""
         entries = self._store.verdicts.open_entries
@@ -281,6 +298,7 @@ class DeltaReplica:
                 if peer.state:
                     self._raise_horizon()
                     await self._fetch_missing_copies(peer_id, peer.state)
+                    await self._raise_horizon_with_one_peer()
             await sleep_interval(lambda: self._context.fleet.deltas.repair_interval_s)
 
     async def _call_peer(self, peer_id: str, method: StateMethod, request: StateRequest) -> ReplicaState:

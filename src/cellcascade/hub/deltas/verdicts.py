@@ -58,6 +58,8 @@ class VerdictTable(msgspec.Struct):
     refused: dict[RefusalReason, DeltaIdSet] = {}
     folded: DeltaIdSet = msgspec.field(default_factory=DeltaIdSet)
     """Its horizon applies to the whole table: every acknowledged delta with an older base is folded."""
+    min_vote_base: int = 0
+    """The machine casts no further vote to accept a delta with an older base generation. This only increases."""
 
     def get_entry(self, delta_id: DeltaId) -> VerdictEntry:
         return self.open_entries.get(delta_id) or self._get_closed_entry(delta_id)
@@ -66,7 +68,7 @@ class VerdictTable(msgspec.Struct):
         """Record `vote`, unless this machine has already voted on `delta_id`."""
         assert vote.state in VERDICT_BY_VOTE, f"{vote} is not a vote"
         if self.get_entry(delta_id).state is DeltaState.UNKNOWN:
-            self._advance_entry(delta_id, vote)
+            self._advance_entry(delta_id, self._restrict_vote(delta_id, vote))
 
     def mark_folded(self, delta_id: DeltaId) -> None:
         if entry := self.open_entries.get(delta_id):
@@ -74,6 +76,9 @@ class VerdictTable(msgspec.Struct):
 
     def raise_horizon(self, horizon: int) -> None:
         self._merge_closed_entries(VerdictTable(folded=DeltaIdSet(horizon=horizon)))
+
+    def raise_min_vote_base(self, generation: int) -> None:
+        self._merge_closed_entries(VerdictTable(min_vote_base=generation))
 
     def merge_peer(self, peer: "VerdictTable") -> None:
         """Adopt the verdicts of `peer`, and second each of its votes that this machine has not voted against."""
@@ -83,6 +88,8 @@ class VerdictTable(msgspec.Struct):
             if entry.state is DeltaState.ACCEPTED:
                 if entry != own:
                     self._advance_entry(delta_id, entry)
+            elif (vote := self._restrict_vote(delta_id, entry)) is not entry:
+                self._advance_entry(delta_id, vote)
             elif own.state is DeltaState.UNKNOWN or own.get_rank() == entry.get_rank():
                 self._advance_entry(delta_id, entry.to_verdict())
 
@@ -96,7 +103,7 @@ class VerdictTable(msgspec.Struct):
             self._merge_closed_entries(peer)
         entries = [item for peer in peers for item in peer.open_entries.items() if item[0] not in skipped_ids]
         for delta_id, entry in entries:
-            self._advance_entry(delta_id, entry)
+            self._advance_entry(delta_id, self._restrict_vote(delta_id, entry))
         for delta_id, entry in entries:
             if entry.state is DeltaState.PENDING and self.get_entry(delta_id) == entry:
                 self._advance_entry(delta_id, entry.to_verdict())
@@ -108,13 +115,23 @@ class VerdictTable(msgspec.Struct):
         """Return an independent table with only the entries of `delta_ids`, or with all entries."""
         if delta_ids is None:
             refused = {reason: id_set.copy() for reason, id_set in self.refused.items()}
-            return VerdictTable(2, self.revision, dict(self.open_entries), refused, self.folded.copy())
+            return VerdictTable(
+                2, self.revision, dict(self.open_entries), refused, self.folded.copy(), self.min_vote_base
+            )
         delta_ids = list(delta_ids)
         return VerdictTable(
             open_entries={key: self.open_entries[key] for key in delta_ids if key in self.open_entries},
             refused={reason: id_set.select_ids(delta_ids) for reason, id_set in self.refused.items()},
             folded=self.folded.select_ids(delta_ids),
+            min_vote_base=self.min_vote_base,
         )
+
+    def _restrict_vote(self, delta_id: DeltaId, entry: VerdictEntry) -> VerdictEntry:
+        """Return `entry`, or a vote to refuse if it would be a new vote to accept below `min_vote_base`."""
+        is_new_vote = entry.state is DeltaState.PENDING and self.get_entry(delta_id).state < DeltaState.PENDING
+        if is_new_vote and entry.base_generation < self.min_vote_base:
+            return VerdictEntry(DeltaState.REFUSING, reason=RefusalReason.STALE, base_generation=entry.base_generation)
+        return entry
 
     def _get_closed_entry(self, delta_id: DeltaId) -> VerdictEntry:
         if delta_id in self.folded:
@@ -140,7 +157,8 @@ class VerdictTable(msgspec.Struct):
             self.open_entries[delta_id] = entry
 
     def _merge_closed_entries(self, peer: "VerdictTable") -> None:
-        is_changed = self.folded.update(peer.folded)
+        is_changed = self.folded.update(peer.folded) or peer.min_vote_base > self.min_vote_base
+        self.min_vote_base = max(self.min_vote_base, peer.min_vote_base)
         for reason, delta_ids in peer.refused.items():
             is_changed |= self.refused.setdefault(reason, DeltaIdSet()).update(delta_ids)
         if is_changed:

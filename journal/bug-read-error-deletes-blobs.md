@@ -13,8 +13,8 @@ backup deletes nothing on a read. An unreadable checkpoint is replaced only by t
 start overwrote it with an empty one.
 
 Postponing the deletion of blobs was not enough. In the simulation, a hub dropped a generation with unreadable files from its
-stored ones, and then pruned its manifest while the core had lost it. A hub machine now collects nothing while a file has
-been unreadable for less than 6 hours.
+stored ones, and then pruned its manifest while the core had lost it. A hub machine now
+[protects such a generation](bug-unreadable-file-stops-collection.md).
 
 **Cost.** A single site with a permanently unreadable checkpoint, manifest list or ledger waits for the operator, where
 it used to recover from the hubs by itself. Towers postpone at most eight collections in a row.

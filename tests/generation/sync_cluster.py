@@ -45,6 +45,7 @@ UPLINK_SHARE_BYTES_PER_S = 4000
 class ScriptedCore:
     def __init__(self):
         self.model_bytes = MODEL_BYTES
+        self.min_generation = 1
         self.disk = VirtualDisk()
         self.blobs = BlobStore(self.disk)
         self.chain = ManifestChain(KEYRING)
@@ -95,6 +96,7 @@ class ScriptedCore:
             released=previous.released if canary_rank_limit else number,
             canary=number if canary_rank_limit else None,
             canary_rank_limit=canary_rank_limit,
+            min_generation=self.min_generation,
             rollback_target=None if self.chain.is_rolled_back(previous.released) else previous.released or None,
         )
         self.signed_release = sign_record(self.release, KEYRING)

@@ -44,7 +44,8 @@ def back_up_core(
     if missing:
         raise InputError(
             f"the backup is incomplete, because the core has lost {_format_list(missing)}. The rest is restorable. "
-            "Keep your earlier backups; `cellcascade restore` returns what they hold to the core"
+            "Start any core node that is down, and keep your earlier backups; `cellcascade restore` returns what they "
+            "hold to the core"
         )
 
 

@@ -30,11 +30,8 @@ class ManifestStore(ManifestChain):
         """Add the stored manifests to the chain, and delete the files that fail verification."""
         await self._load_files(await asyncio.to_thread(self._disk.list_files, "manifests"))
 
-    async def retry_unreadable_files(self) -> bool:
-        """Return whether a file that was unreadable has been read."""
-        names = self.unreadable_names
-        await self._load_files(names)
-        return self.unreadable_names != names
+    async def retry_unreadable_files(self) -> None:
+        await self._load_files(self.unreadable_names)
 
     async def _load_files(self, names: list[str]) -> None:
         unreadable_names = []

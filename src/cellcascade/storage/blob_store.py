@@ -54,6 +54,7 @@ class BlobStore:
         """By hash, the blobs whose last read failed. They count as missing, so that callers fetch them again."""
         self._has_new_read_error = False
         self._postponed_collection_count = 0
+        self._protected_hashes: dict[str, set[str]] = {}
 
     def has_blob(self, ref: BlobRef) -> bool:
         """Return whether the store holds a verified copy of `ref`."""
@@ -231,28 +232,33 @@ class BlobStore:
         for sha256 in list(self.read_errors):
             self.verify_blob(sha256)
 
-    def collect_garbage(self, retained: Iterable[BlobRef]) -> bool:
+    def collect_garbage(self, retained: Iterable[BlobRef], unresolved_keys: Iterable[str] = ()) -> bool:
         """Delete every blob and partial download that `retained` does not list, or return False.
 
         A read error postpones the collection, because it may have hidden references from the caller.
+        Each of `unresolved_keys` stands for a file whose references the caller cannot read. The blobs that existed when
+        a key was first passed stay until a call omits it. Later blobs are collected, so that the disk does not fill.
         """
+        self._protected_hashes = {
+            key: self._protected_hashes[key] if key in self._protected_hashes else set(self.disk.list_files("blobs"))
+            for key in unresolved_keys
+        }
         self.retry_unreadable_blobs()
         has_read_error, self._has_new_read_error = self._has_new_read_error, False
         self._postponed_collection_count = self._postponed_collection_count + 1 if has_read_error else 0
         if 0 < self._postponed_collection_count <= MAX_POSTPONED_COLLECTION_COUNT:
             return False
-        retained = list(retained)
-        self._delete_other_files("blobs", retained)
-        self.delete_partials(retained)
+        retained_hashes = {ref.sha256 for ref in retained}
+        self._delete_other_files("blobs", retained_hashes.union(*self._protected_hashes.values()))
+        self._delete_other_files("partial", retained_hashes)
         return True
 
     def delete_partials(self, retained: Iterable[BlobRef]) -> None:
         """Delete every partial download that `retained` does not list."""
-        self._delete_other_files("partial", retained)
+        self._delete_other_files("partial", {ref.sha256 for ref in retained})
 
-    def _delete_other_files(self, directory: str, retained: Iterable[BlobRef]) -> None:
+    def _delete_other_files(self, directory: str, retained_hashes: set[str]) -> None:
         """Skip the files that are not named like a blob, and those that the disk fails to delete."""
-        retained_hashes = {ref.sha256 for ref in retained}
         for name in self.disk.list_files(directory):
             if name not in retained_hashes and re.fullmatch("[0-9a-f]{64}", name):
                 with self._collection_lock, contextlib.suppress(OSError):

@@ -79,6 +79,8 @@ def test_release_with_an_unavailable_manifest_is_replaced_only_by_a_newer_releas
 def test_generation_with_unreadable_files_is_not_collected(prefix):
     async def check_files(cluster):
         await cluster.advance_generations(5)
+        cluster.core.min_generation = 7  # The core may have lost generation 1, so no other generation replaces it.
+        cluster.core.publish_learned()
         node = cluster.nodes["hub-a"]
         await asyncio.sleep(5)
         names = set(node.disk.files)

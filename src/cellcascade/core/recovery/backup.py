@@ -24,6 +24,7 @@ from cellcascade.generation.signing import verify_record
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import Empty, Peer, RetryLaterError, Router
 from cellcascade.node.context import NodeContext
+from cellcascade.storage.blob_ref import BlobRef
 
 REPLICATION_STEP_S = 10.0
 PINNED_VERSION_COUNT = 100
@@ -54,11 +55,11 @@ class BackupService:
         if snapshot.head is None:
             raise InputError("the core has no generation yet")
         refs, generations = list_state_blobs(snapshot), []
-        if (rows := snapshot.state.validation_rows) is not None:
-            try:
-                await self._replica.read_validation_rows(snapshot)
-            except InputError:  # The core has lost them, and reports that.
-                refs.remove(rows)
+        awaited: list[BlobRef] = []
+        if (rows := snapshot.state.validation_rows) and await blobs.list_missing([rows]):
+            blobs.check_readable([rows])
+            awaited.append(rows)
+            refs.remove(rows)
         for manifest in map(snapshot.manifests.__getitem__, snapshot.state.retained):
             pair_refs = await asyncio.to_thread(list_essential_blobs, blobs.local, manifest)
             missing = await blobs.list_missing(all_refs := pair_refs + list_audit_blobs(manifest))
@@ -66,8 +67,16 @@ class BackupService:
             if not set(missing) & set(pair_refs):
                 refs += [ref for ref in all_refs if ref not in missing]
                 generations.append(manifest.number)
-            elif blobs.has_peers or manifest is snapshot.released:
+            elif manifest is snapshot.released:
                 raise RetryLaterError(f"{self._context.node_id} is still fetching generation {manifest.number}")
+            else:
+                awaited += set(missing) & set(pair_refs)
+        if awaited:  # The client names what the index omits, and fails.
+            is_lost = all(await asyncio.gather(*map(blobs.is_unavailable, set(awaited))))
+            state = (await self._replica.read_snapshot()).state  # After a commit, the peers may have collected them.
+            has_expired = not set(snapshot.state.retained) <= {*generations, *state.retained}
+            if not is_lost or has_expired or state.validation_rows != rows:
+                raise RetryLaterError(f"{self._context.node_id} is still fetching {len(set(awaited))} blobs")
         return BackupIndex(snapshot.record.value, generations, list(dict.fromkeys(refs)))
 
     async def _restore_backup(self, peer: Peer, index: BackupIndex) -> RestoreProgress:

@@ -97,21 +97,24 @@ class Maintenance:
     async def _collect_garbage(self, snapshot: Snapshot) -> bool:
         """Return whether the next pass may omit the collection.
 
-        Nothing is deleted while a spec is missing or unreadable, because its tensors would look unreferenced.
+        The tensors of a missing or unreadable spec look unreferenced, so the blobs that may be among them stay.
         """
         retained = [snapshot.manifests[number] for number in snapshot.state.retained]
         manifests = retained + await self._archiver.track_generations(snapshot)
         lost_blob_count, retained_specs = self._blobs.local.lost_blob_count, _list_specs(retained)
-        for ref in await self._blobs.list_missing(_list_specs(manifests)):
-            if ref in retained_specs or self._blobs.local.has_file(ref.sha256):
-                return True
+        unresolved_keys = [
+            ref.sha256
+            for ref in await self._blobs.list_missing(_list_specs(manifests))
+            if ref in retained_specs or self._blobs.local.has_file(ref.sha256)
+        ]
         refs = await asyncio.to_thread(
             lambda: [ref for manifest in manifests for ref in list_generation_blobs(self._blobs.local, manifest)]
         )
         refs += snapshot.state.queued_import.blobs if snapshot.state.queued_import else ()
         if self._blobs.local.lost_blob_count != lost_blob_count:
             return False
-        return await self._blobs.collect_garbage(snapshot.record.version, [*refs, *list_state_blobs(snapshot)])
+        refs += list_state_blobs(snapshot)
+        return await self._blobs.collect_garbage(snapshot.record.version, refs, unresolved_keys)
 
     async def _repair_blobs(self, snapshot: Snapshot) -> None:
         """Fetch every missing blob, newest generation first."""
@@ -124,6 +127,8 @@ class Maintenance:
             optional = list_audit_blobs(manifest) if number < snapshot.state.min_generation else []
             missing |= {ref: error for ref, error in failed.items() if ref not in optional}
             self._archiver.update_requested.set()
+        if queued := snapshot.state.queued_import:
+            missing |= await self._fetch_missing(list(queued.blobs))
         self._context.metrics["missing_blobs"] = len(missing)
         if missing and await self._replica.read_snapshot() is not snapshot:
             raise RetryLaterError("a commit replaced the state, so the peers may have collected the missing blobs")

@@ -13,6 +13,7 @@ from cellcascade.config.fleet import Role
 from cellcascade.core.store.hub_source import HubSource
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest
+from cellcascade.generation.messages import BlobRequest
 from cellcascade.generation.model_store import list_model_blobs, load_model
 from cellcascade.generation.transfer import (
     BlobUnavailableError,
@@ -138,18 +139,50 @@ class ReplicatedBlobs:
 
     async def fetch_generation(self, manifest: Manifest) -> None:
         """Download the missing essential blobs. A single site has no peers, so it reads them from the hubs."""
-        fleet, source = self._context.fleet, self._source
-        if fleet.hubs and not self.has_peers:
-            source = HubSource(fleet, self._transport, list(fleet.machines_by_id))
+        await self._download_generation(self._source if self.has_peers else self._create_hub_source(), manifest)
+
+    def _create_hub_source(self) -> ChunkSource:
+        fleet = self._context.fleet
+        return HubSource(fleet, self._transport, list(fleet.machines_by_id)) if fleet.hubs else self._source
+
+    async def _download_generation(self, source: ChunkSource, manifest: Manifest) -> None:
         for model in (manifest.tower, manifest.hub):
             await self._download_blob(source, model.spec)
         for ref in await self.list_missing(await asyncio.to_thread(list_essential_blobs, self.local, manifest)):
             await self._download_blob(source, ref)
 
     async def load_pair(self, manifest: Manifest) -> ModelPair:
-        await self.fetch_generation(manifest)
+        """Load the models. What no core node supplies is read from this site's archive, or else from the hubs."""
+        try:
+            await self.fetch_generation(manifest)
+        except CallError as error:
+            if self.has_peers and not isinstance(error, BlobUnavailableError):
+                raise
+            with contextlib.suppress(OSError):
+                await asyncio.to_thread(self._copy_from_archive, manifest)
+            try:
+                await self._download_generation(self._create_hub_source(), manifest)
+            except BlobUnavailableError as hub_error:
+                problem = f"the core and the hubs lack generation {manifest.number}; run `cellcascade restore`"
+                raise BlobUnavailableError(problem) from hub_error
         tower = await asyncio.to_thread(load_model, self.local, manifest.tower.spec)
         return ModelPair(tower, await asyncio.to_thread(load_model, self.local, manifest.hub.spec), manifest.gates)
+
+    def _copy_from_archive(self, manifest: Manifest) -> None:
+        if self._context.archive:
+            archive = BlobStore(self._context.archive, is_archive=True)
+            for ref in list_essential_blobs(archive, manifest):
+                if not self.local.has_blob(ref):
+                    self.local.write_blob(archive.map_blob(ref))
+
+    async def is_unavailable(self, ref: BlobRef) -> bool:
+        """Return whether every other core node that is reachable lacks `ref`."""
+        try:
+            if self.has_peers and ref.size_bytes:
+                await self._source.read_chunk(BlobRequest(ref.sha256, 0, 1))
+        except CallError as error:
+            return isinstance(error, BlobUnavailableError)
+        return not self.has_peers
 
     async def list_missing(self, refs: Iterable[BlobRef]) -> list[BlobRef]:
         ordered_refs = sorted(set(refs), key=lambda ref: ref.sha256)
@@ -218,14 +251,15 @@ class ReplicatedBlobs:
         async with self._collection_lock:
             self._loading_version = version
 
-    async def collect_garbage(self, version: int, referenced: Iterable[BlobRef]) -> bool:
+    async def collect_garbage(self, version: int, referenced: Iterable[BlobRef], unresolved_keys: list[str]) -> bool:
         """Delete every blob that is neither pinned nor `referenced` by version `version`, or return False."""
         async with self._collection_lock:
             if version < self._loading_version:
                 return False
             undecided = [proposal for proposal in self._proposals if proposal.base_version >= version]
             self._proposals = deque(undecided, MAX_PINNED_PROPOSALS)
-            return await asyncio.to_thread(self.local.collect_garbage, self._get_pinned_refs().union(referenced))
+            retained = self._get_pinned_refs().union(referenced)
+            return await asyncio.to_thread(self.local.collect_garbage, retained, unresolved_keys)
 
     async def replicate_proposal(self, proposal: Proposal) -> None:
         """Return once one other node has pinned and synced the blobs. The slower node fetches them after the commit."""

@@ -65,7 +65,7 @@ class GenerationInstaller:
         """The last generation that this machine installed for the hub stage, unless towers were given it since."""
         self._scanned_loss_count: int | None = None
         self._logged_damaged_count = 0
-        self._last_collection: tuple[int, set[int]] | None = None
+        self._last_collection: tuple[int, set[int], set[int]] | None = None
 
     def handle_release(self) -> None:
         """A new release interrupts a background download. Only a rollback interrupts that of a released generation."""
@@ -231,17 +231,15 @@ class GenerationInstaller:
     async def _collect_garbage(self) -> None:
         """Keep the loaded and retained models, the inputs of pending downloads, and recent tower patches and specs."""
         state, manifests = self._state, self._store.manifests
-        settings = self._context.fleet.distribution
+        settings, loss_count = self._context.fleet.distribution, self._blobs.lost_blob_count
+        unreadable = await self._retention.list_unreadable()
         numbers = {*state.loaded, *state.select_resident_generations(settings.resident_generation_limit)}
         if state.release is None:
             return
         state.available &= numbers
-        if self._retention.has_recent_read_error():
+        numbers |= self._retention.list_retained() | unreadable
+        if (inputs := (state.release.head, numbers, unreadable)) == self._last_collection:
             return
-        numbers |= self._retention.list_retained()
-        if self._last_collection == (state.release.head, numbers):
-            return
-        self._last_collection = (state.release.head, numbers)
         oldest = state.release.head - settings.retained_patch_count
         await self._store.prune_manifests(lambda number: number > oldest or number in numbers)
         history = [manifests[number] for number in sorted(manifests)]
@@ -249,7 +247,7 @@ class GenerationInstaller:
         refs += [ref for entry in history if entry.number in numbers for ref in (entry.receipt, entry.ledger) if ref]
         pending_numbers = numbers - (state.loaded & state.available) - state.stored.keys()
 
-        def delete_blobs() -> None:
+        def delete_blobs() -> bool:
             for models in ([entry.tower for entry in history], [entry.hub for entry in history]):
                 for entry, model in zip(history, models, strict=True):
                     if entry.number in numbers:
@@ -257,6 +255,6 @@ class GenerationInstaller:
                         refs.extend([model.patch] if model.patch else [])
                     if entry.number in pending_numbers:
                         refs.extend(list_download_inputs(self._blobs, model.spec, models))
-            self._blobs.collect_garbage(refs)
+            return self._blobs.lost_blob_count == loss_count and self._blobs.collect_garbage(refs, map(str, unreadable))
 
-        await asyncio.to_thread(delete_blobs)
+        self._last_collection = inputs if await asyncio.to_thread(delete_blobs) else None

@@ -9,7 +9,7 @@ from cellcascade.generation.chain import list_release_generations
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.manifest_store import ManifestStore
 from cellcascade.generation.model_fetch import ModelFetcher, list_superseded_generations
-from cellcascade.generation.model_store import has_model
+from cellcascade.generation.model_store import has_model, list_model_blobs
 from cellcascade.generation.transfer import download_blob
 from cellcascade.generation.waiting import SYNC_ERRORS, consume_event
 from cellcascade.hub.generations.chunk_relay import ChunkRelay
@@ -20,7 +20,7 @@ from cellcascade.node.log import FailureLog
 from cellcascade.storage.blob_store import BlobStore
 
 READ_ERROR_TIMEOUT_S = 6 * 3600
-"""A file that stays unreadable for this long counts as lost, so that it does not let the disk fill."""
+"""A generation that stays unreadable for this long counts as lost."""
 
 
 class GenerationRetention:
@@ -50,8 +50,9 @@ class GenerationRetention:
         self._store = store
         self._state = state
         self._failures = FailureLog(context.log, "generation_retention_failed")
-        self._scanned_loss_count: int | None = None
-        self._read_error_times_s: dict[str, float] = {}
+        self._scanned_inputs: tuple[int, list[str]] | None = None
+        self._unreadable_expiries_s: dict[int, float] = {}
+        """For each generation with an unreadable file: when it stops being protected from garbage collection."""
         self._superseded: set[int] = set()
         """The generations whose deltas a stored one contains, according to the manifests."""
         self._known: set[int] = set()
@@ -90,17 +91,36 @@ class GenerationRetention:
         """Return the generations whose files garbage collection must keep."""
         return {*self._state.stored, *self._list_missing()} if self._is_scanned() else set(self._store.manifests)
 
-    def has_recent_read_error(self) -> bool:
-        """Return whether an unreadable file may hide a generation, so that garbage collection must wait."""
-        now_s, names = asyncio.get_running_loop().time(), [*self._blobs.read_errors, *self._store.unreadable_names]
-        self._read_error_times_s = {name: self._read_error_times_s.get(name, now_s) for name in names}
-        return any(now_s - time_s < READ_ERROR_TIMEOUT_S for time_s in self._read_error_times_s.values())
+    async def list_unreadable(self) -> set[int]:
+        """Return the generations that may be needed, and that only a read error may keep out of `state.stored`."""
+
+        def has_read_error(manifest: Manifest) -> bool:
+            refs = list_model_blobs(self._blobs, manifest.tower.spec) + list_model_blobs(self._blobs, manifest.hub.spec)
+            return any(ref and ref.sha256 in self._blobs.read_errors for ref in (manifest.ledger, *refs))
+
+        numbers = {int(name) for name in self._store.unreadable_names if name.isdecimal()}
+        if self._blobs.read_errors:
+            manifests = list(self._store.manifests.values())
+            numbers |= await asyncio.to_thread(lambda: {item.number for item in filter(has_read_error, manifests)})
+        now_s, expiries_s = asyncio.get_running_loop().time(), self._unreadable_expiries_s
+        self._unreadable_expiries_s = {
+            number: now_s if self._is_obsolete(number) else expiries_s.get(number, now_s + READ_ERROR_TIMEOUT_S)
+            for number in numbers - self.get_lineages().keys()
+        }
+        return {number for number, expiry_s in self._unreadable_expiries_s.items() if now_s < expiry_s}
+
+    def _is_obsolete(self, number: int) -> bool:
+        """Return whether the stored generations replace `number`. This needs none of its files."""
+        release, stored, pending = self._state.release, self.get_lineages(), self.list_pending_lineages()
+        if release is None or not release.min_generation <= number <= release.head or number in self._list_missing():
+            return False
+        has_bases = pending is not None and pending <= set(stored.values())
+        return has_bases and stored.keys() >= set(release.list_required_generations())
 
     async def _retry_unreadable_files(self) -> None:
-        if self.has_recent_read_error():
+        if self._blobs.read_errors:
             await asyncio.to_thread(self._blobs.retry_unreadable_blobs)
-            if await self._store.retry_unreadable_files():
-                self._scanned_loss_count = None
+        await self._store.retry_unreadable_files()
 
     async def download_models(self, fetcher: ModelFetcher, resident: Collection[int]) -> None:
         """Fetch the missing models that are not `resident`. The installer calls this, so no two downloads overlap."""
@@ -116,7 +136,10 @@ class GenerationRetention:
                     self._failures.record_failure(error, generation=number)
 
     def _is_scanned(self) -> bool:
-        return self._scanned_loss_count == self._blobs.lost_blob_count
+        return self._scanned_inputs == self._get_scan_inputs()
+
+    def _get_scan_inputs(self) -> tuple[int, list[str]]:
+        return self._blobs.lost_blob_count, self._store.unreadable_names
 
     def _list_peer_generations(self) -> dict[int, int]:
         return {number: lineage for peer in self._state.peers.values() for number, lineage in peer.stored.items()}
@@ -154,9 +177,9 @@ class GenerationRetention:
 
     async def _scan_disk(self) -> None:
         if not self._is_scanned():
-            loss_count = self._blobs.lost_blob_count
+            inputs = self._get_scan_inputs()
             self._set_stored(await self._select_complete(list(self._store.manifests)))
-            self._scanned_loss_count, self._known = loss_count, set()
+            self._scanned_inputs, self._known = inputs, set()
 
     async def _complete_generation(self, number: int) -> None:
         holder_ids = [peer_id for peer_id, peer in self._state.peers.items() if number in peer.stored]

@@ -2,6 +2,7 @@
 
 import contextlib
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -25,7 +26,8 @@ from cellcascade.model.format.tensors import compute_spec_ref
 from cellcascade.model.hardware import measure_precision_loss
 from cellcascade.model.spec import Floats, LabelledRows, ModelPair
 from cellcascade.model.training.calibration import MIN_CALIBRATION_ROWS
-from cellcascade.model.training.evaluation import MIN_COMPARISON_ROWS, PairAnswers, compare_losses
+from cellcascade.model.training.class_order import check_class_order
+from cellcascade.model.training.evaluation import PairAnswers, compare_losses
 from cellcascade.model.training.pair import check_model_pair, draw_probe_features
 from cellcascade.model.training.precision import LIMITS_TEXT
 from cellcascade.storage.blob_ref import compute_blob_ref
@@ -38,9 +40,15 @@ _MAX_PRECISION_LIMIT_RATIO = 1.4
 _MIN_SERVED_ROWS = 100
 _MIN_TRUSTED_ROW_LIMIT = 4096
 _PROBE_ROW_COUNT = 512
-_MIN_PERMUTED_CORRELATION = 0.6
 
 Mask = NDArray[np.bool_]
+
+
+class ServedModelResult(NamedTuple):
+    is_valid: bool
+    """False while the rows are too few to decide."""
+    suspicion: str | None = None
+    """Why the rows of one tower would fail the model, if too few others have confirmed or refuted that."""
 
 
 def validate_import(
@@ -86,7 +94,7 @@ def validate_import(
         rows.features[:] = draw_probe_features(pair, len(rows))
         rows.features[: len(recent)] = recent.rows.features
         rows.decision_types[:] = np.resize([gate.decision_type for gate in pair.gates], len(rows))
-        _check_class_order(pair, rows, PairAnswers(pair, rows))
+        check_class_order(pair, rows, PairAnswers(pair, rows))
     return has_recent_rows or (trusted_rows is not None and has_same_schema)
 
 
@@ -97,17 +105,17 @@ def validate_served_hub_model(
     queued_samples: Sequence[bytes],
     settings: LearningSettings,
     tower_count: int,
-) -> bool:
-    """Check the hub model of the import `generation` on the samples since then. Return whether there were enough.
+) -> ServedModelResult:
+    """Check the hub model of the import `generation` on the samples since then.
 
     It must also choose more wrong classes, because drift and wrong labels raise the more confident model's loss most.
-    If `tower_count` is above 1, the rows of one tower can neither fail nor pass it.
+    If `tower_count` is above 1, the rows of one tower can neither fail nor pass it, so two that disagree need a third.
     """
     stored = LearningState(rounds=[item for item in decode_state(state).rounds if item.generation >= generation])
     queued = weight_by_traffic(remove_outliers(decode_samples(queued_samples, pair)), pair)
     stored.add_round(generation, queued, pair, _compute_import_row_limit(pair))
     if not (served := stored.get_rows(pair)):
-        return False
+        return ServedModelResult(False)
     rows, senders = served.rows, served.senders
     answers, weights = PairAnswers(pair, rows), np.ones(len(rows), np.float32)  # No busy tower may decide it.
     errors = {
@@ -117,20 +125,27 @@ def validate_served_hub_model(
     excess = errors["hub"] - errors["tower"]
 
     def is_hub_worse(mask: Mask) -> bool:
-        masks = mask, exclude_extreme_sender(senders, excess, mask) if tower_count > 1 else mask
-        return mask.sum() >= _MIN_SERVED_ROWS and all(
-            _is_hub_worse(losses, part, weights, settings) for part in masks for losses in (answers.losses, errors)
-        )
+        return all(_is_hub_worse(losses, mask, weights, settings) for losses in (answers.losses, errors))
 
+    is_disputed, suspicion = False, None
     for gate in pair.gates:
-        mask = rows.decision_types == gate.decision_type
-        if is_hub_worse(mask) or is_hub_worse(mask := exclude_extreme_sender(senders, -excess, mask)):
-            raise InputError(
+        all_senders = rows.decision_types == gate.decision_type
+        others = exclude_extreme_sender(senders, -excess, all_senders)
+        is_refutable = exclude_extreme_sender(senders, excess, others).sum() >= _MIN_SERVED_ROWS
+        for mask in filter(is_hub_worse, (all_senders, others)):
+            is_disputed |= not is_refutable
+            if mask.sum() < _MIN_SERVED_ROWS:
+                continue
+            reason = (
                 f"the hub model is wrong on {errors['hub'][mask].mean():.0%} of {mask.sum()} reported "
                 f"{gate.decision_type.label} outcomes, and the tower model on {errors['tower'][mask].mean():.0%}"
             )
+            if tower_count <= 1 or is_hub_worse(exclude_extreme_sender(senders, excess, mask)):
+                raise InputError(reason)
+            if not is_refutable:
+                suspicion = suspicion or reason
     has_enough_senders = tower_count <= 1 or count_rows_outside_largest_sender(senders) >= _MIN_SERVED_ROWS
-    return len(rows) >= MIN_CALIBRATION_ROWS and has_enough_senders
+    return ServedModelResult(len(rows) >= MIN_CALIBRATION_ROWS and has_enough_senders and not is_disputed, suspicion)
 
 
 def validate_learned_pair(pair: ModelPair, parent: ModelPair, recent: WeightedRows) -> None:
@@ -245,7 +260,7 @@ def _check_on_rows(
 ) -> None:
     rows, weights, description = validation.rows, validation.weights, f"{len(validation)} {source} rows"
     answers = PairAnswers(pair, rows)
-    _check_class_order(pair, rows, answers)
+    check_class_order(pair, rows, answers)
     if _has_excess(validation, answers.is_escalated.astype(np.float32) - settings.max_import_escalation_share):
         raise InputError(
             f"the pair escalates {np.average(answers.is_escalated, weights=weights):.1%} of {description}; "
@@ -297,20 +312,3 @@ def _compare_with_current(
         f"the pair has log loss {loss:.3f} on {description} and the current pair "
         f"{current_loss:.3f}; learning.{setting_name} is {getattr(settings, setting_name):.0%}"
     )
-
-
-def _check_class_order(pair: ModelPair, rows: LabelledRows, answers: PairAnswers) -> None:
-    """Check, without labels, that the two models do not agree only after their classes are permuted."""
-    is_answered = np.isfinite(answers.probabilities["tower"] + answers.probabilities["hub"]).all(axis=1)
-    for head in pair.tower.spec.heads:
-        if (mask := is_answered & (rows.decision_types == head.decision_type)).sum() < MIN_COMPARISON_ROWS:
-            continue
-        tower, hub = (answers.probabilities[name][mask, : head.class_count] for name in ("tower", "hub"))
-        with np.errstate(invalid="ignore", divide="ignore"):
-            correlations = np.nan_to_num(np.corrcoef(tower.T, hub.T))[: head.class_count, head.class_count :]
-        index = int(correlations.diagonal().argmin())
-        if correlations[index, index] < 0 and correlations.max(axis=1).min() > _MIN_PERMUTED_CORRELATION:
-            raise InputError(
-                f"{head.decision_type.label} class {index} of the tower model matches class "
-                f"{correlations[index].argmax()} of the hub model; the two models must order their classes alike"
-            )

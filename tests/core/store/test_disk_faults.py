@@ -90,8 +90,9 @@ async def test_peers_replace_permanently_unreadable_files(core):
     await wait_until(lambda: not node.disk.unreadable_names and not node.context.conditions)
 
 
+@pytest.mark.parametrize("is_queue_unreadable", [False, True])
 @run_on_core(core_ids=SINGLE_SITE, retained_generations=2, retained_branches=1)
-async def test_generations_stay_until_the_archive_has_them(core):
+async def test_generations_stay_until_the_archive_has_them(core, is_queue_unreadable):
     node = core.nodes["east"]
     node.archive.is_full = True
     with pytest.MonkeyPatch.context() as patch:
@@ -100,11 +101,21 @@ async def test_generations_stay_until_the_archive_has_them(core):
             await publish_pair(core, seed)
             await asyncio.sleep(2)
         assert 2 not in core.get_snapshot().manifests
+        if is_queue_unreadable:
+            node.disk.unreadable_names.update(name for name in node.disk.files if name.startswith("unarchived/2."))
+        core.events.clear()
         node.restart()
         await wait_until(lambda: "No space" in node.context.conditions.get("archive_failed", ""))
     blob_count = len(node.disk.list_files("blobs"))
 
+    await wait_until(lambda: core.list_events("recovery_finished"))
+
     node.archive.is_full = False
+    if is_queue_unreadable:
+        await wait_until(lambda: "unarchived/2." in node.context.conditions["archive_failed"])
+        await asyncio.sleep(30)
+        assert len(node.archive.list_files("manifests")) == 7
+        node.disk.unreadable_names.clear()
     await wait_until(lambda: "archive_failed" not in node.context.conditions)
     await wait_until(lambda: len(node.disk.list_files("blobs")) < blob_count)
     assert len(node.archive.list_files("manifests")) == 8 and not node.disk.list_files("unarchived")

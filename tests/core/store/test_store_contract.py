@@ -104,3 +104,10 @@ async def test_state_of_an_earlier_release_is_imported(tmp_path, name):
         context.disk.write_file("core.sqlite", b"corrupt" * 100)
     await CheckpointFile(context).import_old_store(context, tmp_path)
     assert CheckpointFile(context).checkpoint.state == Record(7, b"state", Freshness.UNKNOWN)
+
+
+async def test_unreadable_state_of_an_earlier_release_is_not_taken_for_an_empty_one(tmp_path):
+    context = create_context(tmp_path)
+    (tmp_path / "core.sqlite").mkdir()  # Reading it fails, also for root.
+    with pytest.raises(OSError, match=r"core\.sqlite"):
+        await CheckpointFile(context).import_old_store(context, tmp_path)

@@ -14,6 +14,7 @@ from cellcascade.generation.signing import compute_manifest_hash
 from cellcascade.generation.waiting import SYNC_ERRORS, consume_event
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.blob_store import BlobStore, MissingBlobError
+from cellcascade.storage.disk import describe_read_errors
 from cellcascade.storage.record_file import read_record, write_record
 
 QUEUE_DIRECTORY = "unarchived"
@@ -27,6 +28,8 @@ class Archiver:
         self.finished_count = 0
         """Rises when a generation stops being pending, so that its blobs may be garbage."""
         self.update_requested = asyncio.Event()
+        self.unreadable_names: set[str] = set()
+        """The files in QUEUE_DIRECTORY that are not loaded yet, because they cannot be read."""
         self._context = context
         self._blobs = blobs
         is_witness = context.fleet.cores_by_id[context.node_id].witness
@@ -49,7 +52,8 @@ class Archiver:
             f"{number}.{compute_manifest_hash(signed)}": signed for number, signed in snapshot.signed_manifests.items()
         }
         if not self._listed_names:
-            self._pending |= await asyncio.to_thread(self._read_queue)
+            self.unreadable_names = set(await asyncio.to_thread(self._context.disk.list_files, QUEUE_DIRECTORY))
+            await self._load_queue()
         # A generation that was incomplete when it expired can be retained again, for example by a restore.
         new_numbers = set(snapshot.state.retained) - self._retained_numbers
         for number, (name, signed) in zip(snapshot.signed_manifests, signed_manifests.items(), strict=True):
@@ -59,12 +63,22 @@ class Archiver:
         self.update_requested.set()
         return [msgspec.msgpack.decode(signed.body, type=Manifest) for signed in self._pending.values()]
 
-    def _read_queue(self) -> dict[str, Signed]:
-        disk = self._context.disk
-        names = disk.list_files(QUEUE_DIRECTORY)
-        return {name: signed for name in names if (signed := read_record(disk, f"{QUEUE_DIRECTORY}/{name}", Signed))}
+    async def _load_queue(self) -> list[str]:
+        """Read the files in `unreadable_names`, and return the errors."""
+        errors = []
+        for name in sorted(self.unreadable_names):
+            try:
+                if signed := await asyncio.to_thread(
+                    read_record, self._context.disk, f"{QUEUE_DIRECTORY}/{name}", Signed
+                ):
+                    self._pending[name] = signed
+                self.unreadable_names.discard(name)
+            except OSError as error:
+                errors.append(str(error))
+        return errors
 
     async def _archive_pending(self, archive: BlobStore) -> None:
+        read_errors = await self._load_queue()
         for name, signed in reversed(list(self._pending.items())):
             try:
                 if await asyncio.to_thread(self._archive_generation, archive, name, signed):
@@ -75,7 +89,7 @@ class Archiver:
                 self._context.set_condition("archive_failed", problem)
                 await asyncio.to_thread(self._write_queue, dict(self._pending))
                 raise
-        self._context.set_condition("archive_failed", None)
+        self._context.set_condition("archive_failed", describe_read_errors(read_errors, "queued manifests"))
 
     def _write_queue(self, pending: dict[str, Signed]) -> None:
         disk = self._context.disk
@@ -99,5 +113,6 @@ class Archiver:
                         raise MissingBlobError(f"blob {ref.sha256} of generation {manifest.number} is damaged")
                     archive.write_blob(local.map_blob(ref))
             archive.disk.write_file(f"manifests/{name}", msgspec.msgpack.encode(signed))
-        self._context.disk.delete_file(f"{QUEUE_DIRECTORY}/{name}")
+        with contextlib.suppress(OSError):  # A damaged inode must not delay the other generations.
+            self._context.disk.delete_file(f"{QUEUE_DIRECTORY}/{name}")
         return True

@@ -118,6 +118,7 @@ class CheckpointFile:
             return
         states = [read_record(context.disk, "etcd/checkpoint", Record) or Record()]
         if (path := data_directory / "core.sqlite").exists():
+            path.read_bytes()  # SQLite's errors are suppressed, but an unreadable file must not count as corrupt.
             with (
                 contextlib.suppress(sqlite3.DatabaseError, CorruptStoreError),
                 contextlib.closing(sqlite3.connect(path)) as connection,

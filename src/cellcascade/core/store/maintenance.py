@@ -102,7 +102,8 @@ class Maintenance:
         retained = [snapshot.manifests[number] for number in snapshot.state.retained]
         manifests = retained + await self._archiver.track_generations(snapshot)
         lost_blob_count, retained_specs = self._blobs.local.lost_blob_count, _list_specs(retained)
-        unresolved_keys = [
+        unresolved_keys = list(self._archiver.unreadable_names)
+        unresolved_keys += [
             ref.sha256
             for ref in await self._blobs.list_missing(_list_specs(manifests))
             if ref in retained_specs or self._blobs.local.has_file(ref.sha256)

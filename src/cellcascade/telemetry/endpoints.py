@@ -38,6 +38,12 @@ def build_json_response(value: object, status: int = HTTPStatus.OK) -> web.Respo
     return web.Response(body=msgspec.json.encode(value), status=status, content_type="application/json")
 
 
+def get_reader(request: web.Request) -> SlicedReader | None:
+    """Return None if the connection has closed."""
+    protocol = request.transport and request.transport.get_protocol()
+    return protocol if isinstance(protocol, SlicedReader) else None
+
+
 async def read_body(request: web.Request) -> bytes:
     """Return the decompressed body. aiohttp would decompress the whole of an oversized one in order to discard it."""
     data = await request.read()
@@ -63,6 +69,7 @@ class HttpEndpoints:
         context: NodeContext,
         routes: Iterable[web.RouteDef] = (),
         list_extra_samples: Callable[[], Awaitable[list[Sample]]] | None = None,
+        get_time_ns: Callable[[], int] = time.monotonic_ns,
     ) -> None:
         self._context = context
         self._routes = [
@@ -71,6 +78,7 @@ class HttpEndpoints:
             web.route("*", "/{path:(?s:.*)}", _reject_path),
         ]
         self._list_extra_samples = list_extra_samples
+        self._get_time_ns = get_time_ns
         self._last_active_s: dict[web.RequestHandler, float] = {}
 
     async def run(self) -> None:
@@ -91,7 +99,7 @@ class HttpEndpoints:
             if len(self._last_active_s) >= MAX_CONNECTION_COUNT:
                 self._close_idle_connections(time.monotonic())
             self._last_active_s[connection := runner.server()] = time.monotonic()
-            return SlicedReader(connection, lambda: self._last_active_s.pop(connection, None))
+            return SlicedReader(connection, lambda: self._last_active_s.pop(connection, None), self._get_time_ns)
 
         loop = asyncio.get_running_loop()
         application = web.Application(client_max_size=MAX_REQUEST_BYTES)
@@ -132,6 +140,8 @@ class HttpEndpoints:
     async def _call_handler(self, handler: Handler, request: web.Request) -> web.StreamResponse:
         if request.protocol in self._last_active_s:
             self._last_active_s[request.protocol] = time.monotonic()
+        if reader := get_reader(request):
+            request.content.on_eof(reader.end_request)
         try:
             if request.method not in ("GET", "HEAD") and "Origin" in request.headers:
                 raise HttpError(HTTPStatus.FORBIDDEN, f"a web page may not send {request.method} requests")

@@ -1,7 +1,10 @@
 """Labels and counters describe what HTTP clients got, and only permitted users train the model."""
 
+import asyncio
+import json
 import os
 import pwd
+import re
 import socket
 from types import SimpleNamespace
 
@@ -9,6 +12,7 @@ import aiohttp
 import numpy as np
 import pytest
 
+from cellcascade.telemetry import sliced_reader
 from cellcascade.tower.api import inference_api, peer_access
 from tests.cascade import draw_features
 from tests.tower.decisions.test_schemas import address  # noqa: F401
@@ -33,9 +37,36 @@ async def test_stall_after_reading_the_receive_age_makes_the_answer_a_fallback(t
         return (0,)
 
     await tower.activate_generation(1, threshold=0)
-    monkeypatch.setattr(inference_api, "_TCP_INFO", SimpleNamespace(size=56, unpack=unpack_before_stall))
+    monkeypatch.setattr(sliced_reader, "_TCP_INFO", SimpleNamespace(size=56, unpack=unpack_before_stall))
     _, outputs = await post_rows(draw_features(1))
     assert outputs["fallback_reason"] == ["local_deadline"]
+
+
+async def test_age_counts_from_the_first_part_of_each_request(tower, address, monkeypatch):  # noqa: F811
+    """A body that exceeds the receive window arrives in parts, the last of them after a stall of the tower."""
+
+    async def send_request(path, stall_ms=0):
+        head = f"POST /v2/models/handoff/{path} HTTP/1.1\r\nHost: tower\r\nContent-Length: {len(body)}\r\n"
+        writer.write(f"{head}Expect: 100-continue\r\n\r\n".encode() + body[:10])
+        await reader.readuntil(b"\r\n\r\n")
+        tower.now_ns += stall_ms * 10**6
+        writer.write(body[10:])
+        size_bytes = int(re.search(rb"Content-Length: (\d+)", await reader.readuntil(b"\r\n\r\n"))[1])
+        outputs = json.loads(await reader.readexactly(size_bytes)).get("outputs", [])
+        tower.now_ns += 10**9  # An idle time is no age.
+        return [output["data"] for output in outputs if output["name"] == "source"]
+
+    await tower.activate_generation(1, threshold=0)
+    monkeypatch.setattr(sliced_reader, "_TCP_INFO", SimpleNamespace(size=56, unpack=lambda _: (0,)))
+    row = draw_features(1)
+    tensor = {"name": "features", "datatype": "FP32", "shape": row.shape, "data": row.tolist()}
+    body = json.dumps({"inputs": [tensor]}).encode()
+    reader, writer = await asyncio.open_connection(*address.split(":"))
+    assert await send_request("infer", stall_ms=300) == [["local_fallback"]]
+    assert await send_request("infer") == [["local"]]
+    assert await send_request("outcomes") == []
+    assert await send_request("infer") == [["local"]]
+    writer.close()
 
 
 @pytest.mark.parametrize(("delay_ms", "reasons"), [(30, {"", "local_deadline"}), (70, {"timeout", "local_deadline"})])
@@ -47,7 +78,7 @@ async def test_labels_that_are_set_in_the_response_are_counted(tower, post_rows,
         return encode_response(*arguments)
 
     monkeypatch.setattr(inference_api, "encode_response", encode_slowly)
-    monkeypatch.setattr(inference_api, "_TCP_INFO", SimpleNamespace(size=56, unpack=lambda _: (0,)))
+    monkeypatch.setattr(sliced_reader, "_TCP_INFO", SimpleNamespace(size=56, unpack=lambda _: (0,)))
     _, outputs = await post_rows(draw_features(20))
     assert set(outputs["fallback_reason"]) == reasons
     for reason in reasons - {""}:
@@ -102,7 +133,7 @@ async def test_stall_just_before_the_write_makes_the_answer_a_fallback(tower, po
         send_message(response, message)
 
     await tower.activate_generation(1, threshold=0)
-    monkeypatch.setattr(inference_api, "_TCP_INFO", SimpleNamespace(size=56, unpack=lambda _: (0,)))
+    monkeypatch.setattr(sliced_reader, "_TCP_INFO", SimpleNamespace(size=56, unpack=lambda _: (0,)))
     monkeypatch.setattr(inference_api.ImmediateResponse, "send_message", send_after_stall)
     _, outputs = await post_rows(draw_features(1))
     assert outputs["source"] == ["local_fallback"]

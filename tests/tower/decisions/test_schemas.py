@@ -45,7 +45,8 @@ async def activate_schema(tower, generation, schema):
 async def address(tower):
     port = find_free_port()
     context = create_context(build_fleet(http_port=port), "tower-0-0")
-    async with run_listener(HttpEndpoints(context, InferenceApi(tower.service).list_routes()), port):
+    endpoints = HttpEndpoints(context, InferenceApi(tower.service).list_routes(), get_time_ns=lambda: tower.now_ns)
+    async with run_listener(endpoints, port):
         yield f"127.0.0.1:{port}"
 
 

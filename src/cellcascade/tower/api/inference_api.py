@@ -1,10 +1,7 @@
 """The Open Inference Protocol (KServe V2) endpoints. A decision type is a model, and the generation its version."""
 
 import asyncio
-import socket
-import struct
 from collections.abc import Callable, Sequence
-from functools import partial
 from http import HTTPStatus
 from typing import Any
 from weakref import WeakSet
@@ -21,7 +18,7 @@ from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import DecisionType
 from cellcascade.protocol.client import DELIVERY_MARGIN_NS, DecisionFlag, ErrorCode, FallbackReason, Source
 from cellcascade.protocol.labelling import unpack_record
-from cellcascade.telemetry.endpoints import HttpError, build_json_response, read_body
+from cellcascade.telemetry.endpoints import HttpError, build_json_response, get_reader, read_body
 from cellcascade.tower.api.immediate_response import ImmediateResponse
 from cellcascade.tower.api.inference_metadata import (
     SERVER_METADATA,
@@ -35,7 +32,6 @@ from cellcascade.tower.api.service import DecisionService
 DECISION_TYPES = {decision_type.label: decision_type for decision_type in DecisionType}
 SOURCE_NAMES = {source.value: source.name.lower() for source in Source}
 REASON_NAMES = {reason.value: reason.name.lower() if reason else "" for reason in FallbackReason}
-_TCP_INFO = struct.Struct("52xI")  # struct tcp_info, up to tcpi_last_data_recv.
 
 
 class InferenceApi:
@@ -86,6 +82,7 @@ class InferenceApi:
         return build_json_response(describe_configuration(*self._find_model(request)))
 
     async def _request_decisions(self, request: web.Request) -> web.StreamResponse:
+        measure_age_ns = _create_age_timer(request)
         body = await self._read_body(request, ErrorCode.WRONG_FEATURE_COUNT)
         model, decision_type = self._find_model(request)
         row_count = 1
@@ -105,7 +102,7 @@ class InferenceApi:
 
         response = ImmediateResponse(request)
         output = model.schema.get_output(request.match_info["name"])
-        decision_types, measure_age_ns = [int(decision_type)] * row_count, partial(_measure_age_ns, request)
+        decision_types = [int(decision_type)] * row_count
         await self._service.build_response(
             decision_types, features, measure_age_ns, encode_decisions, response.send_message
         )
@@ -206,15 +203,12 @@ def _spans_inputs(schema: Schema, features: NDArray[Any]) -> bool:
     return is_first and features.ndim == 2 and features.shape[1] > items[0].value_count
 
 
-def _measure_age_ns(request: web.Request) -> int:
-    """Return how long ago the kernel last received data on the request's connection, to within one clock tick.
-
-    An HTTP client has no provisional answer to fall back to, so the result includes a second delivery margin.
-    """
-    if request.transport is None or request.transport.is_closing():
-        return DELIVERY_MARGIN_NS
-    info = request.transport.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-    return int(_TCP_INFO.unpack(info)[0]) * 1_000_000 + DELIVERY_MARGIN_NS
+def _create_age_timer(request: web.Request) -> Callable[[], int]:
+    """An HTTP client has no provisional answer to fall back to, so the age includes a second delivery margin."""
+    if (reader := get_reader(request)) is None:
+        return lambda: DELIVERY_MARGIN_NS
+    measure_age_ns = reader.create_age_timer()
+    return lambda: measure_age_ns() + DELIVERY_MARGIN_NS
 
 
 def _list_outputs(

@@ -14,8 +14,8 @@ gives it one report interval to do so. No threshold changed.
 
 ## Cost
 
-An idle tower holds the previous model until requests arrive. There is still no comparison after a restart of the tower or a
-change of the inputs.
+An idle tower holds the previous model until requests arrive. Restarts and changed inputs
+[followed later](bug-avalanche-after-restart-rejects-import.md).
 
 ## Test
 

@@ -10,6 +10,7 @@ from cellcascade.config.fleet import Role
 from cellcascade.config.links import LinkSettings
 from cellcascade.config.telemetry import TelemetrySettings
 from cellcascade.core.fleet_status import FleetStatus
+from cellcascade.generation.load_report import LoadReport
 from cellcascade.lab.simulation.loop import VirtualLoop
 from cellcascade.link.rpc import Peer, RejectedError, Router
 from cellcascade.telemetry.escalations import EscalationAccount, MissCause, sum_histogram_increments
@@ -60,6 +61,19 @@ async def test_reports_reach_both_sites_despite_a_dead_and_a_partitioned_machine
                 lambda: all(site.get_summary().towers.generation_counts == {4: 1, 5: 1} for site in sites.values())
             )
         await wait_until(lambda: not sites["core-a"].status.count_connected_towers())
+
+
+async def test_hub_does_not_forward_the_load_reports_of_a_tower():
+    fleet, router = build_fleet(telemetry=TelemetrySettings(report_interval_s=0.02)), Router()
+    site = CoreSite(fleet)
+    transport = DirectTransport(Peer("hub-0-a", Role.HUB), dict.fromkeys(fleet.site_ids, site.router))
+    machine = HubTelemetry(create_context(fleet, "hub-0-a"), transport, router)
+    report = build_report(1, {}, loads={1: LoadReport("x" * 10**5)})
+    await DirectTransport(Peer("tower-0-0", Role.TOWER), {"hub": router}).call_method("hub", REPORT_TOWER, report)
+
+    async with run_components(machine):
+        await wait_until(site.status.count_connected_towers)
+        assert not site.status.get_connected_nodes()["tower-0-0"].newest.loads
 
 
 @pytest.mark.parametrize(("budget_per_direction", "expected_ratio"), [(False, 0.75), (True, 0.5)])

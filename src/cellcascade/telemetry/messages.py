@@ -86,6 +86,9 @@ class NodeReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """By worker index. None for a worker that does not respond."""
     previous_scores: Annotated[Scores, msgspec.Meta(max_length=16)] = ()
     """The last `scores` of the tower's previous generation, for a site that has restarted since."""
+    replayed_baseline: Unsigned = 0
+    """The generation with which the replay compares `generation`, or 0 if that is the tower's previous one."""
+    is_baseline_loading: bool = False
 
     def sum_counters(self, names: Iterable[str]) -> int:
         return sum(self.counters[index] for name in names if (index := _COUNTER_INDICES[name]) < len(self.counters))

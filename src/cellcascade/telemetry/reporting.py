@@ -100,6 +100,8 @@ class TowerTelemetry:
             report,
             scores=self._get_scores(),
             previous_scores=last.previous_scores if last.generation == report.generation else last.scores,
+            replayed_baseline=int(self._context.metrics.get("replayed_baseline", 0)),
+            is_baseline_loading=bool(self._context.metrics.get("baseline_loading")),
             round_trip_ms=0 if round_trip_s is None else max(round(1000 * round_trip_s), 1),
             loss_ppm=None if loss_ratio is None else round(1e6 * loss_ratio),
             mtu_bytes=int(mtu_bytes or 0),
@@ -144,6 +146,8 @@ class HubTelemetry:
         hub_id = fleet.get_hub(self._context.node_id).id
         if not fleet.is_tower_of_hub(peer.node_id, hub_id):
             raise RejectedError(f"{peer.node_id} is not a tower of hub {hub_id}")
+        if report.loads:  # Only hub machines have them, and their texts have no size limit.
+            report = replace(report, loads={})
         for unsent in self._unsent_by_site.values():
             unsent[peer.node_id] = report
         if self._unreachable_site_ids:  # The tower moves on to a machine that may reach every site.

@@ -46,6 +46,7 @@ async def run_tower(
 
     telemetry = TowerTelemetry(context, link, trainer.get_scores, account)
     sync = TowerGenerationSync(context, link, credentials.keyring, prepare_generation)
+    service.replay.load_baseline = sync.load_baseline
     await drain_before_cancel(
         run_components(
             context,

@@ -5,6 +5,7 @@ import contextlib
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 
+import msgspec
 import numpy as np
 
 from cellcascade.generation.load_report import LoadReport
@@ -44,6 +45,7 @@ class ScriptedFleet:
         self.worker_percent = 10
         self.round_trips_ms = {}
         self.replayed_row_count = 256
+        self.get_report_changes = lambda tower_id, content: {}
         self.towers_by_generation = defaultdict(set)
         self._core, self._random = core, np.random.default_rng(seed)
         self._metrics = {tower_id: Counter() for tower_id in core.network.fleet.towers_by_id}
@@ -103,7 +105,7 @@ class ScriptedFleet:
 
     def _build_report(self, tower_id):
         metrics = self._metrics[tower_id]
-        return NodeReport(
+        report = NodeReport(
             1,
             int(asyncio.get_running_loop().time() * 1000),
             tuple(metrics[name] for name in COUNTER_NAMES),
@@ -116,6 +118,7 @@ class ScriptedFleet:
                 HeadScore(DecisionType.HANDOFF, metrics["previous_loss"], (metrics["previous_outcomes"],), (0,)),
             ),
         )
+        return msgspec.structs.replace(report, **self.get_report_changes(tower_id, metrics["content"]))
 
     def _build_machine_report(self, machine_id, release):
         staged = release.staged if machine_id in release.staged_machine_ids else None

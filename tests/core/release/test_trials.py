@@ -166,7 +166,7 @@ def test_event_during_the_trial_does_not_reject_a_healthy_generation(tower_count
     @run_on_core(tower_count=tower_count)
     async def run_trial(core):
         fleet = await start_fleet(core, new_load=load)
-        fleet.replayed_row_count = 0  # As after a change of the inputs.
+        fleet.replayed_row_count = 0  # As after inputs have moved.
         await core.client.publish_models(build_pair(1))
         await wait_until(lambda: not core.get_snapshot().state.release.staged)
         await asyncio.sleep(delay_s)
@@ -445,7 +445,7 @@ async def test_avalanche_that_starts_at_the_activation_rejects_nothing(core):
 @run_on_core()
 async def test_avalanche_that_starts_at_the_activation_rejects_nothing_without_a_replay(core):
     fleet = await start_fleet(core)
-    fleet.replayed_row_count = 0  # As after a restart of the towers or a change of the inputs.
+    fleet.replayed_row_count = 0  # As after inputs have moved, or the towers have lost their disks.
     fleet.get_behavior = lambda tower_id, content: WEAK if tower_id in fleet.towers_by_generation[2] else HEALTHY
     await core.client.publish_models(build_pair(1))
 

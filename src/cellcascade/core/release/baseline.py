@@ -46,11 +46,13 @@ class Baseline:
         is_usable = previous is not None and previous.generation in self._generations
         # The site may have received no report of a generation that the tower ran only briefly.
         follows_baseline = self._is_predecessor and (is_usable or not (previous and previous.generation))
+        replayed = tower.newest.replayed_baseline
+        flags = follows_baseline, replayed in self._generations if replayed else follows_baseline
         if previous and is_usable and (self.is_learned_step or previous.newest.generation_decisions >= MIN_SAMPLE_SIZE):
-            return TrialReports(tower, previous, follows_baseline)
+            return TrialReports(tower, previous, *flags)
         if verified and verified.generation in self._generations:
-            return TrialReports(tower, verified, follows_baseline)
-        return TrialReports(tower, previous if is_usable else None, follows_baseline)
+            return TrialReports(tower, verified, *flags)
+        return TrialReports(tower, previous if is_usable else None, *flags)
 
 
 def find_verified_generation(snapshot: Snapshot, trial: Trial) -> int | None:

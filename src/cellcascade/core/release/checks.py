@@ -17,6 +17,7 @@ from cellcascade.protocol.labelling import FALLBACK_AGE_NS
 from cellcascade.telemetry.messages import FALLBACK_REASONS, NodeReport
 
 MIN_SAMPLE_SIZE = 20
+MAX_REPLAY_WAIT_REPORT_COUNT = 15
 MAX_HUB_LATENCY_MS = 25.0
 """A row waits for the running model call and then for its own. Two such calls leave 10 ms for the round trip."""
 MIN_SLOWDOWN_RATIO = 1.5
@@ -49,7 +50,9 @@ class TrialReports(NamedTuple):
     current: NodeReports
     baseline: NodeReports | None
     follows_baseline: bool
-    """Whether the tower ran nothing else in between. Only then are its replay and `previous_scores` of the baseline."""
+    """Whether the tower ran nothing else in between. Only then are its `previous_scores` of the baseline."""
+    has_baseline_replay: bool
+    """Whether its replay, if it has one, compares the generation with the baseline."""
 
 
 @dataclass(frozen=True)
@@ -162,10 +165,10 @@ class LowConfidenceCheck(TowerCheck):
         """A replay against the baseline decides. Without one, the rise must be a single step at the activation."""
         current = reports.current
         replay = _read_replay(current.newest)
-        if replay.size >= MIN_SAMPLE_SIZE and (replay.mean > self.max_increase / 2 or reports.follows_baseline):
+        if replay.size >= MIN_SAMPLE_SIZE and (replay.mean > self.max_increase / 2 or reports.has_baseline_replay):
             return replay.mean > self.max_increase / 2
-        if current.previous.generation_decisions < MIN_SAMPLE_SIZE:  # The replay of the new rows may still follow.
-            return False
+        if current.previous.generation_decisions < MIN_SAMPLE_SIZE or is_replay_awaited(current):
+            return False  # The replay of the new rows may still follow.
         initial = _count_since_activation(current.first)
         later = self.measure_interval(current.first, current.newest)
         if not later.size or initial.mean + _compute_margin(initial) < expected + 0.75 * (later.mean - expected):
@@ -196,6 +199,13 @@ class LossCheck(TowerCheck):
     def _get_default_baseline(self, reports: TrialReports) -> float | None:
         baseline = sum_losses(reports.current.newest.previous_scores)
         return baseline.mean if reports.follows_baseline and baseline.size >= MIN_SAMPLE_SIZE else self.fleet_loss
+
+
+def is_replay_awaited(tower: NodeReports) -> bool:
+    """Return whether the tower is about to run the baseline on its requests. It neither passes nor fails until then."""
+    report = tower.newest
+    is_pending = report.is_baseline_loading or (report.replayed_baseline > 0 and report.replayed_rows < MIN_SAMPLE_SIZE)
+    return is_pending and tower.report_count <= MAX_REPLAY_WAIT_REPORT_COUNT
 
 
 def is_slower(load: LoadReport, baseline: LoadReport) -> bool:

@@ -306,6 +306,7 @@ class TrialEvaluator:
         return (
             tower.report_count >= (2 if is_learned else 3)  # A DeadlineCheck needs two intervals.
             and (tower.newest if is_learned else tower.previous).generation_decisions >= self._min_decision_count
+            and not checks.is_replay_awaited(tower)
             and not (self._has_new_hub_model and _UNANSWERED.measure_generation(tower).mean >= max_share)
         )
 

@@ -1,19 +1,26 @@
-"""Compares a new generation with its predecessor on the same requests (journal/release-trials.md)."""
+"""Compares a new generation with an earlier one on the same requests (journal/release-trials.md)."""
 
 import asyncio
 import contextlib
-from collections.abc import Generator
+from collections.abc import Awaitable, Callable, Generator
 from dataclasses import dataclass
 
 import numpy as np
 
 from cellcascade.background.jobs import run_long_job
 from cellcascade.background.objects import BackgroundObject
+from cellcascade.generation.manifest import Manifest
+from cellcascade.generation.waiting import CancelScope
+from cellcascade.model.schema import Schema
 from cellcascade.model.serving.served_model import ServedModel
+from cellcascade.model.spec import Model
 from cellcascade.node.context import NodeContext
 from cellcascade.tower.decisions.recent_rows import AnsweredRow, RecentRows
 from cellcascade.tower.deltas.scoring import evaluate_rows
-from cellcascade.tower.deltas.tower_model import TowerModel
+from cellcascade.tower.deltas.tower_model import TowerModel, load_tower_model
+
+LoadBaseline = Callable[[int, int], Awaitable[tuple[Manifest, Model] | None]]
+"""From the active and the previous generation to the baseline of the trial, if the previous one is not that."""
 
 _COMPARED_ROW_COUNT = 256
 _POLL_INTERVAL_S = 0.2
@@ -22,10 +29,11 @@ _POLL_INTERVAL_S = 0.2
 @dataclass
 class _Comparison:
     model: BackgroundObject[ServedModel]
-    previous_model: BackgroundObject[ServedModel]
+    earlier_model: BackgroundObject[ServedModel] | None
+    """None if the new rows lack inputs of it."""
     decision_types: set[int]
     """Those that both generations answer."""
-    previous_rows: list[AnsweredRow]
+    earlier_rows: list[AnsweredRow]
     row_count: int = 0
     increase: int = 0
 
@@ -34,37 +42,67 @@ class RequestReplay:
     """Tells a weak generation from an avalanche: only the generation raises the low-confidence share of equal rows.
 
     The new model runs on the last rows of the previous one. If those are too few, the previous model runs on new rows.
+    After a restart, or after a generation that is not the trial's baseline, the baseline runs on new rows instead.
     """
 
     def __init__(self, context: NodeContext) -> None:
         self.recent_rows = RecentRows()
+        self.load_baseline: LoadBaseline | None = None
         self._context = context
         self._active: TowerModel | None = None
+        self._previous_number = 0
         self._pending: _Comparison | None = None
         self._activated = asyncio.Event()
+        self._baseline_scope = CancelScope()
 
     def start_replay(self, model: TowerModel) -> None:
-        """`model` has just been activated. It cannot be compared with a generation that has other inputs."""
-        self._context.metrics.update(replayed_rows=0, replayed_low_confidence_increase=0)
-        rows, previous, self._active, self._pending = self.recent_rows.take_rows(), self._active, model, None
-        if previous is not None and _list_input_layouts(previous) == _list_input_layouts(model):
-            decision_types = model.class_counts.keys() & previous.class_counts.keys()
-            self._pending = _Comparison(model.background_copy, previous.background_copy, decision_types, rows)
+        """`model` has just been activated."""
+        rows, previous, self._active = self.recent_rows.take_rows(), self._active, model
+        self._previous_number = previous.generation if previous else 0
+        self._set_comparison(_plan_comparison(model, previous, rows) if previous else None, baseline_number=0)
+        self._baseline_scope.cancel_operation()
         self._activated.set()
 
     async def run(self) -> None:
         while await self._activated.wait():
             self._activated.clear()
-            while self._pending is not None:
+            await self._baseline_scope.run_operation(self._compare_with_baseline())
+            while self._pending is not None and not self._activated.is_set():
                 with contextlib.suppress(OSError):  # The background process has failed.
                     await self._extend_comparison(self._pending)
                 await asyncio.sleep(_POLL_INTERVAL_S)
 
+    def _set_comparison(self, comparison: _Comparison | None, baseline_number: int) -> None:
+        self._pending = comparison
+        self._context.metrics.update(
+            replayed_rows=0, replayed_low_confidence_increase=0, replayed_baseline=baseline_number
+        )
+
+    async def _compare_with_baseline(self) -> None:
+        if (model := self._active) is None or self.load_baseline is None:
+            return
+        self._context.metrics["baseline_loading"] = 1
+        try:
+            stored = await self.load_baseline(model.generation, self._previous_number)
+            baseline = stored and await load_tower_model(*stored)
+        except AssertionError:
+            raise
+        except Exception as error:  # The errors of ONNX Runtime have no narrower common base.
+            self._context.log.emit_event("baseline_unavailable", generation=model.generation, error=str(error))
+            return
+        finally:
+            self._context.metrics["baseline_loading"] = 0
+        if baseline and model is self._active and (comparison := _plan_comparison(model, baseline, [])):
+            self._set_comparison(comparison, baseline.generation)
+
     async def _extend_comparison(self, comparison: _Comparison) -> None:
-        rows, model, sign = comparison.previous_rows, comparison.model, 1
-        comparison.previous_rows = []
+        rows, model, sign = comparison.earlier_rows, comparison.model, 1
+        comparison.earlier_rows = []
         if not rows:
-            rows, model, sign = self.recent_rows.take_rows(), comparison.previous_model, -1
+            if comparison.earlier_model is None:
+                self._pending = None
+                return
+            rows, model, sign = self.recent_rows.take_rows(), comparison.earlier_model, -1
         rows = [row for row in rows if row.decision_type in comparison.decision_types]
         if not (rows := rows[: _COMPARED_ROW_COUNT - comparison.row_count]):
             return
@@ -76,17 +114,35 @@ class RequestReplay:
                 replayed_rows=comparison.row_count, replayed_low_confidence_increase=max(comparison.increase, 0)
             )
             if comparison.row_count == _COMPARED_ROW_COUNT:
-                self._pending = None  # This frees the previous model.
+                self._pending = None  # This frees the earlier model.
 
 
-def _list_input_layouts(model: TowerModel) -> list[object]:
-    """Defaults do not change what a row means."""
-    return [(item.name, item.dtype, item.shape, item.value_names) for item in model.schema.inputs]
+def _plan_comparison(model: TowerModel, earlier: TowerModel, earlier_rows: list[AnsweredRow]) -> _Comparison | None:
+    """Return None if neither model can run on the rows of the other."""
+    rows = earlier_rows if _is_row_prefix(model.schema, earlier.schema) else []
+    earlier_model = earlier.background_copy if _is_row_prefix(earlier.schema, model.schema) else None
+    decision_types = model.class_counts.keys() & earlier.class_counts.keys()
+    return _Comparison(model.background_copy, earlier_model, decision_types, rows) if rows or earlier_model else None
+
+
+def _is_row_prefix(schema: Schema, source: Schema) -> bool:
+    """Return whether a request yields, as its row of `schema`, the leading columns of its row of `source`.
+
+    Moved columns and changed defaults may be what makes a generation weak, and a replay would hide that.
+    """
+    if len(schema.inputs) > len(source.inputs):
+        return False
+    for item, other in zip(schema.inputs, source.inputs, strict=False):
+        has_same_start = schema.column_slices[item.name].start == source.column_slices[other.name].start
+        if not (item.name == other.name and has_same_start and item.is_prefix_of(other)):
+            return False
+    difference = schema.default_row - source.default_row[: schema.column_count]
+    return not np.nan_to_num(difference).any()  # NaN marks a value that the requests of one schema must supply.
 
 
 def _count_change(model: BackgroundObject[ServedModel], requests: list[AnsweredRow]) -> Generator[None, None, int]:
     """Return how many more of `requests` have low confidence with `model` than they had when they were answered."""
     decision_types, rows, answered_flags = zip(*requests, strict=True)
-    features = np.frombuffer(b"".join(rows), np.float32).reshape(len(rows), -1)
-    _, _, is_low = yield from evaluate_rows(model.value, np.array(decision_types, np.uint8), features)
+    features = np.frombuffer(b"".join(rows), np.float32).reshape(len(rows), -1)[:, : model.value.feature_count]
+    _, _, is_low = yield from evaluate_rows(model.value, np.array(decision_types, np.uint8), features.copy())
     return int(is_low.sum()) - answered_flags.count(True)

@@ -19,7 +19,7 @@ A first version counted rows without a tower ID as independent, which let one to
 ## Cost
 
 4 bytes for each stored row. If only one tower of several reports outcomes, the deferred validation reaches no result. At first
-nothing said so. The core now reports `import_suspect` while that tower's rows fail the import; a rollback on them would bring this bug back.
+nothing said so. An import that its rows fail is now [suspect](bug-suspect-import-called-healthy.md).
 
 ## Test
 

@@ -56,10 +56,10 @@ def build_pair(seed=0, escalation_share=0.05, feature_count=4, decision_type=Dec
     )
 
 
-def build_delta(sequence, lineage=1, sample_row_count=10, tower_id=""):
+def build_delta(sequence, lineage=1, sample_row_count=10, tower_id="", rows=None):
     """Without `tower_id`, the sample has no origin."""
     update = np.random.default_rng(sequence).standard_normal(build_pair().tower.spec.parameter_count, np.float32) / 100
-    rows, origin = build_rows(sample_row_count, sequence), SampleOrigin(tower_id)
+    rows, origin = rows or build_rows(sample_row_count, sequence), SampleOrigin(tower_id)
     content = build_delta_content(lineage, lineage, update, 100, rows, origin)
     return Delta(DeltaId("t0", "f" * 16, sequence), content)
 

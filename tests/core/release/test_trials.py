@@ -536,22 +536,6 @@ async def test_two_inverted_hub_models_are_rolled_back_to_what_preceded_both(cor
     assert [snapshot.state.get_verdict(number) for number in (2, 3)] == ["unhealthy", "rejected"]
 
 
-@pytest.mark.parametrize("factor", [-1, 1])
-@run_on_core()
-async def test_hub_model_that_fails_on_the_only_tower_with_outcomes_is_reported(core, factor):
-    await start_fleet(core)
-    await wait_for_verdict(core, await core.client.publish_models(scale_hub_logits(factor), skip_validation=True))
-    conditions = core.nodes[await core.get_leader_id()].context.conditions
-
-    await core.submit_batch(build_batch(build_delta(0, 2, 500, "t0")))
-    await asyncio.sleep(5)
-
-    assert ("generation 2: the hub model is wrong" in conditions.get("import_suspect", "")) == (factor < 0)
-    assert core.get_snapshot().released.lineage == 2
-    await core.client.roll_back(1)
-    await wait_until(lambda: "import_suspect" not in conditions)
-
-
 @run_on_core()
 async def test_rollback_of_an_operator_to_an_inverted_hub_model_is_only_reported(core):
     await start_fleet(core)

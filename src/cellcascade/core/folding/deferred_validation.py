@@ -46,8 +46,11 @@ class DeferredValidator:
                 await self._validate_import(base, number)
         state = self._replica.snapshot.state
         self._suspicions = {key: text for key, text in self._suspicions.items() if key in state.unvalidated_imports}
-        texts = (text for key, text in self._suspicions.items() if not _find_later_imports(state, key))
-        self._context.set_condition("import_suspect", next(texts, None))
+        explanation = None
+        if suspect := state.suspect_ancestors.get(state.release.released):
+            text = self._suspicions.get(suspect, "the outcomes of one tower contradict its hub model")
+            explanation = f"generation {suspect}: {text}; no second tower has confirmed or refuted that"
+        self._context.set_condition("import_suspect", explanation)
 
     async def _validate_import(self, base: Snapshot, number: int) -> None:
         state = base.state
@@ -84,7 +87,11 @@ class DeferredValidator:
             del self._attempts[number]
             await self._replica.commit_state(base, _remove_import(state, number))
         elif result.suspicion:
-            self._suspicions[number] = f"generation {number}: {result.suspicion}; no second tower has confirmed that"
+            self._suspicions[number] = result.suspicion
+            if number not in state.suspect_ancestors.values():
+                del self._attempts[number]  # The commit may fail.
+                await self._replica.commit_state(base, _mark_suspect(base, number))
+                self._attempts[number] = attempt
 
     async def _reject_import(self, base: Snapshot, number: int, reason: str) -> None:
         baseline, state = base.state.unvalidated_imports[number], _remove_import(base.state, number)
@@ -124,4 +131,24 @@ def _find_hub_model(base: Snapshot, number: int) -> Manifest | None:
 
 def _remove_import(state: CoreState, number: int) -> CoreState:
     remaining = {key: baseline for key, baseline in state.unvalidated_imports.items() if key != number}
-    return replace(state, unvalidated_imports=remaining)
+    suspects = {key: ancestor for key, ancestor in state.suspect_ancestors.items() if ancestor != number}
+    return _replace_suspects(replace(state, unvalidated_imports=remaining), suspects)
+
+
+def _mark_suspect(base: Snapshot, number: int) -> CoreState:
+    """Return the state in which the import `number`, its copies and its descendants are suspect."""
+    suspects, lineages = {number: number}, {number}
+    for key, manifest in sorted(base.manifests.items()):
+        if manifest.lineage in lineages or manifest.restores in suspects:
+            suspects[key] = number
+            lineages.add(manifest.lineage)
+    return _replace_suspects(base.state, base.state.suspect_ancestors | suspects)
+
+
+def _replace_suspects(state: CoreState, suspects: dict[int, int]) -> CoreState:
+    """Return `state` with `suspects`, and with the rollback target that follows from them."""
+    if suspects == state.suspect_ancestors:
+        return state
+    state = replace(state, suspect_ancestors=suspects)
+    target = state.select_healthiest(state.released_generations[:-1])
+    return state if target in (None, state.release.rollback_target) else state.update_release(rollback_target=target)

@@ -5,6 +5,7 @@ import contextlib
 import math
 
 from cellcascade.config.fleet import Role
+from cellcascade.core.confirmed_versions import ConfirmedVersions
 from cellcascade.core.fleet_status import FleetStatus
 from cellcascade.link.identity.keyring import decode_signing_key, derive_verify_key
 from cellcascade.link.rpc import Empty, Peer, RejectedError, RetryLaterError, Router, Transport
@@ -12,6 +13,7 @@ from cellcascade.node.context import NodeContext
 from cellcascade.settings import messages
 from cellcascade.settings.encoding import decode_settings, encode_fleet
 from cellcascade.settings.messages import CORE_SCOPE, NodeProgress, Package, Settings, VersionQuery
+from cellcascade.settings.statements import StatementService
 from cellcascade.settings.store import PROBLEM_CONDITIONS, SettingsStore
 from cellcascade.settings.sync import SettingsSync
 from cellcascade.storage.file_disk import FileDisk
@@ -32,6 +34,8 @@ class CoreSettingsService(SettingsSync):
     ) -> None:
         super().__init__(context, transport, router, store)
         self._fleet_status = status
+        self._statements = StatementService(context, transport, router, store, self._install_lock)
+        self._confirmed_versions = ConfirmedVersions(context, router, status, store.credentials.directory)
         self._directory = store.credentials.directory / HUB_PACKAGE_DIRECTORY
         self._hub_packages: dict[str, Package] = {}
         self._hub_versions: dict[str, int] = {}
@@ -120,6 +124,10 @@ class CoreSettingsService(SettingsSync):
                 await self._store.adopt_trust(settings)
                 self._adopted_version = settings.version
 
+    async def _poll_source(self, source_id: str) -> None:
+        await super()._poll_source(source_id)
+        await self._statements.forward_statement(source_id)
+
     async def _maintain_store(self) -> None:
         """Adopt the trust of a hub's newer package. During a push, the node's own package follows."""
         await super()._maintain_store()
@@ -132,6 +140,7 @@ class CoreSettingsService(SettingsSync):
                 f"a hub has settings version {version}, and this node {own_version}; run `cellcascade fleet push`"
             )
         self._context.set_condition("settings_outdated", explanation)
+        await self._confirmed_versions.save_versions(version)
 
     async def _install_package(self, package: Package, settings: Settings) -> None:
         if settings.hub_id is None:
@@ -178,6 +187,7 @@ class CoreSettingsService(SettingsSync):
             encode_fleet(self._context.fleet),
             Package(newest.body, newest.signatures) if newest else None,
             self._store.get_adopted_serials(),
+            self._statements.nonce,
         )
 
     async def _get_progress(self, peer: Peer, request: Empty) -> dict[str, NodeProgress]:

@@ -94,17 +94,15 @@ class Importer:
             return PublishProgress(generation)
         job = self._job
         if job is None or job.request != request:
+            _check_free_queue(self._replica.snapshot.state, request)
             refs = await asyncio.to_thread(self._list_blobs, request)
             await self._replica.blobs.pin_import(request.request_id, refs)
             if missing := await self._replica.blobs.list_missing(refs):
                 return PublishProgress(missing=missing)
-            queued = self._replica.snapshot.state.queued_import
-            is_behind_queued = bool(queued and queued.request != request and not request.skip_canary)
-            if is_behind_queued:
-                _check_unpaused_canary(self._replica.snapshot.state)
+            _check_free_queue(self._replica.snapshot.state, request)
             if request.skip_canary and self._is_waiting:
                 self._is_waiting = False
-            elif self.is_importing() or is_behind_queued:
+            elif self.is_importing():
                 await asyncio.sleep(LONG_POLL_S)
                 return PublishProgress()
             job = self._job = _Job(request, peer.node_id)
@@ -247,6 +245,16 @@ def _validate_pair(
     """Return whether `pair` was validated on labelled rows, and its gates with their row encodings."""
     is_validated = not skip_validation and validate_import(pair, current, samples, settings, trusted_rows)
     return is_validated, validate_import_precision(pair, samples, skip_validation).gates
+
+
+def _check_free_queue(state: CoreState, request: PublishRequest) -> None:
+    """The state holds one waiting import. A second one would neither outlast its command nor be superseded."""
+    if (queued := state.queued_import) and queued.request != request and not request.skip_canary:
+        _check_unpaused_canary(state)
+        raise InputError(
+            f"an import by {queued.operator_id} already waits for a trial; "
+            "publish again once it has committed, or supersede it with --skip-canary"
+        )
 
 
 def _check_unpaused_canary(state: CoreState) -> None:

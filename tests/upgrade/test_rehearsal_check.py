@@ -14,7 +14,7 @@ ESCALATED = ["ESCALATED", 1, [0.5, 0.5], "NONE"]
 
 @pytest.mark.parametrize(
     ("late_local_count", "late_escalation_count", "expected_share"),
-    [(0, 0, 1), (90, 0, 0.1), (1, 0, 0.99), (0, 5, 0.95)],
+    [(0, 0, 1), (90, 0, 0.1), (10, 0, 100 / 190), (1, 0, 100 / 109), (0, 5, 0.95)],
 )
 def test_late_confident_rows_and_late_escalations_each_lower_the_share(
     late_local_count, late_escalation_count, expected_share

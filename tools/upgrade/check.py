@@ -148,7 +148,10 @@ class Upgrade:
         self.violations["crashes"] = len(self.fleet.read_events("node_failed"))
 
     def check_requests(self) -> dict[str, dict[str, float]]:
-        """Return the outcome counts of each phase, and the lower on-time share of escalations and confident rows."""
+        """Return the outcome counts of each phase, and its lowest on-time share.
+
+        A late confident row counts among the confident rows, and also as a missed escalation.
+        """
         confident_rows = {
             (generation, index)
             for tower_id in self.list_tower_ids()
@@ -170,8 +173,9 @@ class Upgrade:
                     self.violations["changed answers"] += np.abs(np.subtract(expected, probabilities)).max() > 1e-4
                     self.violations["lower generations"] += generation < newest
                     newest = generation
-                    if reason == "LOCAL_DEADLINE" and (generation, index) in confident_rows:  # It is no escalation.
+                    if reason == "LOCAL_DEADLINE" and (generation, index) in confident_rows:
                         confident_outcomes[phases[-1]]["late"] += 1
+                        outcomes[phases[-1]]["late_confident"] += 1
                     elif source == "LOCAL":
                         confident_outcomes[phases[-1]]["on_time"] += 1
                     else:
@@ -179,7 +183,7 @@ class Upgrade:
                         outcomes[phases[-1]][timing if source == "ESCALATED" else reason.lower()] += 1
         return {
             name: {"share": min(map(compute_on_time_share, (outcomes[name], confident_outcomes[name])))}
-            | {**outcomes[name], "late_confident": confident_outcomes[name]["late"]}
+            | dict(outcomes[name])
             for name in self.phase_starts_s
         }
 

@@ -7,11 +7,16 @@ import time
 
 import numpy as np
 
-from cellcascade.client import NotReadyError, TowerClient
+from cellcascade.client import Decision, NotReadyError, TowerClient
 
 REQUEST_ROWS = 10
 REQUEST_INTERVAL_S = 0.025
 OUTCOME_INTERVAL_COUNT = 10
+
+
+def get_reason(decision: Decision) -> str:
+    """The client of 0.1.0 has no `is_reduced_precision`."""
+    return "REDUCED_PRECISION" if getattr(decision, "is_reduced_precision", False) else decision.reason.name
 
 
 def main(socket_path: str, rows_path: str) -> None:
@@ -30,7 +35,7 @@ def main(socket_path: str, rows_path: str) -> None:
                     client.report_outcomes(types, features, labels)
             except (OSError, NotReadyError):
                 pass
-            answers = [(item.source.name, item.generation, item.probabilities, item.reason.name) for item in decisions]
+            answers = [(item.source.name, item.generation, item.probabilities, get_reason(item)) for item in decisions]
             print(json.dumps([sent_s, latency_s, first, answers]), flush=True)
             time.sleep(max(0.0, sent_s + REQUEST_INTERVAL_S - time.monotonic()))
 

@@ -9,11 +9,14 @@ hub, or `publish` a first generation to an empty core, and then run any command.
 a nonce of each core process, by the certificate authority's key. The core adopts them, and accepts the repeated call. Whoever holds that
 key can issue certificates anyway. Core nodes store the statement and forward it to a peer that was down.
 
+An image that includes its watermark needs no recovery, so the first fix missed it. It looks like a reboot. After one, the same check guards
+every command that commits, and a hub machine's report counts only once the core has that machine's revocations.
+
 **Rejected.** Requiring a push first: a revoked operator can replay a package from before the revocation, and an automatic push would send
 unrelated edits. Refusing queries too: `status` is the only diagnosis of this state, and a core without hubs holds nothing newer than
 its image, which that operator was entitled to read. A revocation in the watermark: a restore empties it.
 
-**Cost.** Without `authority/`, these two commands need one connected hub. Method `settings.revocations.v1`, and the file
+**Cost.** Without `authority/`, a command needs one connected hub, also after a mere reboot of the core. Method `settings.revocations.v1`, and the file
 `revocation-statement`. A hub that missed the revoking push still counts as a report.
 
-**Test.** tests/core/recovery/test_revoked_operator.py and tests/settings/test_statements.py.
+**Test.** tests/core/recovery/test_revoked_operator.py, test_revocations.py beside it, and tests/settings/test_statements.py.

@@ -14,8 +14,8 @@ from cellcascade.link.rpc import Empty, Method, Priority
 CORE_SCOPE = "_core"
 """A scope names the readers of a package: the core nodes, or, by its ID, one hub. No hub ID has an underscore."""
 REVOCATIONS_UNCONFIRMED = (
-    "the core may lack revocations, because it is recovering and no hub has reported; connect two machines of a hub, "
-    "or run this command in the deployment directory that has authority/"
+    "the core may lack revocations, because it has rebooted or lost state and no hub has reported; connect two "
+    "machines of a hub, or run this command in the deployment directory that has authority/"
 )
 
 

@@ -38,7 +38,7 @@ from tests.waiting import wait_until
 FEATURES = draw_features(3)
 PORT = 17400
 FAULTY_WORKER = """
-import os, signal
+import os, resource, signal
 from cellcascade.hub.escalation import worker
 
 load_model = worker.ModelLoader.load_model
@@ -52,7 +52,20 @@ def load_faulty_model(self, manifest):
         raise MemoryError
     return load_model(self, manifest)
 
+compute_probabilities = worker.ModelCall.compute_probabilities
+
+def compute_faulty_probabilities(self):
+    if self.model.generation == 16:
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+        os.abort()
+    if self.model.generation == 17:
+        raise RuntimeError("the model failed")
+    if self.model.generation == 18:
+        os.kill(os.getpid(), signal.SIGKILL)
+    return compute_probabilities(self)
+
 worker.ModelLoader.load_model = load_faulty_model
+worker.ModelCall.compute_probabilities = compute_faulty_probabilities
 worker.main()
 """
 
@@ -83,7 +96,7 @@ class HubUnderTest:
     def list_worker_pids(self):
         return [event["pid"] for event in self.events if event["event"] == "worker_started"]
 
-    async def is_serving(self, worker_index, generation):
+    def send_request(self, worker_index, generation):
         request_cipher, response_cipher = derive_ciphers(self._session.secret, FIRST_WORKER_CHANNEL + worker_index)
         self._counter += 1
         header = HEADER.pack(self._session.session_id, self._counter, 2**30)
@@ -92,6 +105,18 @@ class HubUnderTest:
         )
         for datagram in (b"", request[:-1], bytes(9000), request):
             self._socket.sendto(datagram, (self._host, PORT + 1 + worker_index))
+        return response_cipher
+
+    async def crash_worker(self, manifests, generation):
+        """End worker 0 with a call of `generation`, and return the pool's reports after its replacement."""
+        await self.pool.set_generations(manifests)
+        start_count = len(self.list_worker_pids())
+        self.send_request(0, generation)
+        await wait_until(lambda: len(self.list_worker_pids()) > start_count, 60)
+        return await self.pool.set_generations(manifests)
+
+    async def is_serving(self, worker_index, generation):
+        response_cipher = self.send_request(worker_index, generation)
         response = await asyncio.wait_for(asyncio.get_running_loop().sock_recv(self._socket, 2048), 60)
         response = decode_response(response_cipher.decrypt(response[:12], response[12:], None))
         if response.reason == FallbackReason.GENERATION_UNAVAILABLE:
@@ -153,6 +178,23 @@ async def test_other_generations_are_served_after_a_start_with_a_model_that_ends
     assert "signal 9" in reports[13].error and reports[1].error is None
     assert await hub.is_serving(0, 1) and await hub.is_serving(1, 1)
     assert len(hub.list_worker_pids()) <= 4
+
+
+@pytest.mark.parametrize(("number", "cause"), [(16, "signal 6"), (17, "exit status 1")])
+async def test_generation_whose_calls_end_workers_is_suspended_until_it_is_the_most_urgent(hub, number, cause):
+    manifests = [hub.save_generation(1), hub.save_generation(number)]
+    assert (await hub.crash_worker(manifests, number))[number].error is None
+    assert cause in (await hub.crash_worker(manifests, number))[number].error
+    assert not await hub.is_serving(0, number) and await hub.is_serving(0, 1)
+    assert f"generation {number}: a call" in hub.context.conditions["generation_load_failed"]
+    assert (await hub.pool.set_generations(manifests[::-1]))[number].error is None
+
+
+@pytest.mark.parametrize("numbers", [(16, 1), (1, 18)], ids=["most_urgent", "killed"])
+async def test_most_urgent_generation_and_one_whose_worker_is_killed_stay_in_service(hub, numbers):
+    manifests = [hub.save_generation(number) for number in numbers]
+    for _ in range(2):
+        assert not any(report.error for report in (await hub.crash_worker(manifests, max(numbers))).values())
 
 
 async def test_load_that_never_ends_fails_after_its_timeout(hub, monkeypatch):

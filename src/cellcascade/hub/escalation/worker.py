@@ -2,6 +2,7 @@
 
 import contextlib
 import gc
+import mmap
 import os
 import select
 import signal
@@ -20,10 +21,12 @@ import numpy as np
 
 from cellcascade.generation.load_report import LoadReport
 from cellcascade.generation.manifest import Manifest
+from cellcascade.hub.escalation.model_call import ModelCall
 from cellcascade.hub.escalation.model_loader import LoadedModel, ModelLoader
 from cellcascade.hub.escalation.request_server import RequestServer
 from cellcascade.hub.escalation.serving_loop import ServingLoop, WorkerHost
 from cellcascade.hub.escalation.worker_messages import (
+    CALL_RECORD,
     SIZE_PREFIX,
     AnnounceStop,
     Command,
@@ -38,6 +41,7 @@ from cellcascade.hub.escalation.worker_messages import (
     encode_message,
 )
 from cellcascade.model.gpu.device import open_gpu_device
+from cellcascade.model.spec import Floats
 from cellcascade.node.limits import count_cores
 from cellcascade.node.process import trim_heap
 from cellcascade.protocol.client import ESCALATED_DEADLINE_NS
@@ -46,6 +50,20 @@ _THREAD_SWITCH_INTERVAL_S = 0.0002
 _NICENESS_INCREMENT = -10
 """Gives escalations precedence over the control process and over model loading when CPU time is short."""
 _MAX_ITERATION_S = 1.0
+
+
+class _RecordingHost(WorkerHost):
+    """Tells the control process which generation's call has ended the worker."""
+
+    def __init__(self, udp_socket: socket.socket, call_descriptor: int) -> None:
+        super().__init__(udp_socket)
+        self._call_record = mmap.mmap(call_descriptor, CALL_RECORD.size)
+
+    def run_call(self, call: ModelCall) -> tuple[Floats, float]:
+        CALL_RECORD.pack_into(self._call_record, 0, call.model.generation)
+        result = super().run_call(call)
+        CALL_RECORD.pack_into(self._call_record, 0, 0)  # An exception leaves the record, and ends the process.
+        return result
 
 
 class Worker:
@@ -63,7 +81,8 @@ class Worker:
         core_count = count_cores()
         self._server = RequestServer(arguments.index, min(core_count / arguments.worker_count, 1), time.monotonic())
         has_spare_core = core_count >= 2 * arguments.worker_count
-        self.loop = ServingLoop(self._server, WorkerHost(udp_socket), has_spare_core or gpu_device is not None)
+        host = _RecordingHost(udp_socket, arguments.call_descriptor)
+        self.loop = ServingLoop(self._server, host, has_spare_core or gpu_device is not None)
         self._loader = ModelLoader(Path(arguments.data_directory), arguments.worker_count, core_count, gpu_device)
         self._loader_tasks = SimpleQueue[Callable[[], None]]()
         self._models: dict[int, LoadedModel] = {}

@@ -9,6 +9,8 @@ from cellcascade.generation.manifest import Manifest
 from cellcascade.link.datagram.envelope import SessionUpdate
 
 SIZE_PREFIX = struct.Struct("<I")
+CALL_RECORD = struct.Struct("<Q")
+"""The generation of a worker's model call in progress, or 0. It is in shared memory, so it outlasts a crash."""
 
 
 class WorkerArguments(msgspec.Struct):
@@ -20,6 +22,8 @@ class WorkerArguments(msgspec.Struct):
     worker_count: int
     data_directory: str
     gpu_device: str
+    call_descriptor: int = -1
+    """The file that holds the CALL_RECORD. `start_worker` sets it."""
 
 
 class UpdateSessions(msgspec.Struct, tag=True):

@@ -29,6 +29,8 @@ from cellcascade.storage.disk import is_resource_error
 _RESTART_DELAY_S = 0.2
 _RESOURCE_RETRY_DELAY_S = 1.0
 _MAX_RETRY_DELAY_S = 900
+_CRASH_FAILURE_COUNT = 4
+"""Added to the number of crashes in a generation's calls, so that the second one suspends it for 64 s."""
 _MIN_LOAD_TIMEOUT_S = 60.0
 _MIN_LOAD_BYTES_PER_S = 10e6
 
@@ -50,6 +52,8 @@ class _Generation:
     load_bytes: int = 0
     tables: set[BlobRef] = field(default_factory=set)
     failure_count: int = 0
+    crash_count: int = 0
+    """The workers that its model calls have ended while another generation was more urgent."""
     error: str | None = None
 
 
@@ -110,13 +114,10 @@ class WorkerPool:
         dropped_numbers = previous.keys() - {manifest.number for manifest in manifests}
         for manifest in manifests:
             generation = previous.get(manifest.number)
-            if (
-                generation
-                and generation.admission
-                and dropped_numbers
-                and LoadReport(generation.error).is_out_of_memory
-            ):
-                generation.admission.cancel()  # It may fit now.
+            may_fit = generation and dropped_numbers and LoadReport(generation.error).is_out_of_memory
+            is_promoted = generation and generation.crash_count and manifest is manifests[0]
+            if generation and generation.admission and (may_fit or is_promoted):
+                generation.admission.cancel()
                 del previous[manifest.number]
             generation = self._generations[manifest.number] = previous.pop(manifest.number, _Generation(manifest))
             generation.admission = generation.admission or asyncio.create_task(self._admit_generation(generation))
@@ -206,6 +207,21 @@ class WorkerPool:
             number = generation.manifest.number
             self._context.log.emit_event("generation_load_failed", "error", generation=number, error=error)
 
+    def _record_crash(self, worker: WorkerProcess) -> None:
+        """Suspend a generation whose calls keep ending workers, because they end the other generations too.
+
+        The most urgent one stays: one tower's rows may be the cause, and most towers would then get no answers.
+        """
+        generation = self._generations.get(worker.crashed_generation)
+        if generation is None or generation is next(iter(self._generations.values())):
+            return
+        generation.crash_count += 1
+        if generation.crash_count > 1 and generation.admission:
+            self._record_failure(generation, f"a call of the hub model ends the process ({worker.describe_exit()})")
+            generation.failure_count, generation.is_admitted = _CRASH_FAILURE_COUNT + generation.crash_count, False
+            generation.admission.cancel()
+            generation.admission = asyncio.create_task(self._admit_generation(generation))
+
     async def _supervise_worker(self, index: int, udp_socket: socket.socket) -> None:
         log = self._context.log
         while True:
@@ -218,6 +234,7 @@ class WorkerPool:
                     await self._update_worker(worker)
                 log.emit_event("worker_exited", "error", worker_index=index, exit_code=worker.exit_code.result())
                 self._worker_problems[index] = f"ended ({worker.describe_exit()}) and is being replaced"
+                self._record_crash(worker)
             except OSError as error:
                 log.emit_event("worker_start_failed", "error", worker_index=index, error=str(error))
                 self._worker_problems[index] = f"cannot start: {error}"

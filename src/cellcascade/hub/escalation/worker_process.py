@@ -14,6 +14,7 @@ import msgspec
 from cellcascade.generation.load_report import LoadReport
 from cellcascade.generation.manifest import Manifest
 from cellcascade.hub.escalation.worker_messages import (
+    CALL_RECORD,
     SIZE_PREFIX,
     Command,
     LoadGeneration,
@@ -31,6 +32,8 @@ _MAX_MISSED_HEARTBEATS = 6
 """Heartbeats are counted instead of timed, so that a pause of the whole machine kills no worker."""
 _STARTUP_HEARTBEATS = 60
 """The further heartbeats that a new process may miss, while it imports its libraries and opens its GPU."""
+_CRASH_EXIT_CODES = (1, -signal.SIGSEGV, -signal.SIGBUS, -signal.SIGFPE, -signal.SIGILL, -signal.SIGABRT)
+"""SIGKILL has external causes, so it is no evidence against a model."""
 _WORKER_COMMAND = (sys.executable, "-P", "-m", "cellcascade.hub.escalation.worker")
 _WORKER_ENVIRONMENT = {
     "OMP_NUM_THREADS": "1",
@@ -42,12 +45,18 @@ _WORKER_ENVIRONMENT = {
 
 
 class WorkerProcess:
-    def __init__(self, process: asyncio.subprocess.Process, metrics: defaultdict[str, float]) -> None:
+    def __init__(
+        self, process: asyncio.subprocess.Process, metrics: defaultdict[str, float], call_descriptor: int
+    ) -> None:
         self.pid = process.pid
         self.reports: dict[int, LoadReport] = {}
         """The generations that the process serves."""
         self.spec_refs: dict[int, BlobRef] = {}
         """The hub model of each of those generations."""
+        self.crashed_generation = 0
+        """The generation whose model call has ended the process, or 0."""
+        self._call_descriptor = call_descriptor
+        self._is_loading = False
         self._process = process
         self._metrics = metrics
         self._missed_heartbeat_count = -_STARTUP_HEARTBEATS
@@ -77,6 +86,7 @@ class WorkerProcess:
 
     async def load_generation(self, manifest: Manifest, timeout_s: float) -> LoadReport | None:
         """Return None if the process ends first. Only one load may be in progress."""
+        self._is_loading = True
         self.send_command(LoadGeneration(manifest))
         try:
             report = await asyncio.wait_for(self._load_reports.get(), timeout_s)
@@ -115,6 +125,7 @@ class WorkerProcess:
                 (size_bytes,) = SIZE_PREFIX.unpack(await reader.readexactly(SIZE_PREFIX.size))
                 reply = decoder.decode(await reader.readexactly(size_bytes))
                 if isinstance(reply, LoadResult):
+                    self._is_loading = False
                     self._load_reports.put_nowait(reply.report)
                     continue
                 for name, total in reply.totals.items():
@@ -122,6 +133,8 @@ class WorkerProcess:
                 self._busy_samples.append((time.monotonic(), reply.totals["busy_seconds_total"]))
                 previous_totals, self._missed_heartbeat_count = reply.totals, 0
         exit_code = await self._process.wait()
+        if exit_code in _CRASH_EXIT_CODES and not self._is_loading:
+            (self.crashed_generation,) = CALL_RECORD.unpack(os.pread(self._call_descriptor, CALL_RECORD.size, 0))
         self._load_reports.put_nowait(None)
         return exit_code
 
@@ -129,19 +142,22 @@ class WorkerProcess:
 @contextlib.asynccontextmanager
 async def start_worker(arguments: WorkerArguments, metrics: defaultdict[str, float]) -> AsyncIterator[WorkerProcess]:
     """Yield a new process whose counters are added to `metrics`, and kill it on exit."""
-    process = await asyncio.create_subprocess_exec(
-        *_WORKER_COMMAND,
-        msgspec.json.encode(arguments),
-        stdin=asyncio.subprocess.PIPE,
-        stdout=asyncio.subprocess.PIPE,
-        pass_fds=[] if arguments.socket_descriptor is None else [arguments.socket_descriptor],
-        env=os.environ | _WORKER_ENVIRONMENT,
-    )
-    worker = WorkerProcess(process, metrics)
-    heartbeats = asyncio.create_task(worker.send_heartbeats())
-    try:
-        yield worker
-    finally:
-        heartbeats.cancel()
-        worker.kill_process()
-        await worker.exit_code
+    with open(os.memfd_create("call-record"), "r+b") as call_file:
+        call_file.truncate(CALL_RECORD.size)
+        arguments = msgspec.structs.replace(arguments, call_descriptor=call_file.fileno())
+        process = await asyncio.create_subprocess_exec(
+            *_WORKER_COMMAND,
+            msgspec.json.encode(arguments),
+            stdin=asyncio.subprocess.PIPE,
+            stdout=asyncio.subprocess.PIPE,
+            pass_fds=[item for item in (arguments.socket_descriptor, arguments.call_descriptor) if item is not None],
+            env=os.environ | _WORKER_ENVIRONMENT,
+        )
+        worker = WorkerProcess(process, metrics, arguments.call_descriptor)
+        heartbeats = asyncio.create_task(worker.send_heartbeats())
+        try:
+            yield worker
+        finally:
+            heartbeats.cancel()
+            worker.kill_process()
+            await worker.exit_code

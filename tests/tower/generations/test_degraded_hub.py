@@ -67,3 +67,18 @@ def test_rollback_through_one_machine_is_not_undone_after_the_loss_of_the_waterm
 @pytest.mark.xfail(strict=True, reason="a tower with a volatile watermark needs two machines to record an activation")
 def test_tower_with_a_volatile_watermark_rolls_back_through_one_machine():
     run_on_cluster(lambda cluster: roll_back_through_one_machine(cluster, has_persistent_watermark=False))
+
+
+@use_cluster
+async def test_two_machines_that_missed_a_rollback_let_a_restored_tower_serve_without_going_back(cluster):
+    """The counterpart of the expected failure above. No protocol passes both, because A and B see the same in each."""
+    await cluster.advance_generations(1)
+    await asyncio.sleep(5)
+    old_files = dict(cluster.nodes["tower-0"].disk.files)
+    cluster.partition_nodes(["hub-a", "hub-b"], ["core", "hub-c", "tower-0", "tower-1"])
+    cluster.core.roll_back(1)
+    await asyncio.sleep(30)
+    cluster.heal_partitions()
+    cluster.partition_nodes(["core", "hub-c"])
+    cluster.restart_node("tower-0", old_files, keep_watermark=False)
+    await cluster.wait_until(lambda: "tower-0" in cluster.active, 10)

@@ -99,32 +99,40 @@ class PathMtu:
     def __init__(self, min_bytes: int, max_bytes: int) -> None:
         self.min_bytes = min_bytes
         self.max_bytes = self.size_bytes = max_bytes
-        self._lost_sizes: list[int] = []
+        self._losses: list[Exchange] = []
 
     def is_suspect(self) -> bool:
         """Return whether a probe should confirm `size_bytes`."""
-        return len(self._lost_sizes) > 1
+        return len(self._losses) > 1
 
     def record_loss(self, exchange: Exchange) -> None:
-        """`exchange` has been lost, although its machine answers other requests.
+        """`exchange` has been lost, although its machine answers other requests."""
+        if self.min_bytes < _get_packet_bytes(exchange) <= self.size_bytes:
+            self._losses.append(exchange)
+            if len(self._losses) == _BLACK_HOLE_LOSS_COUNT:  # Losses expire in groups, with no delivery between them.
+                self._losses = list(filter(self._may_be_too_large, self._losses))
+            if len(self._losses) == _BLACK_HOLE_LOSS_COUNT:
+                self.size_bytes, self._losses = self.min_bytes, []
 
-        Losses expire in groups, so one counts only if its flow has since carried no packet as large in its direction.
-        """
+    def _may_be_too_large(self, exchange: Exchange) -> bool:
+        """Return whether, in one direction, the flow of `exchange` has since carried no packet as large."""
         sizes = exchange.request_bytes, exchange.response_bytes
-        if self.min_bytes < max(sizes) <= self.size_bytes and any(
+        return any(
             lost_bytes > max([self.min_bytes, *(size for size, sent_s in times_s.items() if sent_s >= exchange.sent_s)])
             for lost_bytes, times_s in zip(sizes, exchange.flow.delivery_times_s, strict=True)
-        ):
-            self._lost_sizes.append(max(sizes))
-            if len(self._lost_sizes) == _BLACK_HOLE_LOSS_COUNT:
-                self.size_bytes, self._lost_sizes = self.min_bytes, []
+        )
 
     def record_delivery(self, exchange: Exchange, response_bytes: int) -> None:
         if (request_bytes := exchange.request_bytes) > self.min_bytes:
             exchange.flow.delivery_times_s[0][request_bytes] = exchange.sent_s
         if response_bytes > self.min_bytes:
             exchange.flow.delivery_times_s[1][response_bytes] = exchange.sent_s
-        if self._lost_sizes:
-            self._lost_sizes = [size for size in self._lost_sizes if size > max(request_bytes, response_bytes)]
+        if self._losses:
+            delivered_bytes = max(request_bytes, response_bytes)
+            self._losses = [lost for lost in self._losses if _get_packet_bytes(lost) > delivered_bytes]
         if request_bytes == response_bytes == self.max_bytes:
             self.size_bytes = self.max_bytes
+
+
+def _get_packet_bytes(exchange: Exchange) -> int:
+    return max(exchange.request_bytes, exchange.response_bytes)

@@ -2,8 +2,8 @@
 
 | Limit | Why it stays |
 | --- | --- |
-| A hub does not police a tower's rate | The bytes of a request have crossed both links before the hub can drop it, so no policer there keeps the budget. Each request gets at most one response, downloads are paced per session, and workers share their time fairly. Only a compromised tower exceeds its rate, and revocation ends its sessions within a second. |
-| Fragments of an undeclared tunnel are not counted | Neither end can see the tunnel's headers or the fragments of its outer packets. Declaring `tunnel_overhead_bytes` counts the first and prevents the second, and now applies without a restart. |
-| After a hub stall, sync fills the link of a tower that has not escalated for 10 s | The fragments are paid for, so the budget holds. A row that arrives just then gets a timely fallback, and limits the backlog from then on. Limiting it always would slow every download from a busy hub ([loss-recovery.md](loss-recovery.md)). |
-| A model that crashes during inference ends its worker's other generations | It costs fallbacks until the worker is replaced, and no wrong answer. The trial process runs each new structure first. Isolation needs a process for each generation ([worker-isolation.md](worker-isolation.md)). |
+| A hub does not police a tower's rate | The bytes of a request have crossed both links before the hub can drop it, so no policer there keeps the budget. Dropping responses would save only the other direction, and three machines that do not coordinate would each have to allow the whole budget. Only a tower that violates the protocol exceeds its rate. Workers share their time fairly, and revocation ends its sessions within a second. |
+| The headers of an undeclared tunnel are not counted | Both ends receive the same bytes with and without a tunnel, so no protocol can count them. Reserving the largest overhead, 256 bytes, would take over a quarter of every link. Fragments alone fit the budget's headroom: at a path MTU of 1,100 bytes, they raised the fullest window from 97.5 to 98.7%. Forbidding fragmentation was rejected, because it would turn such working paths into black holes. |
 | Two votes to refuse a delta can have different reasons | Each reason was true on its machine, and the verdict is the same. Only the label of a counter can differ. |
+
+`tests/link/budget/test_unseen_traffic.py` shows the first two as expected failures.

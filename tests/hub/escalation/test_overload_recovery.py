@@ -3,6 +3,7 @@
 import pytest
 
 from tests.hub.escalation.test_scheduler import create_hub
+from tests.link.virtual_link import FAST_TOWER_COSTS, VirtualLink
 
 
 @pytest.mark.parametrize(("round_trip_ms", "rows_per_s"), [(10, 550), (35, 250)])
@@ -17,3 +18,13 @@ def test_worker_that_dropped_requests_serves_its_normal_load_again(round_trip_ms
     ) as fleet:
         assert fleet.measure_interval(5, 8).on_time_share > 0.999
         assert fleet.measure_interval(13, 17).on_time_share > 0.999
+
+
+def test_model_whose_every_call_looks_like_a_backlog_does_not_hide_link_loss(monkeypatch):
+    monkeypatch.setitem(FAST_TOWER_COSTS, "hub_call_us", 24_000)
+    link = VirtualLink(round_trip_ms=4)
+    link.apply_load(100, 5)
+    assert link.scheduler.losses.is_lossless()
+    link.change_link(loss=0.02)
+    link.apply_load(100, 20)
+    assert link.scheduler.losses.get_loss_rate() > 0.015

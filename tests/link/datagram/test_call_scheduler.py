@@ -59,6 +59,21 @@ def test_download_from_a_stalling_control_process_does_not_delay_escalations():
     assert link.synced_bytes / 10 > 100_000
 
 
+def test_download_from_a_stalling_control_process_does_not_delay_the_first_row_after_an_idle_period(monkeypatch):
+    monkeypatch.setattr("cellcascade.link.datagram.link_scheduler.ESCALATION_IDLE_TIMEOUT_S", 0)
+    link = VirtualLink(feature_count=64, round_trip_ms=26)
+    link.start_download()
+    link.advance_time(2)
+    for machine in link.machines.values():
+        starts_s = [link.now_s + 0.3 * index for index in range(200)]
+        machine.main_process.pauses += [(start_s, start_s + 0.06) for start_s in starts_s]
+    for _ in range(200):  # Each row meets another phase of the stalls.
+        link.add_rows(1)
+        link.advance_time(0.2985)
+    assert link.measure_on_time_share() >= 0.99
+    assert link.synced_bytes / 62 > 160_000
+
+
 def test_download_regains_its_rate_after_a_fade():
     link = VirtualLink(rate_mbps=0.3, jitter_ms=4)
     link.start_download()

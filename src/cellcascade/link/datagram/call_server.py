@@ -127,7 +127,7 @@ class CallServer:
     def _send_paced(self, response: bytes, send_response: SendResponse, max_backlog_bytes: int, now_s: float) -> None:
         """The tower spaces its requests, but after a stall of this process their responses would leave together.
 
-        Even a paced backlog fills the link and delays the workers' answers, so a tower that escalates limits it.
+        Even a paced backlog fills the link and delays the workers' answers, so the tower limits it.
         """
         if max_backlog_bytes and self._link_idle_s - now_s > max_backlog_bytes / self.link_rate_bytes_per_s:
             send_response(_PENDING)

@@ -34,6 +34,8 @@ MIN_TRANSFER_SHARE = 0.1
 """The share of the link's time that transfers get even if escalations leave it no idle time."""
 MIN_TRANSFER_PAYLOAD_BYTES = 400
 ESCALATION_IDLE_TIMEOUT_S = 10.0
+IDLE_BACKLOG_FRAGMENT_COUNT = 3
+"""The hub's backlog for a tower without recent escalations, in fragment times. That is the slack of its next row."""
 
 _CONTROL = TrafficClass.CONTROL
 
@@ -118,8 +120,9 @@ class LinkScheduler:
 
     def get_max_backlog_bytes(self, now_s: float) -> int:
         """Return how many bytes of fragments the hub may have queued before it refuses another, or 0 for any number."""
-        size_bytes = self.fragment_time_s * self.model.rate_bytes_per_s
-        return math.ceil(size_bytes) if size_bytes <= MAX_BACKLOG_LIMIT and now_s < self._escalating_until_s else 0
+        fragment_count = 1 if now_s < self._escalating_until_s else IDLE_BACKLOG_FRAGMENT_COUNT
+        size_bytes = fragment_count * self.fragment_time_s * self.model.rate_bytes_per_s
+        return math.ceil(size_bytes) if size_bytes <= MAX_BACKLOG_LIMIT else 0
 
     def record_escalation_demand(self, wire_bytes: int, now_s: float) -> None:
         self.escalation_demand_bytes += wire_bytes

@@ -84,11 +84,16 @@ class TowerGenerationState:
                 self._lowest_permitted = max(min(bound, self._lowest_permitted or bound), self._stored_activation)
 
     def handle_stored_activations(self, on_watermark: int, on_disk: int) -> None:
-        """Each is 0 if it is missing. The disk may be old, so it can only raise the lower bound."""
-        self._stored_activation = max(on_watermark, on_disk)
+        """Each is 0 if it is missing or unreadable. The disk may be old, so it can only raise the lower bound.
+
+        Each call before the first activation permits one attempt to resume.
+        """
+        self._stored_activation = max(self._stored_activation, on_watermark, on_disk)
         self._is_resume_pending = True
-        if on_watermark >= max(on_disk, 1):
+        if on_watermark >= max(self._stored_activation, 1):
             self._lowest_permitted, self._bound_search = on_watermark, None
+        elif self._lowest_permitted is not None:
+            self._lowest_permitted = max(self._lowest_permitted, self._stored_activation)
 
     def is_recorded_at_hub(self, number: int) -> bool:
         return number <= self._stored_activation
@@ -137,7 +142,8 @@ class TowerGenerationState:
         return None
 
     def can_resume(self) -> bool:
-        return self._is_resume_pending and self._stored_activation == self._lowest_permitted
+        number = self._stored_activation
+        return self._is_resume_pending and number == self._lowest_permitted and number in self._chain.manifests
 
     def select_activation(self) -> int | None:
         """Return the stored activation once, if it is permitted, and otherwise the newest target that is ready."""

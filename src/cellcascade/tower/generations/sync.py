@@ -41,6 +41,7 @@ MAX_HOLD_S = 1.0
 RECORD_TIMEOUT_S = 5.0
 FIRST_RECORD_TIMEOUT_S = 1.0
 MAX_PREFETCH_DELAY_S = 10.0
+MIN_RESUME_DELAY_S, MAX_RESUME_DELAY_S = 1.0, 30.0
 RELEASE_WAIT_S = 0.5
 
 
@@ -81,11 +82,10 @@ class TowerGenerationSync:
 
     async def run(self) -> None:
         await self._store.load_manifests()
-        self._watermark_number = await self._read_activation(self._context.watermark)
+        await self._read_stored_activations()
         self._recorded_key = read_dispensable_record(self._context.watermark, RECORD_KEY_FILE, int)
         if not self._watermark_number:
             self._context.log.emit_event("watermark_unavailable")
-        self._state.handle_stored_activations(self._watermark_number, await self._read_activation(self._context.disk))
         self._start_time = asyncio.get_running_loop().time()
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._install_generations())
@@ -109,6 +109,10 @@ class TowerGenerationSync:
             return None
         spec_ref = baseline.tower.spec
         return baseline, self._recent_models.get(spec_ref) or await run_job(copy_model, self._blobs, spec_ref)
+
+    async def _read_stored_activations(self) -> None:
+        self._watermark_number = self._watermark_number or await self._read_activation(self._context.watermark)
+        self._state.handle_stored_activations(self._watermark_number, await self._read_activation(self._context.disk))
 
     async def _read_activation(self, disk: Disk) -> int:
         try:
@@ -207,7 +211,12 @@ class TowerGenerationSync:
             if self._state.is_target(number) and not isinstance(error, UnreachableError | BlobUnavailableError):
                 self._context.conditions["generation_install_failed"] = f"generation {number}: {error}"
 
+        loop, resume_delay_s = asyncio.get_running_loop(), MIN_RESUME_DELAY_S
+        resume_time = loop.time() + resume_delay_s
         while True:
+            # After a transient error, the tower must resume even if its hub is unreachable.
+            if is_retry := not self._state.get_active() and loop.time() >= resume_time:
+                await self._read_stored_activations()
             is_resume = self._state.can_resume()
             if number := self._state.select_activation():
                 try:
@@ -218,8 +227,11 @@ class TowerGenerationSync:
                         await self._collect_garbage(unfinished=None)
                     continue
                 except SYNC_ERRORS as error:  # A later generation may be loadable, so downloads continue.
-                    self._failed_number = number
+                    self._failed_number = self._failed_number if is_resume else number
                     record_failure(number, error)
+            if is_retry:
+                resume_delay_s = min(2 * resume_delay_s, MAX_RESUME_DELAY_S)
+                resume_time = loop.time() + resume_delay_s
             self._context.set_condition("awaiting_generation", self._state.explain_wait())
             if number := self._state.select_download():
                 is_prefetch = not self._state.is_target(number) and number != self._state.find_interim_generation()
@@ -231,7 +243,7 @@ class TowerGenerationSync:
                     continue
                 except SYNC_ERRORS as error:
                     record_failure(number, error)
-            await consume_event(self._status_received)
+            await consume_event(self._status_received, None if self._state.get_active() else MIN_RESUME_DELAY_S)
 
     def _schedule_prefetch(self, number: int) -> float:
         """Return the seconds until the prefetch of `number`. Its trial hides the delay, which spreads the towers."""

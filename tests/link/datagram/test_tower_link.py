@@ -7,7 +7,7 @@ from random import Random
 import pytest
 
 from cellcascade.config.fleet import Hub, HubMachine
-from cellcascade.config.links import LinkSettings
+from cellcascade.config.links import MIN_IP_PACKET_BYTES, LinkSettings
 from cellcascade.link.budget.buckets import TrafficClass
 from cellcascade.link.budget.tower_budget import compute_handshake_bytes
 from cellcascade.link.datagram import key_exchange
@@ -169,9 +169,18 @@ async def test_key_exchange_is_smaller_than_the_bytes_paid_for_it(network):
     await network.start_hub_machine()
     tower = await network.start_tower()
     await wait_until(tower.list_live_machines)
-    longest_id_extra_bytes, header_bytes = 2 * 40, 8 * 52
+    longest_id_extra_bytes, header_bytes = 2 * 40, 9 * 52
     for stream_bytes in relay.stream_bytes.values():
         assert stream_bytes + longest_id_extra_bytes + header_bytes <= compute_handshake_bytes(network.fleet.links)
+
+
+async def test_key_exchange_uses_no_packet_above_the_minimum_mtu(network):
+    machine, loop = network.fleet.machines_by_id["a0"], asyncio.get_running_loop()
+    with bind_socket(socket.SOCK_STREAM, machine.host, machine.port + 1) as listener:
+        await network.start_tower()
+        connection, _ = await asyncio.wait_for(loop.sock_accept(listener), 20)
+    with connection:  # The hub's end has the segment size that the tower announced. It excludes TCP options.
+        assert connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG) + 60 <= MIN_IP_PACKET_BYTES
 
 
 async def test_worker_answers_an_escalation_with_a_published_session(network):

@@ -28,7 +28,7 @@ def compute_control_bytes_per_machine(settings: LinkSettings) -> int:
 
 def compute_handshake_bytes(settings: LinkSettings) -> int:
     """Return an upper bound on the wire bytes of one key exchange in each direction."""
-    return 1750 + 8 * (IPV6_TCP_HEADER_BYTES + settings.tunnel_overhead_bytes)
+    return 1678 + 9 * (IPV6_TCP_HEADER_BYTES + settings.tunnel_overhead_bytes)
 
 
 def build_tower_limits(settings: LinkSettings) -> ClassLimits:

@@ -6,10 +6,11 @@ import socket
 import ssl
 from collections import Counter
 from collections.abc import Callable
-from typing import Annotated
+from typing import Annotated, Any
 
 import msgspec
 
+from cellcascade.config.links import MIN_IP_PACKET_BYTES
 from cellcascade.errors import DECODE_ERRORS
 from cellcascade.link.datagram.envelope import FORMAT_VERSION
 from cellcascade.link.identity.credentials import Credentials, PeerCertificate, format_server_name
@@ -22,6 +23,8 @@ FIRST_BYTE_TIMEOUT_S = 2.0
 HANDSHAKE_TIMEOUT_S = 5.0
 SESSION_LIFETIME_S = 6 * 3600.0
 """The hub discards a session at this age. The tower replaces it earlier."""
+MAX_SEGMENT_BYTES = MIN_IP_PACKET_BYTES - 60
+"""Less the IPv6 and TCP headers. The peer keeps to it too, so the exchange passes an MTU black hole both ways."""
 _ALPN_PROTOCOL = f"cellcascade-link/{FORMAT_VERSION}"
 
 
@@ -47,6 +50,16 @@ def _check_version(connection: ssl.SSLObject | None, peer_id: str) -> None:
         )
 
 
+async def _connect_socket(family: socket.AddressFamily, address: tuple[Any, ...]) -> socket.socket:
+    with contextlib.ExitStack() as ownership:
+        connection = ownership.enter_context(socket.socket(family))
+        connection.setblocking(False)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, MAX_SEGMENT_BYTES)
+        await asyncio.get_running_loop().sock_connect(connection, address)
+        ownership.pop_all()
+    return connection
+
+
 async def request_key(
     credentials: Credentials, machine_id: str, host: str, port: int, address_index: int = 0
 ) -> tuple[KeyGrant, PeerCertificate, str]:
@@ -57,9 +70,9 @@ async def request_key(
     try:
         async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
             addresses = await asyncio.get_running_loop().getaddrinfo(host, port, type=socket.SOCK_STREAM)
+            family, *_, socket_address = addresses[address_index % len(addresses)]
             reader, writer = await asyncio.open_connection(
-                str(addresses[address_index % len(addresses)][4][0]),
-                port,
+                sock=await _connect_socket(family, socket_address),
                 ssl=_offer_protocol(credentials.get_client_context()),
                 server_hostname=format_server_name(machine_id),
             )

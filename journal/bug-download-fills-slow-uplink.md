@@ -13,6 +13,10 @@ more. Three attempts failed. With the regression on whole exchanges, the uplink'
 the error. Ignoring rows that were predicted to wait for the downlink gave 45%. A recovery of 0.4% per exchange gave
 98.6%, and 0.2% was chosen.
 
+One later run on a busy host had 93.7% on time, against 99.4% before its download. Host stalls can explain that. In virtual
+time, a stall of 30 ms each second in the tower, the hub or the uplink gave 99.1, 99.3 and 95.5% during a download. A
+symmetric link of 0.25 Mbps gave 96.7, 95.0 and 95.0%, so the asymmetry adds nothing. Two more runs on daemons gave 97.5 and 99.9%.
+
 **Cost.** See [the comparison](link-fix-costs.md).
 
 **Test.** `test_download_makes_no_escalation_late_on_a_slow_uplink`.

@@ -32,7 +32,8 @@ Those trials skipped the sample. A tower that starts during an overload then kee
 capacity. Such a sample now counts with the measured loss ratio instead.
 
 The cost is that a tower does not notice a change of its link's loss, or a policer, while every worker is backlogged. Three virtual scenarios with 1 to 2% loss
-(dense models, stalling workers, an overload) were no worse. This bug was not reproduced on daemons. Test: `tests/hub/escalation/test_overload_recovery.py`.
+(dense models, stalling workers, an overload) were no worse. This bug was not reproduced on daemons. A later attempt with 8 towers was
+inconclusive: 91.6% on time after the overload without the fix and 99.1% with it, but at 27 and 15% steal time, and the towers saturated before the hub. Test: `tests/hub/escalation/test_overload_recovery.py`.
 
 A model whose every call exceeds 18 ms does not hide loss, because probes and repeated answers need no call. With calls of 19 or 24 ms, 20 or 100 rows/s
 and 2% loss each way, the estimate was 2.6 to 3.2%, against 3.5 to 4.0% without the rule on hold time. The on-time share differed by up to 3 points, in

@@ -100,6 +100,7 @@ class Router:
 
     def __init__(self) -> None:
         self._routes: dict[str, tuple[Method[Any, Any], Callable[[Peer, Any], Awaitable[Any]]]] = {}
+        self._guards: dict[str, Callable[[], Awaitable[None]]] = {}
         self.call_times: dict[str, float] = {}
         """The event loop's time at each peer's last call."""
         self.sync_times: dict[str, float] = {}
@@ -110,6 +111,11 @@ class Router:
     ) -> None:
         assert method.name not in self._routes, f"{method.name} has two handlers"
         self._routes[method.name] = (method, handler)
+
+    def add_guard(self, method: Method[Any, Any], guard: Callable[[], Awaitable[None]]) -> None:
+        """Run `guard` before each call of `method`'s handler. It raises CallError to refuse the call."""
+        assert method.name not in self._guards, f"{method.name} has two guards"
+        self._guards[method.name] = guard
 
     async def dispatch_request(self, peer: Peer, name: str, body: bytes) -> bytes:
         """Return the encoded response, or raise RejectedError or RetryLaterError."""
@@ -125,6 +131,8 @@ class Router:
         except DECODE_ERRORS as error:
             raise RejectedError(f"malformed {name} request: {error}") from error
         try:
+            if guard := self._guards.get(name):
+                await guard()
             return msgspec.msgpack.encode(await handler(peer, request))
         except InputError as error:
             raise RejectedError(str(error)) from error

@@ -16,7 +16,14 @@ from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.state import Snapshot
 from cellcascade.errors import InputError
-from cellcascade.generation.recovery_messages import DECLARE_NEW_FLEET, EXCLUDE_HUBS, Exclusion, RecoveryStatus
+from cellcascade.generation.operator_messages import PUBLISH, ROLL_BACK, SET_PAUSED, SET_PINNED, SET_VALIDATION_ROWS
+from cellcascade.generation.recovery_messages import (
+    DECLARE_NEW_FLEET,
+    EXCLUDE_HUBS,
+    RESTORE_BACKUP,
+    Exclusion,
+    RecoveryStatus,
+)
 from cellcascade.generation.waiting import SYNC_ERRORS
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import Empty, Peer, RetryLaterError, Router, Transport
@@ -57,6 +64,8 @@ class RecoveryCoordinator:
         leadership.suspension = "the site has just started"
         router.add_handler(DECLARE_NEW_FLEET, self._declare_new_fleet)
         router.add_handler(EXCLUDE_HUBS, self._exclude_hubs)
+        for method in (PUBLISH, ROLL_BACK, SET_PAUSED, SET_PINNED, SET_VALIDATION_ROWS, RESTORE_BACKUP):
+            router.add_guard(method, self._guard_command)
 
     async def run(self) -> None:
         await repeat_step(self._context, self._check_state, "commits_suspended")
@@ -186,10 +195,17 @@ class RecoveryCoordinator:
 
     async def _check_revocations(self) -> None:
         """A restored core accepts a revoked operator's certificate, so that must not suffice to end its recovery."""
-        if self._context.may_lack_revocations and self._reports.needs_recovery():
+        if self._context.may_lack_revocations and self._reports.may_be_restored():
             reports = await self._reports.collect_reports(self._replica.snapshot.record.epoch)
             if not list_majority_hubs(self._context.fleet, reports):
                 raise RetryLaterError(REVOCATIONS_UNCONFIRMED)
+
+    async def _guard_command(self) -> None:
+        """A core that has only rebooted does not suspend commits."""
+        if self._context.may_lack_revocations:
+            self._leadership.check_leader()
+            if (await self._replica.read_snapshot()).state.is_skip_pending:
+                await self._check_revocations()
 
     async def _declare_new_fleet(self, peer: Peer, request: Empty) -> Empty:
         await self._check_revocations()

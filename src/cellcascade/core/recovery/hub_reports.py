@@ -70,7 +70,7 @@ class HubReports:
             head, log = snapshot.state.release.head, self._context.log
             log.emit_event("core_state_lost", "error", head=head, hub_head=release.head, machine=machine_id)
         self._newest_sequence = max(self._newest_sequence, release.sequence)
-        if poll.revocations_version > self._context.revocations_version and self.needs_recovery():
+        if poll.revocations_version > self._context.revocations_version and self.may_be_restored():
             # A restored core must not accept commands before it has adopted the revocations that the machine holds.
             raise RetryLaterError(f"the core has not received settings version {poll.revocations_version} yet")
         self._reports[machine_id] = snapshot.record.epoch, asyncio.get_running_loop().time(), Report(release, poll)
@@ -80,6 +80,10 @@ class HubReports:
         snapshot = self._replica.snapshot
         is_current = snapshot.record.version and snapshot.record.freshness is Freshness.CURRENT
         return not is_current or self._newest_sequence > snapshot.state.release.sequence
+
+    def may_be_restored(self) -> bool:
+        """Like `needs_recovery`, but include a core that has rebooted, because a restored image looks the same."""
+        return self.needs_recovery() or self._replica.snapshot.state.is_skip_pending
 
     async def collect_reports(
         self, epoch: int, max_age_s: float = math.inf, hub_ids: list[str] | None = None
@@ -92,7 +96,7 @@ class HubReports:
                 with contextlib.suppress(CallError):
                     reports += (await self._transport.call_method(site_id, LIST_REPORTS, query, SITE_TIMEOUT_S)).items()
         reports += self._select_reports(query).items()
-        if self.needs_recovery():  # The other site may have adopted revocations that this one still lacks.
+        if self.may_be_restored():  # The other site may have adopted revocations that this one still lacks.
             reports = [
                 item for item in reports if item[1].poll.revocations_version <= self._context.revocations_version
             ]

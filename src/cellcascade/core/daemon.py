@@ -13,7 +13,7 @@ from cellcascade.core.store.checkpoint import CheckpointFile
 from cellcascade.core.store.etcd.member import EtcdMember
 from cellcascade.core.store.etcd.process import find_etcd, open_socket_directory
 from cellcascade.core.store.etcd.supervisor import EtcdSupervisor
-from cellcascade.core.store.etcd.tunnel import PeerTunnel
+from cellcascade.core.store.etcd.tunnel import PeerTunnel, compute_transfer_time_s
 from cellcascade.core.store.interface import Store
 from cellcascade.core.store.local import LocalStore
 from cellcascade.errors import InputError
@@ -52,7 +52,13 @@ async def run_core(
             find_etcd()
             socket_directory = stack.enter_context(open_socket_directory(data_directory / "etcd" / "sockets"))
             log_directory = data_directory / "etcd" / "data"
-            member = EtcdMember(context.node_id, context.fleet.cores_by_id, log_directory, socket_directory)
+            member = EtcdMember(
+                context.node_id,
+                context.fleet.cores_by_id,
+                log_directory,
+                socket_directory,
+                lambda size_bytes: compute_transfer_time_s(context.fleet, size_bytes),
+            )
             stack.push_async_callback(member.aclose)
             supervisor = EtcdSupervisor(context, transport, router, member, file, time.time)
             store = supervisor.store

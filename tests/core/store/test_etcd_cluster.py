@@ -132,7 +132,8 @@ async def test_site_without_a_quorum_serves_no_release_until_its_peers_return(co
 
 async def test_node_rejoins_from_a_snapshot_after_the_log_is_compacted(core):
     descriptor = os.open(core.get_data_directory("east") / "etcd" / "sockets", os.O_RDONLY)
-    async with contextlib.aclosing(EtcdMember("east", CORE_IDS, None, f"/proc/self/fd/{descriptor}")) as member:
+    member = EtcdMember("east", CORE_IDS, None, f"/proc/self/fd/{descriptor}", lambda size_bytes: 0)
+    async with contextlib.aclosing(member):
         put_state = functools.partial(member.put_record, "state", Record())
         for _ in range(150):  # etcd keeps 5,000 entries behind its last snapshot.
             await asyncio.gather(*(retry_until_available(put_state, Record(1)) for _ in range(50)))

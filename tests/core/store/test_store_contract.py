@@ -43,7 +43,7 @@ async def open_etcd_store(directory):
         pytest.skip("etcd is not installed")
     context = create_context(directory)
     with open_socket_directory(directory / ("long-path" * 20)) as socket_directory:
-        member = EtcdMember("east", ["east"], directory / "log", socket_directory)
+        member = EtcdMember("east", ["east"], directory / "log", socket_directory, lambda size_bytes: 0)
         async with contextlib.aclosing(member), member.run_member(Bootstrap(("nonce",), Record(1), ("east",))):
             store = EtcdStore(context, mock.AsyncMock(), Router(), member, CheckpointFile(context))
             await retry_until_available(store.seed_state, Record(1))

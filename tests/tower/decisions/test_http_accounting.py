@@ -1,6 +1,7 @@
 """Labels and counters describe what HTTP clients got, and only permitted users train the model."""
 
 import asyncio
+import contextlib
 import json
 import os
 import pwd
@@ -137,3 +138,21 @@ async def test_stall_just_before_the_write_makes_the_answer_a_fallback(tower, po
     monkeypatch.setattr(inference_api.ImmediateResponse, "send_message", send_after_stall)
     _, outputs = await post_rows(draw_features(1))
     assert outputs["source"] == ["local_fallback"]
+
+
+@pytest.mark.xfail(reason="the kernel keeps one receive time for a connection", raises=AssertionError, strict=True)
+async def test_pipelined_request_does_not_hide_the_age_of_its_predecessor(tower, address, monkeypatch):  # noqa: F811
+    def unpack_receive_age(_):
+        return ((tower.now_ns - last_sent_ns) // 10**6,)
+
+    await tower.activate_generation(1, threshold=0)
+    monkeypatch.setattr(sliced_reader, "_TCP_INFO", SimpleNamespace(size=56, unpack=unpack_receive_age))
+    row = draw_features(1)
+    body = json.dumps({"inputs": [{"name": "features", "datatype": "FP32", "shape": row.shape, "data": row.tolist()}]})
+    reader, writer = await asyncio.open_connection(*address.split(":"))
+    with contextlib.closing(writer):
+        for stall_ms in (0, 300):  # The tower does not run in between.
+            last_sent_ns = tower.now_ns = tower.now_ns + stall_ms * 10**6
+            head = f"POST /v2/models/handoff/infer HTTP/1.1\r\nHost: tower\r\nContent-Length: {len(body)}\r\n\r\n"
+            writer.write((head + body).encode())
+        assert b"local_fallback" in await reader.readuntil(b"fallback_reason")

@@ -23,13 +23,21 @@ _KEY_PREFIX = b"cellcascade/v1/"
 class EtcdMember:
     """Implements Member."""
 
-    def __init__(self, node_id: str, core_ids: Collection[str], log_directory: Path, socket_directory: str) -> None:
+    def __init__(
+        self,
+        node_id: str,
+        core_ids: Collection[str],
+        log_directory: Path,
+        socket_directory: str,
+        compute_transfer_time_s: Callable[[int], float],
+    ) -> None:
+        self._compute_transfer_time_s = compute_transfer_time_s
         self._node_id = node_id
         self._core_ids = core_ids
         self._log_directory = log_directory
         self._socket_directory = socket_directory
         connector = aiohttp.UnixConnector(f"{socket_directory}/{CLIENT_SOCKET_NAME}")
-        self._session = aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout(REQUEST_TIMEOUT_S))
+        self._session = aiohttp.ClientSession(connector=connector)
         self._membership_lock = asyncio.Lock()
         shutil.rmtree(log_directory, ignore_errors=True)  # On a full disk, the checkpoint needs the space.
 
@@ -54,7 +62,10 @@ class EtcdMember:
 
     async def put_record(self, key: Key, expected: Record, record: Record) -> bool:
         put = {"request_put": {"key": _encode_key(key), "value": _encode_value(record)}}
-        response = await self._post_request("kv/txn", {"compare": [_compare_record(key, expected)], "success": [put]})
+        # Both values travel to etcd's leader, and from there to the other members.
+        timeout_s = REQUEST_TIMEOUT_S + 2 * self._compute_transfer_time_s(len(expected.value) + len(record.value))
+        body: dict[str, object] = {"compare": [_compare_record(key, expected)], "success": [put]}
+        response = await self._post_request("kv/txn", body, timeout_s)
         return bool(response.get("succeeded"))  # The gateway omits a field that is false.
 
     async def replace_member(self, node_id: str) -> None:
@@ -69,14 +80,15 @@ class EtcdMember:
                 await self._post_request("cluster/member/remove", {"ID": member_ids[peer_url]})
             await self._post_request("cluster/member/add", {"peerURLs": [peer_url]})
 
-    async def _post_request(self, path: str, body: dict[str, object]) -> Any:
+    async def _post_request(self, path: str, body: dict[str, object], timeout_s: float = REQUEST_TIMEOUT_S) -> Any:
+        timeout = aiohttp.ClientTimeout(timeout_s)
         try:
-            async with self._session.post(f"http://localhost/v3/{path}", json=body) as response:
+            async with self._session.post(f"http://localhost/v3/{path}", json=body, timeout=timeout) as response:
                 if response.status != 200:
                     raise StoreUnavailableError(f"etcd {path} returned {(await response.text())[:200]}")
                 return await response.json()
         except TimeoutError as error:
-            raise StoreUnavailableError(f"etcd {path} reached no quorum within {REQUEST_TIMEOUT_S:g} s") from error
+            raise StoreUnavailableError(f"etcd {path} reached no quorum within {timeout_s:.3g} s") from error
         except aiohttp.ClientError as error:
             raise StoreUnavailableError(f"the local etcd member is not running: {type(error).__name__}") from error
 

@@ -11,7 +11,7 @@ import socket
 from collections import defaultdict
 from collections.abc import Callable, Coroutine
 
-from cellcascade.config.fleet import Role
+from cellcascade.config.fleet import Fleet, Role
 from cellcascade.core.store.etcd.process import format_socket_name
 from cellcascade.core.store.replicated_blobs import list_peer_ids
 from cellcascade.generation.waiting import cancel_tasks
@@ -31,6 +31,11 @@ IDLE_TIMEOUT_S = 60.0
 _READ_BYTES = 16 << 10
 
 Stream = tuple[asyncio.StreamReader, asyncio.StreamWriter]
+
+
+def compute_transfer_time_s(fleet: Fleet, size_bytes: int) -> float:
+    """Return how long etcd's share of a core-to-core budget takes to carry `size_bytes`."""
+    return size_bytes / (fleet.links.core_core_budget_mbps * BYTES_PER_S_PER_MBPS * BUDGET_SHARE)
 
 
 class PeerTunnel:
@@ -133,8 +138,7 @@ class PeerTunnel:
                 await cancel_tasks(tasks)
 
     async def _wait_for_budget(self, peer_id: str, size_bytes: int) -> None:
-        bytes_per_s = self._context.fleet.links.core_core_budget_mbps * BYTES_PER_S_PER_MBPS * BUDGET_SHARE
         now_s = asyncio.get_running_loop().time()
         send_s = max(now_s, self._next_send_s[peer_id])
-        self._next_send_s[peer_id] = send_s + size_bytes / bytes_per_s
+        self._next_send_s[peer_id] = send_s + compute_transfer_time_s(self._context.fleet, size_bytes)
         await asyncio.sleep(send_s - now_s)

@@ -257,11 +257,20 @@ class CoreClient:
         return response
 
     async def _confirm_command(self, confirmation: Confirmation) -> None:
+        async def poll_site(site_id: str) -> Empty:
+            """Hubs need a poll interval to store the release. A call to the other site may cost a whole timeout."""
+            loop = asyncio.get_running_loop()
+            deadline_s = loop.time() + CALL_TIMEOUT_S
+            while True:
+                try:
+                    return await self.transport.call_method(site_id, CONFIRM_REQUEST, confirmation, CALL_TIMEOUT_S)
+                except RetryLaterError:
+                    if loop.time() >= deadline_s:
+                        raise
+                await asyncio.sleep(RETRY_INTERVAL_S)
+
         try:
-            await self.run_on_leader(
-                lambda site_id: self.transport.call_method(site_id, CONFIRM_REQUEST, confirmation, CALL_TIMEOUT_S),
-                COPY_TIMEOUT_S if confirmation.awaits_weights else None,
-            )
+            await self.run_on_leader(poll_site, COPY_TIMEOUT_S if confirmation.awaits_weights else None)
         except CallError as error:
             raise UnconfirmedError(
                 f"the command is committed, not yet stored by a hub: {error}. It would not survive the loss of the "

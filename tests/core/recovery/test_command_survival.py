@@ -1,6 +1,7 @@
 """After any recovery, the operator's newest confirmed command is in force, and open trials continue."""
 
 import asyncio
+from unittest import mock
 
 import msgspec
 import pytest
@@ -9,7 +10,7 @@ from msgspec.structs import replace
 from cellcascade.admin.backup import restore_backup, write_backup
 from cellcascade.admin.core_client import UnconfirmedError
 from cellcascade.core.recovery.numbering import MIN_SKIPPED_GENERATIONS
-from cellcascade.core.recovery.pending_imports import MAX_START_COUNT
+from cellcascade.core.recovery.pending_imports import MAX_START_COUNT, PendingImports
 from cellcascade.core.release.importer import Importer
 from cellcascade.core.store.commands import merge_commands
 from cellcascade.generation.manifest import Release
@@ -248,6 +249,21 @@ async def test_rollback_to_an_import_resumes_its_validation_after_a_loss_of_stat
 
 def test_recovery_record_of_release_0_4_is_read():
     assert msgspec.convert([[], [1], [], None, [], None], RecoveryRecord) == RecoveryRecord(healthy=(1,))
+
+
+@run_on_core(run_simulated_hub, tower_count=25)
+async def test_rollback_before_the_repeated_import_restores_the_released_generation(core, monkeypatch):
+    await core.client.publish_models(build_pair(1), True, True)
+    await asyncio.sleep(5)
+    await core.client.publish_models(build_pair(2), skip_validation=True)
+    await wait_until(lambda: core.nodes["m0"].context.metrics["generation"] == 3)
+    monkeypatch.setattr(PendingImports, "run", mock.AsyncMock())
+    await lose_state(core)
+
+    await core.client.roll_back()
+
+    await assert_served(core, build_pair(1))
+    assert core.get_snapshot().state.interrupted_import is None
 
 
 @pytest.mark.parametrize("is_stored", [True, False])

@@ -12,14 +12,16 @@ from cellcascade.core.recovery.hub_reports import CONNECTED_POLL_COUNT, HubRepor
 from cellcascade.core.recovery.numbering import skip_issued_numbers
 from cellcascade.core.store.checkpoint import CHECKPOINT_NAME
 from cellcascade.core.store.commands import has_newer_command
+from cellcascade.core.store.etcd.membership import GET_MEMBER_STATUS, Running
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
+from cellcascade.core.store.replicated_blobs import list_peer_ids
 from cellcascade.core.store.state import Snapshot
 from cellcascade.errors import InputError
 from cellcascade.generation.recovery_messages import DECLARE_NEW_FLEET, EXCLUDE_HUBS, Exclusion, RecoveryStatus
 from cellcascade.generation.waiting import SYNC_ERRORS
 from cellcascade.link.identity.keyring import Keyring
-from cellcascade.link.rpc import Empty, Peer, RetryLaterError, Router, Transport
+from cellcascade.link.rpc import CallError, Empty, Peer, RetryLaterError, Router, Transport
 from cellcascade.node.context import NodeContext
 from cellcascade.settings.messages import REVOCATIONS_UNCONFIRMED
 from cellcascade.storage.watermarked_file import Freshness
@@ -127,11 +129,34 @@ class RecoveryCoordinator:
                     "connect two of its machines, or run `cellcascade exclude HUB`"
                 )
             )
+        if absent_id := await self._find_awaited_node(stale, reports):
+            raise RetryLaterError(
+                self._suspend_commits(
+                    f"waiting for {absent_id}: hubs hold a newer release than the other core nodes, so it may hold "
+                    "newer data; start it, or a replacement with an empty disk"
+                )
+            )
         self._suspend_commits("comparing the core's generations with those of the hubs")
         if self._leadership.get_leader_id() != self._context.node_id:
             return
         if is_complete or now_s > self._incomplete_s + self._grace_s:
             await self._recover_state(stale, reports, is_complete)
+
+    async def _find_awaited_node(self, stale: Snapshot, reports: Mapping[str, Report]) -> str | None:
+        """If a hub disproves checkpoints that match their watermarks, return a core node that has not joined them."""
+        fleet, state = self._context.fleet, stale.state
+        newer_ids = {
+            fleet.get_hub(key).id for key, item in reports.items() if item.release.sequence > state.release.sequence
+        }
+        if stale.record.freshness is Freshness.CURRENT and newer_ids.difference(state.excluded_hub_ids):
+            for peer_id in list_peer_ids(self._context):
+                try:
+                    status = (await self._transport.call_method(peer_id, GET_MEMBER_STATUS, Empty())).status
+                except CallError:
+                    return peer_id
+                if not (isinstance(status, Running) and status.has_quorum):
+                    return peer_id
+        return None
 
     async def _readmit_hubs(self) -> None:
         """Once most machines of an excluded hub have reported, apply its newer commands and end its exclusion."""

@@ -15,6 +15,7 @@ from cellcascade.generation.messages import READ_BLOB, READ_MANIFESTS, BlobReque
 from cellcascade.generation.signing import verify_record
 from cellcascade.generation.transfer import download_blob
 from cellcascade.generation.upload import compute_disk_timeout_s
+from cellcascade.generation.waiting import cancel_tasks
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import CallError, RetryLaterError, Transport
 from cellcascade.node.context import NodeContext
@@ -94,7 +95,7 @@ class GenerationFetcher:
         if EMPTY_LEDGER in refs:  # The machines that try an import's hub model do not download its ledger.
             await asyncio.to_thread(blobs.local.write_blob, msgspec.msgpack.encode(Ledger()))
         missing = await blobs.list_missing(refs)
-        all_answers = await asyncio.gather(*(self._probe_nodes(peer_ids, ref) for ref in missing))
+        all_answers = await asyncio.gather(*(self._probe_nodes(peer_ids, ref, needs_all=False) for ref in missing))
         for ref, peer_answers in zip(missing, all_answers, strict=True):
             if any(peer_answers.values()):
                 await blobs.fetch_blob(ref)
@@ -111,8 +112,11 @@ class GenerationFetcher:
         self._fetched_refs.update(refs)
         return True
 
-    async def _probe_nodes(self, node_ids: Iterable[str], ref: BlobRef) -> dict[str, bool]:
-        """Return, for each node that answers, whether it holds `ref`. A node that fails once is not asked again."""
+    async def _probe_nodes(self, node_ids: Iterable[str], ref: BlobRef, needs_all: bool = True) -> dict[str, bool]:
+        """Return, for each node that answers, whether it holds `ref`. A node that fails once is not asked again.
+
+        Without `needs_all`, the first holder ends the wait, so that a dead node causes no delay.
+        """
         answers, request = {}, BlobRequest(ref.sha256, 0, 1)
 
         async def probe_node(node_id: str) -> None:
@@ -123,7 +127,14 @@ class GenerationFetcher:
             except CallError:
                 self._failed_ids.add(node_id)
 
-        await asyncio.gather(*(probe_node(node_id) for node_id in node_ids if node_id not in self._failed_ids))
+        probes = [asyncio.create_task(probe_node(node_id)) for node_id in node_ids if node_id not in self._failed_ids]
+        try:
+            for probe in asyncio.as_completed(probes):
+                await probe
+                if not needs_all and any(answers.values()):
+                    break
+        finally:
+            await cancel_tasks(probes)
         return answers
 
     def _check_majorities(self, answered_ids: Collection[str]) -> None:

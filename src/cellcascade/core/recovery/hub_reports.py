@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import math
-from collections.abc import Container
+from collections.abc import Container, Mapping
 
 import msgspec
 from msgspec.structs import replace
@@ -103,10 +103,16 @@ class HubReports:
 
         Without one, raise RetryLaterError until a hub has reported: no tower could receive a generation before that.
         """
-        reports = await self.collect_reports(self._replica.snapshot.record.epoch)
-        times_s = [report.poll.unix_time_s for report in reports.values()]
-        times_s.append(asyncio.get_running_loop().time() + self.operator_clock_offset_s)
-        time_s = select_confirmed_time_s(self._context.get_unix_time_s(), times_s)
+
+        def select_time_s(reports: Mapping[str, Report]) -> float | None:
+            times_s = [report.poll.unix_time_s for report in reports.values()]
+            times_s.append(asyncio.get_running_loop().time() + self.operator_clock_offset_s)
+            return select_confirmed_time_s(self._context.get_unix_time_s(), times_s)
+
+        epoch = self._replica.snapshot.record.epoch
+        if time_s := select_time_s(self._select_reports(ReportQuery(epoch, math.inf))):
+            return time_s  # A call to a dead site would cost SITE_TIMEOUT_S.
+        time_s = select_time_s(reports := await self.collect_reports(epoch))
         if time_s is None and not list_majority_hubs(self._context.fleet, reports):
             raise RetryLaterError(
                 "the next generation number needs a second clock: connect a hub, or run `cellcascade exclude HUB` "
@@ -133,17 +139,21 @@ class HubReports:
         if (head := snapshot.state.get_request_result(request.request_id)) is None:
             raise RejectedError("the core has since lost state; check the effect with `cellcascade status`")
         max_age_s = CONNECTED_POLL_COUNT * fleet.distribution.poll_interval_s
-        reports = await self.collect_reports(snapshot.record.epoch, max_age_s)
-
         stored_generation, sequence = head * request.awaits_weights, snapshot.state.release.sequence
-        holder_ids = {
-            machine_id
-            for machine_id, report in reports.items()
-            if report.release.sequence >= sequence
-            and report.poll.is_release_saved
-            and report.poll.stored_generation >= stored_generation
-        }
-        if list_majority_hubs(fleet, holder_ids):
+
+        def is_stored(reports: Mapping[str, Report]) -> bool:
+            holder_ids = {
+                machine_id
+                for machine_id, report in reports.items()
+                if report.release.sequence >= sequence
+                and report.poll.is_release_saved
+                and report.poll.stored_generation >= stored_generation
+            }
+            return bool(list_majority_hubs(fleet, holder_ids))
+
+        if is_stored(self._select_reports(ReportQuery(snapshot.record.epoch, max_age_s))):
+            return Empty()
+        if is_stored(reports := await self.collect_reports(snapshot.record.epoch, max_age_s)):
             return Empty()
         now_s, request_id = asyncio.get_running_loop().time(), request.request_id
         connected_ids = [key for key, report in reports.items() if request.requires_hub or report.release.sequence]

@@ -12,7 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from cellcascade.core.store.interface import VERSIONS_PER_EPOCH, CorruptStoreError, Record, decode_record
-from cellcascade.core.store.state_codec import mark_skip_pending
+from cellcascade.core.store.state_codec import decode_state, mark_skip_pending
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.record_file import read_record
 from cellcascade.storage.watermarked_file import Freshness, WatermarkedFile
@@ -35,6 +35,12 @@ class Checkpoint(msgspec.Struct, frozen=True):
     """The boot of the machine in which this was written. Releases up to 0.4 wrote none."""
     has_rebooted: bool = False
     """Whether `state` is from an earlier boot. A restored machine image, watermark included, looks the same."""
+    is_foreign: bool = False
+    """Whether `state` was committed by another set of nodes, which a quorum of this set may never have seen."""
+
+    def get_foreign_sequence(self) -> int:
+        """Return the release sequence of a foreign state, else 0. Unlike versions, sequences order different stores."""
+        return decode_state(self.state.value).release.sequence if self.is_foreign else 0
 
 
 def select_first_state(checkpoints: Sequence[Checkpoint], quorum_size: int, unix_time_s: float) -> Record:
@@ -48,6 +54,9 @@ def select_first_state(checkpoints: Sequence[Checkpoint], quorum_size: int, unix
     # Under a wrong clock, a restored checkpoint can have a higher epoch than the current ones.
     states = [item.state for item in checkpoints if freshness < Freshness.CURRENT or item.state.freshness is freshness]
     value = max(states).value
+    foreign = max(checkpoints, key=Checkpoint.get_foreign_sequence)
+    if foreign.is_foreign and foreign.get_foreign_sequence() > decode_state(value).release.sequence:
+        value, freshness = foreign.state.value, min(freshness, Freshness.UNKNOWN)
     same_boot_count = sum(item.state.freshness is Freshness.CURRENT and not item.has_rebooted for item in checkpoints)
     if value and freshness is Freshness.CURRENT and same_boot_count < quorum_size:
         value = mark_skip_pending(value)
@@ -90,7 +99,10 @@ class CheckpointFile:
             freshness = min(freshness, Freshness.UNKNOWN)
         has_rebooted = stored.has_rebooted or stored.boot_id not in ("", self._boot_id)
         state = replace(stored.state, freshness=freshness)
-        self.checkpoint = replace(stored, state=state, core_ids=core_ids, has_rebooted=has_rebooted)
+        is_foreign = stored.is_foreign or stored.core_ids != core_ids
+        self.checkpoint = replace(
+            stored, state=state, core_ids=core_ids, has_rebooted=has_rebooted, is_foreign=is_foreign
+        )
         self.is_unreadable = False
 
     async def save_checkpoint(self, state: Record | None = None, promised_epoch: int = 0) -> None:
@@ -105,7 +117,7 @@ class CheckpointFile:
                     old = self.checkpoint
                     new = replace(old, promised_epoch=max(promised_epoch, old.promised_epoch), boot_id=self._boot_id)
                     if state is not None:
-                        new = replace(new, state=state, has_rebooted=False)
+                        new = replace(new, state=state, has_rebooted=False, is_foreign=False)
                     self._file.write_record(new, new.state.freshness is Freshness.CURRENT)
                     self.checkpoint, self.is_unreadable = new, False
 

@@ -77,6 +77,8 @@ class Leadership:
         if (leader_id := self.get_leader_id()) != self._context.node_id:
             reason = f"the leader is {leader_id}" if leader_id else "it has no quorum"
             raise RetryLaterError(f"{self._context.node_id} does not lead: {reason}")
+        if asyncio.get_running_loop().time() < self._resigned_until_s:
+            raise RetryLaterError(f"{self._context.node_id} has resigned, because it cannot write to its disk")
 
     def check_can_commit(self) -> None:
         self.check_leader()

@@ -73,11 +73,16 @@ class StatusResponse(msgspec.Struct, frozen=True):
     status: Stopped | Running
 
 
+class JoinRequest(msgspec.Struct, frozen=True):
+    foreign_sequence: int = 0
+    """That of the caller's checkpoint."""
+
+
 Statuses = Mapping[str, Stopped | Running]
 """The statuses of the reachable nodes, by node ID."""
 
 GET_MEMBER_STATUS = Method("etcd.status.v1", Empty, StatusResponse, (Role.CORE,))
-REPLACE_MEMBER = Method("etcd.replace.v1", Empty, Empty, (Role.CORE,))
+REPLACE_MEMBER = Method("etcd.replace.v1", JoinRequest, Empty, (Role.CORE,))
 """Remove the caller's earlier member from the cluster, and add a new one."""
 
 

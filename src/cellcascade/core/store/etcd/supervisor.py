@@ -11,6 +11,7 @@ from cellcascade.core.store.etcd.membership import (
     REPLACE_MEMBER,
     STALL_TIMEOUT_FACTOR,
     Bootstrap,
+    JoinRequest,
     Member,
     Running,
     StallDetector,
@@ -24,6 +25,7 @@ from cellcascade.core.store.etcd.membership import (
 from cellcascade.core.store.etcd.store import EtcdStore
 from cellcascade.core.store.interface import CorruptStoreError, StoreUnavailableError
 from cellcascade.core.store.replicated_blobs import list_peer_ids
+from cellcascade.core.store.state_codec import decode_state
 from cellcascade.link.rpc import CallError, Empty, Peer, RetryLaterError, Router, Transport
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.watermarked_file import Freshness
@@ -120,7 +122,8 @@ class EtcdSupervisor:
         """Return whether a live quorum has added a member for this node."""
         for peer_id in list_quorum_nodes(statuses):
             with contextlib.suppress(CallError):
-                await self._transport.call_method(peer_id, REPLACE_MEMBER, Empty(), 4 * self._peer_timeout_s)
+                request = JoinRequest(self._file.checkpoint.get_foreign_sequence())
+                await self._transport.call_method(peer_id, REPLACE_MEMBER, request, 4 * self._peer_timeout_s)
                 return True
         return False
 
@@ -194,8 +197,12 @@ class EtcdSupervisor:
     async def _get_status(self, peer: Peer, request: Empty) -> StatusResponse:
         return StatusResponse(self._status)
 
-    async def _replace_member(self, peer: Peer, request: Empty) -> Empty:
-        if (await self.store.checkpoint_state()).freshness is not Freshness.CURRENT:
+    async def _replace_member(self, peer: Peer, request: JoinRequest) -> Empty:
+        record = await self.store.checkpoint_state()
+        is_outdated = (
+            request.foreign_sequence and request.foreign_sequence > decode_state(record.value).release.sequence
+        )
+        if is_outdated or record.freshness is not Freshness.CURRENT:
             status = await self._poll_peer(peer.node_id)
             if isinstance(status, Stopped) and status.checkpoint is None:
                 raise RetryLaterError(f"{peer.node_id} has no checkpoint to offer, and must wait for the recovery")

@@ -1,0 +1,11 @@
+# A `rollback` that waited for a recovery discarded the healthy released generation
+
+Found by a model that tested the core. An import ran on a canary when the site lost its disk. `rollback` restored the generation before the released one.
+
+**Cause.** Between the recovery's commit and the repeated import, the release names no stage, so the default target was the rollback target.
+
+**Fix.** An interrupted import counts as an open stage while the core retains it. One that is lost counts until the next generation.
+
+**Cost.** None.
+
+**Test.** `test_rollback_before_the_repeated_import_restores_the_released_generation` in `tests/core/recovery/test_command_survival.py`.

@@ -1,0 +1,46 @@
+"""A core of three nodes runs as a single site, and the other two later return with their own disks."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from cellcascade.lab.simulation.daemons import run_simulated_hub
+from cellcascade.model.format.rows import encode_rows
+from tests.core.recovery.test_core_loss import disconnect_machines
+from tests.core.recovery.test_delta_survival import get_condition
+from tests.core.support import CORE_IDS, MACHINE_IDS, build_pair, build_rows
+from tests.core.virtual_core import run_on_core
+
+
+@pytest.mark.parametrize(("delay_s", "is_hub_connected"), [(0, True), (60, True), (60, False)])
+@run_on_core(run_simulated_hub)
+async def test_returning_nodes_continue_from_the_state_of_the_single_site(core, delay_s, is_hub_connected):
+    await asyncio.sleep(5)
+    fleet, site = core.network.fleet, core.nodes["east"]
+    for core_id in CORE_IDS:
+        core.nodes[core_id].process.kill()
+    core.network.fleet = replace(fleet, cores=(fleet.cores_by_id["east"],))
+    site.restart()
+    pinned = await core.client.publish_models(build_pair(1), True, True)
+    await core.client.set_pinned(pinned, True)
+    for seed in range(2, 9):
+        await core.client.publish_models(build_pair(seed), True, True)
+        await asyncio.sleep(3)
+    await core.client.set_validation_rows(encode_rows(build_rows(500, 0)))
+    retained = core.get_snapshot().state.retained
+
+    site.process.kill()
+    core.network.fleet = fleet
+    disconnect_machines(core, [] if is_hub_connected else MACHINE_IDS)
+    for core_id in CORE_IDS[1:]:
+        core.nodes[core_id].restart()
+    await asyncio.sleep(delay_s)
+    site.restart()
+    await asyncio.sleep(30)
+    disconnect_machines(core, [])
+    await asyncio.sleep(60)
+
+    assert await get_condition(core, "commands_lost") is None
+    assert set(retained) <= set(core.get_snapshot().state.retained)
+    assert (await core.client.fetch_models(pinned)).hub.spec == build_pair(1).hub.spec

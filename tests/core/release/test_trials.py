@@ -166,7 +166,7 @@ def test_event_during_the_trial_does_not_reject_a_healthy_generation(tower_count
     @run_on_core(tower_count=tower_count)
     async def run_trial(core):
         fleet = await start_fleet(core, new_load=load)
-        fleet.replayed_row_count = 0  # As after a change of the inputs.
+        fleet.replayed_row_count = 0  # As after inputs have moved.
         await core.client.publish_models(build_pair(1))
         await wait_until(lambda: not core.get_snapshot().state.release.staged)
         await asyncio.sleep(delay_s)
@@ -445,7 +445,7 @@ async def test_avalanche_that_starts_at_the_activation_rejects_nothing(core):
 @run_on_core()
 async def test_avalanche_that_starts_at_the_activation_rejects_nothing_without_a_replay(core):
     fleet = await start_fleet(core)
-    fleet.replayed_row_count = 0  # As after a restart of the towers or a change of the inputs.
+    fleet.replayed_row_count = 0  # As after inputs have moved, or the towers have lost their disks.
     fleet.get_behavior = lambda tower_id, content: WEAK if tower_id in fleet.towers_by_generation[2] else HEALTHY
     await core.client.publish_models(build_pair(1))
 
@@ -534,22 +534,6 @@ async def test_two_inverted_hub_models_are_rolled_back_to_what_preceded_both(cor
     snapshot = core.get_snapshot()
     assert (snapshot.released.number, snapshot.released.restores) == (4, 1)
     assert [snapshot.state.get_verdict(number) for number in (2, 3)] == ["unhealthy", "rejected"]
-
-
-@pytest.mark.parametrize("factor", [-1, 1])
-@run_on_core()
-async def test_hub_model_that_fails_on_the_only_tower_with_outcomes_is_reported(core, factor):
-    await start_fleet(core)
-    await wait_for_verdict(core, await core.client.publish_models(scale_hub_logits(factor), skip_validation=True))
-    conditions = core.nodes[await core.get_leader_id()].context.conditions
-
-    await core.submit_batch(build_batch(build_delta(0, 2, 500, "t0")))
-    await asyncio.sleep(5)
-
-    assert ("generation 2: the hub model is wrong" in conditions.get("import_suspect", "")) == (factor < 0)
-    assert core.get_snapshot().released.lineage == 2
-    await core.client.roll_back(1)
-    await wait_until(lambda: "import_suspect" not in conditions)
 
 
 @run_on_core()

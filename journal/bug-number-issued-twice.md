@@ -32,8 +32,9 @@ generation anyway. The checker requires every number to be above all that a hub 
 
 **Cost.** The numbers jump at each reboot of a single site, and when two of three core nodes are down together and one of them reboots. That makes one period's
 unacknowledged deltas stale, and holds the ledger's horizon for `deltas.verdict_retention_generations`. After such a reboot, `rollback` and `publish` wait for one hub
-machine or for `exclude`, and for three poll intervals if a machine is absent. Once a skip was random, each later one is too, and takes about a 250th of the 32-bit range.
-The checkpoint and the state have new fields with defaults.
+machine or for `exclude`, and for three poll intervals if a machine is absent. After a random skip, the state keeps its distance from the clock, so later skips with a
+confirmed clock are small again. Without one, each takes a 250th of the 32-bit range at first, and never more than a 64th of the rest, which makes collisions likelier
+after hundreds of reboots. The checkpoint and the state have new fields with defaults.
 
 **Test.** `tests/core/recovery/test_numbering.py` and `test_reboot.py`; in `test_command_survival.py`, `test_number_that_no_hub_has_seen_is_not_issued_again` and
 `test_core_with_a_watermark_and_an_empty_disk_accepts_no_first_publish`. Three expected failures show the open cases other than the random collision.

@@ -1,12 +1,14 @@
 """One generation number has one content, also after the restore of a machine image and under a wrong clock."""
 
 import asyncio
+from random import Random
 
 import msgspec
 import pytest
 
-from cellcascade.core.recovery.numbering import MIN_SKIPPED_GENERATIONS
-from cellcascade.core.store.checkpoint import CHECKPOINT_NAME, Checkpoint, CheckpointFile
+from cellcascade.core.recovery.numbering import MIN_SKIPPED_GENERATIONS, skip_issued_numbers
+from cellcascade.core.store.checkpoint import CHECKPOINT_NAME, EPOCH_ORIGIN_UNIX_S, Checkpoint, CheckpointFile
+from cellcascade.core.store.state import CoreState
 from cellcascade.generation.recovery_messages import EXCLUDE_HUBS, Exclusion
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.link.rpc import UnreachableError
@@ -172,3 +174,13 @@ async def test_all_clocks_that_repeat_at_each_boot_issue_no_number_twice(core, o
             await core.client.publish_models(build_pair(seed), True, True)
     loads = {(event["generation"], event["content_hash"]) for event in core.list_events("generation_loaded")}
     assert len(dict(loads)) == len(loads) >= 5
+
+
+@pytest.mark.parametrize("is_clock_confirmed", [True, False])
+def test_many_skips_after_a_random_one_stay_within_32_bits(is_clock_confirmed):
+    random = Random(0)
+    state = skip_issued_numbers(CoreState(min_generation=50_000_000), [], None, random)
+    for day in range(1, 501):
+        lowest, time_s = state.next_generation, EPOCH_ORIGIN_UNIX_S + day * 86_400
+        state = skip_issued_numbers(state, [], time_s if is_clock_confirmed else None, random)
+        assert lowest + 10_000 < state.next_generation < 1 << (28 if is_clock_confirmed else 32)

@@ -1,4 +1,4 @@
-"""A core of three nodes runs as a single site, and the other two later return with their own disks."""
+"""A core of three nodes runs as a single site, and grows again with old or empty disks."""
 
 import asyncio
 
@@ -9,14 +9,12 @@ from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.model.format.rows import encode_rows
 from tests.core.recovery.test_core_loss import disconnect_machines
 from tests.core.recovery.test_delta_survival import get_condition
-from tests.core.support import CORE_IDS, MACHINE_IDS, build_pair, build_rows
+from tests.core.support import CORE_IDS, MACHINE_IDS, build_pair, build_rows, wait_until
 from tests.core.virtual_core import run_on_core
 
 
-@pytest.mark.parametrize(("delay_s", "is_hub_connected"), [(0, True), (60, True), (60, False)])
-@run_on_core(run_simulated_hub)
-async def test_returning_nodes_continue_from_the_state_of_the_single_site(core, delay_s, is_hub_connected):
-    await asyncio.sleep(5)
+async def run_single_site(core):
+    """Shrink the core to `east`, and return a pinned generation that the hubs no longer store."""
     fleet, site = core.network.fleet, core.nodes["east"]
     for core_id in CORE_IDS:
         core.nodes[core_id].process.kill()
@@ -27,6 +25,15 @@ async def test_returning_nodes_continue_from_the_state_of_the_single_site(core, 
     for seed in range(2, 9):
         await core.client.publish_models(build_pair(seed), True, True)
         await asyncio.sleep(3)
+    return pinned
+
+
+@pytest.mark.parametrize(("delay_s", "is_hub_connected"), [(0, True), (60, True), (60, False)])
+@run_on_core(run_simulated_hub)
+async def test_returning_nodes_continue_from_the_state_of_the_single_site(core, delay_s, is_hub_connected):
+    await asyncio.sleep(5)
+    fleet, site = core.network.fleet, core.nodes["east"]
+    pinned = await run_single_site(core)
     await core.client.set_validation_rows(encode_rows(build_rows(500, 0)))
     retained = core.get_snapshot().state.retained
 
@@ -43,4 +50,28 @@ async def test_returning_nodes_continue_from_the_state_of_the_single_site(core, 
 
     assert await get_condition(core, "commands_lost") is None
     assert set(retained) <= set(core.get_snapshot().state.retained)
+    assert (await core.client.fetch_models(pinned)).hub.spec == build_pair(1).hub.spec
+
+
+@pytest.mark.parametrize("stop_delay_s", [0, 10])  # Before and after the others have read its manifests.
+@run_on_core(run_simulated_hub)
+async def test_growing_core_waits_for_the_only_node_that_holds_its_generations(core, stop_delay_s):
+    fleet, site = core.network.fleet, core.nodes["east"]
+    pinned = await run_single_site(core)
+
+    core.network.fleet = fleet
+    disconnect_machines(core, MACHINE_IDS)
+    core.events.clear()
+    for core_id in CORE_IDS[1:]:
+        core.nodes[core_id].disk.restore_files({})
+    for core_id in CORE_IDS:
+        core.nodes[core_id].restart()
+    await wait_until(lambda: len(core.list_events("etcd_started")) == 3)
+    await asyncio.sleep(stop_delay_s)
+    site.process.kill()
+    disconnect_machines(core, [])
+    await asyncio.sleep(60)
+    site.restart()
+    await asyncio.sleep(60)
+
     assert (await core.client.fetch_models(pinned)).hub.spec == build_pair(1).hub.spec

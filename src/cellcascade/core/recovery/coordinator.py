@@ -6,6 +6,7 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from cellcascade.core.polling import repeat_step
+from cellcascade.core.recovery.exclusions import Exclusions
 from cellcascade.core.recovery.generation_fetcher import GenerationFetcher
 from cellcascade.core.recovery.hub_recovery import HubRecovery
 from cellcascade.core.recovery.hub_reports import CONNECTED_POLL_COUNT, HubReports, Report, list_majority_hubs
@@ -53,7 +54,7 @@ class RecoveryCoordinator:
         self._leadership = leadership
         self._reports = reports
         self._keyring = keyring
-        self._excluded_ids: set[str] = set()
+        self._exclusions = Exclusions(context, transport, router)
         self._is_declared_new = False
         self._had_watermark = context.watermark.get_size(f"{CHECKPOINT_NAME}.stamp") is not None
         """If so, an empty data directory has replaced one that was in use, and the fleet is not new."""
@@ -78,9 +79,9 @@ class RecoveryCoordinator:
         elif self._replica.snapshot.state.excluded_hub_ids:
             await self._readmit_hubs()
         if not self._reports.needs_recovery():
-            self._excluded_ids.clear()
             self._is_declared_new, self._incomplete_s = False, asyncio.get_running_loop().time()
             self._leadership.suspension = None
+            await self._exclusions.clear_hubs()
             await self._skip_after_reboot()
 
     @property
@@ -132,12 +133,13 @@ class RecoveryCoordinator:
         is_complete = is_new_fleet or len(reports) == len(fleet.machines_by_id)
         if not is_complete and (awaited_ids := self._list_awaited_hubs(reported_ids)):
             self._incomplete_s = now_s
-            raise RetryLaterError(
-                self._suspend_commits(
-                    f"waiting for {', '.join(awaited_ids)}: each hub may hold a newer generation than the core; "
-                    "connect two of its machines, or run `cellcascade exclude HUB`"
-                )
+            reason = self._suspend_commits(
+                f"waiting for {', '.join(awaited_ids)}: each hub may hold a newer generation than the core; "
+                "connect two of its machines, or run `cellcascade exclude HUB`"
             )
+            if self._leadership.get_leader_id() not in (None, self._context.node_id):
+                await self._exclusions.copy_from_other_site(stale.record)
+            raise RetryLaterError(reason)
         if absent_id := await self._find_awaited_node(stale, reports):
             raise RetryLaterError(
                 self._suspend_commits(
@@ -193,7 +195,7 @@ class RecoveryCoordinator:
         context, replica, keyring = self._context, self._replica, self._keyring
         excluded_ids, returned_ids = self._list_excluded_hubs(), list_majority_hubs(context.fleet, reports)
         if self._reports.needs_recovery():
-            excluded_ids.difference_update(set(returned_ids) - self._excluded_ids)
+            excluded_ids.difference_update(set(returned_ids) - self._exclusions.list_hub_ids(stale.record))
         else:  # Only the returning hubs can hold what the core lacks.
             excluded_ids = context.fleet.hubs_by_id.keys() - excluded_ids.intersection(returned_ids)
         fetcher = GenerationFetcher(context, self._transport, replica, keyring, reports, excluded_ids)
@@ -216,7 +218,9 @@ class RecoveryCoordinator:
         """An exclusion lasts until its hub returns, or until the core loses state again."""
         snapshot = self._replica.snapshot
         is_current = snapshot.record.freshness is Freshness.CURRENT
-        return self._excluded_ids.union(snapshot.state.excluded_hub_ids if is_current else ())
+        return self._exclusions.list_hub_ids(snapshot.record).union(
+            snapshot.state.excluded_hub_ids if is_current else ()
+        )
 
     async def _check_revocations(self) -> None:
         """A restored core accepts a revoked operator's certificate, so that must not suffice to end its recovery."""
@@ -246,8 +250,8 @@ class RecoveryCoordinator:
         self._reports.operator_clock_offset_s = exclusion.unix_time_s - asyncio.get_running_loop().time()
         if not self._reports.needs_recovery():
             return RecoveryStatus(snapshot.state.is_skip_pending, [])
-        if new_ids := sorted(set(exclusion.hub_ids) - self._excluded_ids):
-            self._excluded_ids.update(new_ids)
+        if new_ids := sorted(set(exclusion.hub_ids) - self._exclusions.list_hub_ids(snapshot.record)):
+            await self._exclusions.add_hubs(snapshot.record, new_ids)
             self._context.log.emit_event("operator_command", operator=peer.node_id, command="exclude", hubs=new_ids)
         reports = await self._reports.collect_reports(snapshot.record.epoch)
         return RecoveryStatus(True, self._list_awaited_hubs(list_majority_hubs(fleet, reports)))

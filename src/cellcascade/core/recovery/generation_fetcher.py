@@ -66,16 +66,18 @@ class GenerationFetcher:
             self._check_majorities(set(self._machine_ids) - failed_ids)
         return list(manifests.values())
 
-    async def fetch_generation(self, manifest: Manifest, needs_ledger: bool = True) -> bool:
+    async def fetch_generation(self, manifest: Manifest, is_retained: bool = False) -> bool:
         """Make the generation complete in the core, and return whether that is possible.
 
-        Without `needs_ledger`, only an exact ledger is required.
+        A generation that the core's state retains needs only an exact ledger. Any core node may be its last holder.
         """
-        if not await self._fetch_blobs([manifest.hub.spec, manifest.tower.spec, *[manifest.ledger] * needs_ledger]):
+        specs = [manifest.hub.spec, manifest.tower.spec, *[manifest.ledger] * (not is_retained)]
+        if not await self._fetch_blobs(specs, is_retained):
             return False
-        if not await self._fetch_blobs(await asyncio.to_thread(list_essential_blobs, self._blobs.local, manifest)):
+        refs = await asyncio.to_thread(list_essential_blobs, self._blobs.local, manifest)
+        if not await self._fetch_blobs(refs, is_retained):
             return False
-        for ref in list_audit_blobs(manifest) if needs_ledger else ():  # The core may not have archived them.
+        for ref in () if is_retained else list_audit_blobs(manifest):  # The core may not have archived them.
             await self._fetch_blobs([ref])
         return True
 
@@ -86,7 +88,7 @@ class GenerationFetcher:
     def unpin_blobs(self) -> None:
         self._blobs.unpin_import(_PIN_ID)
 
-    async def _fetch_blobs(self, optional_refs: Iterable[BlobRef | None]) -> bool:
+    async def _fetch_blobs(self, optional_refs: Iterable[BlobRef | None], needs_all_peers: bool = False) -> bool:
         """Download the blobs from the other core nodes, or else from the hubs. Return False if none holds one."""
         blobs, refs = self._blobs, [ref for ref in optional_refs if ref]
         self._pinned_refs.update(refs)
@@ -104,8 +106,12 @@ class GenerationFetcher:
                 answers = await self._probe_nodes(self._machine_ids, ref)
             self._holder_ids = [machine_id for machine_id in answers if answers[machine_id]]
             if not self._holder_ids:
-                if peer_ids and not peer_answers:
-                    raise RetryLaterError("no other core node answers")
+                absent_ids = [peer_id for peer_id in peer_ids if peer_id not in peer_answers]
+                if absent_ids and (needs_all_peers or not peer_answers):
+                    raise RetryLaterError(
+                        f"waiting for {', '.join(absent_ids)}, which may hold the only copy of a generation; start it, "
+                        "or a replacement with an empty disk"
+                    )
                 self._check_majorities(answers)
                 return False
             await download_blob(blobs.local, HubSource(self._context.fleet, self._transport, self._holder_ids), ref)

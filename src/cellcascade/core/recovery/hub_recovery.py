@@ -96,7 +96,7 @@ class HubRecovery:
         return skip_issued_numbers(state, releases, await self._reports.read_confirmed_time_s(), self._context.random)
 
     async def _is_complete(self, stale: Snapshot, number: int) -> bool:
-        return await self._fetcher.fetch_generation(stale.manifests[number], needs_ledger=False)
+        return await self._fetcher.fetch_generation(stale.manifests[number], is_retained=True)
 
     async def _rebuild_state(self, stale: Snapshot, state: CoreState, newest: Release, releases: list[Release]) -> int:
         """Commit `state` with the released models of `newest`. Return their generation, or 0 if it is lost."""

@@ -15,7 +15,9 @@ from cellcascade.link.rpc import RetryLaterError
 MIN_SKIPPED_GENERATIONS = 1_000_000
 """More than a fleet commits in 25 years at the default period."""
 RANDOM_SKIP_RANGE = 1 << 25
-"""Generation numbers have 32 bits, which leaves room for at least 90 random skips."""
+GENERATION_LIMIT = 1 << 32
+MAX_SKIPPED_SHARE = 1 / 64
+"""Of the remaining numbers. Random skips shrink accordingly, so they never reach GENERATION_LIMIT."""
 MAX_CLOCK_WAIT_S = 20
 MAX_CLOCK_DIFFERENCE_S = 2.0
 
@@ -40,9 +42,13 @@ def skip_issued_numbers(
     """
     lowest = max([state.next_generation, *(release.head + 1 for release in releases)])
     lowest += MAX_STALENESS  # A hub takes a smaller gap for missing manifests.
-    min_generation = MIN_SKIPPED_GENERATIONS + int(confirmed_time_s or 0) - EPOCH_ORIGIN_UNIX_S + 1
-    if confirmed_time_s is None or min_generation < lowest - MAX_CLOCK_WAIT_S:
-        min_generation = lowest + MIN_SKIPPED_GENERATIONS + random.randrange(RANDOM_SKIP_RANGE)
+    clock_generation = MIN_SKIPPED_GENERATIONS + int(confirmed_time_s or 0) - EPOCH_ORIGIN_UNIX_S + 1
+    min_generation = clock_generation + state.skip_offset
+    if confirmed_time_s is None or not lowest - MAX_CLOCK_WAIT_S <= min_generation < GENERATION_LIMIT:
+        skip_range = max(1, min(RANDOM_SKIP_RANGE, int((GENERATION_LIMIT - lowest) * MAX_SKIPPED_SHARE / 2)))
+        min_generation = lowest + min(MIN_SKIPPED_GENERATIONS, skip_range) + random.randrange(skip_range)
+        if confirmed_time_s is not None:
+            state = replace(state, skip_offset=min_generation - clock_generation)
     elif min_generation < lowest:
         raise RetryLaterError(f"waiting {lowest - min_generation} s for the clock to pass the last skip of numbers")
     sequence = max(

@@ -23,7 +23,6 @@ from cellcascade.generation.history import ReleaseRecord
 from cellcascade.generation.manifest import GenerationKind, Manifest, ModelRef, Release, Signed
 from cellcascade.generation.model_store import save_model
 from cellcascade.generation.signing import compute_manifest_hash, renew_signature, sign_record
-from cellcascade.generation.transfer import BlobUnavailableError
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import CallError, Peer, RetryLaterError, Router, Transport
 from cellcascade.model.format.tensors import compute_spec_ref
@@ -289,8 +288,7 @@ class Replica:
         try:
             snapshot = await self.build_snapshot(record, state)
         except CallError as error:
-            is_lost = record.freshness is not Freshness.CURRENT and isinstance(error, BlobUnavailableError)
-            if not (is_lost or self.blobs.is_loss(error)) or await self._store.read_record("state") != record:
+            if not self.blobs.is_loss(error) or await self._store.read_record("state") != record:
                 raise
             record = replace(record, freshness=Freshness.OUTDATED)  # No copy is left, so recover as from empty disks.
             self._context.log.emit_event("store_corrupt", "error", error=str(error))

@@ -107,6 +107,8 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
     """An import that waits for the trial of another generation."""
     superseded_request_id: str = ""
     """The last queued import that a later one has removed. Its command may still be running."""
+    skip_offset: int = 0
+    """How far the numbers are ahead of the clock since a random skip. Later skips add it, instead of a random count."""
     is_skip_pending: bool = False
     """The store started from rebooted machines. They may be restored images, so `next_generation` may be in use."""
     suspect_ancestors: dict[int, int] = {}

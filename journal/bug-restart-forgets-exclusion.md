@@ -1,0 +1,11 @@
+# A restart during a recovery undid `exclude`
+
+Found by a model that tested the core. The site restarted while it read a large model back, and waited for the excluded hub again.
+
+**Cause.** The core commits nothing before the recovery ends, so only the leader's memory held the exclusion.
+
+**Fix.** The leader writes it to its disk, with the hash of the state that the recovery started from, and the follower copies it. Each deletes it when the recovery ends.
+
+**Cost.** One small file and one call between the sites. A failover within a heartbeat interval of the command still loses it; `status` then names the hub again.
+
+**Test.** `tests/core/recovery/test_exclusions.py`.

@@ -1,0 +1,71 @@
+"""The hubs that an operator has excluded from the open recovery. The core cannot commit them before it ends."""
+
+import asyncio
+import contextlib
+import hashlib
+from collections.abc import Iterable
+
+import msgspec
+
+from cellcascade.config.fleet import Role
+from cellcascade.core.recovery.hub_reports import SITE_TIMEOUT_S
+from cellcascade.core.store.interface import Record
+from cellcascade.link.rpc import CallError, Empty, Method, Peer, Router, Transport
+from cellcascade.node.context import NodeContext
+from cellcascade.storage.record_file import read_dispensable_record, write_record
+
+FILE_NAME = "exclusions"
+
+
+class ExclusionRecord(msgspec.Struct, frozen=True):
+    state_sha256: str = ""
+    """The state from which the recovery started. The exclusion does not apply to another recovery."""
+    hub_ids: tuple[str, ...] = ()
+
+
+READ_EXCLUSIONS = Method("core.exclusions.v1", Empty, ExclusionRecord, (Role.CORE,))
+
+
+class Exclusions:
+    def __init__(self, context: NodeContext, transport: Transport, router: Router) -> None:
+        self._context = context
+        self._transport = transport
+        self._record = read_dispensable_record(context.disk, FILE_NAME, ExclusionRecord) or ExclusionRecord()
+        self._lock = asyncio.Lock()
+        router.add_handler(READ_EXCLUSIONS, self._handle_read)
+
+    def list_hub_ids(self, stale: Record) -> set[str]:
+        return _select_hub_ids(self._record, stale)
+
+    async def add_hubs(self, stale: Record, hub_ids: Iterable[str]) -> None:
+        excluded_ids = tuple(sorted(self.list_hub_ids(stale).union(hub_ids)))
+        await self._save_record(ExclusionRecord(hashlib.sha256(stale.value).hexdigest(), excluded_ids))
+
+    async def clear_hubs(self) -> None:
+        await self._save_record(ExclusionRecord())
+
+    async def copy_from_other_site(self, stale: Record) -> None:
+        for site_id in self._context.fleet.site_ids:
+            if site_id != self._context.node_id:
+                with contextlib.suppress(CallError):
+                    record = await self._transport.call_method(site_id, READ_EXCLUSIONS, Empty(), SITE_TIMEOUT_S)
+                    if hub_ids := _select_hub_ids(record, stale):
+                        await self.add_hubs(stale, hub_ids)
+
+    async def _save_record(self, record: ExclusionRecord) -> None:
+        if record != self._record:
+            self._record = record
+            async with self._lock:
+                with contextlib.suppress(OSError):  # It still applies until this process ends.
+                    await asyncio.to_thread(write_record, self._context.disk, FILE_NAME, self._record)
+
+    async def _handle_read(self, peer: Peer, request: Empty) -> ExclusionRecord:
+        return self._record
+
+
+def _select_hub_ids(record: ExclusionRecord, stale: Record) -> set[str]:
+    return (
+        set(record.hub_ids)
+        if record.hub_ids and record.state_sha256 == hashlib.sha256(stale.value).hexdigest()
+        else set()
+    )

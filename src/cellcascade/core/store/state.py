@@ -107,6 +107,8 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
     """An import that waits for the trial of another generation."""
     superseded_request_id: str = ""
     """The last queued import that a later one has removed. Its command may still be running."""
+    skip_offset: int = 0
+    """How far the numbers are ahead of the clock since a random skip. Later skips add it, instead of a random count."""
     is_skip_pending: bool = False
     """The store started from rebooted machines. They may be restored images, so `next_generation` may be in use."""
     suspect_ancestors: dict[int, int] = {}
@@ -256,6 +258,10 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
     def select_rollback_target(self, to: int | None) -> int:
         """Return `to`. The default is the released generation if a newer one is in trial, else its rollback target."""
         release = self.release
+        # The stage of an interrupted import is about to start again or, if it is lost, was open until the recovery.
+        is_stage_open = self.interrupted_import in self.retained or release.released == self.min_generation
+        if to is None and release.released and self.interrupted_import and is_stage_open:
+            return release.released
         if to is None:
             to = release.released if release.staged or release.canary else release.rollback_target
         if to is None:

@@ -37,7 +37,7 @@ class ActivationRegister:
         router.add_handler(FORWARD_ACTIVATIONS, self._handle_forwarded)
 
     async def run(self) -> None:
-        """Forget the towers that leave the hub, and save the records that polls have changed."""
+        """Forget the towers that leave the hub or are moving, and save the records that polls have changed."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._writer.run())
             for forwarder in self._forwarders:
@@ -46,14 +46,24 @@ class ActivationRegister:
             while True:
                 fleet = self._context.fleet
                 towers = fleet.towers_by_hub_id[fleet.get_hub(self._context.node_id).id]
-                self._records = {tower.id: self._records[tower.id] for tower in towers if tower.id in self._records}
+                self._records = {
+                    tower.id: record
+                    for tower in towers
+                    if (record := self._records.get(tower.id)) and not self._precedes_move(tower.id, record)
+                }
                 self._delete_false_records()
                 await self._writer.submit_item(None)
                 await consume_event(fleet_changed, fleet.distribution.poll_interval_s)
 
     def get_record(self, tower_id: str, rehome_count: int) -> ActivationRecord | None:
         record = self._records.get(tower_id)
-        return record if record and record.rehome_count == rehome_count else None
+        is_valid = record and record.rehome_count == rehome_count and not self._precedes_move(tower_id, record)
+        return record if is_valid else None
+
+    def _precedes_move(self, tower_id: str, record: ActivationRecord) -> bool:
+        """A restored tower repeats its old `rehome_count`, although it may have activated more at another hub."""
+        tower = self._context.fleet.towers_by_id.get(tower_id)
+        return tower is None or max(record.rehome_count, ~record.rehome_count) < tower.rehome_count
 
     def update_record(self, tower_id: str, activation: Activation, is_from_tower: bool) -> None:
         """Only the tower's own message makes a record current: a forwarded one may have been delayed."""

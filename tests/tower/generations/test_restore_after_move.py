@@ -1,0 +1,31 @@
+"""A tower that is restored from before its move calls its former hub, which still lists it."""
+
+import asyncio
+
+import pytest
+
+from cellcascade.config.fleet import Tower
+from tests.generation.sync_cluster import MACHINE_IDS, run_on_cluster
+
+
+@pytest.mark.parametrize("is_move_reverted", [False, True])
+def test_records_of_the_former_hub_do_not_bound_a_restored_tower(is_move_reverted):
+    async def check_restore(cluster):
+        await asyncio.sleep(5)
+        tower, towers = cluster.nodes["tower-0"], cluster.network.fleet.towers
+        old_files = dict(tower.disk.files)
+        cluster.update_towers(MACHINE_IDS, (Tower(id="tower-0", hub="hub", rehome_count=1), *towers[1:]))
+        await asyncio.sleep(5)  # The tower polls with its old count until it has moved.
+        tower.power_off()
+        await asyncio.sleep(10)
+        cluster.partition_nodes(["core"])
+        cluster.update_towers(["tower-0", *MACHINE_IDS * is_move_reverted], towers)
+
+        cluster.restart_node("tower-0", old_files, keep_watermark=False)
+
+        await asyncio.sleep(60)
+        assert not cluster.active.get("tower-0")
+        cluster.heal_partitions()
+        await cluster.wait_for_towers(1, 30, ["tower-0"])
+
+    run_on_cluster(check_restore)

@@ -8,10 +8,12 @@ from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
+from typer.testing import CliRunner
 
 from cellcascade.admin.authority import KeyKind
 from cellcascade.admin.deployment import open_deployment
 from cellcascade.admin.push import Push
+from cellcascade.cli.deployment import fleet_app
 from cellcascade.cli.push import run_push
 from cellcascade.config.distribution import DistributionSettings
 from cellcascade.config.fleet import load_fleet
@@ -269,3 +271,43 @@ async def test_a_pull_that_reaches_no_core_keeps_the_file_unpublished(core, monk
     with pytest.raises(UnreachableError):
         await core.pull(core.directory)
     assert (core.directory / "unpublished").exists()
+
+
+@pytest.mark.parametrize("is_pulled", [False, True])
+def test_a_failed_push_to_a_restored_core_reverts_only_its_own_change(tmp_path, is_pulled):
+    core = StubCore(tmp_path / "deployment")
+
+    async def push_after_restore():
+        await core.push()
+        directory, old_package = core.copy_directory("old") if is_pulled else core.directory, core.packages[CORE_SCOPE]
+        with (core.directory / "fleet.toml").open("a") as file:
+            file.write("\n[links]\ntower_budget_mbps = 3.0\n")
+        await core.push()
+        core.packages[CORE_SCOPE], core.reported_versions["tower-1"] = old_package, 2
+        await core.pull(directory)
+        path = directory / "fleet.toml"
+        path.write_text(path.read_text().replace("tower_budget_mbps = 3.0", "tower_budget_mbps = 4.0"))
+        with pytest.raises(InputError, match="was reverted"):
+            await core.push(directory=directory)
+        assert core.get_fleet().links.tower_budget_mbps == 3.0
+
+    VirtualLoop(0).run_coroutine(push_after_restore())
+
+
+@pytest.mark.parametrize("words", ["remove-tower tower-1", "add-tower added --hub hub-1", "add-operator added"])
+def test_a_member_command_whose_push_failed_can_be_repeated(core, monkeypatch, words):
+    pushed_serials = []
+
+    def record_push(deployment, *arguments):
+        pushed_serials.append([record.serial for record in deployment.list_issued()])
+
+    def run_command():
+        return CliRunner().invoke(fleet_app, [*words.split(), "--push", "--fleet", str(core.directory / "fleet.toml")])
+
+    VirtualLoop(0).run_coroutine(core.push())
+    monkeypatch.setattr("cellcascade.cli.deployment.run_push", record_push)
+    assert [run_command().exit_code for _ in range(2)] == [0, 0]
+    assert pushed_serials[0] == pushed_serials[1]
+    if words.startswith("add"):
+        VirtualLoop(0).run_coroutine(core.push())
+        assert "already in use" in str(run_command().exception)

@@ -18,6 +18,7 @@ from cellcascade.generation.waiting import cancel_tasks
 from cellcascade.link.http.transport import HttpTransport
 from cellcascade.link.identity.credentials import load_credentials
 from cellcascade.link.rpc import CallError, Empty, RejectedError
+from cellcascade.settings import messages
 from cellcascade.settings.messages import (
     GET_PROGRESS,
     GET_REPORTED_VERSIONS,
@@ -219,6 +220,29 @@ async def test_a_hub_is_removed_only_without_towers_and_unfolded_deltas(tmp_path
         assert (await fleet.push()).confirmed_count == 8
 
 
+async def wait_for_stored_version(fleet, node_id, version):
+    async with asyncio.timeout(60):
+        while (await fleet.call_core("a", GET_STORED_VERSIONS, Empty())).get(node_id) != version:
+            await asyncio.sleep(0.1)
+
+
+async def test_a_hub_is_removed_once_a_tower_that_missed_its_move_has_confirmed_it(tmp_path, monkeypatch):
+    monkeypatch.setattr(messages, "MAX_DRAINED_AGE_S", 4.0)
+    async with run_fleet(tmp_path) as fleet:
+        await fleet.stop_node("fixed")
+        await fleet.wait_for_reports()
+        await fleet.push(lambda deployment: [deployment.rehome_tower(key, "west") for key in ("fixed", "mobile")])
+        for name in "abc":
+            fleet.contexts[f"east-{name}"].has_unfolded_deltas = lambda: False
+        with fleet.edit_fleet_file() as document:
+            del document["hubs"][0]
+        with pytest.raises(InputError, match="east cannot be removed, because fixed did not confirm the move"):
+            await fleet.push()
+        fleet.start_node("fixed")
+        await wait_for_stored_version(fleet, "fixed", fleet.stores["a"].get_version())
+        assert (await fleet.push()).confirmed_count == 8
+
+
 async def test_a_site_keeps_the_version_of_a_disconnected_node(tmp_path):
     async with run_fleet(tmp_path) as fleet:
         await fleet.push()
@@ -234,12 +258,10 @@ async def test_a_push_keeps_an_interrupted_one_that_a_node_confirmed_before_both
         push = asyncio.create_task(fleet.push())
         await wait_until(lambda: fleet.stores["a"].get_version() and fleet.stores["b"].get_version())
         await cancel_tasks([push])
-        async with asyncio.timeout(30):
-            while (await fleet.call_core("a", GET_STORED_VERSIONS, Empty())).get("fixed") != 1:
-                await asyncio.sleep(0.1)
+        await wait_for_stored_version(fleet, "fixed", 1)
         for node_id in ("fixed", "a", "b"):
             await fleet.stop_node(node_id)
-        await asyncio.sleep(1)  # The hub forwards the last report of the tower.
+        await asyncio.sleep(3)  # The hub discards the last report of the tower.
         for site_id in "ab":
             fleet.start_node(site_id)
         await asyncio.sleep(0)

@@ -158,13 +158,17 @@ class Deployment:
             raise InputError(f"{fleet_path.parent / ISSUED_FILE}: {error}") from error
         self._record_certificates({record.id for record in self._issued if record.is_pending})
 
-    def add_tower(self, tower_id: str, hub_id: str, **settings: float | None) -> None:
-        """A repeated call finishes an interrupted one."""
+    def add_tower(self, tower_id: str, hub_id: str, may_exist: bool = False, **settings: float | None) -> None:
+        """A repeated call finishes an interrupted one. With `may_exist`, it also accepts a finished one."""
         entry = {"id": tower_id, "hub": hub_id} | {name: value for name, value in settings.items() if value is not None}
         listed = self.fleet.towers_by_id.get(tower_id)
         newest = self._get_newest_records().get(tower_id)
         has_certificate = newest and not newest.is_revoked(self.fleet.revoked_certificates)
-        if not listed or has_certificate or msgspec.structs.replace(listed, **entry) != listed:
+        is_listed = listed and msgspec.structs.replace(listed, **entry) == listed
+        if may_exist and is_listed and has_certificate:
+            self.new_key_paths.append(self._credentials_directory / tower_id)
+            return
+        if not is_listed or has_certificate:
             self._check_unused(tower_id)
             with self._edit_fleet() as document:
                 if "towers" not in document:
@@ -175,6 +179,10 @@ class Deployment:
 
     def remove_tower(self, tower_id: str) -> None:
         """Also revoke the tower's certificates, which would otherwise be valid again if its ID were reused."""
+        newest = self._get_newest_records().get(tower_id)
+        if newest and newest.role is Role.TOWER and self.fleet.get_role(tower_id) is None:  # The call is repeated.
+            self.revoke_credentials(tower_id)
+            return
         index = self._get_tower_index(tower_id)
         text = delete_tower_table(self.fleet_path.read_text(encoding="utf-8-sig"), index)
         with self._edit_fleet(text) as document:
@@ -198,7 +206,11 @@ class Deployment:
             self._add_revocations(document, self._list_serials(machine_id))
         self.renew_credentials([machine_id])
 
-    def add_operator(self, operator_id: str) -> None:
+    def add_operator(self, operator_id: str, may_exist: bool = False) -> None:
+        """With `may_exist`, an existing operator keeps its unrevoked certificate."""
+        if may_exist and self._get_roles().get(operator_id) is Role.OPERATOR and self.read_certificates([operator_id]):
+            self.new_key_paths.append(self._credentials_directory / operator_id)
+            return
         self._check_unused(operator_id)
         self._issue_credentials({operator_id: Role.OPERATOR}, DEFAULT_VALIDITY_DAYS, replace_keys=True)
 

@@ -15,7 +15,7 @@ from cellcascade.errors import InputError
 from cellcascade.link.identity.credentials import decode_certificate, format_serial
 from cellcascade.link.rpc import Empty, RejectedError, Transport, UnreachableError
 from cellcascade.settings import messages
-from cellcascade.settings.encoding import decode_fleet, verify_settings
+from cellcascade.settings.encoding import decode_fleet, encode_fleet, verify_settings
 from cellcascade.settings.messages import CORE_SCOPE, Package, Settings
 
 ScopePackages = dict[str, tuple[Settings, Package]]
@@ -56,7 +56,7 @@ async def pull_settings(deployment: Deployment, transport: Transport) -> PullRes
     fleet = _merge_fleets(
         decode_fleet(packages[CORE_SCOPE][0].fleet) if CORE_SCOPE in packages else running, all_settings
     )
-    holder_ids = deployment.get_holder_ids()
+    holder_ids, sent_fleet = deployment.get_holder_ids(), encode_fleet(fleet)
     unsent_serials = deployment.fleet.revoked_certificates - fleet.revoked_certificates
     revoked_ids = {holder_ids[serial] for serial in unsent_serials & holder_ids.keys()}
     issued = [record for settings in all_settings for record in settings.issued]
@@ -80,6 +80,7 @@ async def pull_settings(deployment: Deployment, transport: Transport) -> PullRes
         key_step=-1,
         push_ids={newest.version: newest.push_id},
         sent_record_count=len(deployment.list_issued()),
+        sent_fleet=sent_fleet,
     )
     deployment.write_state(STATE_FILE, state)
     return PullResult(

@@ -73,21 +73,22 @@ class Push:
         """Send the fleet file, then each further step of a move or a key rotation that all nodes are ready for."""
         deployment, state = self._deployment, self._state
         running = await self._read_core_settings()
-        previous = decode_fleet(running.fleet)
+        core_fleet = decode_fleet(running.fleet)
+        previous = replace(core_fleet, revoked_certificates=core_fleet.revoked_certificates - running.adopted_serials)
+        if state.sent_fleet and (sent := decode_fleet(state.sent_fleet)).settings_version > previous.settings_version:
+            previous = sent  # The core was restored from before the settings that the other nodes run.
         _check_kept_nodes(previous, deployment.fleet)
         await self._check_removed_hubs(previous)
         await self._read_progress()
         unsent_records = deployment.list_issued()[state.sent_record_count :]
-        deployment.adopt_revocations(previous, {record.serial for record in unsent_records if record.is_renewal})
+        deployment.adopt_revocations(core_fleet, {record.serial for record in unsent_records if record.is_renewal})
         if state.key_step != deployment.authority.step_count:  # The command of that step may have been interrupted.
             deployment.update_shared_keys()
         self._member_ids = deployment.list_unrevoked_node_ids()
         for tower in deployment.fleet.towers:
             if (old := previous.towers_by_id.get(tower.id)) and old.hub != tower.hub:
                 state.former_hubs.setdefault(tower.id, set()).update((old.hub, tower.hub))
-        open_push = state.open_push = await self._open_push(
-            replace(previous, revoked_certificates=previous.revoked_certificates - running.adopted_serials)
-        )
+        open_push = state.open_push = await self._open_push(previous)
         previous = decode_fleet(open_push.previous_fleet)
         serials = deployment.fleet.revoked_certificates - previous.revoked_certificates
         self._replaced_ids = {key for serial, key in deployment.get_holder_ids().items() if serial in serials}
@@ -142,6 +143,12 @@ class Push:
 
     async def _list_unconfirmed_ids(self, push: OpenPush) -> set[str]:
         """A node that confirmed `push` and disconnected later does not count."""
+        versions = await self._read_reported_versions(push.version)
+        default_version = 0 if time.time() < push.start_time_s + UNREPORTED_NODE_TIMEOUT_S else push.version
+        return {key for key in push.awaited_ids & self._member_ids if versions.get(key, default_version) < push.version}
+
+    async def _read_reported_versions(self, min_stored_version: int) -> dict[str, int]:
+        """Return each node's last confirmed version. One from before a site's start needs `min_stored_version`."""
         views, _ = await call_nodes(
             self._deployment.fleet.site_ids,
             lambda site_id: self._transport.call_method(site_id, messages.GET_REPORTED_VERSIONS, Empty()),
@@ -150,12 +157,12 @@ class Push:
             self._deployment.fleet.site_ids,
             lambda site_id: self._transport.call_method(site_id, messages.GET_STORED_VERSIONS, Empty()),
         )
-        # A lower stored version proves nothing: the site may have been down during `push`, or restored since.
-        views += ({key: version for key, version in view.items() if version >= push.version} for view in stored_views)
+        # A lower stored version proves nothing: the site may have been down during that push, or restored since.
+        views += (
+            {key: version for key, version in view.items() if version >= min_stored_version} for view in stored_views
+        )
         views.append({node_id: node.version for node_id, node in self._progress.items()})
-        versions = dict(sorted((entry for view in views for entry in view.items()), key=lambda entry: entry[1]))
-        default_version = 0 if time.time() < push.start_time_s + UNREPORTED_NODE_TIMEOUT_S else push.version
-        return {key for key in push.awaited_ids & self._member_ids if versions.get(key, default_version) < push.version}
+        return dict(sorted((entry for view in views for entry in view.items()), key=lambda entry: entry[1]))
 
     async def _read_current_release(self, consequence: str) -> Release | None:
         """Raise InputError while the core may lack generations that hubs or backups hold."""
@@ -210,6 +217,8 @@ class Push:
             consequence = f"nothing was sent: hub {hub.id} cannot be removed"
             if tower_ids := [tower.id for tower in previous.towers_by_hub_id[hub.id]]:
                 cause = f"it still accepts deltas from {format_list(tower_ids)}. Move or remove them in an earlier push"
+            elif tower_ids := await self._wait_for_moved_towers(hub, previous):
+                cause = f"{format_list(tower_ids)} did not confirm the move. Connect them, or remove them first"
             elif not await self._wait_until_drained(hub):
                 cause = (
                     "two of its machines must report that every acknowledged delta is folded and every tower has left. "
@@ -222,6 +231,17 @@ class Push:
                 f"{consequence}, because {cause}. If the hub is destroyed, `fleet push --discard-hub {hub.id}` gives "
                 "up its unfolded deltas"
             )
+
+    async def _wait_for_moved_towers(self, hub: Hub, running: Fleet) -> list[str]:
+        """Return the towers that may still use their former `hub`. If none does, let its earlier reports expire."""
+        former_hubs = self._state.former_hubs
+        tower_ids = [key for key in running.towers_by_id if hub.id in former_hubs.get(key, ())]
+        if not tower_ids:
+            return []
+        versions = await self._read_reported_versions(running.settings_version)
+        if not (pending_ids := [key for key in tower_ids if versions.get(key, 0) < running.settings_version]):
+            await asyncio.sleep(messages.MAX_DRAINED_AGE_S)
+        return pending_ids
 
     async def _wait_until_drained(self, hub: Hub) -> bool:
         """An acknowledged delta is on two machines, so any two without unfolded deltas prove that there is none."""
@@ -284,6 +304,7 @@ class Push:
             if isinstance(errors[core_id], RejectedError):  # Hubs may fetch another push's settings from that node.
                 raise InputError(f"{core_id} refused settings version {self._version}: {errors[core_id]}")
         state.push_ids = {self._version: push_id}
+        state.sent_fleet = encode_fleet(replace(fleet, settings_version=self._version))
         deployment.write_state(STATE_FILE, state)
 
     async def _send_signing_key(self) -> None:

@@ -36,11 +36,20 @@ class PushState(msgspec.Struct):
     open_push: OpenPush | None = None
     sent_record_count: int = 0
     """The number of certificate records that the directory had when it last signed or pulled settings."""
+    sent_fleet: bytes = b""
+    """The last fleet that a majority of the core nodes stored, or that was pulled."""
 
     def has_signed(self, settings: Settings) -> bool:
         """Return False if `settings` are from another copy of the directory, and this one was not updated since."""
         is_superseded = settings.version < min(self.push_ids, default=0)
         return is_superseded or not settings.push_id or self.push_ids.get(settings.version) == settings.push_id
+
+
+def is_push_unfinished(deployment: Deployment, holder_id: str) -> bool:
+    """Return whether a command that issued the certificate of `holder_id` may have ended before its push did."""
+    state = deployment.read_state(STATE_FILE, PushState)
+    unsent_records = deployment.list_issued()[state.sent_record_count :]
+    return state.open_push is not None or any(record.id == holder_id for record in unsent_records)
 
 
 def _list_members(fleet: Fleet) -> set[tuple[str, str, str]]:

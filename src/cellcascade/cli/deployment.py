@@ -20,6 +20,7 @@ from cellcascade.admin.deployment import (
     open_deployment,
 )
 from cellcascade.admin.inventory import DEFAULT_WATERMARK_DIRECTORY, EXAMPLE_INVENTORY_PATH, read_inventory
+from cellcascade.admin.push_state import is_push_unfinished
 from cellcascade.cli.options import DEFAULT_FLEET_PATH, CredentialsOption, FleetOption, JsonOption, print_result
 from cellcascade.cli.push import pull_fleet, push_fleet, retire_keys, rotate_key, run_push
 from cellcascade.config.fleet import load_fleet
@@ -111,7 +112,10 @@ def add_tower(
 ) -> None:
     """Add a tower and issue its credentials."""
     with _change_deployment(fleet, as_json, push, credentials) as deployment:
-        deployment.add_tower(tower_id, hub, budget_mbps=budget_mbps, round_trip_ms=round_trip_ms, http_port=http_port)
+        may_exist = push and is_push_unfinished(deployment, tower_id)
+        deployment.add_tower(
+            tower_id, hub, may_exist, budget_mbps=budget_mbps, round_trip_ms=round_trip_ms, http_port=http_port
+        )
 
 
 @fleet_app.command()
@@ -165,7 +169,7 @@ def add_operator(
 ) -> None:
     """Issue credentials to another operator."""
     with _change_deployment(fleet, as_json, push, credentials) as deployment:
-        deployment.add_operator(operator_id)
+        deployment.add_operator(operator_id, push and is_push_unfinished(deployment, operator_id))
 
 
 @fleet_app.command("revoke")

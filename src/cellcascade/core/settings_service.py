@@ -22,8 +22,6 @@ from cellcascade.storage.record_file import read_record, write_record
 HUB_PACKAGE_DIRECTORY = "hub-settings.v1"
 PUSH_IDLE_S = 10.0
 """A push writes the hubs' packages before the core's own. It counts as interrupted after this time without a write."""
-MAX_DRAINED_AGE_S = 20.0
-"""A hub machine polls each site at least every 9 s."""
 
 
 class CoreSettingsService(SettingsSync):
@@ -95,7 +93,7 @@ class CoreSettingsService(SettingsSync):
 
     async def _list_drained_machines(self, peer: Peer, request: Empty) -> list[str]:
         """A report under earlier settings does not count, because later ones may give the hub a tower."""
-        fleet, oldest_time = self._context.fleet, asyncio.get_running_loop().time() - MAX_DRAINED_AGE_S
+        fleet, oldest_time = self._context.fleet, asyncio.get_running_loop().time() - messages.MAX_DRAINED_AGE_S
         return [
             machine_id
             for machine_id, (time, version) in self._drained_reports.items()

@@ -13,6 +13,8 @@ from cellcascade.link.rpc import Empty, Method, Priority
 
 CORE_SCOPE = "_core"
 """A scope names the readers of a package: the core nodes, or, by its ID, one hub. No hub ID has an underscore."""
+MAX_DRAINED_AGE_S = 20.0
+"""The age limit of a report in LIST_DRAINED_MACHINES. A hub machine polls each site at least every 9 s."""
 REVOCATIONS_UNCONFIRMED = (
     "the core may lack revocations, because it has rebooted or lost state and no hub has reported; connect two "
     "machines of a hub, or run this command in the deployment directory that has authority/"
@@ -98,7 +100,7 @@ class CoreSettings(msgspec.Struct, frozen=True):
 
 class VersionQuery(msgspec.Struct, frozen=True, omit_defaults=True):
     drained_version: int | None = None
-    """The settings version of a hub machine whose hub has no tower and no unfolded delta; otherwise None."""
+    """The settings version of a hub machine whose hub has only departing towers and no unfolded delta."""
 
 
 class NodeProgress(msgspec.Struct, frozen=True, array_like=True):

@@ -99,7 +99,9 @@ class SettingsSync:
 
     def _build_query(self) -> VersionQuery:
         context, store = self._context, self._store
-        is_idle_hub = store.role is Role.HUB and not context.fleet.towers_by_hub_id[store.get_scope()]
+        is_idle_hub = store.role is Role.HUB and all(
+            tower.id in store.get_departing_ids() for tower in context.fleet.towers_by_hub_id[store.get_scope()]
+        )
         return VersionQuery(store.get_version() if is_idle_hub and not context.has_unfolded_deltas() else None)
 
     async def _poll_source(self, source_id: str) -> None:

@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from cellcascade.lab.network.links import Impairment
-from cellcascade.lab.virtual.sync import _TRANSFER
+from cellcascade.lab.virtual.sync import _POLL, _TRANSFER
 from cellcascade.link.datagram.loss_monitor import LossMonitor
 from cellcascade.link.rpc import CallError, Priority
 from tests.link.virtual_link import TOWER_ID, VirtualLink
@@ -45,6 +45,26 @@ def test_small_access_budget_carries_a_release_beside_escalations_polls_and_hear
     link.tower.main_process.call_soon(lambda: asyncio.ensure_future(read_release()))
     link.apply_load(40, 60)
     assert sizes_bytes == [2000]
+
+
+@pytest.mark.parametrize("round_trip_ms", [800, 1500])
+@pytest.mark.parametrize("is_route_changed", [False, True])
+def test_round_trip_does_not_count_against_the_timeout_of_a_call(monkeypatch, round_trip_ms, is_route_changed):
+    monkeypatch.setattr("cellcascade.lab.virtual.system._KEY_TIMEOUT_S", 5)  # As on daemons.
+    link, responses = VirtualLink(round_trip_ms=10 if is_route_changed else round_trip_ms), []
+    link.advance_time(20)
+    link.change_link(round_trip_ms=round_trip_ms)
+    link.advance_time(20)
+
+    async def poll_machines():
+        for machine_id in 2 * list(link.fleet.machines):
+            with contextlib.suppress(CallError):  # The hub holds it for 1 s.
+                responses.append(await link.tower.link.call_method(machine_id, _POLL, b"", 1.75))
+
+    link.tower.main_process.call_soon(lambda: asyncio.ensure_future(poll_machines()))
+    link.start_download()
+    link.advance_time(30)
+    assert len(responses) == 6 and link.synced_bytes > 500_000
 
 
 def test_queued_chunks_of_a_slow_download_are_kept_at_the_hub():

@@ -38,6 +38,10 @@ class ScheduledCall:
     def is_sync(self) -> bool:
         return self.traffic_class is TrafficClass.SYNC
 
+    def get_expiry_s(self, since_s: float) -> float:
+        """Return when a silence from `since_s` fails the call. `timeout_s` excludes the link's round trip."""
+        return since_s + self.timeout_s + self.machine.heartbeat_round_trip_s
+
 
 class CallScheduler:
     """Serves calls in arrival order. Data frames wait until the link is idle, and loss does not slow them."""
@@ -67,7 +71,7 @@ class CallScheduler:
         for call in self.calls.copy():
             attempt = self._update_call(call, now_s)
             if attempt is None:
-                next_run_s = min(next_run_s, call.disconnected_since_s + call.timeout_s)
+                next_run_s = min(next_run_s, call.get_expiry_s(call.disconnected_since_s))
             else:
                 active.append((call, attempt))
         # INVOKE goes first, so that the hub prepares the next chunk while the previous one is in transit.
@@ -82,7 +86,7 @@ class CallScheduler:
                 else:
                     next_run_s = min(next_run_s, send_s)
             for _, retransmit_s in attempt.in_flight.values():
-                next_run_s = min(next_run_s, retransmit_s, attempt.unanswered_since_s + call.timeout_s)
+                next_run_s = min(next_run_s, retransmit_s, call.get_expiry_s(attempt.unanswered_since_s))
         self._review_s = min(next_run_s, now_s + MIN_RETRANSMIT_TIMEOUT_S)
         return min(next_run_s, transfer_s)
 
@@ -112,7 +116,7 @@ class CallScheduler:
         return attempt
 
     def _check_timeout(self, call: ScheduledCall, since_s: float, reason: str, now_s: float) -> bool:
-        is_expired = now_s >= since_s + call.timeout_s
+        is_expired = now_s >= call.get_expiry_s(since_s)
         if is_expired:
             self._finish_call(call, UnreachableError(f"{call.machine.machine_id} {reason} after {call.timeout_s} s"))
         return is_expired
@@ -152,7 +156,8 @@ class CallScheduler:
                     blocked_classes.add(traffic_class)
                 return send_s
             callback = partial(self._handle_response, attempt, attempt.kind, attempt.queued_offsets[0], is_control)
-            timeout_s = attempt.compute_frame_timeout_s(_compute_retransmit_timeout_s(machine.flows[CALL_CHANNEL]))
+            base_timeout_s = _compute_retransmit_timeout_s(machine.flows[CALL_CHANNEL])
+            timeout_s = attempt.compute_frame_timeout_s(base_timeout_s, machine.heartbeat_round_trip_s)
             exchange = scheduler.send_request(
                 machine, CALL_CHANNEL, traffic_class, frame, response_bytes, callback, now_s, now_s + timeout_s
             )

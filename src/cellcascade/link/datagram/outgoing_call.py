@@ -76,8 +76,9 @@ class OutgoingCall:
         has_large_frames = self.is_transferring or (self._is_inline and self.kind is not RequestKind.POLL)
         return has_large_frames and self._max_payload_bytes > max_payload_bytes and self.is_stalled()
 
-    def compute_frame_timeout_s(self, base_timeout_s: float) -> float:
-        return min(base_timeout_s * self._backoff, MAX_RETRANSMIT_TIMEOUT_S) + HOLD_TIMES_S.get(self.kind, 0)
+    def compute_frame_timeout_s(self, base_timeout_s: float, round_trip_s: float = 0.0) -> float:
+        max_timeout_s = max(MAX_RETRANSMIT_TIMEOUT_S, 1.25 * round_trip_s)
+        return min(base_timeout_s * self._backoff, max_timeout_s) + HOLD_TIMES_S.get(self.kind, 0)
 
     def record_send(self, timeout_s: float, now_s: float) -> None:
         self.in_flight[self.queued_offsets.popleft()] = (now_s, now_s + timeout_s)

@@ -188,6 +188,7 @@ class SessionManager:
         if len(frame) != HEARTBEAT_RESPONSE.size:
             return
         hub_elapsed_ms, machine.credit_bytes_per_s = HEARTBEAT_RESPONSE.unpack(frame)
+        machine.heartbeat_round_trip_s = max(exchange.get_round_trip_s(), 0.0)
         machine.credit_expiry_s = exchange.sent_s + CREDIT_LEASE_S  # The hub counts from a later instant.
         session.synchronize_clock(hub_elapsed_ms / 1000, exchange.sent_s, now_s)
         self._update_rate(now_s)

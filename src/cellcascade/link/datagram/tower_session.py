@@ -61,6 +61,8 @@ class MachineState:
     """By channel."""
     answered_s: float = -math.inf
     heartbeat_sent_s: float = -math.inf
+    heartbeat_round_trip_s: float = 0.0
+    """Of the latest answered heartbeat, which outlives every other frame."""
     missed_heartbeat_count: int = 0
     address_index: int = 0
     """Which of the host's IP addresses the next key exchange uses."""

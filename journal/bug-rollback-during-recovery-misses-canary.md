@@ -6,6 +6,10 @@ Found by a model that tested the core. An import ran on a canary when the site l
 
 **Fix.** An interrupted import counts as an open stage while the core retains it. One that is lost counts until the next generation.
 
+With that fix alone, a rerun on daemons still served the import: the core had already begun to repeat it, lost the compare-and-swap to the rollback, and tried
+again. Each attempt now checks that the import is still pending.
+
 **Cost.** None.
 
-**Test.** `test_rollback_before_the_repeated_import_restores_the_released_generation` in `tests/core/recovery/test_command_survival.py`.
+**Test.** `test_rollback_before_the_repeated_import_restores_the_released_generation` and
+`test_rollback_ends_a_repeated_import_that_has_started` in `tests/core/recovery/test_command_survival.py`.

@@ -266,6 +266,30 @@ async def test_rollback_before_the_repeated_import_restores_the_released_generat
     assert core.get_snapshot().state.interrupted_import is None
 
 
+@run_on_core(run_simulated_hub, tower_count=25)
+async def test_rollback_ends_a_repeated_import_that_has_started(core, monkeypatch):
+    await core.client.publish_models(build_pair(1), True, True)
+    await asyncio.sleep(5)
+    await core.client.publish_models(build_pair(2), skip_validation=True)
+    await wait_until(lambda: core.nodes["m0"].context.metrics["generation"] == 3)
+    commit_pair, has_started, has_rolled_back = Importer._commit_pair, asyncio.Event(), asyncio.Event()
+
+    async def commit_after_rollback(*arguments):
+        has_started.set()
+        await has_rolled_back.wait()
+        await commit_pair(*arguments)
+
+    monkeypatch.setattr(Importer, "_commit_pair", commit_after_rollback)
+    await lose_state(core)
+    await has_started.wait()
+
+    number = await core.client.roll_back()
+    has_rolled_back.set()
+
+    await asyncio.sleep(10)
+    assert core.get_snapshot().head.number == number
+
+
 @pytest.mark.parametrize("is_stored", [True, False])
 @run_on_core(run_simulated_hub, tower_count=25)
 async def test_import_on_canaries_is_tried_again_or_reported_as_lost(core, is_stored):

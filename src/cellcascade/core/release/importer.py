@@ -133,6 +133,8 @@ class Importer:
             self._leadership.check_can_commit()
             if request.request_id == base.state.superseded_request_id:
                 raise InputError("a later `publish --skip-canary` has superseded this import")
+            if request.request_id.startswith(RESUMED_REQUEST_PREFIX) and base.state.interrupted_import is None:
+                raise InputError("a later `rollback` or `publish` has ended the import that the core was repeating")
             canary = base.state.release.canary
             if not (canary or base.state.release.staged) or request.skip_canary:
                 with contextlib.suppress(ConflictError):

@@ -21,6 +21,9 @@ Unlike a recovery, this skip keeps the release's sequence: a jump would hide the
 simulation's checker excused it. The core now takes the time on which any two machines agree. With no hub and no such time it waits, because no tower could get its
 generation anyway. The checker requires every number to be above all that a hub has seen.
 
+**Old directories.** `init` writes its time into the file `unpublished`. A day later, a first `publish` needs the report of one hub, or `exclude`.
+The empty file of an earlier release counts by its modification time.
+
 **Open.** In each case, two runs have the same inputs, so no rule can separate them.
 
 | Case | Why it stays |
@@ -28,7 +31,7 @@ generation anyway. The checker requires every number to be above all that a hub 
 | The watermark directory is restored without a reboot, or with a snapshot of the memory | It equals a restart of the process. Skipping at each restart would make every upgrade jump, and would still miss the snapshot |
 | Two recoveries share no hub, and two clocks in each agree on the same wrong time | Random skips alone would collide with a probability of the commit count divided by 2^25 in *every* recovery, and exhaust 32 bits after about 250. A wider number would change the tower link |
 | A hub has reported, and no two clocks agree | The skip is random, with that probability. Waiting would block rollbacks in a fleet without time synchronization |
-| A new machine that reaches no hub gets a `publish` from a deployment directory from before the first one | It equals a new fleet. Closing it requires the hubs before every first `publish`, or a first generation other than 1 |
+| A new machine gets a `publish` from a deployment directory from before the first one, and reaches only empty hubs or, within a day of `init`, none | It equals a new fleet. Closing it requires the hubs before every first `publish`, or a first generation other than 1 |
 
 **Cost.** The numbers jump at each reboot of a single site, and when two of three core nodes are down together and one of them reboots. That makes one period's
 unacknowledged deltas stale, and holds the ledger's horizon for `deltas.verdict_retention_generations`. After such a reboot, `rollback` and `publish` wait for one hub

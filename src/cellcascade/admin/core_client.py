@@ -17,7 +17,7 @@ from cellcascade.generation import operator_messages as messages
 from cellcascade.generation.command_progress import ROLLBACK_IN_PROGRESS
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.model_store import list_model_blobs, load_model
-from cellcascade.generation.recovery_messages import CONFIRM_REQUEST, DECLARE_NEW_FLEET, Confirmation
+from cellcascade.generation.recovery_messages import CONFIRM_REQUEST, DECLARE_NEW_FLEET, Confirmation, NewFleet
 from cellcascade.generation.schema_fetch import read_schema
 from cellcascade.generation.transfer import PeerSource, download_blob
 from cellcascade.generation.upload import compute_disk_timeout_s, upload_blob
@@ -152,11 +152,12 @@ class CoreClient:
         progress: ProgressCallback | None = None,
         may_be_first: bool = True,
         base_schema: str | None = None,
+        is_directory_old: bool = False,
     ) -> int:
         """Upload the blobs of `pair` that the core lacks, and return the number of the new generation.
 
-        With `may_be_first`, an empty core creates generation 1 without waiting for the hubs. For `base_schema`, see
-        `PublishRequest`.
+        With `may_be_first`, an empty core creates generation 1 without waiting for the hubs, or for all but one if
+        `is_directory_old`. For `base_schema`, see `PublishRequest`.
         """
         contents = collect_blobs(pair.tower) | collect_blobs(pair.hub)
         spec_refs = compute_spec_ref(pair.tower.spec), compute_spec_ref(pair.hub.spec)
@@ -169,7 +170,7 @@ class CoreClient:
         async def advance_import(site_id: str) -> int | None:
             # The short timeout of this call detects a dead site quickly.
             if not (await self.transport.call_method(site_id, messages.GET_STATUS, Empty())).release and may_be_first:
-                await self.transport.call_method(site_id, DECLARE_NEW_FLEET, Empty())
+                await self.transport.call_method(site_id, DECLARE_NEW_FLEET, NewFleet(is_directory_old))
             response = await self.transport.call_method(site_id, messages.PUBLISH, request, timeout_s)
             remaining_bytes = sum(ref.size_bytes for ref in response.missing)
             has_specs = not set(spec_refs) & set(response.missing)  # Until then, the core cannot list the tensors.

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Annotated, Literal
 import typer
 
 from cellcascade.admin.deployment import UNPUBLISHED_FILE
+from cellcascade.admin.first_publish import is_marker_old
 from cellcascade.cli.options import (
     DEFAULT_FLEET_PATH,
     CredentialsOption,
@@ -158,11 +159,12 @@ def publish_models(
             progress.update(task, description="Uploading", completed=sent_bytes, total=total_bytes)
 
         marker = fleet.with_name(UNPUBLISHED_FILE)
+        is_old = marker.exists() and is_marker_old(marker)
         generation = call_core(
             fleet,
             credentials,
             lambda client: client.publish_models(
-                pair, skip_validation, skip_canary, show_upload, marker.exists(), compute_schema_hash(current)
+                pair, skip_validation, skip_canary, show_upload, marker.exists(), compute_schema_hash(current), is_old
             ),
         )
         marker.unlink(missing_ok=True)

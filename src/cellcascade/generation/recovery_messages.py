@@ -15,6 +15,11 @@ class Exclusion(msgspec.Struct, frozen=True):
     """The operator's wall clock, with which the core checks its own."""
 
 
+class NewFleet(msgspec.Struct, frozen=True):
+    requires_hub: bool = False
+    """Whether one hub must report that it has no generation. The operator's directory may be an old copy."""
+
+
 class Confirmation(msgspec.Struct, frozen=True):
     request_id: str
     awaits_weights: bool = False
@@ -47,7 +52,7 @@ class RestoreProgress(msgspec.Struct, frozen=True):
 
 
 _OPERATOR = (Role.OPERATOR,)
-DECLARE_NEW_FLEET = Method("operator.declare_new.v1", Empty, Empty, _OPERATOR)
+DECLARE_NEW_FLEET = Method("operator.declare_new.v1", NewFleet, Empty, _OPERATOR)
 """States that nothing was ever published, so an empty core need not wait for the hubs."""
 CONFIRM_REQUEST = Method("operator.confirm.v2", Confirmation, Empty, _OPERATOR)
 """Returns once a hub holds the request's release or, without `requires_hub`, if no hub is connected."""

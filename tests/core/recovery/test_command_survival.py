@@ -361,9 +361,24 @@ async def test_core_with_a_watermark_and_an_empty_disk_accepts_no_first_publish(
         await core.client.publish_models(build_pair(1), may_be_first=True)
 
 
+@run_on_core(run_simulated_hub, core_ids=("east",), hub_ids=TWO_HUBS)
+async def test_first_publish_from_an_old_directory_needs_one_hub(core):
+    disconnect_machines(core, (*MACHINE_IDS, *OTHER_MACHINE_IDS))
+    restore_disks(core)
+    with pytest.raises(UnreachableError, match="waiting for hub, other:"):
+        await core.client.publish_models(build_pair(1), is_directory_old=True)
+
+    for node in map(core.nodes.get, MACHINE_IDS):
+        node.power_off()
+        node.disk.restore_files({})
+        node.restart()
+    disconnect_machines(core, OTHER_MACHINE_IDS)
+    assert await core.client.publish_models(build_pair(1), is_directory_old=True) == 1
+
+
 @pytest.mark.xfail(strict=True, reason="a new machine that reaches no hub cannot tell a new fleet from an old one")
 @run_on_core(run_simulated_hub, core_ids=("east",))
-async def test_replaced_core_accepts_no_first_publish_from_an_old_deployment_directory(core):
+async def test_replaced_core_accepts_no_first_publish_from_a_copy_on_the_first_day(core):
     await asyncio.sleep(5)
     disconnect_machines(core, MACHINE_IDS)
     restore_disks(core)

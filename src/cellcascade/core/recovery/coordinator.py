@@ -25,6 +25,7 @@ from cellcascade.generation.recovery_messages import (
     EXCLUDE_HUBS,
     RESTORE_BACKUP,
     Exclusion,
+    NewFleet,
     RecoveryStatus,
 )
 from cellcascade.generation.waiting import SYNC_ERRORS
@@ -55,7 +56,7 @@ class RecoveryCoordinator:
         self._reports = reports
         self._keyring = keyring
         self._exclusions = Exclusions(context, transport, router)
-        self._is_declared_new = False
+        self._declaration: NewFleet | None = None
         self._had_watermark = context.watermark.get_size(f"{CHECKPOINT_NAME}.stamp") is not None
         """If so, an empty data directory has replaced one that was in use, and the fleet is not new."""
         self._start_s = asyncio.get_running_loop().time()
@@ -79,7 +80,7 @@ class RecoveryCoordinator:
         elif self._replica.snapshot.state.excluded_hub_ids:
             await self._readmit_hubs()
         if not self._reports.needs_recovery():
-            self._is_declared_new, self._incomplete_s = False, asyncio.get_running_loop().time()
+            self._declaration, self._incomplete_s = None, asyncio.get_running_loop().time()
             self._leadership.suspension = None
             await self._exclusions.clear_hubs()
             await self._skip_after_reboot()
@@ -127,7 +128,8 @@ class RecoveryCoordinator:
             self._epoch, self._incomplete_s = stale.record.epoch, now_s
         is_empty = stale.head is None and not any(report.release.head for report in reports.values())
         reported_ids = list_majority_hubs(fleet, reports)
-        is_declared_new = self._is_declared_new and not self._had_watermark
+        is_declared_new = self._declaration is not None and bool(reported_ids or not self._declaration.requires_hub)
+        is_declared_new &= not self._had_watermark
         is_declared_new &= now_s > self._start_s + fleet.distribution.poll_interval_s
         is_new_fleet = is_empty and (is_declared_new or len(reported_ids) == len(fleet.hubs))
         is_complete = is_new_fleet or len(reports) == len(fleet.machines_by_id)
@@ -236,9 +238,9 @@ class RecoveryCoordinator:
             if (await self._replica.read_snapshot()).state.is_skip_pending:
                 await self._check_revocations()
 
-    async def _declare_new_fleet(self, peer: Peer, request: Empty) -> Empty:
+    async def _declare_new_fleet(self, peer: Peer, request: NewFleet) -> Empty:
         await self._check_revocations()
-        self._is_declared_new = True
+        self._declaration = request
         return Empty()
 
     async def _exclude_hubs(self, peer: Peer, exclusion: Exclusion) -> RecoveryStatus:

@@ -123,6 +123,11 @@ async def load_archived_generation(
 def _find_continuing_head(base: Snapshot, target: Manifest) -> int | None:
     """Return the head of `target`'s lineage if it has `target`'s models, or adds only withheld rounds to them."""
     number = base.find_lineage_heads().get(target.lineage)
+    is_continued = target.number == base.state.release.released and number == base.state.lineage_heads.get(
+        target.lineage
+    )
+    if number and is_continued and base.state.get_verdict(number) == "withheld":
+        return number  # Each earlier rollback has checked the rounds before it, whose records may have expired.
     pairs = {(target.tower.spec, target.hub.spec)}
     for record in base.state.history:
         manifest = base.manifests.get(record.generation)

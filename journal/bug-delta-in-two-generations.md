@@ -13,15 +13,19 @@ weights, and looked like one.
 `restore` must keep a pinned generation. If the recovered release pins one that hubs had not downloaded, they therefore
 hold those deltas until `restore` or `unpin`.
 
-**Open.** A second fold cannot be undone: its generation has other deltas too, hubs have deleted the raw ones, and a fold is
-rounded and clipped, so one delta cannot be subtracted. It can only be prevented, and in two cases the core has no sign of a need to wait:
+The simulation's seed 50 showed the reverse order: the core adopted a fold from an old disk, and an excluded hub later returned a second fold with more deltas.
+After each adoption, the core now drops an unused branch if other tips contain every delta of its receipts.
 
-| The backup's generation | Leaving it out would |
+**Open.** A second fold cannot be undone: its generation has other deltas too, hubs have deleted the raw ones, and a fold is
+rounded and clipped, so one delta cannot be subtracted. It can only be prevented, and in these cases the core has no sign of a need to wait:
+
+| The generation from a backup or an old disk | Leaving it out would |
 | --- | --- |
 | Has the only copy of another delta, for example of a hub that was since removed | Lose an acknowledged delta |
+| Was released on an old disk from which the core continued, while the hub with the second fold was excluded | Withdraw the served weights, and lose the deltas folded into them since |
 | Is named by a `pin` or `rollback` that no hub has stored | Ignore the operator's newest command |
 
-Holding all deltas after each recovery until some `restore` would cover both, but would never fold them in a fleet without a backup. So the core
+Holding all deltas after each recovery until some `restore` would cover the backups, but would never fold them in a fleet without a backup. So the core
 keeps both generations. No weights contain the delta twice.
 
 At first the held deltas counted toward `deltas.max_unfolded_per_tower`, so a full backlog stopped learning for as long as
@@ -30,5 +34,5 @@ a hub was excluded. A model that tested this fix found it. They now have a limit
 **Cost.** While a hub is excluded or such a pinned generation is lost, those deltas wait, and a hub can store twice its usual backlog. Hubs of release 0.3 do
 not hold them.
 
-**Test.** `tests/core/recovery/test_duplicates.py`. Three expected failures there show the open cases. The lab's checker reports
+**Test.** `tests/core/recovery/test_duplicates.py`. Four expected failures there show the open cases. The lab's checker reports
 every second restorable fold, those included (`tests/lab/checker/test_contributions.py`).

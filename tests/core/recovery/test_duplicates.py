@@ -74,6 +74,36 @@ async def test_generation_whose_delta_was_folded_again_does_not_return(core, sou
     assert list_folding_generations(core, delta) == [number]
 
 
+async def refold_and_restore_old_disk(core, delta):
+    """Lose generation 2, and return the number of the larger second fold that only the excluded hub then held."""
+    disks = copy_disks(core)
+    await upload_delta(core, build_delta(1))
+    restore_disks(core)
+    disconnect_machines(core, [])
+    await wait_until(lambda: not has_deltas(core), timeout_s=200)
+    number = await find_generation(core, delta)
+    disconnect_machines(core, MACHINE_IDS)
+    restore_disks(core, disks)
+    await exclude_hub(core, "hub")
+    assert list_folding_generations(core, delta) == [2]
+    disconnect_machines(core, [])
+    await asyncio.sleep(30)
+    return number
+
+
+@pytest.mark.parametrize("has_only_copy", [False, True])
+@run_on_core(run_simulated_hub, core_ids=("east",), tower_count=25)
+async def test_old_disk_loses_its_fold_when_an_excluded_hub_returns_a_larger_one(core, has_only_copy):
+    """With 25 towers, generation 2 is a canary, and is not released."""
+    if has_only_copy:
+        await core.submit_batch(build_batch(build_delta(5)))
+    await fold_without_hub(core, delta := build_delta(0))
+
+    number = await refold_and_restore_old_disk(core, delta)
+
+    assert list_folding_generations(core, delta) == [2] * has_only_copy + [number]
+
+
 async def restore_only_copy(core):
     """Restore a generation with two deltas, and return them: one of a removed hub, and one that was folded again."""
     await core.submit_batch(build_batch(only_copy := build_delta(1), hub_id="other"), machine_id="m3")
@@ -227,3 +257,13 @@ async def test_restored_models_do_not_claim_the_deltas_of_another_generation(cor
 
     snapshot = core.get_snapshot()
     assert delta.id in snapshot.ledger and snapshot.released.ledger == snapshot.manifests[1].ledger
+
+
+@pytest.mark.xfail(
+    strict=True, raises=DuplicateError, reason="the towers serve one fold, and the other has more deltas"
+)
+@run_on_core(run_simulated_hub, core_ids=("east",))
+async def test_released_fold_of_an_old_disk_is_not_duplicated_by_an_excluded_hub(core):
+    await fold_without_hub(core, delta := build_delta(0))
+    await refold_and_restore_old_disk(core, delta)
+    check_single_fold(core, delta)

@@ -4,7 +4,9 @@ import asyncio
 from collections.abc import Collection, Container
 
 import msgspec
+from msgspec.structs import replace
 
+from cellcascade.core.store.ledger import EMPTY_LEDGER, Ledger
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.state import Snapshot
 from cellcascade.delta.records import DeltaId, Receipt
@@ -53,6 +55,57 @@ async def find_duplicate_generations(
         if all(hub_id in holder_ids for hub_id in base.ledger.list_hubs_with_other_deltas(ledger)):
             duplicates[number] = tip
     return duplicates
+
+
+async def drop_duplicate_branch(replica: Replica, base: Snapshot) -> Snapshot | None:
+    """Return `base` without one unused branch from before the last skip, all of whose deltas other tips contain.
+
+    The core adopts the folds from an old disk before it has seen those of an excluded hub. This reads receipts,
+    because a ledger forgets old IDs.
+    """
+    state, release, manifests = base.state, base.state.release, base.manifests
+    used = {release.head, release.released, release.rollback_target, state.trial_baseline, *release.pinned}
+    used.update(state.unvalidated_imports.values())
+    tips = release.branch_tips
+    ancestors = {
+        key: {key, *list_superseded_generations(manifests[key], manifests.values())}
+        for key in manifests.keys() & {*used, *state.branch_tips}
+    }
+    ledgers: dict[int, Ledger] = {}
+    for tip in (tip for tip in tips if tip < state.min_generation and len(tips) > 1):
+        shared = {key for other in state.branch_tips if other != tip for key in ancestors[other]}
+        branch = sorted(ancestors[tip] - shared)
+        folds = [manifests[key] for key in branch if manifests[key].kind == "learned"]
+        sources = [manifests[key] for key in shared.union(branch) if manifests[key].kind != "rollback"]
+        is_traced = all(
+            any(
+                other.number < item.number and other.tower.spec == (item.tower.patch_base or item.tower.spec)
+                for other in sources
+            )
+            for item in map(manifests.__getitem__, branch)
+            if item.kind != "import"
+        )
+        dropped = {key for key in branch if folds and key >= folds[0].number}
+        if not (folds and is_traced) or any(dropped & ancestors[key] for key in ancestors.keys() & used):
+            continue
+        if any(manifests[key].kind == "import" and manifests[key].ledger != EMPTY_LEDGER for key in branch):
+            continue  # It repeats the weights of a fold whose manifest may be missing.
+        ledgers = ledgers or {key: await replica.read_ledger(base, manifests[key]) for key in tips}
+        others = [ledger for key, ledger in ledgers.items() if key != tip]
+        for fold in folds:
+            delta_ids = await _read_delta_ids(replica, base, fold.number)
+            if not (delta_ids and all(any(delta_id in ledger for ledger in others) for delta_id in delta_ids)):
+                break
+        else:
+            state = replace(
+                state,
+                retained=tuple(key for key in state.retained if key not in dropped),
+                released_generations=tuple(key for key in state.released_generations if key not in dropped),
+                lineage_heads={lineage: key for lineage, key in state.lineage_heads.items() if key not in dropped},
+                recovered=tuple(sorted({*state.recovered, *dropped})),  # Hubs need not offer them again.
+            )
+            return base.replace_state(state.update_release(branch_tips=tuple(key for key in tips if key != tip)))
+    return None
 
 
 async def _read_delta_ids(replica: Replica, base: Snapshot, number: int) -> list[DeltaId]:

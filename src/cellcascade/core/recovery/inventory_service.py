@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from cellcascade.core.folding.batch_intake import BatchIntake
 from cellcascade.core.polling import repeat_step
 from cellcascade.core.recovery.adoption import adopt_generations
-from cellcascade.core.recovery.duplicates import find_duplicate_generations
+from cellcascade.core.recovery.duplicates import drop_duplicate_branch, find_duplicate_generations
 from cellcascade.core.recovery.generation_fetcher import GenerationFetcher
 from cellcascade.core.recovery.hub_reports import list_majority_hubs
 from cellcascade.core.store.branches import add_branch_tip
@@ -50,12 +50,24 @@ class InventoryService:
         """The machines whose last inventory had no generation that the core needs."""
         self._duplicate_numbers: set[int] = set()
         """The offered generations all of whose deltas the core has folded again."""
+        self._checked_recovery: tuple[int, tuple[int, ...]] = (1, ())
+        """The `min_generation` and `recovered` of the last state that had no duplicate branch."""
         router.add_handler(REPORT_INVENTORY, self._handle_inventory)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(repeat_step(self._context, self._adopt_newest_offer, "generation_adoption_failed"))
             tasks.create_task(repeat_step(self._context, self._update_unread_hubs, "generation_adoption_failed"))
+            tasks.create_task(repeat_step(self._context, self._drop_duplicate_branch, "generation_adoption_failed"))
+
+    async def _drop_duplicate_branch(self) -> None:
+        base = self._replica.snapshot
+        recovery = base.state.min_generation, base.state.recovered
+        if self._leadership.can_commit() and base.state.recovered and recovery != self._checked_recovery:
+            if reduced := await drop_duplicate_branch(self._replica, base):
+                await self._replica.commit_state(base, reduced.state)
+            else:
+                self._checked_recovery = recovery
 
     def _follow_recovery(self) -> None:
         if (min_generation := self._replica.snapshot.state.min_generation) != self._min_generation:

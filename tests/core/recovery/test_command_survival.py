@@ -1,16 +1,20 @@
 """After any recovery, the operator's newest confirmed command is in force, and open trials continue."""
 
 import asyncio
+from unittest import mock
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 
 from cellcascade.admin.backup import restore_backup, write_backup
 from cellcascade.admin.core_client import UnconfirmedError
 from cellcascade.core.recovery.numbering import MIN_SKIPPED_GENERATIONS
-from cellcascade.core.recovery.pending_imports import MAX_START_COUNT
+from cellcascade.core.recovery.pending_imports import MAX_START_COUNT, PendingImports
 from cellcascade.core.release.importer import Importer
 from cellcascade.core.store.commands import merge_commands
 from cellcascade.generation.manifest import Release
+from cellcascade.generation.recovery_record import RecoveryRecord
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.link.rpc import RejectedError, UnreachableError
@@ -219,6 +223,73 @@ async def test_deferred_validation_survives_empty_disks(core):
     await assert_served(core, build_pair())
 
 
+@pytest.mark.parametrize("source", ["hubs", "backup"])
+@run_on_core(run_simulated_hub)
+async def test_rollback_to_an_import_resumes_its_validation_after_a_loss_of_state(core, source):
+    RecoveryFleet(core)
+    await wait_for_verdict(core, 1)
+    await wait_for_verdict(core, await core.client.publish_models(scale_hub_logits(-1), skip_validation=True))
+    await core.fold_deltas(build_delta(0, lineage=2))  # Hubs keep a generation only for its deltas.
+    await core.client.roll_back(to=1)
+    await write_backup(core.client, backup := VirtualDisk())
+    await lose_state(core)
+    if source == "backup":  # Hubs list only the newest imports, and none if an earlier release signed their release.
+        replica = core.services[await core.get_leader_id()].replica
+        await asyncio.sleep(10)
+        base = await replica.read_snapshot()
+        await replica.commit_state(base, replace(base.state, inactive_validations=()))
+        await restore_backup(core.client, backup)
+    await wait_until(lambda: 3 in core.get_snapshot().state.retained)
+    await core.client.roll_back(to=3)
+
+    await submit_samples(core, 200)
+
+    await wait_until(lambda: core.get_snapshot().state.get_verdict(2) == "unhealthy")
+
+
+def test_recovery_record_of_release_0_4_is_read():
+    assert msgspec.convert([[], [1], [], None, [], None], RecoveryRecord) == RecoveryRecord(healthy=(1,))
+
+
+@run_on_core(run_simulated_hub, tower_count=25)
+async def test_rollback_before_the_repeated_import_restores_the_released_generation(core, monkeypatch):
+    await core.client.publish_models(build_pair(1), True, True)
+    await asyncio.sleep(5)
+    await core.client.publish_models(build_pair(2), skip_validation=True)
+    await wait_until(lambda: core.nodes["m0"].context.metrics["generation"] == 3)
+    monkeypatch.setattr(PendingImports, "run", mock.AsyncMock())
+    await lose_state(core)
+
+    await core.client.roll_back()
+
+    await assert_served(core, build_pair(1))
+    assert core.get_snapshot().state.interrupted_import is None
+
+
+@run_on_core(run_simulated_hub, tower_count=25)
+async def test_rollback_ends_a_repeated_import_that_has_started(core, monkeypatch):
+    await core.client.publish_models(build_pair(1), True, True)
+    await asyncio.sleep(5)
+    await core.client.publish_models(build_pair(2), skip_validation=True)
+    await wait_until(lambda: core.nodes["m0"].context.metrics["generation"] == 3)
+    commit_pair, has_started, has_rolled_back = Importer._commit_pair, asyncio.Event(), asyncio.Event()
+
+    async def commit_after_rollback(*arguments):
+        has_started.set()
+        await has_rolled_back.wait()
+        await commit_pair(*arguments)
+
+    monkeypatch.setattr(Importer, "_commit_pair", commit_after_rollback)
+    await lose_state(core)
+    await has_started.wait()
+
+    number = await core.client.roll_back()
+    has_rolled_back.set()
+
+    await asyncio.sleep(10)
+    assert core.get_snapshot().head.number == number
+
+
 @pytest.mark.parametrize("is_stored", [True, False])
 @run_on_core(run_simulated_hub, tower_count=25)
 async def test_import_on_canaries_is_tried_again_or_reported_as_lost(core, is_stored):
@@ -290,9 +361,24 @@ async def test_core_with_a_watermark_and_an_empty_disk_accepts_no_first_publish(
         await core.client.publish_models(build_pair(1), may_be_first=True)
 
 
+@run_on_core(run_simulated_hub, core_ids=("east",), hub_ids=TWO_HUBS)
+async def test_first_publish_from_an_old_directory_needs_one_hub(core):
+    disconnect_machines(core, (*MACHINE_IDS, *OTHER_MACHINE_IDS))
+    restore_disks(core)
+    with pytest.raises(UnreachableError, match="waiting for hub, other:"):
+        await core.client.publish_models(build_pair(1), is_directory_old=True)
+
+    for node in map(core.nodes.get, MACHINE_IDS):
+        node.power_off()
+        node.disk.restore_files({})
+        node.restart()
+    disconnect_machines(core, OTHER_MACHINE_IDS)
+    assert await core.client.publish_models(build_pair(1), is_directory_old=True) == 1
+
+
 @pytest.mark.xfail(strict=True, reason="a new machine that reaches no hub cannot tell a new fleet from an old one")
 @run_on_core(run_simulated_hub, core_ids=("east",))
-async def test_replaced_core_accepts_no_first_publish_from_an_old_deployment_directory(core):
+async def test_replaced_core_accepts_no_first_publish_from_a_copy_on_the_first_day(core):
     await asyncio.sleep(5)
     disconnect_machines(core, MACHINE_IDS)
     restore_disks(core)

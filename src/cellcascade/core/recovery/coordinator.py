@@ -6,20 +6,31 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from cellcascade.core.polling import repeat_step
+from cellcascade.core.recovery.exclusions import Exclusions
 from cellcascade.core.recovery.generation_fetcher import GenerationFetcher
 from cellcascade.core.recovery.hub_recovery import HubRecovery
 from cellcascade.core.recovery.hub_reports import CONNECTED_POLL_COUNT, HubReports, Report, list_majority_hubs
 from cellcascade.core.recovery.numbering import skip_issued_numbers
 from cellcascade.core.store.checkpoint import CHECKPOINT_NAME
 from cellcascade.core.store.commands import has_newer_command
+from cellcascade.core.store.etcd.membership import GET_MEMBER_STATUS, Running
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
+from cellcascade.core.store.replicated_blobs import list_peer_ids
 from cellcascade.core.store.state import Snapshot
 from cellcascade.errors import InputError
-from cellcascade.generation.recovery_messages import DECLARE_NEW_FLEET, EXCLUDE_HUBS, Exclusion, RecoveryStatus
+from cellcascade.generation.operator_messages import PUBLISH, ROLL_BACK, SET_PAUSED, SET_PINNED, SET_VALIDATION_ROWS
+from cellcascade.generation.recovery_messages import (
+    DECLARE_NEW_FLEET,
+    EXCLUDE_HUBS,
+    RESTORE_BACKUP,
+    Exclusion,
+    NewFleet,
+    RecoveryStatus,
+)
 from cellcascade.generation.waiting import SYNC_ERRORS
 from cellcascade.link.identity.keyring import Keyring
-from cellcascade.link.rpc import Empty, Peer, RetryLaterError, Router, Transport
+from cellcascade.link.rpc import CallError, Empty, Peer, RetryLaterError, Router, Transport
 from cellcascade.node.context import NodeContext
 from cellcascade.settings.messages import REVOCATIONS_UNCONFIRMED
 from cellcascade.storage.watermarked_file import Freshness
@@ -44,8 +55,8 @@ class RecoveryCoordinator:
         self._leadership = leadership
         self._reports = reports
         self._keyring = keyring
-        self._excluded_ids: set[str] = set()
-        self._is_declared_new = False
+        self._exclusions = Exclusions(context, transport, router)
+        self._declaration: NewFleet | None = None
         self._had_watermark = context.watermark.get_size(f"{CHECKPOINT_NAME}.stamp") is not None
         """If so, an empty data directory has replaced one that was in use, and the fleet is not new."""
         self._start_s = asyncio.get_running_loop().time()
@@ -57,6 +68,8 @@ class RecoveryCoordinator:
         leadership.suspension = "the site has just started"
         router.add_handler(DECLARE_NEW_FLEET, self._declare_new_fleet)
         router.add_handler(EXCLUDE_HUBS, self._exclude_hubs)
+        for method in (PUBLISH, ROLL_BACK, SET_PAUSED, SET_PINNED, SET_VALIDATION_ROWS, RESTORE_BACKUP):
+            router.add_guard(method, self._guard_command)
 
     async def run(self) -> None:
         await repeat_step(self._context, self._check_state, "commits_suspended")
@@ -67,9 +80,9 @@ class RecoveryCoordinator:
         elif self._replica.snapshot.state.excluded_hub_ids:
             await self._readmit_hubs()
         if not self._reports.needs_recovery():
-            self._excluded_ids.clear()
-            self._is_declared_new, self._incomplete_s = False, asyncio.get_running_loop().time()
+            self._declaration, self._incomplete_s = None, asyncio.get_running_loop().time()
             self._leadership.suspension = None
+            await self._exclusions.clear_hubs()
             await self._skip_after_reboot()
 
     @property
@@ -115,16 +128,25 @@ class RecoveryCoordinator:
             self._epoch, self._incomplete_s = stale.record.epoch, now_s
         is_empty = stale.head is None and not any(report.release.head for report in reports.values())
         reported_ids = list_majority_hubs(fleet, reports)
-        is_declared_new = self._is_declared_new and not self._had_watermark
+        is_declared_new = self._declaration is not None and bool(reported_ids or not self._declaration.requires_hub)
+        is_declared_new &= not self._had_watermark
         is_declared_new &= now_s > self._start_s + fleet.distribution.poll_interval_s
         is_new_fleet = is_empty and (is_declared_new or len(reported_ids) == len(fleet.hubs))
         is_complete = is_new_fleet or len(reports) == len(fleet.machines_by_id)
         if not is_complete and (awaited_ids := self._list_awaited_hubs(reported_ids)):
             self._incomplete_s = now_s
+            reason = self._suspend_commits(
+                f"waiting for {', '.join(awaited_ids)}: each hub may hold a newer generation than the core; "
+                "connect two of its machines, or run `cellcascade exclude HUB`"
+            )
+            if self._leadership.get_leader_id() not in (None, self._context.node_id):
+                await self._exclusions.copy_from_other_site(stale.record)
+            raise RetryLaterError(reason)
+        if absent_id := await self._find_awaited_node(stale, reports):
             raise RetryLaterError(
                 self._suspend_commits(
-                    f"waiting for {', '.join(awaited_ids)}: each hub may hold a newer generation than the core; "
-                    "connect two of its machines, or run `cellcascade exclude HUB`"
+                    f"waiting for {absent_id}: hubs hold a newer release than the other core nodes, so it may hold "
+                    "newer data; start it, or a replacement with an empty disk"
                 )
             )
         self._suspend_commits("comparing the core's generations with those of the hubs")
@@ -132,6 +154,22 @@ class RecoveryCoordinator:
             return
         if is_complete or now_s > self._incomplete_s + self._grace_s:
             await self._recover_state(stale, reports, is_complete)
+
+    async def _find_awaited_node(self, stale: Snapshot, reports: Mapping[str, Report]) -> str | None:
+        """If a hub disproves checkpoints that match their watermarks, return a core node that has not joined them."""
+        fleet, state = self._context.fleet, stale.state
+        newer_ids = {
+            fleet.get_hub(key).id for key, item in reports.items() if item.release.sequence > state.release.sequence
+        }
+        if stale.record.freshness is Freshness.CURRENT and newer_ids.difference(state.excluded_hub_ids):
+            for peer_id in list_peer_ids(self._context):
+                try:
+                    status = (await self._transport.call_method(peer_id, GET_MEMBER_STATUS, Empty())).status
+                except CallError:
+                    return peer_id
+                if not (isinstance(status, Running) and status.has_quorum):
+                    return peer_id
+        return None
 
     async def _readmit_hubs(self) -> None:
         """Once most machines of an excluded hub have reported, apply its newer commands and end its exclusion."""
@@ -159,7 +197,7 @@ class RecoveryCoordinator:
         context, replica, keyring = self._context, self._replica, self._keyring
         excluded_ids, returned_ids = self._list_excluded_hubs(), list_majority_hubs(context.fleet, reports)
         if self._reports.needs_recovery():
-            excluded_ids.difference_update(set(returned_ids) - self._excluded_ids)
+            excluded_ids.difference_update(set(returned_ids) - self._exclusions.list_hub_ids(stale.record))
         else:  # Only the returning hubs can hold what the core lacks.
             excluded_ids = context.fleet.hubs_by_id.keys() - excluded_ids.intersection(returned_ids)
         fetcher = GenerationFetcher(context, self._transport, replica, keyring, reports, excluded_ids)
@@ -182,18 +220,27 @@ class RecoveryCoordinator:
         """An exclusion lasts until its hub returns, or until the core loses state again."""
         snapshot = self._replica.snapshot
         is_current = snapshot.record.freshness is Freshness.CURRENT
-        return self._excluded_ids.union(snapshot.state.excluded_hub_ids if is_current else ())
+        return self._exclusions.list_hub_ids(snapshot.record).union(
+            snapshot.state.excluded_hub_ids if is_current else ()
+        )
 
     async def _check_revocations(self) -> None:
         """A restored core accepts a revoked operator's certificate, so that must not suffice to end its recovery."""
-        if self._context.may_lack_revocations and self._reports.needs_recovery():
+        if self._context.may_lack_revocations and self._reports.may_be_restored():
             reports = await self._reports.collect_reports(self._replica.snapshot.record.epoch)
             if not list_majority_hubs(self._context.fleet, reports):
                 raise RetryLaterError(REVOCATIONS_UNCONFIRMED)
 
-    async def _declare_new_fleet(self, peer: Peer, request: Empty) -> Empty:
+    async def _guard_command(self) -> None:
+        """A core that has only rebooted does not suspend commits."""
+        if self._context.may_lack_revocations:
+            self._leadership.check_leader()
+            if (await self._replica.read_snapshot()).state.is_skip_pending:
+                await self._check_revocations()
+
+    async def _declare_new_fleet(self, peer: Peer, request: NewFleet) -> Empty:
         await self._check_revocations()
-        self._is_declared_new = True
+        self._declaration = request
         return Empty()
 
     async def _exclude_hubs(self, peer: Peer, exclusion: Exclusion) -> RecoveryStatus:
@@ -205,8 +252,8 @@ class RecoveryCoordinator:
         self._reports.operator_clock_offset_s = exclusion.unix_time_s - asyncio.get_running_loop().time()
         if not self._reports.needs_recovery():
             return RecoveryStatus(snapshot.state.is_skip_pending, [])
-        if new_ids := sorted(set(exclusion.hub_ids) - self._excluded_ids):
-            self._excluded_ids.update(new_ids)
+        if new_ids := sorted(set(exclusion.hub_ids) - self._exclusions.list_hub_ids(snapshot.record)):
+            await self._exclusions.add_hubs(snapshot.record, new_ids)
             self._context.log.emit_event("operator_command", operator=peer.node_id, command="exclude", hubs=new_ids)
         reports = await self._reports.collect_reports(snapshot.record.epoch)
         return RecoveryStatus(True, self._list_awaited_hubs(list_majority_hubs(fleet, reports)))

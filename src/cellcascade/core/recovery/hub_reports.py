@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import math
-from collections.abc import Container
+from collections.abc import Container, Mapping
 
 import msgspec
 from msgspec.structs import replace
@@ -70,7 +70,7 @@ class HubReports:
             head, log = snapshot.state.release.head, self._context.log
             log.emit_event("core_state_lost", "error", head=head, hub_head=release.head, machine=machine_id)
         self._newest_sequence = max(self._newest_sequence, release.sequence)
-        if poll.revocations_version > self._context.revocations_version and self.needs_recovery():
+        if poll.revocations_version > self._context.revocations_version and self.may_be_restored():
             # A restored core must not accept commands before it has adopted the revocations that the machine holds.
             raise RetryLaterError(f"the core has not received settings version {poll.revocations_version} yet")
         self._reports[machine_id] = snapshot.record.epoch, asyncio.get_running_loop().time(), Report(release, poll)
@@ -80,6 +80,10 @@ class HubReports:
         snapshot = self._replica.snapshot
         is_current = snapshot.record.version and snapshot.record.freshness is Freshness.CURRENT
         return not is_current or self._newest_sequence > snapshot.state.release.sequence
+
+    def may_be_restored(self) -> bool:
+        """Like `needs_recovery`, but include a core that has rebooted, because a restored image looks the same."""
+        return self.needs_recovery() or self._replica.snapshot.state.is_skip_pending
 
     async def collect_reports(
         self, epoch: int, max_age_s: float = math.inf, hub_ids: list[str] | None = None
@@ -92,7 +96,7 @@ class HubReports:
                 with contextlib.suppress(CallError):
                     reports += (await self._transport.call_method(site_id, LIST_REPORTS, query, SITE_TIMEOUT_S)).items()
         reports += self._select_reports(query).items()
-        if self.needs_recovery():  # The other site may have adopted revocations that this one still lacks.
+        if self.may_be_restored():  # The other site may have adopted revocations that this one still lacks.
             reports = [
                 item for item in reports if item[1].poll.revocations_version <= self._context.revocations_version
             ]
@@ -103,10 +107,16 @@ class HubReports:
 
         Without one, raise RetryLaterError until a hub has reported: no tower could receive a generation before that.
         """
-        reports = await self.collect_reports(self._replica.snapshot.record.epoch)
-        times_s = [report.poll.unix_time_s for report in reports.values()]
-        times_s.append(asyncio.get_running_loop().time() + self.operator_clock_offset_s)
-        time_s = select_confirmed_time_s(self._context.get_unix_time_s(), times_s)
+
+        def select_time_s(reports: Mapping[str, Report]) -> float | None:
+            times_s = [report.poll.unix_time_s for report in reports.values()]
+            times_s.append(asyncio.get_running_loop().time() + self.operator_clock_offset_s)
+            return select_confirmed_time_s(self._context.get_unix_time_s(), times_s)
+
+        epoch = self._replica.snapshot.record.epoch
+        if time_s := select_time_s(self._select_reports(ReportQuery(epoch, math.inf))):
+            return time_s  # A call to a dead site would cost SITE_TIMEOUT_S.
+        time_s = select_time_s(reports := await self.collect_reports(epoch))
         if time_s is None and not list_majority_hubs(self._context.fleet, reports):
             raise RetryLaterError(
                 "the next generation number needs a second clock: connect a hub, or run `cellcascade exclude HUB` "
@@ -133,17 +143,21 @@ class HubReports:
         if (head := snapshot.state.get_request_result(request.request_id)) is None:
             raise RejectedError("the core has since lost state; check the effect with `cellcascade status`")
         max_age_s = CONNECTED_POLL_COUNT * fleet.distribution.poll_interval_s
-        reports = await self.collect_reports(snapshot.record.epoch, max_age_s)
-
         stored_generation, sequence = head * request.awaits_weights, snapshot.state.release.sequence
-        holder_ids = {
-            machine_id
-            for machine_id, report in reports.items()
-            if report.release.sequence >= sequence
-            and report.poll.is_release_saved
-            and report.poll.stored_generation >= stored_generation
-        }
-        if list_majority_hubs(fleet, holder_ids):
+
+        def is_stored(reports: Mapping[str, Report]) -> bool:
+            holder_ids = {
+                machine_id
+                for machine_id, report in reports.items()
+                if report.release.sequence >= sequence
+                and report.poll.is_release_saved
+                and report.poll.stored_generation >= stored_generation
+            }
+            return bool(list_majority_hubs(fleet, holder_ids))
+
+        if is_stored(self._select_reports(ReportQuery(snapshot.record.epoch, max_age_s))):
+            return Empty()
+        if is_stored(reports := await self.collect_reports(snapshot.record.epoch, max_age_s)):
             return Empty()
         now_s, request_id = asyncio.get_running_loop().time(), request.request_id
         connected_ids = [key for key, report in reports.items() if request.requires_hub or report.release.sequence]

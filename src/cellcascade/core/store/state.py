@@ -29,6 +29,8 @@ RECENT_RECORD_COUNT = 64
 MAX_LINEAGE_COUNT = 9
 RELEASED_UNVALIDATED_COUNT = 2
 """The newest unvalidated imports, whose validation survives the loss of the core's disks. Hubs store their weights."""
+RELEASED_INACTIVE_COUNT = 32
+"""The newest of `inactive_validations`. They stay listed without their weights, which a hub or a backup may return."""
 RESUMED_REQUEST_PREFIX = "resume-import-"
 """Marks the requests with which the core itself repeats `interrupted_import`."""
 NO_RELEASE = Release(sequence=0, head=0, released=0)
@@ -91,7 +93,7 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
     failed_ancestors: dict[int, int] = {}
     """By retained generation, the unhealthy generation or rejected import that it is, copies or descends from."""
     inactive_validations: tuple[int, ...] = ()
-    """The retained imports that were rolled back before their validation. A rollback to one of them resumes it."""
+    """The imports that were rolled back before their validation. A rollback to one of them resumes it."""
     inexact_tips: tuple[int, ...] = ()
     """Branch tips of releases up to 0.2. Only the core keeps them, because no hub can obtain their ledgers."""
     expired_branch_count: int = 0
@@ -105,6 +107,8 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
     """An import that waits for the trial of another generation."""
     superseded_request_id: str = ""
     """The last queued import that a later one has removed. Its command may still be running."""
+    skip_offset: int = 0
+    """How far the numbers are ahead of the clock since a random skip. Later skips add it, instead of a random count."""
     is_skip_pending: bool = False
     """The store started from rebooted machines. They may be restored images, so `next_generation` may be in use."""
     suspect_ancestors: dict[int, int] = {}
@@ -153,6 +157,7 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
             *release.pinned,
             *(self.recovered if number <= self.recovered_until else ()),
         }
+        inactive = {*required, *self.inactive_validations[-RELEASED_INACTIVE_COUNT:]}
         recorded = {*required, *self.failed_ancestors.values()}
         suspects = {key: old for key, old in self.suspect_ancestors.items() if key >= oldest_recent or key in required}
         if ancestor := self.suspect_ancestors.get(manifest.restores or self.lineage_heads.get(manifest.lineage, 0)):
@@ -165,7 +170,7 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
             suspect_ancestors=suspects,
             lineage_heads=lineage_heads,
             unvalidated_imports=unvalidated,
-            inactive_validations=tuple(key for key in self.inactive_validations if key in required),
+            inactive_validations=tuple(key for key in self.inactive_validations if key in inactive),
         )
 
     def prepare_rollback(self, manifests: Mapping[int, Manifest], restores: int) -> "CoreState":
@@ -214,6 +219,7 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
             trial_baseline=self.trial_baseline,
             unvalidated_imports=tuple(unvalidated[-RELEASED_UNVALIDATED_COUNT:]),
             interrupted_import=self.interrupted_import,
+            inactive_validations=self.inactive_validations[-RELEASED_INACTIVE_COUNT:],
         )
 
     def set_lineage_head(self, lineage: int, generation: int) -> "CoreState":
@@ -252,6 +258,10 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
     def select_rollback_target(self, to: int | None) -> int:
         """Return `to`. The default is the released generation if a newer one is in trial, else its rollback target."""
         release = self.release
+        # The stage of an interrupted import is about to start again or, if it is lost, was open until the recovery.
+        is_stage_open = self.interrupted_import in self.retained or release.released == self.min_generation
+        if to is None and release.released and self.interrupted_import and is_stage_open:
+            return release.released
         if to is None:
             to = release.released if release.staged or release.canary else release.rollback_target
         if to is None:

@@ -19,3 +19,8 @@
 - **At a core-to-core budget of 3 Mbit/s, an etcd member did not rejoin within 45 s.** This is open, and was not reproduced. etcd
   gets about 26 kB/s there, a new member copies the cluster's log, and each timeout makes it start over. The timeout doubles,
   so it should join in the end, and the other two nodes keep the quorum meanwhile.
+- **A site that was down has gaps in its archive.** A tip leaves only once the leading site's own archive has it, so one archive always
+  does. After a failover, `rollback --to` reads the new leader's archive, as documented, and names the missing generation. The files have
+  the same names in both archives, so an operator can copy them. This was read, not run.
+- **`delta show` can say `archived` for a branch that release 0.3 deleted.** That needs a site whose archive was added later or was
+  failing. The state of 0.3 has no record of expired branches, so only reading every receipt in the archive could tell. This is open.

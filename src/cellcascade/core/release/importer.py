@@ -139,13 +139,13 @@ class Importer:
             if not (canary or base.state.release.staged) or request.skip_canary:
                 with contextlib.suppress(ConflictError):
                     await self._commit_pair(base, pair, request, operator_id)
+            elif (queued := base.state.queued_import) is None:  # Only a queued import can be superseded.
+                if not request.request_id.startswith(RESUMED_REQUEST_PREFIX):
+                    _check_unpaused_canary(base.state)
+                with contextlib.suppress(ConflictError):
+                    await self._queue_import(base, request, operator_id)
             else:
-                if (queued := base.state.queued_import) is None:
-                    if not request.request_id.startswith(RESUMED_REQUEST_PREFIX):
-                        _check_unpaused_canary(base.state)
-                    with contextlib.suppress(ConflictError):
-                        await self._queue_import(base, request, operator_id)
-                elif queued.start_count and queued.request == request:  # Its models have loaded in this process.
+                if queued.start_count and queued.request == request:  # Its models have loaded in this process.
                     state = replace(base.state, queued_import=replace(queued, start_count=0))
                     with contextlib.suppress(ConflictError):
                         await self._replica.commit_state(base, state)

@@ -19,4 +19,25 @@ The tool now reports such rows as `late_confident`. A `local_deadline` row that 
 The first change gave late confident rows no limit. A model that reviewed it showed that a phase with 900 of 900 late confident rows passed.
 Now 99% of each phase's confident rows must be on time too. The third run above was not judged by that limit.
 
+That was still looser than the check of 0.3.0, which counts a late confident row as a missed escalation. The tool now applies both limits.
+
+## Where the late rows come from
+
+Five runs from 0.3.0 on three CPUs of a shared virtual machine all failed. None lost a generation or a delta, or failed a request.
+
+| Observation | Value |
+| --- | --- |
+| CPU that the 13 daemons, etcd and four clients need | About 2.2 of 3 |
+| Requests with a late row, in 5 s intervals | From 0% to 21%, before and after the upgrade alike |
+| CPU time that the hypervisor withheld, in a run with no other process on these CPUs | Up to 32%. The lowest share was 39.5%, in the phase before the upgrade |
+| Late requests during which a process that only sleeps was also delayed by 5 ms | 77%, against 22% of the other requests |
+| Late requests with and without an escalated row | 17.0% and 3.9% |
+
+A call returns its rows together, so an escalation that takes 20 to 60 ms is on time, but makes about nine confident rows late. The limit
+therefore requires nearly every call to take under 20 ms. No event of a tower accounted for more than 20 of the 270 or so remaining late requests of a run.
+No cause in the product was found. The check needs idle CPUs of its own.
+
+Four of these runs also reported 2 to 22 changed answers, with differences near 0.001. In the run that was examined in full, each of the 22 involved a compact row, which
+a tower sends while its link is busy. The record now marks those as `REDUCED_PRECISION`; they still fail the check.
+
 Test: `tests/upgrade/test_rehearsal_check.py`.

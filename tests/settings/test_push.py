@@ -243,6 +243,20 @@ async def test_a_hub_is_removed_once_a_tower_that_missed_its_move_has_confirmed_
         assert (await fleet.push()).confirmed_count == 8
 
 
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the former hub no longer lists the tower")
+async def test_a_tower_that_is_restored_from_before_its_move_finds_its_hub(tmp_path):
+    async with run_fleet(tmp_path) as fleet:
+        image = shutil.copytree(tmp_path / "nodes" / "mobile", tmp_path / "image")
+        await fleet.push(lambda deployment: deployment.rehome_tower("mobile", "west"))
+        await fleet.stop_node("mobile")
+        shutil.rmtree(tmp_path / "nodes" / "mobile")
+        image.rename(tmp_path / "nodes" / "mobile")
+        fleet.start_node("mobile")
+        async with asyncio.timeout(8):
+            while fleet.contexts["mobile"].fleet.get_hub("mobile").id != "west":
+                await asyncio.sleep(0.1)
+
+
 async def test_a_site_keeps_the_version_of_a_disconnected_node(tmp_path):
     async with run_fleet(tmp_path) as fleet:
         await fleet.push()

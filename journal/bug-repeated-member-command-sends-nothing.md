@@ -11,3 +11,6 @@ is unsent, or while a push is open. They keep its key.
 **Cost.** None.
 
 **Test.** `test_a_member_command_whose_push_failed_can_be_repeated` in tests/admin/test_push_checks.py.
+
+The same tester noted that `replace-machine` kept an `http_host` with the old machine's address. It now changes with `host`
+(`test_replaced_machine_serves_metrics_on_its_new_address`).

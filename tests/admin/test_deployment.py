@@ -3,6 +3,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+import tomlkit
 from msgspec.structs import replace
 
 from cellcascade.admin.authority import KeyKind
@@ -221,3 +222,13 @@ def test_scrape_targets_follow_the_fleet_file_unless_the_configuration_is_edited
             deployment.replace_fleet(replace(FLEET, cores=(replace(FLEET.cores[0], http_host=host),)))
         assert "127.0.0.77:9500" in path.read_text()
         path.write_text(path.read_text() + "alerting: {}\n")
+
+
+@pytest.mark.parametrize("is_own_address", [False, True])
+def test_replaced_machine_serves_metrics_on_its_new_address(fleet_path, deployment, is_own_address):
+    http_host = deployment.fleet.machines_by_id["hub-1-b"].host if is_own_address else "0.0.0.0"
+    document = tomlkit.parse(fleet_path.read_text())
+    document["hubs"][0]["machines"][1]["http_host"] = http_host
+    fleet_path.write_text(tomlkit.dumps(document))
+    deployment.replace_machine("hub-1-b", "127.0.0.9")
+    assert deployment.fleet.machines_by_id["hub-1-b"].http_host == ("127.0.0.9" if is_own_address else "0.0.0.0")

@@ -311,3 +311,15 @@ def test_a_member_command_whose_push_failed_can_be_repeated(core, monkeypatch, w
     if words.startswith("add"):
         VirtualLoop(0).run_coroutine(core.push())
         assert "already in use" in str(run_command().exception)
+
+
+def test_a_push_waits_for_a_tower_that_fetches_its_settings_behind_a_download_on_a_small_budget(tmp_path):
+    capacity = replace(FLEET.capacity, tower_model_mb=1.0, hub_model_mb=1.0)
+    core = StubCore(tmp_path, replace(FLEET, capacity=capacity, links=replace(FLEET.links, tower_budget_mbps=0.16)))
+    core.reported_versions["tower-1"] = 0
+
+    async def push_settings():
+        asyncio.get_running_loop().call_later(100, core.reported_versions.clear)
+        assert not (await core.push()).disconnected_ids
+
+    VirtualLoop(0).run_coroutine(push_settings())

@@ -202,6 +202,19 @@ async def test_a_restored_core_adopts_the_revocations_and_keys_of_its_hubs(tmp_p
         await wait_until(lambda: not any(fleet.contexts[key].conditions for key in core_ids))
 
 
+async def test_a_core_node_learns_from_a_hub_package_that_its_settings_lack_a_hub(tmp_path):
+    async with run_fleet(tmp_path) as fleet:
+        with fleet.edit_fleet_file() as document:
+            machines = [{"id": f"added-{index}", "host": format_host(90 + index)} for index in range(3)]
+            document["hubs"].append({"id": "added", "machines": machines})
+        with open_deployment(fleet.fleet_path) as deployment:
+            package, *_, core_package = build_packages(deployment, deployment.fleet, 1, {})
+        await fleet.call_core("a", messages.OFFER_SETTINGS, package, "east-a")
+        assert fleet.contexts["a"].unlisted_hub_ids == {"added"}
+        await fleet.call_core("a", WRITE_SETTINGS, core_package)
+        assert not fleet.contexts["a"].unlisted_hub_ids
+
+
 async def test_a_hub_is_removed_only_without_towers_and_unfolded_deltas(tmp_path, monkeypatch):
     async with run_fleet(tmp_path) as fleet:
         text = fleet.fleet_path.read_text()

@@ -203,7 +203,8 @@ class Deployment:
             raise InputError(f"{self.fleet_path} has no hub machine {machine_id!r}")
         with self._edit_fleet() as document:
             machines = (machine for hub in document["hubs"] for machine in hub["machines"])
-            next(machine for machine in machines if machine["id"] == machine_id)["host"] = host
+            entry = next(machine for machine in machines if machine["id"] == machine_id)
+            entry.update({key: host for key in ("host", "http_host") if entry.get(key) == entry["host"]})
             self._add_revocations(document, self._list_serials(machine_id))
         self.renew_credentials([machine_id])
 

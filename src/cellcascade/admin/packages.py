@@ -51,6 +51,7 @@ def build_packages(
         reader_ids: Sequence[str],
         revoked_serials: frozenset[str],
         issued: Iterable[IssuedCertificate] = (),
+        has_hub_ids: bool = False,
     ) -> Package:
         part, moving = fleet, []
         if hub:
@@ -77,6 +78,7 @@ def build_packages(
                 and record.expiry + _EXPIRY_TOLERANCE >= certificate.not_valid_after_utc
             ),
             revoked_machines={key: serial for key, serial in revoked_machines.items() if key in part.machines_by_id},
+            hub_ids=frozenset(fleet.hubs_by_id if has_hub_ids else ()),
             issued=list(issued),
         )
         # A hub selects a tower's package by these keys, so a reader without a certificate needs an entry too.
@@ -107,7 +109,7 @@ def build_packages(
         forwarded = [build_tower_package(fleet.hubs_by_id[hub_id], ids) for hub_id, ids in tower_ids.items()]
         machine_ids = [machine.id for machine in hub.machines]
         issued = (record for node_id in (*machine_ids, *tower_ids[hub.id]) for record in records[node_id])
-        return replace(build_package(hub, machine_ids, revoked, issued), forwarded=forwarded)
+        return replace(build_package(hub, machine_ids, revoked, issued, has_hub_ids=True), forwarded=forwarded)
 
     core_records = (
         record

@@ -18,6 +18,10 @@ from cellcascade.admin.push_state import STATE_FILE, OpenPush, PushState, check_
 from cellcascade.config.fleet import Fleet, Hub, Role
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Release
+from cellcascade.generation.transfer import PeerSource
+from cellcascade.link.budget.buckets import TrafficClass, compute_link_rate
+from cellcascade.link.budget.tower_budget import build_tower_limits
+from cellcascade.link.datagram.frames import CHUNK_BYTES
 from cellcascade.link.identity.keyring import encode_signing_key
 from cellcascade.link.rpc import Empty, RejectedError, Transport, UnreachableError
 from cellcascade.settings import messages
@@ -78,6 +82,8 @@ class Push:
         if state.sent_fleet and (sent := decode_fleet(state.sent_fleet)).settings_version > previous.settings_version:
             previous = sent  # The core was restored from before the settings that the other nodes run.
         _check_kept_nodes(previous, deployment.fleet)
+        if unknown_ids := sorted(set(self._discarded_hub_ids).difference(previous.hubs_by_id, core_fleet.hubs_by_id)):
+            raise InputError(f"--discard-hub names {unknown_ids[0]!r}, which is not a hub of the running fleet")
         await self._check_removed_hubs(previous)
         await self._read_progress()
         unsent_records = deployment.list_issued()[state.sent_record_count :]
@@ -208,8 +214,6 @@ class Push:
     async def _check_removed_hubs(self, previous: Fleet) -> None:
         """Raise InputError if the push removes two machines of a hub that may hold acknowledged, unfolded deltas."""
         fleet = self._deployment.fleet
-        if unknown_ids := sorted(set(self._discarded_hub_ids) - previous.hubs_by_id.keys()):
-            raise InputError(f"--discard-hub names {unknown_ids[0]!r}, which is not a hub of the running fleet")
         for hub in previous.hubs:
             kept = fleet.hubs_by_id[hub.id].machines if hub.id in fleet.hubs_by_id else ()
             if hub.id in self._discarded_hub_ids or _has_majority(hub, {machine.id for machine in kept}):
@@ -264,7 +268,8 @@ class Push:
         awaited_counts = Counter(map(fleet.get_role, awaited_ids))
         await self._send_fleet(fleet)
         report_interval_s = max(previous.telemetry.report_interval_s, fleet.telemetry.report_interval_s)
-        timeout_s = previous.distribution.settings_trial_s + 2 * report_interval_s
+        fetch_s = _estimate_fetch_s(previous, awaited_ids)
+        timeout_s = max(previous.distribution.settings_trial_s, fetch_s) + 2 * report_interval_s
         deadline_s = loop.time() + timeout_s
         while remaining_ids and loop.time() < deadline_s:
             await asyncio.sleep(PROGRESS_INTERVAL_S)
@@ -380,6 +385,19 @@ def _check_kept_nodes(previous: Fleet, fleet: Fleet) -> None:
                 f"nothing was sent: {node_id} is {old}, and cannot become {new}. Add the hub or node under new IDs, "
                 "and remove the old one"
             )
+
+
+def _estimate_fetch_s(fleet: Fleet, node_ids: Collection[str]) -> float:
+    """Return how long the slowest tower of `node_ids` needs for its settings, behind the chunks of a download.
+
+    While escalations fill its link, these get only the share of sync.
+    """
+    budgets_mbps = [fleet.get_tower_budget_mbps(key) for key in node_ids if key in fleet.towers_by_id]
+    if not budgets_mbps:
+        return 0.0
+    limits = build_tower_limits(fleet.links)
+    rate = limits[TrafficClass.SYNC].rate_share * compute_link_rate(min(budgets_mbps), limits)
+    return (PeerSource.pipeline_depth + 1) * CHUNK_BYTES / rate
 
 
 def _has_majority(hub: Hub, machine_ids: Collection[str]) -> bool:

@@ -35,6 +35,8 @@ class NodeContext:
     """The version of the signed settings that a hub machine offers to towers, or that a tower has been offered."""
     revocations_version: int = 0
     """The highest version of signed settings whose revocations are in `fleet`, even if the node has reverted it."""
+    unlisted_hub_ids: frozenset[str] = frozenset()
+    """On a core node, the hubs that newer settings than `fleet` have added."""
     may_lack_revocations: bool = False
     """Set on a core node until the certificate authority has stated the revocations to this process."""
     has_unfolded_deltas: Callable[[], bool] = lambda: True

@@ -58,6 +58,8 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     """Earlier certificates of the nodes in `serials` that do not expire before their current ones."""
     revoked_machines: dict[str, str] = {}
     """For each hub machine in `fleet` that was ever revoked or replaced, its newest revoked serial number."""
+    hub_ids: frozenset[str] = frozenset()
+    """All hubs of the fleet, for a restored core. The settings of towers have none."""
     issued: list[IssuedCertificate] = []
     """For `fleet pull`. A hub's machines get the records of that hub's nodes, and the core those of other holders."""
 

@@ -65,6 +65,7 @@ class SettingsStore:
         self._newest = decode_settings(state.newest) if state else None
         self._confirmed = state.confirmed if state else None
         self._signed_version = 0
+        self._signed_hub_ids: frozenset[str] = frozenset()
         self._trust_settings: Settings | None = None
         """The newest settings of any scope that this process has received."""
         self._is_reverted = False
@@ -152,7 +153,8 @@ class SettingsStore:
             self.credentials.directory, get_deployment_id(settings.verify_keys), self._revocations.deployment_id
         )
         self._revocations = self._revocations.merge_source(settings)
-        self._signed_version = max(self._signed_version, settings.version)
+        if settings.version > self._signed_version:
+            self._signed_version, self._signed_hub_ids = settings.version, settings.hub_ids
         self._update_context()
 
     async def record_trial(self, awaited_roles: Set[Role]) -> None:
@@ -248,6 +250,8 @@ class SettingsStore:
         if merged != context.fleet:  # Components recompute their plans for each new object.
             context.set_fleet(merged)
         context.settings_version = self._confirmed.version if self._confirmed else 0
+        is_outdated = self.role is Role.CORE and self._signed_version > max(fleet.settings_version, self.get_version())
+        context.unlisted_hub_ids = self._signed_hub_ids.difference(fleet.hubs_by_id) if is_outdated else frozenset()
         # A hub machine can prove only a signed version to the core. A core node's file has all revocations.
         context.revocations_version = max(
             self._signed_version, self._file_fleet.settings_version if self.role is Role.CORE else 0

@@ -202,6 +202,19 @@ async def test_a_restored_core_adopts_the_revocations_and_keys_of_its_hubs(tmp_p
         await wait_until(lambda: not any(fleet.contexts[key].conditions for key in core_ids))
 
 
+async def test_a_core_node_learns_from_a_hub_package_that_its_settings_lack_a_hub(tmp_path):
+    async with run_fleet(tmp_path) as fleet:
+        with fleet.edit_fleet_file() as document:
+            machines = [{"id": f"added-{index}", "host": format_host(90 + index)} for index in range(3)]
+            document["hubs"].append({"id": "added", "machines": machines})
+        with open_deployment(fleet.fleet_path) as deployment:
+            package, *_, core_package = build_packages(deployment, deployment.fleet, 1, {})
+        await fleet.call_core("a", messages.OFFER_SETTINGS, package, "east-a")
+        assert fleet.contexts["a"].unlisted_hub_ids == {"added"}
+        await fleet.call_core("a", WRITE_SETTINGS, core_package)
+        assert not fleet.contexts["a"].unlisted_hub_ids
+
+
 async def test_a_hub_is_removed_only_without_towers_and_unfolded_deltas(tmp_path, monkeypatch):
     async with run_fleet(tmp_path) as fleet:
         text = fleet.fleet_path.read_text()
@@ -241,6 +254,20 @@ async def test_a_hub_is_removed_once_a_tower_that_missed_its_move_has_confirmed_
         fleet.start_node("fixed")
         await wait_for_stored_version(fleet, "fixed", fleet.stores["a"].get_version())
         assert (await fleet.push()).confirmed_count == 8
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the former hub no longer lists the tower")
+async def test_a_tower_that_is_restored_from_before_its_move_finds_its_hub(tmp_path):
+    async with run_fleet(tmp_path) as fleet:
+        image = shutil.copytree(tmp_path / "nodes" / "mobile", tmp_path / "image")
+        await fleet.push(lambda deployment: deployment.rehome_tower("mobile", "west"))
+        await fleet.stop_node("mobile")
+        shutil.rmtree(tmp_path / "nodes" / "mobile")
+        image.rename(tmp_path / "nodes" / "mobile")
+        fleet.start_node("mobile")
+        async with asyncio.timeout(8):
+            while fleet.contexts["mobile"].fleet.get_hub("mobile").id != "west":
+                await asyncio.sleep(0.1)
 
 
 async def test_a_site_keeps_the_version_of_a_disconnected_node(tmp_path):

@@ -17,6 +17,21 @@ with the default seed. The full 150 towers need over an hour of CPU time for eac
 
 No cost is measurable. Most of the difference is in misses from random loss bursts (190 and 131), so it is no evidence of a gain.
 
+## The limit on an idle tower's backlog, and the rule for lowering the MTU
+
+The same scenario with fewer towers, before (`d81895a`) and after these two fixes:
+
+| Figure | Before | After |
+| --- | --- | --- |
+| 30 towers: on time, of 755,982 escalations | 99.988% | 99.971% |
+| Its misses from loss bursts, and from link delay | 66, 14 | 174, 37 |
+| Its tower cores, sync traffic per tower and fullest window | 3.15, 50.24 MB, 95.8% | 3.15, 50.29 MB, 95.8% |
+| 8 towers: on time, of 201,336 | 99.991% | 99.996% |
+| One microwave link with a download, 12 seeds: misses of about 130,000 rows | 60 | 24 |
+
+The first run is worse and the others are better. Any change of timing draws other loss bursts, and one burst costs
+several rows, so these runs show neither a cost nor a gain. All meet the target of 99.9%.
+
 ## The tower's decision path
 
 A shortened `cellcascade bench tower` ran alternately on both commits. `805d4d0` has the fixes to the tower's API and clients.

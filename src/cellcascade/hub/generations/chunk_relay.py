@@ -12,6 +12,7 @@ from cellcascade.config.fleet import Role
 from cellcascade.generation.messages import COPY_CHUNK, READ_BLOB, RELAY_CHUNK, BlobChunk, BlobPart, BlobRequest
 from cellcascade.generation.transfer import BlobUnavailableError, PeerSource, read_local_chunk
 from cellcascade.generation.waiting import cancel_tasks
+from cellcascade.hub.generations.read_window import ReadWindow
 from cellcascade.hub.generations.state import HubGenerationState
 from cellcascade.hub.topology import check_hub_member
 from cellcascade.link.relay import RelayTransport
@@ -22,6 +23,8 @@ from cellcascade.storage.blob_store import BlobStore
 CACHED_CHUNK_COUNT = 16
 RELAY_TIMEOUT_S = 10.0
 """Includes the time that the owner waits for uplink budget."""
+SLOW_LINK_GRACE_S = 10.0
+"""On a saturated link, slow polls often report no core link. An owner then keeps its chunks for this long."""
 DIRECT_RETRY_INTERVAL_S = 30.0
 """After a failed direct read from a site, reads are relayed for this long. Each failure costs a call timeout."""
 
@@ -51,6 +54,8 @@ class ChunkRelay:
         self._cache: dict[BlobRequest, _CacheEntry] = {}
         self._unreachable_site_ids: set[str] = set()
         self._direct_retry_s = -math.inf
+        self._linked_times_s: dict[str, float] = {}
+        self._window = ReadWindow(self.pipeline_depth)
         router.add_handler(READ_BLOB, self._handle_read)
         router.add_handler(RELAY_CHUNK, self._handle_relay)
         router.add_handler(COPY_CHUNK, self._handle_copy)
@@ -64,14 +69,21 @@ class ChunkRelay:
             with contextlib.suppress(CallError):
                 return await PeerSource(self._transport, sorted(self._state.peers)).read_chunk(request)
             return await self._read_from_core(request)
-        owner_ids = self._list_owner_ids()
-        owner_id = owner_ids[(int(request.sha256[:8], 16) + request.offset // self.chunk_bytes) % len(owner_ids)]
-        if owner_id == self._context.node_id:
-            return await self._fetch_chunk_once(request)
+        is_small_blob = request.offset == 0 and request.length < self.chunk_bytes  # It does not wait for a model.
+        admit_read = contextlib.nullcontext if is_small_blob else self._window.admit_read
         try:
-            chunk = await self._call_owner(owner_id, request)
-        except CallError:
-            return await self._fetch_chunk_once(request)
+            async with admit_read():
+                owner_ids = self._list_owner_ids()
+                index = int(request.sha256[:8], 16) + request.offset // self.chunk_bytes
+                if (owner_id := owner_ids[index % len(owner_ids)]) == self._context.node_id:
+                    return await self._fetch_chunk_once(request)
+                chunk = await self._call_owner(owner_id, request)
+        except CallError as error:
+            is_congested = isinstance(error, UnreachableError) and self._window.is_reduced()
+            if owner_id == self._context.node_id and not is_congested:
+                raise  # The download then discards the chunks that it has read ahead.
+            async with admit_read():  # After a timeout the window is smaller, and the owner may finish meanwhile.
+                return await self._fetch_chunk_once(request)
         if chunk.data is None or len(chunk.data) != request.length:
             raise BlobUnavailableError(f"{owner_id} found blob {request.sha256} neither in the hub nor in the core")
         return chunk.data
@@ -89,10 +101,13 @@ class ChunkRelay:
             await cancel_tasks([call])
 
     def _list_owner_ids(self) -> list[str]:
-        owner_ids = [peer_id for peer_id, status in self._state.peers.items() if status.has_core_link]
-        if self._state.has_core_link or not owner_ids:
-            owner_ids.append(self._context.node_id)
-        return sorted(owner_ids)
+        now_s, node_id = asyncio.get_running_loop().time(), self._context.node_id
+        links = {peer_id: status.has_core_link for peer_id, status in self._state.peers.items()}
+        links[node_id] = self._state.has_core_link
+        self._linked_times_s |= {machine_id: now_s for machine_id, has_link in links.items() if has_link}
+        oldest_s = now_s - SLOW_LINK_GRACE_S if self._window.is_reduced() else math.inf
+        owner_ids = [key for key in links if links[key] or self._linked_times_s.get(key, -math.inf) >= oldest_s]
+        return sorted(owner_ids) or [node_id]
 
     async def _fetch_chunk_once(self, request: BlobRequest) -> bytes:
         entry = self._cache.setdefault(request, _CacheEntry())

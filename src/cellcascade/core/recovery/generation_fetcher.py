@@ -15,6 +15,7 @@ from cellcascade.generation.messages import READ_BLOB, READ_MANIFESTS, BlobReque
 from cellcascade.generation.signing import verify_record
 from cellcascade.generation.transfer import download_blob
 from cellcascade.generation.upload import compute_disk_timeout_s
+from cellcascade.generation.waiting import cancel_tasks
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import CallError, RetryLaterError, Transport
 from cellcascade.node.context import NodeContext
@@ -65,16 +66,18 @@ class GenerationFetcher:
             self._check_majorities(set(self._machine_ids) - failed_ids)
         return list(manifests.values())
 
-    async def fetch_generation(self, manifest: Manifest, needs_ledger: bool = True) -> bool:
+    async def fetch_generation(self, manifest: Manifest, is_retained: bool = False) -> bool:
         """Make the generation complete in the core, and return whether that is possible.
 
-        Without `needs_ledger`, only an exact ledger is required.
+        A generation that the core's state retains needs only an exact ledger. Any core node may be its last holder.
         """
-        if not await self._fetch_blobs([manifest.hub.spec, manifest.tower.spec, *[manifest.ledger] * needs_ledger]):
+        specs = [manifest.hub.spec, manifest.tower.spec, *[manifest.ledger] * (not is_retained)]
+        if not await self._fetch_blobs(specs, is_retained):
             return False
-        if not await self._fetch_blobs(await asyncio.to_thread(list_essential_blobs, self._blobs.local, manifest)):
+        refs = await asyncio.to_thread(list_essential_blobs, self._blobs.local, manifest)
+        if not await self._fetch_blobs(refs, is_retained):
             return False
-        for ref in list_audit_blobs(manifest) if needs_ledger else ():  # The core may not have archived them.
+        for ref in () if is_retained else list_audit_blobs(manifest):  # The core may not have archived them.
             await self._fetch_blobs([ref])
         return True
 
@@ -85,7 +88,7 @@ class GenerationFetcher:
     def unpin_blobs(self) -> None:
         self._blobs.unpin_import(_PIN_ID)
 
-    async def _fetch_blobs(self, optional_refs: Iterable[BlobRef | None]) -> bool:
+    async def _fetch_blobs(self, optional_refs: Iterable[BlobRef | None], needs_all_peers: bool = False) -> bool:
         """Download the blobs from the other core nodes, or else from the hubs. Return False if none holds one."""
         blobs, refs = self._blobs, [ref for ref in optional_refs if ref]
         self._pinned_refs.update(refs)
@@ -94,7 +97,7 @@ class GenerationFetcher:
         if EMPTY_LEDGER in refs:  # The machines that try an import's hub model do not download its ledger.
             await asyncio.to_thread(blobs.local.write_blob, msgspec.msgpack.encode(Ledger()))
         missing = await blobs.list_missing(refs)
-        all_answers = await asyncio.gather(*(self._probe_nodes(peer_ids, ref) for ref in missing))
+        all_answers = await asyncio.gather(*(self._probe_nodes(peer_ids, ref, needs_all=False) for ref in missing))
         for ref, peer_answers in zip(missing, all_answers, strict=True):
             if any(peer_answers.values()):
                 await blobs.fetch_blob(ref)
@@ -103,16 +106,23 @@ class GenerationFetcher:
                 answers = await self._probe_nodes(self._machine_ids, ref)
             self._holder_ids = [machine_id for machine_id in answers if answers[machine_id]]
             if not self._holder_ids:
-                if peer_ids and not peer_answers:
-                    raise RetryLaterError("no other core node answers")
+                absent_ids = [peer_id for peer_id in peer_ids if peer_id not in peer_answers]
+                if absent_ids and (needs_all_peers or not peer_answers):
+                    raise RetryLaterError(
+                        f"waiting for {', '.join(absent_ids)}, which may hold the only copy of a generation; start it, "
+                        "or a replacement with an empty disk"
+                    )
                 self._check_majorities(answers)
                 return False
             await download_blob(blobs.local, HubSource(self._context.fleet, self._transport, self._holder_ids), ref)
         self._fetched_refs.update(refs)
         return True
 
-    async def _probe_nodes(self, node_ids: Iterable[str], ref: BlobRef) -> dict[str, bool]:
-        """Return, for each node that answers, whether it holds `ref`. A node that fails once is not asked again."""
+    async def _probe_nodes(self, node_ids: Iterable[str], ref: BlobRef, needs_all: bool = True) -> dict[str, bool]:
+        """Return, for each node that answers, whether it holds `ref`. A node that fails once is not asked again.
+
+        Without `needs_all`, the first holder ends the wait, so that a dead node causes no delay.
+        """
         answers, request = {}, BlobRequest(ref.sha256, 0, 1)
 
         async def probe_node(node_id: str) -> None:
@@ -123,7 +133,14 @@ class GenerationFetcher:
             except CallError:
                 self._failed_ids.add(node_id)
 
-        await asyncio.gather(*(probe_node(node_id) for node_id in node_ids if node_id not in self._failed_ids))
+        probes = [asyncio.create_task(probe_node(node_id)) for node_id in node_ids if node_id not in self._failed_ids]
+        try:
+            for probe in asyncio.as_completed(probes):
+                await probe
+                if not needs_all and any(answers.values()):
+                    break
+        finally:
+            await cancel_tasks(probes)
         return answers
 
     def _check_majorities(self, answered_ids: Collection[str]) -> None:

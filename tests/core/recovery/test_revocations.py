@@ -74,3 +74,14 @@ async def test_a_restored_image_with_its_watermark_accepts_no_command_without_th
     else:
         context.may_lack_revocations = False
     await core.client.set_paused(True)
+
+
+@run_on_core(run_simulated_hub, core_ids=("east",))
+async def test_a_recovery_waits_while_the_settings_lack_a_hub_of_the_fleet(core):
+    core.nodes["east"].power_off()
+    core.nodes["east"].restart()
+    core.nodes["east"].context.unlisted_hub_ids = frozenset(["added"])
+    with pytest.raises(UnreachableError, match="settings lack added"):
+        await core.client.set_paused(True)
+    core.nodes["east"].context.unlisted_hub_ids = frozenset()
+    await core.client.set_paused(True)

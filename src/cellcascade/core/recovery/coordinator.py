@@ -127,6 +127,14 @@ class RecoveryCoordinator:
         if stale.record.epoch != self._epoch:
             self._epoch, self._incomplete_s = stale.record.epoch, now_s
         is_empty = stale.head is None and not any(report.release.head for report in reports.values())
+        if hub_ids := self._context.unlisted_hub_ids:
+            self._incomplete_s = now_s
+            raise RetryLaterError(
+                self._suspend_commits(
+                    f"the core's settings lack {', '.join(sorted(hub_ids))}, which may hold a newer generation; run "
+                    "`cellcascade fleet push`, or copy the current fleet file to the core nodes"
+                )
+            )
         reported_ids = list_majority_hubs(fleet, reports)
         is_declared_new = self._declaration is not None and bool(reported_ids or not self._declaration.requires_hub)
         is_declared_new &= not self._had_watermark

@@ -8,12 +8,18 @@ and could store no import.
 **Fix.** Before a takeover, the site checks that its disk accepts a write. The first fix also required 1 MiB. A model that tested it showed that a site
 with 4 MB free still took over, and that a full site took a vacant leadership after its etcd member restarted.
 
-The heartbeat now carries the leader's free space. A site without room for the released generation and the blob store's reserve does not replace a
-leader that has room. It still takes a vacant leadership, because a rollback needs little space, and the other site takes it back. That site needs the whole
-room in excess of the leader's free space: otherwise an upload that crosses the limit would move the leadership, and then do the same on the other site.
+The heartbeat now carries the leader's free space. If both sites hear from the towers, one with room for the released generation and the blob store's
+reserve replaces one without. It needs the whole room in excess of the leader's free space: otherwise an upload that crosses the limit would move the
+leadership, and then do the same on the other site.
 
-**Cost.** One more field in the heartbeat, and one measurement per heartbeat interval. An isolated leader stays while only it has room, and a leader without room
-yields even to a site that no hub reaches. A model that is larger than the released one can still be refused by the leader although it would fit on the other site.
+**Failed attempt.** Space first ranked above reports. A model that tested this showed that an isolated site then led, and never rolled back a weak
+import, because reports are not relayed. That is worse than a refused import, so the reports decide.
 
-**Test.** In `tests/core/recovery/test_recovery.py`: `test_site_that_cannot_write_does_not_replace_an_isolated_leader`,
-`test_site_without_space_leads_only_while_the_other_is_down` and `test_import_that_fills_the_leader_first_causes_no_takeover`.
+**Open.** If the hubs reach only a site without room, it leads and refuses `publish`, with an error that names its disk.
+
+**Cost.** One more field in the heartbeat, and one measurement per heartbeat interval. A model that is larger than the released one can still be
+refused by the leader although it would fit on the other site.
+
+**Test.** In `tests/core/recovery/test_recovery.py`: `test_site_without_space_leads_only_while_the_other_is_down_or_isolated`,
+`test_import_that_fills_the_leader_first_causes_no_takeover`, and `test_site_that_cannot_write_does_not_replace_an_isolated_leader`, whose case
+`no_reserve` is expected to fail.

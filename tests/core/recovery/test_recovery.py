@@ -68,14 +68,20 @@ async def send_tower_reports(core, site_id, uptimes_s):
         await asyncio.sleep(1)
 
 
-@pytest.mark.parametrize("fault", ["nearly_full", "read_only", "no_reserve", "only_reserve"])
+@pytest.mark.parametrize(
+    "fault",
+    [
+        "nearly_full",
+        "read_only",
+        pytest.param("no_reserve", marks=pytest.mark.xfail(strict=True, reason="only this site can judge a trial")),
+    ],
+)
 @run_on_core()
 async def test_site_that_cannot_write_does_not_replace_an_isolated_leader(core, monkeypatch, fault):
     (follower_id,) = set(SITE_IDS) - {await core.get_leader_id()}
     name, value = {
         "nearly_full": ("get_free_bytes", lambda: 8192),
         "no_reserve": ("get_free_bytes", lambda: 4 << 20),
-        "only_reserve": ("get_free_bytes", lambda: RESERVE_BYTES + 100),
         "read_only": ("write_file", mock.Mock(side_effect=OSError("read-only file system"))),
     }[fault]
     monkeypatch.setattr(core.nodes[follower_id].disk, name, value)
@@ -87,8 +93,9 @@ async def test_site_that_cannot_write_does_not_replace_an_isolated_leader(core, 
     assert [event["node"] for event in core.list_events("leadership_acquired")][1:] == [follower_id]
 
 
+@pytest.mark.parametrize("is_other_site_isolated", [False, True])
 @run_on_core()
-async def test_site_without_space_leads_only_while_the_other_is_down(core):
+async def test_site_without_space_leads_only_while_the_other_is_down_or_isolated(core, is_other_site_isolated):
     leader = core.nodes[leader_id := await core.get_leader_id()]
     (follower_id,) = set(SITE_IDS) - {leader_id}
     core.nodes[follower_id].disk.capacity_bytes = 4 << 20
@@ -96,9 +103,12 @@ async def test_site_without_space_leads_only_while_the_other_is_down(core):
     assert await core.get_leader_id() == follower_id
 
     leader.restart()
-    await send_tower_reports(core, follower_id, range(60))
+    await asyncio.sleep(1)
+    site_ids = [follower_id] if is_other_site_isolated else SITE_IDS
+    await asyncio.gather(*(send_tower_reports(core, site_id, range(60)) for site_id in site_ids))
 
-    assert [event["node"] for event in core.list_events("leadership_acquired")] == [leader_id, follower_id, leader_id]
+    expected_ids = [leader_id, follower_id] + [leader_id] * (not is_other_site_isolated)
+    assert [event["node"] for event in core.list_events("leadership_acquired")] == expected_ids
 
 
 @run_on_core()

@@ -129,15 +129,13 @@ class Leadership:
         self._free_bytes, self._required_bytes = await asyncio.to_thread(measure_space)
 
     def _is_preferred(self, own: Heartbeat, leader: Heartbeat) -> bool:
-        """Space ranks above reports: hubs can relay through the follower, but an import needs the leader's disk."""
-        if own.free_bytes is not None:
-            leader_bytes = math.inf if leader.free_bytes is None else leader.free_bytes
-            if own.free_bytes < self._required_bytes <= leader_bytes:
-                return False
-            # The margin covers an import that only the leader has received so far.
-            if leader_bytes < self._required_bytes <= own.free_bytes - leader_bytes:
-                return True
-        return own.tower_count > 2 * leader.tower_count
+        """Reports rank above space: a leader without room refuses imports, but one without reports ends no trial."""
+        if max(own.tower_count, leader.tower_count) > 2 * min(own.tower_count, leader.tower_count):
+            return own.tower_count > leader.tower_count
+        if own.free_bytes is None or leader.free_bytes is None:
+            return False
+        # The margin covers an import that only the leader has received so far.
+        return leader.free_bytes < self._required_bytes <= own.free_bytes - leader.free_bytes
 
     def _can_write_disk(self) -> bool:
         """Return whether the disk has free space and accepts a write. This blocks."""

@@ -71,3 +71,4 @@ async def test_withheld_round_with_swapped_labels_is_neither_released_later_nor_
     snapshot = core.get_snapshot()
     assert [snapshot.state.get_verdict(number) for number in (2, 4)] == ["withheld", "rejected"]
     assert (snapshot.state.release.canary, snapshot.head.tower.patch_base) == (6, snapshot.manifests[1].tower.spec)
+    assert snapshot.released.content_hash == snapshot.manifests[1].content_hash

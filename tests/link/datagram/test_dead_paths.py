@@ -20,13 +20,14 @@ def test_source_ports_with_a_dead_mapping_are_replaced_within_10_s(affects_calls
 
 
 @pytest.mark.parametrize("has_download", [True, False])
-def test_mtu_black_hole_is_avoided_within_10_s_and_reported_until_it_ends(has_download):
+@pytest.mark.parametrize("row_count", [8, 16])
+def test_mtu_black_hole_is_avoided_within_10_s_and_reported_until_it_ends(has_download, row_count):
     link = VirtualLink(feature_count=43, path_mtu_bytes=1400)
     if has_download:
         link.start_download()
-    link.apply_load(0 if has_download else 75, 10, rows_per_request=16)
+    link.apply_load(0 if has_download else 75, 10, rows_per_request=row_count)
     assert link.synced_bytes >= has_download
-    assert link.measure_on_time_share(link.apply_load(75, 5, rows_per_request=16)) == 1
+    assert link.measure_on_time_share(link.apply_load(75, 5, rows_per_request=row_count)) == 1
     assert link.context.metrics["link_mtu_bytes"] < 1400
     link.change_link(path_mtu_bytes=1500)
     link.advance_time(32)

@@ -32,6 +32,7 @@ class EtcdMember:
         compute_transfer_time_s: Callable[[int], float],
     ) -> None:
         self._compute_transfer_time_s = compute_transfer_time_s
+        self._state_bytes = 0
         self._node_id = node_id
         self._core_ids = core_ids
         self._log_directory = log_directory
@@ -58,14 +59,18 @@ class EtcdMember:
 
     async def read_record(self, key: Key) -> Record:
         response = await self._post_request("kv/range", {"key": _encode_key(key)})
-        return decode_record(base64.b64decode(response["kvs"][0].get("value", ""))) if "kvs" in response else Record()
+        if "kvs" not in response:
+            return Record()
+        record = decode_record(base64.b64decode(response["kvs"][0].get("value", "")))
+        if key == "state":
+            self._state_bytes = len(record.value)
+        return record
 
     async def put_record(self, key: Key, expected: Record, record: Record) -> bool:
         put = {"request_put": {"key": _encode_key(key), "value": _encode_value(record)}}
-        # Both values travel to etcd's leader, and from there to the other members.
-        timeout_s = REQUEST_TIMEOUT_S + 2 * self._compute_transfer_time_s(len(expected.value) + len(record.value))
-        body: dict[str, object] = {"compare": [_compare_record(key, expected)], "success": [put]}
-        response = await self._post_request("kv/txn", body, timeout_s)
+        if key == "state":
+            self._state_bytes = max(len(expected.value), len(record.value))
+        response = await self._post_request("kv/txn", {"compare": [_compare_record(key, expected)], "success": [put]})
         return bool(response.get("succeeded"))  # The gateway omits a field that is false.
 
     async def replace_member(self, node_id: str) -> None:
@@ -80,7 +85,9 @@ class EtcdMember:
                 await self._post_request("cluster/member/remove", {"ID": member_ids[peer_url]})
             await self._post_request("cluster/member/add", {"peerURLs": [peer_url]})
 
-    async def _post_request(self, path: str, body: dict[str, object], timeout_s: float = REQUEST_TIMEOUT_S) -> Any:
+    async def _post_request(self, path: str, body: dict[str, object]) -> Any:
+        # Any request may wait behind a swap, whose two states travel to etcd's leader, and then to the other members.
+        timeout_s = REQUEST_TIMEOUT_S + 2 * self._compute_transfer_time_s(2 * self._state_bytes)
         timeout = aiohttp.ClientTimeout(timeout_s)
         try:
             async with self._session.post(f"http://localhost/v3/{path}", json=body, timeout=timeout) as response:

@@ -12,10 +12,9 @@ committed and trials continue. An empty core that finds a watermark refuses to t
 The first version could jump a second after the start, and the upgrade test then lost a race in which a tower's stored
 delta was refused as stale. That round now waits for three of the towers' longest retry delays.
 
-**Machine images.** An image that includes the watermark equals a reboot. One hub's report after each boot does not reveal a commit that this
-hub has not seen, so the core also skips. Each checkpoint names the kernel's boot ID. If fewer than a quorum of current checkpoints are from the running
-boots, the store's first state is marked, and no generation is committed before the skip. The report only supplies a second clock and shows lost commits.
-Unlike a recovery, this skip keeps the release's sequence: a jump would hide the newer commands of a hub that returns later.
+**Machine images.** An image that includes the watermark equals a reboot. Each checkpoint names the kernel's boot ID. If fewer than a quorum of current checkpoints
+are from the running boots, the store's first state is marked, and no generation is committed before the connected hubs have reported. With none, `exclude` skips.
+A skip at every such reboot closed the case completely. It was built, and undone: see [bug-reboot-skip-counts-as-loss.md](bug-reboot-skip-counts-as-loss.md).
 
 **Wrong clocks.** A core whose clock no other confirmed used to skip at random, and a later recovery could then continue below that number. The
 simulation's checker excused it. The core now takes the time on which any two machines agree. With no hub and no such time it waits, because no tower could get its
@@ -28,16 +27,17 @@ The empty file of an earlier release counts by its modification time.
 
 | Case | Why it stays |
 | --- | --- |
+| An image is restored, and a hub reports that has not seen the later commits | It equals a plain reboot, which a skip harms |
 | The watermark directory is restored without a reboot, or with a snapshot of the memory | It equals a restart of the process. Skipping at each restart would make every upgrade jump, and would still miss the snapshot |
 | Two recoveries share no hub, and two clocks in each agree on the same wrong time | Random skips alone would collide with a probability of the commit count divided by 2^25 in *every* recovery, and exhaust 32 bits after about 250. A wider number would change the tower link |
 | A hub has reported, and no two clocks agree | The skip is random, with that probability. Waiting would block rollbacks in a fleet without time synchronization |
 | A new machine gets a `publish` from a deployment directory from before the first one, and reaches only empty hubs or, within a day of `init`, none | It equals a new fleet. Closing it requires the hubs before every first `publish`, or a first generation other than 1 |
 
-**Cost.** The numbers jump at each reboot of a single site, and when two of three core nodes are down together and one of them reboots. That makes one period's
-unacknowledged deltas stale, and holds the ledger's horizon for `deltas.verdict_retention_generations`. After such a reboot, `rollback` and `publish` wait for one hub
+**Cost.** The numbers jump at each reboot of a core without persistent watermarks. That makes one period's
+unacknowledged deltas stale, and holds the ledger's horizon for `deltas.verdict_retention_generations`. After a reboot with them, `rollback` and `publish` wait for one hub
 machine or for `exclude`, and for three poll intervals if a machine is absent. After a random skip, the state keeps its distance from the clock, so later skips with a
 confirmed clock are small again. Without one, each takes a 250th of the 32-bit range at first, and never more than a 64th of the rest, which makes collisions likelier
 after hundreds of reboots. The checkpoint and the state have new fields with defaults.
 
 **Test.** `tests/core/recovery/test_numbering.py` and `test_reboot.py`; in `test_command_survival.py`, `test_number_that_no_hub_has_seen_is_not_issued_again` and
-`test_core_with_a_watermark_and_an_empty_disk_accepts_no_first_publish`. Three expected failures show the open cases other than the random collision.
+`test_core_with_a_watermark_and_an_empty_disk_accepts_no_first_publish`. Expected failures show the open cases other than the random collision.

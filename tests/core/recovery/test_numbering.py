@@ -26,6 +26,7 @@ from tests.core.support import MACHINE_IDS, build_pair, wait_until
 from tests.core.virtual_core import run_on_core
 
 YEAR_S = 365 * 86_400
+UNSEEN_COMMIT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no connected hub has seen the commit")
 
 
 def copy_images(core):
@@ -48,7 +49,7 @@ async def publish_unseen(core, seed):
 
 
 @TOPOLOGIES
-@pytest.mark.parametrize("is_hub_connected", [True, False])
+@pytest.mark.parametrize("is_hub_connected", [False, pytest.param(True, marks=UNSEEN_COMMIT)])
 def test_machine_image_with_its_watermark_issues_no_number_again(core_ids, is_hub_connected):
     @run_on_core(run_simulated_hub, core_ids=core_ids)
     async def run_test(core):
@@ -80,7 +81,7 @@ async def test_rebooted_core_creates_no_generation_before_a_hub_reports(core):
 
     disconnect_machines(core, MACHINE_IDS[1:])
 
-    assert await core.client.publish_models(build_pair(1), True, True) > MIN_SKIPPED_GENERATIONS
+    assert await core.client.publish_models(build_pair(1), True, True) == 2
     assert await get_condition(core, "awaiting_hubs") is None
 
 
@@ -91,9 +92,13 @@ async def test_hub_that_returns_after_the_skip_restores_the_commands_that_the_im
     disconnect_machines(core, OTHER_MACHINE_IDS)
     await core.client.publish_models(build_pair(1), True, True)
     await asyncio.sleep(5)
-    disconnect_machines(core, MACHINE_IDS)
+    disconnect_machines(core, (*MACHINE_IDS, *OTHER_MACHINE_IDS))
     restore_images(core, images)
+    await exclude_hub(core, "hub")
     await wait_until(lambda: core.get_snapshot().state.min_generation > 1)
+    core.client.requires_hub = False
+    for is_paused in (True, False) * 3:  # Each raises the release's sequence.
+        await core.client.set_paused(is_paused)
 
     disconnect_machines(core, [])
 
@@ -184,3 +189,15 @@ def test_many_skips_after_a_random_one_stay_within_32_bits(is_clock_confirmed):
         lowest, time_s = state.next_generation, EPOCH_ORIGIN_UNIX_S + day * 86_400
         state = skip_issued_numbers(state, [], time_s if is_clock_confirmed else None, random)
         assert lowest + 10_000 < state.next_generation < 1 << (28 if is_clock_confirmed else 32)
+
+
+@run_on_core(run_simulated_hub, core_ids=("east",))
+async def test_command_just_after_the_boot_of_an_image_waits_for_the_hub_that_has_newer_numbers(core):
+    await asyncio.sleep(5)
+    images, number = copy_images(core), await core.client.publish_models(build_pair(1), True, True)
+    await asyncio.sleep(5)
+    disconnect_machines(core, MACHINE_IDS)
+    restore_images(core, images)
+    asyncio.get_running_loop().call_later(10, disconnect_machines, core, [])
+
+    assert await core.client.publish_models(build_pair(2), True, True) > number

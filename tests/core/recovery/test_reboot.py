@@ -3,11 +3,19 @@
 import asyncio
 from unittest import mock
 
-from cellcascade.core.recovery.numbering import MIN_SKIPPED_GENERATIONS
+import pytest
+from msgspec.structs import replace
+
+from cellcascade.admin.backup import restore_backup, write_backup
+from cellcascade.core.folding.batch_intake import BatchIntake
 from cellcascade.lab.simulation.daemons import SimulatedTower, run_simulated_hub
-from tests.core.recovery.test_core_loss import OTHER_MACHINE_IDS
-from tests.core.support import CORE_IDS, build_pair, wait_until
-from tests.core.virtual_core import run_on_core
+from cellcascade.lab.simulation.disk import VirtualDisk
+from cellcascade.link.rpc import RetryLaterError
+from tests.core.recovery.test_core_loss import OTHER_MACHINE_IDS, disconnect_machines, restore_disks, upload_delta
+from tests.core.recovery.test_delta_survival import find_generation
+from tests.core.recovery.test_duplicates import fold_without_hub
+from tests.core.support import CORE_IDS, MACHINE_IDS, build_batch, build_delta, build_pair, wait_until
+from tests.core.virtual_core import PERIOD_S, run_on_core
 
 
 def cut_power(core, restarted_ids, stopped_ids):
@@ -18,20 +26,18 @@ def cut_power(core, restarted_ids, stopped_ids):
 
 
 @run_on_core(run_simulated_hub, hub_ids=("hub", "other"))
-async def test_core_with_persistent_watermarks_waits_for_no_absent_hub(core):
+async def test_core_with_persistent_watermarks_waits_for_no_hub_and_skips_no_number(core):
     await core.client.publish_models(build_pair(1), True, True)
     for core_id in CORE_IDS:
         core.nodes[core_id].has_persistent_watermark = True
     cut_power(core, CORE_IDS, ("m2", *OTHER_MACHINE_IDS))
 
-    assert await core.client.roll_back() > MIN_SKIPPED_GENERATIONS
-    snapshot = core.get_snapshot()
-    assert snapshot.head.restores == 1 and not snapshot.state.unread_hub_ids
-    assert not core.list_events("core_state_recovered")
+    assert await core.client.roll_back() == 3
 
 
 @run_on_core(run_simulated_hub)
-async def test_core_nodes_that_reboot_in_turn_skip_no_number(core):
+async def test_core_nodes_that_reboot_in_turn_need_no_hub(core):
+    disconnect_machines(core, MACHINE_IDS)
     for core_id in CORE_IDS:
         core.nodes[core_id].has_persistent_watermark = True
         cut_power(core, [core_id], [])
@@ -55,3 +61,73 @@ async def test_tower_serves_from_the_watermarks_of_its_hub_while_the_core_waits_
     await wait_until(lambda: core.list_events("generation_activated"), timeout_s=20)
     assert core.list_events("generation_activated")[0]["generation"] == 2
     await wait_until(lambda: "waiting for other" in core.nodes["east"].context.conditions.get("awaiting_hubs", ""))
+
+
+async def reboot_core(core, has_watermark=False):
+    count = len(core.list_events("core_state_confirmed"))
+    core.nodes["east"].has_persistent_watermark = has_watermark
+    cut_power(core, ["east"], [])
+    await wait_until(lambda: len(core.list_events("core_state_confirmed")) > count)
+
+
+@pytest.mark.parametrize("has_watermark", [True, False])
+@run_on_core(run_simulated_hub, core_ids=("east",))
+async def test_reboot_keeps_the_hold_for_a_lost_pin_and_holds_no_later_delta(core, monkeypatch, has_watermark):
+    await fold_without_hub(core, held := build_delta(0))
+    for machine_id in MACHINE_IDS:
+        monkeypatch.setattr(core.nodes[machine_id].disk, "append_file", mock.Mock(side_effect=OSError("I/O error")))
+    disconnect_machines(core, [])
+    await core.client.set_pinned(2, True)
+    restore_disks(core)
+    monkeypatch.undo()
+    await asyncio.sleep(PERIOD_S)
+
+    await reboot_core(core, has_watermark)
+
+    delta, base = build_delta(1), core.get_snapshot().released.number
+    await upload_delta(core, replace(delta, content=replace(delta.content, base_generation=base)))
+    assert await find_generation(core, delta) and held.id not in core.get_snapshot().ledger
+
+
+@run_on_core(run_simulated_hub, core_ids=("east",), retained_generations=3)
+async def test_restored_generations_outlast_a_reboot(core):
+    await core.client.publish_models(build_pair(7), True, True)
+    await write_backup(core.client, backup := VirtualDisk())
+    for seed in range(1, 6):
+        await core.client.publish_models(build_pair(seed), True, True)
+        await asyncio.sleep(3)
+    restore_disks(core)
+    await restore_backup(core.client, backup)
+
+    await reboot_core(core)
+
+    for seed in (8, 9):
+        await core.client.publish_models(build_pair(seed), True, True)
+    assert {1, 2} <= set(core.get_snapshot().state.retained)
+
+
+@run_on_core(run_simulated_hub, core_ids=("east",))
+async def test_skipped_numbers_do_not_lower_the_weight_of_a_saved_delta(core, monkeypatch):
+    await asyncio.sleep(5)
+    monkeypatch.setattr(BatchIntake, "_add_batch", mock.AsyncMock(side_effect=RetryLaterError("busy")))
+    await upload_delta(core, delta := build_delta(0))
+    await reboot_core(core)
+    await core.client.publish_models(build_pair(1), True, True)
+    await asyncio.sleep(10)
+    monkeypatch.undo()
+
+    (entry,) = core.read_receipt(await find_generation(core, delta)).entries
+
+    assert entry.weight == build_batch(delta).entries[0].weight // 2
+
+
+@run_on_core(run_simulated_hub, core_ids=("east",), tower_count=25)
+async def test_canary_at_a_reboot_is_not_on_a_lost_branch(core):
+    await asyncio.sleep(5)
+    await upload_delta(core, build_delta(0))
+    await wait_until(lambda: core.get_snapshot().state.release.canary == 2)
+
+    await reboot_core(core)
+
+    state = core.get_snapshot().state
+    assert state.min_generation > 2 and not state.recovered_release.released < 2 < state.loss_min_generation

@@ -65,7 +65,7 @@ def adopt_records(state: CoreState, other: CoreState, chain: ManifestChain, numb
         elif record.verdict in ("in_trial", "healthy", "unverified"):
             verdict: Verdict = "healthy" if record.verdict == "healthy" else "unverified"
             is_unreleased = number > other.release.released and not (own and own.verdict != "replaced")
-            if is_unreleased or 0 < state.recovered_release.released < number < state.min_generation:
+            if is_unreleased or 0 < state.recovered_release.released < number < state.loss_min_generation:
                 reason = f"the core had continued with generation {state.min_generation}"
                 record = replace(record, verdict="replaced", reason=reason)
             elif (own and own.verdict == "rolled_back") or chain.is_rolled_back(number):

@@ -1,6 +1,7 @@
 """Suspends commits while the core's state may be old, until every hub has reported or an operator has excluded it."""
 
 import asyncio
+import contextlib
 from collections.abc import Mapping
 
 from msgspec.structs import replace
@@ -83,39 +84,46 @@ class RecoveryCoordinator:
             self._declaration, self._incomplete_s = None, asyncio.get_running_loop().time()
             self._leadership.suspension = None
             await self._exclusions.clear_hubs()
-            await self._skip_after_reboot()
+            await self._confirm_after_reboot()
 
     @property
     def _grace_s(self) -> float:
         return CONNECTED_POLL_COUNT * self._context.fleet.distribution.poll_interval_s
 
-    async def _skip_after_reboot(self) -> None:
-        """Skip the numbers that the core may have issued after a machine image, once connected hubs have reported.
+    async def _confirm_after_reboot(self) -> None:
+        """A rebooted machine may be a restored image. Let the connected hubs show that before the next generation.
 
-        The release keeps its sequence, so that a hub which returns later with a newer one still starts a recovery.
+        If none reports, `exclude` skips the numbers that the core may have issued since the image.
         """
         context, base, now_s = self._context, self._replica.snapshot, asyncio.get_running_loop().time()
         if not (base.state.is_skip_pending and self._leadership.can_commit()):
             self._skip_blocked_s = now_s
             context.conditions.pop(HUBS_CONDITION, None)
             return
-        try:
+        time_s = None
+        with contextlib.suppress(RetryLaterError):  # If no report follows, only the operator can have confirmed it.
             time_s = await self._reports.read_confirmed_time_s()
-        except RetryLaterError as error:
+        if not (reports := await self._reports.collect_reports(base.record.epoch)) and time_s is None:
             self._skip_blocked_s = now_s
-            context.conditions[HUBS_CONDITION] = f"the core has rebooted, and {error}"
+            context.conditions[HUBS_CONDITION] = (
+                "the core has rebooted, and no hub has reported; connect one, or run `cellcascade exclude HUB` "
+                "on a machine whose clock agrees with the core's"
+            )
             return
-        reports = await self._reports.collect_reports(base.record.epoch)
         for machine_id, report in reports.items():
             if report.release.sequence > base.state.release.sequence:  # It may have reached only the other site.
                 base = await self._replica.read_snapshot()
                 self._reports.add_report(machine_id, report.release, report.poll)
         is_ready = len(reports) == len(context.fleet.machines_by_id) or now_s > self._skip_blocked_s + self._grace_s
         if is_ready and base.state.is_skip_pending and not self._reports.needs_recovery():
-            releases = [report.release for report in reports.values()]
-            state = skip_issued_numbers(base.state, releases, time_s, context.random)
-            state = replace(state, release=base.state.release, recovered_release=base.state.release)
-            await self._replica.commit_state(base, state.update_release())
+            state = replace(base.state, is_skip_pending=False)
+            if not reports:
+                state = replace(
+                    skip_issued_numbers(state, [], time_s, context.random),
+                    earlier_min_generation=state.loss_min_generation,
+                    excluded_hub_ids=tuple(context.fleet.hubs_by_id),
+                ).update_release()
+            await self._replica.commit_state(base, state)
             context.log.emit_event("core_state_confirmed", head=state.release.head)
 
     async def _recover_if_ready(self) -> None:

@@ -34,7 +34,7 @@ async def find_duplicate_generations(
 
     def is_on_other_branch(number: int, tip: int) -> bool:
         """A second fold can give equal weights, and missing manifests can hide that `tip` descends from `number`."""
-        if state.recovered_release.released < number < state.min_generation <= tip and number not in contained:
+        if state.recovered_release.released < number < state.loss_min_generation <= tip and number not in contained:
             return True
         if any(key > number and manifests[key].tower == manifests[number].tower for key in (tip, *ancestors[tip])):
             return manifests[number].kind == "learned"

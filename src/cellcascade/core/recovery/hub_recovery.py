@@ -74,7 +74,12 @@ class HubRecovery:
             is_intact = is_intact and freshness is Freshness.UNKNOWN and await self._is_complete(stale, number)
         if is_intact:
             if stale.head or self._has_lost_state:  # A commit that no hub has seen may have used the next number.
-                state = await self._skip_numbers(replace(state, recovered_release=state.release), [own, *others])
+                state = await self._skip_numbers(state, [own, *others])
+                if state.list_unread_pins() or (stale.head is None and state.recovered_release.head):
+                    # An earlier loss still awaits `restore`.
+                    state = replace(state, earlier_min_generation=stale.state.loss_min_generation)
+                else:  # A head that is not released yet is not on a lost branch.
+                    state = replace(state, recovered_release=replace(stale.state.release, released=state.release.head))
                 state = state.update_release()
             await self._replica.commit_state(base, state)
             self._context.log.emit_event("core_state_confirmed", head=newest.head)

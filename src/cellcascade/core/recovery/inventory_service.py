@@ -13,7 +13,7 @@ from cellcascade.core.recovery.hub_reports import list_majority_hubs
 from cellcascade.core.store.branches import add_branch_tip
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
-from cellcascade.core.store.state import CoreState, Snapshot
+from cellcascade.core.store.state import Snapshot
 from cellcascade.delta.messages import REPORT_INVENTORY, Inventory, InventoryStatus
 from cellcascade.errors import InputError
 from cellcascade.link.identity.keyring import Keyring
@@ -83,12 +83,12 @@ class InventoryService:
         is_late = asyncio.get_running_loop().time() > self._min_generation_s + fleet.release.generation_period_s
         explanation = (
             f"the core has not read back the generations of {', '.join(unread_ids)}; hubs hold the deltas from before "
-            f"generation {state.min_generation} until each of them returns, or is removed from the fleet file"
+            f"generation {state.loss_min_generation} until each of them returns, or is removed from the fleet file"
         )
-        if (lost_pins := _list_unread_pins(state)) and not unread_ids:
+        if (lost_pins := state.list_unread_pins()) and not unread_ids:
             explanation = (
                 f"the core has lost the pinned generations {lost_pins}; hubs hold the deltas from before generation "
-                f"{state.min_generation} until `restore` returns those generations, or `unpin` gives them up"
+                f"{state.loss_min_generation} until `restore` returns those generations, or `unpin` gives them up"
             )
         is_reported = self._leadership.can_commit() and (
             (is_late or state.excluded_hub_ids) if unread_ids else lost_pins
@@ -115,7 +115,7 @@ class InventoryService:
         blocked = {*missing_lineages, *map(offers.__getitem__, needed)}
         blocked.update(key for key in inventory.lineages if snapshot.head is None or self._intake.is_round_full(key))
         required = state.release.list_required_generations()
-        min_base_generation = state.min_generation if state.unread_hub_ids or _list_unread_pins(state) else 0
+        min_base_generation = state.loss_min_generation if state.unread_hub_ids or state.list_unread_pins() else 0
         return InventoryStatus(
             snapshot.ledger.get_horizon(hub_id),
             state.min_generation,
@@ -156,13 +156,6 @@ class InventoryService:
             self._leadership.check_can_commit()
             await replica.commit_snapshot(await adopt_generations(context, replica, base, [number]))
         fetcher.unpin_blobs()
-
-
-def _list_unread_pins(state: CoreState) -> list[int]:
-    """Return the lost pinned generations that may contain deltas which hubs still hold. `restore` must keep them."""
-    recovered = state.recovered_release
-    lost = (number for number in state.release.pinned if number not in state.retained)
-    return [number for number in lost if number > recovered.released or number in recovered.branch_tips]
 
 
 def _is_known(snapshot: Snapshot, number: int) -> bool:

@@ -55,4 +55,8 @@ def skip_issued_numbers(
         min_generation * MAX_RELEASES_PER_GENERATION, *(item.sequence for item in (state.release, *releases))
     )
     release = replace(migrate_release(state.release), sequence=sequence)
-    return replace(state, release=release, min_generation=min_generation, is_skip_pending=False)
+    if state.recovered_until >= state.next_generation:  # It counts commits.
+        state = replace(state, recovered_until=state.recovered_until + min_generation - state.next_generation)
+    return replace(
+        state, release=release, min_generation=min_generation, earlier_min_generation=0, is_skip_pending=False
+    )

@@ -107,16 +107,29 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
     """An import that waits for the trial of another generation."""
     superseded_request_id: str = ""
     """The last queued import that a later one has removed. Its command may still be running."""
+    earlier_min_generation: int = 0
+    """If no loss was found at the last skip, the `min_generation` that belongs to `recovered_release`; else 0."""
     skip_offset: int = 0
     """How far the numbers are ahead of the clock since a random skip. Later skips add it, instead of a random count."""
     is_skip_pending: bool = False
-    """The store started from rebooted machines. They may be restored images, so `next_generation` may be in use."""
+    """The store started from rebooted machines. They may be restored images, so it needs a hub's report or a skip."""
     suspect_ancestors: dict[int, int] = {}
     """By generation, the import that it is, copies or descends from, and that the outcomes of one tower would fail."""
 
     @property
     def next_generation(self) -> int:
         return max(self.release.head + 1, self.min_generation)
+
+    @property
+    def loss_min_generation(self) -> int:
+        """The first number after the last loss of state. A skip after a reboot does not change it."""
+        return self.earlier_min_generation or self.min_generation
+
+    def list_unread_pins(self) -> list[int]:
+        """Return the lost pinned generations that may contain deltas which hubs hold. `restore` must keep them."""
+        recovered = self.recovered_release
+        lost = (number for number in self.release.pinned if number not in self.retained)
+        return [number for number in lost if number > recovered.released or number in recovered.branch_tips]
 
     @property
     def branch_tips(self) -> tuple[int, ...]:
@@ -259,7 +272,7 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
         """Return `to`. The default is the released generation if a newer one is in trial, else its rollback target."""
         release = self.release
         # The stage of an interrupted import is about to start again or, if it is lost, was open until the recovery.
-        is_stage_open = self.interrupted_import in self.retained or release.released == self.min_generation
+        is_stage_open = self.interrupted_import in self.retained or release.released == self.loss_min_generation
         if to is None and release.released and self.interrupted_import and is_stage_open:
             return release.released
         if to is None:

@@ -208,12 +208,23 @@ class DeltaSubmitter:
             content = msgspec.msgpack.decode(data, type=Delta).content
             if (lineage := content.lineage) not in builders:
                 builders[lineage] = BatchBuilder(lineage, hub_id, fleet.learning)
-            builders[lineage].add_delta(data, machine_ids, head.number - content.base_generation)
+            builders[lineage].add_delta(
+                data, machine_ids, self._count_generations(content.base_generation, head.number)
+            )
 
         for delta_id in saved_ids[:MAX_BATCH_DELTA_COUNT]:
             if data := await self._store.read_copy(delta_id):
                 await asyncio.to_thread(add_delta, data, holders[delta_id])
         return list(builders.values())
+
+    def _count_generations(self, base: int, head: int) -> int:
+        """Return the staleness of a delta, without the numbers that the core has last skipped."""
+        if not base < (first := self._status.min_generation) <= head:
+            return head - base
+        last = base
+        while last + 1 < first and self._view.get_manifest(last + 1):
+            last += 1
+        return last - base + head - first + 1
 
     async def _submit_batch(self, site_id: str, builder: BatchBuilder, horizon: int) -> None:
         batch = await asyncio.to_thread(builder.build_batch)

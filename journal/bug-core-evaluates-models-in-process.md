@@ -18,4 +18,7 @@ Rows that crash the deferred validation may come from one tower, so they do not 
 
 A round and an attempt of a deferred validation each start one child, and an import two. Rollbacks start none.
 
+The lab runs a core that shares its machine at idle priority, which magnifies this. In `canary_rollback` on 7 CPUs that were over 90% busy, the first import
+under load took 28 s with children and 7 s without, in one run each. Neither run released the healthy import in time; with half of the towers, it passed.
+
 **Tests.** `tests/core/folding/test_child_process.py`.

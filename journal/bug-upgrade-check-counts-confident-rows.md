@@ -37,7 +37,10 @@ A call returns its rows together, so an escalation that takes 20 to 60 ms is on 
 therefore requires nearly every call to take under 20 ms. No event of a tower accounted for more than 20 of the 270 or so remaining late requests of a run.
 No cause in the product was found. The check needs idle CPUs of its own.
 
-Four of these runs also reported 2 to 22 changed answers, with differences near 0.001. In the run that was examined in full, each of the 22 involved a compact row, which
+A sixth run had those CPUs to itself, with no withheld time and about 38% idle. All 20,961 escalations were on time, and 0.4% of the requests had late
+rows. It still failed: 96.2% before the upgrade, 99.7% during it, 97.3% after it, and 94.2% during the key rotation and the commands that follow it.
+
+Four of the first five runs also reported 2 to 22 changed answers, with differences near 0.001. In the run that was examined in full, each of the 22 involved a compact row, which
 a tower sends while its link is busy. The record now marks those as `REDUCED_PRECISION`; they still fail the check.
 
 Test: `tests/upgrade/test_rehearsal_check.py`.

@@ -132,3 +132,12 @@ async def test_nothing_is_pushed_over_the_settings_of_a_core_that_cannot_show_th
     monkeypatch.setattr(messages, "CoreSettings", lambda version, fleet, package, nonce: CoreSettings(version, fleet))
     with pytest.raises(InputError, match="out of date"):
         await core.push(directory=old)
+
+
+async def test_a_pulled_directory_reuses_the_id_of_a_tower_that_it_has_no_record_of(core):
+    old = core.copy_directory("old")
+    await core.push(lambda deployment: deployment.add_tower("added", "hub-1"))
+    await core.push(lambda deployment: deployment.remove_tower("added"))
+    await core.pull(old)
+    await core.push(lambda deployment: deployment.add_tower("added", "hub-1"), old)
+    assert not is_revoked(read_certificate(old / "credentials/added"), core.get_settings().revoked_certificates)

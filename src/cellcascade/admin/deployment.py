@@ -12,7 +12,6 @@ import contextlib
 import fcntl
 import itertools
 import re
-from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -259,9 +258,12 @@ class Deployment:
             for count in range(revocation_count)
         }
 
-    def _count_revocations(self) -> dict[str, int]:
-        """Return the `revocation_count` of each holder's next certificate. A restored fleet file does not lower it."""
-        counts: dict[str, int] = {}
+    def _count_revocations(self, holder_ids: Iterable[str] = ()) -> dict[str, int]:
+        """Return the `revocation_count` of the next certificate of `holder_ids` and of each holder with a record.
+
+        A restored fleet file does not lower it. A pulled directory has no record of a removed, revoked node.
+        """
+        counts = dict.fromkeys(holder_ids, 0)
         for record in self._issued:
             counts[record.id] = max(counts.get(record.id, 0), record.revocation_count)
         for holder_id in counts:
@@ -462,7 +464,7 @@ class Deployment:
         kept_ids = {} if replace_keys else self.read_certificates(roles)
         revoked = self.fleet.revoked_certificates
         renewed_ids = {key for key, record in self._get_newest_records().items() if not record.is_revoked(revoked)}
-        counts = defaultdict(int, self._count_revocations())
+        counts = self._count_revocations(roles)
         records = [
             IssuedCertificate(
                 holder_id,

@@ -14,4 +14,5 @@ could otherwise end the service of all.
 worker's other generations, as does every crash of the most urgent one. That costs fallbacks and no wrong answer. Only a
 process for each generation would avoid it ([worker-isolation.md](worker-isolation.md)).
 
-**Test.** `test_generation_whose_calls_end_workers_is_suspended_until_it_is_the_most_urgent`.
+**Test.** `test_generation_whose_calls_end_workers_is_suspended_until_it_is_the_most_urgent`. The remainder is
+`test_crash_in_a_call_of_the_released_generation_ends_no_process_that_serves_another`, marked `xfail`.

@@ -1,5 +1,6 @@
 import asyncio
 import dataclasses
+from unittest import mock
 
 import msgspec
 import numpy as np
@@ -10,13 +11,13 @@ from cellcascade.delta.content import build_delta_content
 from cellcascade.delta.records import Delta, DeltaId
 from cellcascade.delta.sample import SampleOrigin
 from cellcascade.hub.deltas.screening import CONDITION_NAME, HubScreening, TowerScreening
-from tests.hub.deltas.delta_cluster import run_on_cluster
+from tests.hub.deltas.delta_cluster import MACHINE_IDS, build_chunk, run_on_cluster
 from tests.model.synthetic import draw_rows
 
 
-def encode_delta(tower_index, period, excess_loss=0.0, scale=1.0, end_unix_s=None):
+def encode_delta(tower_index, period, excess_loss=0.0, scale=1.0, end_unix_s=None, feature_count=8):
     rows = draw_rows(32, seed=100 * period + tower_index)
-    rows = dataclasses.replace(rows, features=rows.features * np.float32(scale))
+    rows = dataclasses.replace(rows, features=rows.features[:, :feature_count] * np.float32(scale))
     origin = SampleOrigin(f"tower-{tower_index}", 1000, period, excess_loss, end_unix_s)
     content = build_delta_content(period, 1, np.ones(4, np.float32), 100, rows, origin)
     return msgspec.msgpack.encode(Delta(DeltaId(origin.tower_id, "0" * 16, period), content))
@@ -46,6 +47,16 @@ def test_faulty_tower_is_refused_from_its_second_period_until_it_is_repaired(fau
     assert (screen_period(screening, 4), conditions) == ([], {})
 
 
+@pytest.mark.parametrize(("change_period", "expected_refusals"), [(2, [[], [], [0], [0]]), (3, [[], [0], [0], [0]])])
+def test_faulty_tower_is_refused_after_the_feature_count_changes(change_period, expected_refusals):
+    screening, feature_counts = TowerScreening({}), {period: 7 + (period >= change_period) for period in (1, 2, 3, 4)}
+    refusals = [
+        screen_period(screening, period, {"scale": 1000}, feature_count=count)
+        for period, count in feature_counts.items()
+    ]
+    assert refusals == expected_refusals
+
+
 def test_drift_of_all_towers_refuses_none():
     screening = TowerScreening({})
     for period, excess_loss in enumerate((0, 0, 2, 2, 1, 0), 1):
@@ -69,13 +80,25 @@ def test_drift_during_an_outage_refuses_none_of_the_queued_deltas():
 @pytest.mark.parametrize("excess_losses", [(0, 2, 2, 2), (0, 0.9, 2, 2)], ids=["between_periods", "within_a_period"])
 @pytest.mark.parametrize("lag_count", [1, 2])
 def test_drift_refuses_no_tower_that_empties_its_outbox_faster_than_the_others(excess_losses, lag_count):
-    screening = TowerScreening({})
+    assert list_refusals_of_lagging_uploads(excess_losses, lag_count, has_end_times=True) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-screening-refuses-drift.md")
+def test_drift_refuses_no_faster_tower_whose_samples_have_no_end_time():
+    assert list_refusals_of_lagging_uploads((0, 2, 2, 2), lag_count=2, has_end_times=False) == []
+
+
+def list_refusals_of_lagging_uploads(excess_losses, lag_count, has_end_times):
+    screening, refusals = TowerScreening({}), []
     screen_period(screening, 1)
     for step in range(4 + lag_count):  # Each upload takes a period, and tower 0 is `lag_count` deltas ahead.
         for index in range(8):
             if 0 <= (position := step - lag_count * (index > 0)) < 4:
-                data = encode_delta(index, 2 + position, excess_losses[position], end_unix_s=2 + position + index / 10)
-                assert not screening.screen_delta(data, now_s=6 + step, period_s=1, now_unix_s=6 + step)
+                end_unix_s = 2 + position + index / 10 if has_end_times else None
+                data = encode_delta(index, 2 + position, excess_losses[position], end_unix_s=end_unix_s)
+                if screening.screen_delta(data, now_s=6 + step, period_s=1, now_unix_s=6 + step):
+                    refusals.append((index, step))
+    return refusals
 
 
 @pytest.mark.parametrize(
@@ -126,3 +149,15 @@ async def test_sample_of_a_removed_or_long_silent_tower_is_forgotten(cluster, is
         await asyncio.sleep(7 * period_s)
     screening.screen_delta(encode_delta(1, 3))
     assert CONDITION_NAME not in context.conditions
+
+
+@run_on_cluster
+async def test_error_in_screening_stops_neither_an_upload_nor_a_repair(cluster):
+    with mock.patch.object(TowerScreening, "screen_delta", side_effect=ValueError("injected")):
+        cluster.isolate_machine("c")
+        await cluster.send_chunk("a", chunk := build_chunk(10))
+        assert cluster.list_holders(chunk) == ["a", "b"]
+        cluster.network.blocked_pairs.clear()
+        await asyncio.sleep(10)
+    assert cluster.list_holders(chunk) == list(MACHINE_IDS)
+    assert {event["node"] for event in cluster.list_events("screening_failed")} == set(MACHINE_IDS)

@@ -197,6 +197,15 @@ async def test_most_urgent_generation_and_one_whose_worker_is_killed_stay_in_ser
         assert not any(report.error for report in (await hub.crash_worker(manifests, max(numbers))).values())
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-crashing-call-ends-other-generations.md")
+async def test_crash_in_a_call_of_the_released_generation_ends_no_process_that_serves_another(hub):
+    released, other = hub.save_generation(16), hub.save_generation(1)
+    await hub.pool.set_generations([other])
+    serving_pids = hub.list_worker_pids()
+    await hub.crash_worker([released, other], 16)
+    assert all(map(psutil.pid_exists, serving_pids))
+
+
 async def test_load_that_never_ends_fails_after_its_timeout(hub, monkeypatch):
     first, endless = hub.save_generation(1), hub.save_generation(14, create_mlp((FEATURE_COUNT, 32), HEADS, 0))
     await hub.pool.set_generations([first])

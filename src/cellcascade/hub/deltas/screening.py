@@ -3,6 +3,7 @@
 import asyncio
 import math
 import time
+import traceback
 from collections.abc import Container
 from typing import NamedTuple
 
@@ -13,6 +14,7 @@ from cellcascade.delta.records import MAX_STALENESS, Delta, DeltaId
 from cellcascade.delta.sample import decode_sample
 from cellcascade.model.spec import Floats
 from cellcascade.node.context import NodeContext
+from cellcascade.node.log import FailureLog
 
 CONDITION_NAME = "faulty_towers"
 
@@ -34,6 +36,15 @@ class _Observation(NamedTuple):
     explanation: str | None = None
     """Why the sample was an outlier, if it was."""
     is_faulty: bool = False
+
+
+def _select_first_outlier(previous: _Observation | None, summary: Floats) -> _Observation | None:
+    """Summaries of different feature counts are not comparable, so only a tower that was faulty keeps its outlier."""
+    if previous is None or (first := previous.first_outlier) is None:
+        return None
+    if len(first.summary) == len(summary):
+        return first
+    return first._replace(summary=summary) if previous.is_faulty else None
 
 
 class TowerScreening:
@@ -66,7 +77,7 @@ class TowerScreening:
             content, summary = delta.content, summarize_sample(sample)
             end_unix_s = now_unix_s if sample.origin.end_unix_s is None else min(sample.origin.end_unix_s, now_unix_s)
             new = _Observation(delta.id, content.base_generation, content.lineage, summary, now_s, end_unix_s)
-            self._add_observation(new, previous.first_outlier if previous else None, period_s)
+            self._add_observation(new, _select_first_outlier(previous, summary), period_s)
             self._update_condition()
         observation = self._observations[delta.id.tower_id]
         return observation.explanation if observation.is_faulty else None
@@ -115,8 +126,17 @@ class HubScreening:
     def __init__(self, context: NodeContext) -> None:
         self._context = context
         self._screening = TowerScreening(context.conditions)
+        self._failures = FailureLog(context.log, "screening_failed")
 
     def screen_delta(self, data: bytes) -> str | None:
+        """Return why the delta's tower is faulty, or None. An error refuses nothing, and is only logged."""
+        try:
+            return self._compare_sample(data)
+        except Exception as error:  # A repair of copies calls this, and the core screens the samples again.
+            self._failures.record_failure(error, traceback=traceback.format_exc())
+            return None
+
+    def _compare_sample(self, data: bytes) -> str | None:
         fleet, now_s = self._context.fleet, asyncio.get_running_loop().time()
         period_s = fleet.learning.delta_period_s
         tower_ids = {tower.id for tower in fleet.towers_by_hub_id[fleet.get_hub(self._context.node_id).id]}

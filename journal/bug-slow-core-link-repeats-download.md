@@ -21,4 +21,4 @@ is one run on daemons:
 outage of over 3 s, a download needs up to 16 s to regain its full pipeline. An owner whose reads hang while it answers
 polls slows a download about three times as much as before.
 
-**Test.** `tests/hub/generations/test_slow_core_link.py` shows the window. The other steps were measured only on daemons.
+**Test.** `tests/hub/generations/test_slow_core_link.py` has a test for each step, which fails without that step.

@@ -12,7 +12,6 @@ from cellcascade.background.jobs import run_job
 from cellcascade.errors import InputError
 from cellcascade.generation.chain import list_release_generations
 from cellcascade.generation.manifest import Manifest, ModelRef, Release, Signed
-from cellcascade.generation.manifest_store import ManifestStore
 from cellcascade.generation.messages import ACTIVATION_QUORUM, POLL_HUB, RECORD_ACTIVATION, WATCH_HUB, Activation
 from cellcascade.generation.model_fetch import ModelFetcher, list_download_inputs
 from cellcascade.generation.model_store import copy_model, list_model_blobs
@@ -28,6 +27,7 @@ from cellcascade.storage.blob_ref import BlobRef
 from cellcascade.storage.blob_store import BlobStore, MissingBlobError
 from cellcascade.storage.disk import Disk
 from cellcascade.storage.record_file import read_dispensable_record, write_record
+from cellcascade.tower.generations.disk_queue import DiskQueue, QueuedManifestStore
 from cellcascade.tower.generations.state import TowerGenerationState
 
 PrepareGeneration = Callable[[Manifest, Model], Awaitable[Callable[[], None]]]
@@ -59,7 +59,9 @@ class TowerGenerationSync:
         self._prepare_generation = prepare_generation
         self._blobs = BlobStore(context.disk)
         self._fetcher = ModelFetcher(context, self._blobs)
-        self._store = ManifestStore(context.disk, keyring)
+        self._writes, self._collections = DiskQueue(context.log), DiskQueue(context.log)
+        """Separate, because a garbage collection also waits for the background process."""
+        self._store = QueuedManifestStore(context.disk, keyring, self._writes)
         self._has_persistent_watermark = context.has_persistent_watermark
         self._state = TowerGenerationState(context.node_id, self._store, self._has_persistent_watermark)
         self._unreachable_ids: set[str] = set()
@@ -88,6 +90,8 @@ class TowerGenerationSync:
             self._context.log.emit_event("watermark_unavailable")
         self._start_time = asyncio.get_running_loop().time()
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._writes.run())
+            tasks.create_task(self._collections.run())
             tasks.create_task(self._install_generations())
             tasks.create_task(self._poll_hub(tasks))
 
@@ -259,13 +263,14 @@ class TowerGenerationSync:
         if manifest.tower.spec in self._recent_models:  # A rollback does not wait for the background process.
             self._state.handle_download_finish(manifest.number)
             return
-        await self._collect_garbage(unfinished=manifest)
         machine_ids = self._list_machine_ids()
         self._context.random.shuffle(machine_ids)
         source = PeerSource(self._transport, machine_ids, self._unreachable_ids)
-        history = [entry.tower for entry in self._store.manifests.values()]
 
         async def fetch_model() -> None:
+            await self._collect_garbage(unfinished=manifest)
+            await self._collections.wait_until_empty()  # An earlier collection would delete the new files.
+            history = [entry.tower for entry in self._store.manifests.values()]
             self._patched_model = None  # Frees the previous result before the next is allocated.
             self._patched_model = await self._fetcher.fetch_model(source, manifest.tower.spec, history)
 
@@ -298,7 +303,7 @@ class TowerGenerationSync:
             if not self._state.get_active():
                 await self._make_records_current(number)
         if number > self._watermark_number:
-            await asyncio.to_thread(self._write_activation, self._store.signed_manifests[number])
+            await self._write_activation(self._store.signed_manifests[number])
         self._state.handle_activation(number)
         self._context.log.emit_event(
             "generation_activated",
@@ -345,26 +350,30 @@ class TowerGenerationSync:
             with contextlib.suppress(OSError):  # Without the file, the next process writes to two machines again.
                 await asyncio.to_thread(write_record, self._context.watermark, RECORD_KEY_FILE, key)
 
-    def _write_activation(self, signed: Signed) -> None:
-        data = msgspec.msgpack.encode(signed)
-        self._context.watermark.write_file(ACTIVATION_FILE, data)
-        with contextlib.suppress(OSError):  # A full disk must not block a rollback.
-            self._context.disk.write_file(ACTIVATION_FILE, data)
+    async def _write_activation(self, signed: Signed) -> None:
+        """A data disk that is full or stalled must not block a rollback."""
+        context, data = self._context, msgspec.msgpack.encode(signed)
+        await asyncio.to_thread(context.watermark.write_file, ACTIVATION_FILE, data)
+        await self._writes.submit_operation(lambda: asyncio.to_thread(context.disk.write_file, ACTIVATION_FILE, data))
 
     async def _collect_garbage(self, unfinished: Manifest | None, is_disk_full: bool = False) -> None:
         numbers = self._state.evict_models(is_disk_full)
         manifests = self._store.manifests
         oldest = max(manifests) - self._context.fleet.distribution.retained_patch_count
-        await self._store.prune_manifests(
-            lambda number: number > oldest or number in numbers or self._state.is_target(number)
-        )
         specs = [manifests[number].tower.spec for number in sorted(numbers) if number in manifests]
         release = self._state.release
         restorable = {self._state.get_active(), *list_release_generations(release)} & numbers & manifests.keys()
         restorable_specs = {manifests[number].tower.spec for number in restorable}
         self._recent_models = {ref: model for ref, model in self._recent_models.items() if ref in restorable_specs}
-        history = [manifest.tower for manifest in manifests.values()]
-        await run_job(_delete_blobs, self._blobs, specs, unfinished.tower.spec if unfinished else None, history)
+
+        async def delete_files() -> None:
+            await self._store.prune_manifests(
+                lambda number: number > oldest or number in numbers or self._state.is_target(number)
+            )
+            history = [manifest.tower for manifest in manifests.values()]
+            await run_job(_delete_blobs, self._blobs, specs, unfinished.tower.spec if unfinished else None, history)
+
+        await self._collections.submit_operation(delete_files)
 
 
 def _delete_blobs(blobs: BlobStore, specs: list[BlobRef], unfinished: BlobRef | None, history: list[ModelRef]) -> None:

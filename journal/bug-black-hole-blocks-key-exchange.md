@@ -9,7 +9,6 @@ retransmits unchanged.
 **Fix.** The tower sets `TCP_MAXSEG` before it connects, which limits both directions to the minimum MTU.
 
 **Cost.** A captured exchange has 9 packets up and 7 down, instead of 7 and 5 or 6, and about 100 more bytes each way.
-The prepaid size is unchanged without a tunnel, and covers the tunnel header of a ninth packet with one. Links between
-hubs and the core keep the kernel's segment size, because their budgets count packets of `mtu_bytes`.
+The prepaid size is unchanged without a tunnel, and covers the tunnel header of a ninth packet with one.
 
 **Test.** `test_key_exchange_uses_no_packet_above_the_minimum_mtu`.

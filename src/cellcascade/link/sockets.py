@@ -7,6 +7,7 @@ import struct
 import time
 from typing import Any
 
+from cellcascade.config.links import MIN_IP_PACKET_BYTES
 from cellcascade.errors import InputError
 
 MAX_DATAGRAM_BYTES = 9000
@@ -14,6 +15,8 @@ RECEIVE_BUFFER_BYTES = SEND_BUFFER_BYTES = 4 << 20
 RECEIVE_BATCH_SIZE = 64
 LISTEN_BACKLOG = 1024
 MAX_RECEIVE_DELAY_S = 1.0
+MAX_SEGMENT_BYTES = MIN_IP_PACKET_BYTES - 60
+"""Less the IPv6 and TCP headers. It includes the TCP options."""
 
 _SO_TIMESTAMP = 29
 _TIMEVAL = struct.Struct("ll")
@@ -47,6 +50,12 @@ def bind_socket(kind: socket.SocketKind, host: str, port: int) -> socket.socket:
         address = f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
         raise InputError(f"cannot listen on {address}: {error.strerror}") from error
     return bound
+
+
+def limit_segment_size(tcp_socket: socket.socket) -> socket.socket:
+    """Make later connections of `tcp_socket` pass an MTU black hole. The peer keeps to the announced size too."""
+    tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, MAX_SEGMENT_BYTES)
+    return tcp_socket
 
 
 async def wait_until_readable(bound: socket.socket) -> None:

@@ -8,7 +8,7 @@ import pytest
 
 from cellcascade.admin.authority import create_authority
 from cellcascade.config.fleet import CoreNode, Role
-from cellcascade.config.links import LinkSettings
+from cellcascade.config.links import MIN_IP_PACKET_BYTES, LinkSettings
 from cellcascade.generation.transfer import PeerSource
 from cellcascade.link.budget.http_budget import compute_chunk_bytes, compute_share_mbps, estimate_wire_bytes
 from cellcascade.link.http import transport as transport_module
@@ -17,6 +17,7 @@ from cellcascade.link.http.transport import HttpTransport
 from cellcascade.link.identity.credentials import CA_CERTIFICATE_FILE, load_credentials
 from cellcascade.link.relay import RelayTransport
 from cellcascade.link.rpc import RejectedError, RetryLaterError, UnreachableError
+from cellcascade.link.sockets import bind_socket
 from tests.link.network import BULK_ECHO, ECHO, OPERATOR_ECHO, EchoRequest, EchoResponse, skip_without_ipv6
 from tests.telemetry.support import find_free_port
 
@@ -133,6 +134,19 @@ async def test_calls_over_ipv6_count_the_larger_header(network):
     request_bytes = len(msgspec.msgpack.encode(EchoRequest(b"", 0)))
     ipv4_bytes = estimate_wire_bytes(request_bytes, network.fleet.links)
     assert network.contexts["a0"].metrics["link_bytes_total:up"] == ipv4_bytes + 2 * 20
+
+
+async def test_call_to_the_core_uses_no_packet_above_the_minimum_mtu_and_counts_each(network):
+    transport = await create_transport(network)
+    with bind_socket(socket.SOCK_STREAM, *network.fleet.get_address("a0", "core")) as listener:
+        call = asyncio.create_task(transport.call_method("core", ECHO, EchoRequest(bytes(100_000)), 20))
+        connection, _ = await asyncio.wait_for(asyncio.get_running_loop().sock_accept(listener), 20)
+    with connection:
+        payload_bytes = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG)
+    with pytest.raises(UnreachableError):
+        await call
+    assert payload_bytes + 60 <= MIN_IP_PACKET_BYTES
+    assert network.contexts["a0"].metrics["link_bytes_total:up"] >= 100_000 * (1 + 2 * 52 / payload_bytes)
 
 
 async def test_calls_that_time_out_in_a_sites_backlog_share_one_handshake(network):

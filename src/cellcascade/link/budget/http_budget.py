@@ -21,6 +21,7 @@ from cellcascade.link.budget.buckets import (
 from cellcascade.link.budget.tower_budget import IPV6_TCP_HEADER_BYTES
 from cellcascade.link.http.protocol import MAX_CHUNK_BYTES
 from cellcascade.link.rpc import Priority
+from cellcascade.link.sockets import MAX_SEGMENT_BYTES
 
 CORE_CALLER_SHARE = 0.4
 """The share of each end of a core-to-core link. The remainder is left to etcd."""
@@ -30,6 +31,8 @@ CHUNK_DURATION_S = 0.05
 MAX_CONTROL_EXCHANGE_BYTES = 64 << 10
 MESSAGE_OVERHEAD_BYTES = 400
 """HTTP headers and TLS framing of one request or response."""
+SEGMENT_PAYLOAD_BYTES = MAX_SEGMENT_BYTES - 12
+"""Less the TCP timestamp option."""
 MIN_BUDGET_WAIT_S = 0.002
 
 
@@ -53,7 +56,7 @@ def estimate_wire_bytes(body_bytes: int, settings: LinkSettings, is_ipv6: bool =
     """Return the size of a message with its TLS records, TCP segments and one acknowledgement for each segment."""
     stream_bytes = MESSAGE_OVERHEAD_BYTES + body_bytes + body_bytes // 512
     header_bytes = IPV6_TCP_HEADER_BYTES if is_ipv6 else IP_TCP_HEADER_BYTES
-    segment_count = math.ceil(stream_bytes / (settings.max_ip_packet_bytes - header_bytes))
+    segment_count = math.ceil(stream_bytes / SEGMENT_PAYLOAD_BYTES)
     return stream_bytes + 2 * segment_count * (header_bytes + settings.tunnel_overhead_bytes)
 
 

@@ -10,12 +10,11 @@ from typing import Annotated, Any
 
 import msgspec
 
-from cellcascade.config.links import MIN_IP_PACKET_BYTES
 from cellcascade.errors import DECODE_ERRORS
 from cellcascade.link.datagram.envelope import FORMAT_VERSION
 from cellcascade.link.identity.credentials import Credentials, PeerCertificate, format_server_name
 from cellcascade.link.rpc import RejectedError, UnreachableError
-from cellcascade.link.sockets import wait_until_readable
+from cellcascade.link.sockets import limit_segment_size, wait_until_readable
 from cellcascade.node.context import NodeContext
 from cellcascade.node.notifier import Notifier
 
@@ -23,8 +22,6 @@ FIRST_BYTE_TIMEOUT_S = 2.0
 HANDSHAKE_TIMEOUT_S = 5.0
 SESSION_LIFETIME_S = 6 * 3600.0
 """The hub discards a session at this age. The tower replaces it earlier."""
-MAX_SEGMENT_BYTES = MIN_IP_PACKET_BYTES - 60
-"""Less the IPv6 and TCP headers. The peer keeps to it too, so the exchange passes an MTU black hole both ways."""
 _ALPN_PROTOCOL = f"cellcascade-link/{FORMAT_VERSION}"
 
 
@@ -54,7 +51,7 @@ async def _connect_socket(family: socket.AddressFamily, address: tuple[Any, ...]
     with contextlib.ExitStack() as ownership:
         connection = ownership.enter_context(socket.socket(family))
         connection.setblocking(False)
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, MAX_SEGMENT_BYTES)
+        limit_segment_size(connection)
         await asyncio.get_running_loop().sock_connect(connection, address)
         ownership.pop_all()
     return connection

@@ -30,6 +30,7 @@ from cellcascade.link.http.protocol import (
 )
 from cellcascade.link.identity.credentials import Credentials, PeerCertificate, format_server_name
 from cellcascade.link.rpc import Priority, RejectedError, Transport, UnreachableError
+from cellcascade.link.sockets import limit_segment_size
 from cellcascade.node.context import NodeContext
 
 OPERATOR_CHUNK_BYTES = 512 << 10
@@ -114,7 +115,7 @@ class _VerifyingConnector(aiohttp.TCPConnector):
         self.connection_count += 1
         created = socket.socket(*address_info[:3])
         created.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-        return created
+        return limit_segment_size(created)
 
 
 class HttpTransport(Transport):

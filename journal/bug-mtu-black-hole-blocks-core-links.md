@@ -11,7 +11,8 @@ if the other end runs an older release. A limit from `mtu_bytes` would have left
 black hole from an outage.
 
 **Cost.** By the budget's count, a core link carries 2.7% less payload than with 1,500-byte packets, and 8% less than with
-9,000-byte ones. A hub's LAN and an operator's calls get the small segments too. The tunnel passes a black hole only once the listening node is upgraded.
+9,000-byte ones. Predicted recovery times grow by up to that much, so a fleet file that was just within the limit of 30
+minutes is now rejected. A hub's LAN and an operator's calls get the small segments too. The tunnel passes a black hole only once the listening node is upgraded.
 
 **Test.** `test_call_to_the_core_uses_no_packet_above_the_minimum_mtu_and_counts_each` and
 `test_peer_tunnel_uses_no_packet_above_the_minimum_mtu`.

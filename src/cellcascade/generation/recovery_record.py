@@ -13,6 +13,7 @@ class RecoveryRecord(msgspec.Struct, frozen=True, kw_only=True, array_like=True)
     unvalidated_imports: tuple[tuple[int, int | None], ...] = ()
     interrupted_import: int | None = None
     inactive_validations: tuple[int, ...] = ()
+    interrupted_baseline: int | None = None
     """See the fields of the same names in the core's state."""
 
     def list_generations(self) -> list[int]:

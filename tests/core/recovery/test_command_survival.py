@@ -311,6 +311,33 @@ async def test_import_on_canaries_is_tried_again_or_reported_as_lost(core, is_st
         assert "the import of generation 2 is lost" in await get_condition(core, "commands_lost")
 
 
+@pytest.mark.parametrize("has_learned", [False, True])
+@pytest.mark.parametrize("is_lost_again", [False, True])
+@run_on_core(run_simulated_hub, core_ids=("east",))
+async def test_stage_of_a_lost_import_ends_with_the_next_learned_release(core, has_learned, is_lost_again):
+    await core.client.publish_models(build_pair(1), True, True)
+    expected = core.get_snapshot().released.tower.spec
+    await asyncio.sleep(5)
+    core.triggers["head_learned"] = lambda node: restore_disks(core)
+    command = asyncio.create_task(core.client.publish_models(build_pair(2), True, True, may_be_first=False))
+    await wait_until(lambda: "head_learned" not in core.triggers)
+    command.cancel()
+    assert "the import of generation 3 is lost" in await get_condition(core, "commands_lost")
+    await asyncio.sleep(5)
+    if not is_lost_again:
+        restore_disks(core, copy_disks(core))
+        await wait_until(lambda: core.get_snapshot().state.min_generation > core.get_snapshot().head.number)
+    if has_learned:
+        await core.fold_deltas(build_delta(0, lineage=2))
+        await wait_until(lambda: core.get_snapshot().released.tower.spec != expected)
+    if is_lost_again:
+        await lose_state(core)
+
+    await core.client.roll_back()
+
+    assert core.get_snapshot().released.tower.spec == expected
+
+
 @run_on_core(run_simulated_hub, tower_count=25)
 async def test_recovery_does_not_release_a_withheld_canary_in_place_of_a_lost_import(core):
     await asyncio.sleep(5)

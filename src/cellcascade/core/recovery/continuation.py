@@ -54,6 +54,8 @@ async def continue_release(
     """
     recovery = newest.recovery or RecoveryRecord()
     state = _restore_records(context, base, newest, released, known_head)
+    interrupted = find_interrupted_import(base, newest, released)
+    is_stage_open = interrupted != recovery.interrupted_import or released == recovery.interrupted_baseline
     state = replace(
         state,
         # The rollback then ends no stage, and continues the trial of `released`.
@@ -61,7 +63,8 @@ async def continue_release(
         trial_baseline=recovery.trial_baseline if released == newest.released else None,
         unvalidated_imports=dict(recovery.unvalidated_imports),
         inactive_validations=tuple(sorted({*state.inactive_validations, *recovery.inactive_validations})),
-        interrupted_import=find_interrupted_import(base, newest, released),
+        interrupted_import=interrupted,
+        interrupted_baseline=state.next_generation if released and is_stage_open else None,
     )
     if released:
         await commit_rollback(replica, base.replace_state(state), released, cause)

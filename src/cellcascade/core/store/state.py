@@ -115,6 +115,8 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
     """The store started from rebooted machines. They may be restored images, so it needs a hub's report or a skip."""
     suspect_ancestors: dict[int, int] = {}
     """By generation, the import that it is, copies or descends from, and that the outcomes of one tower would fail."""
+    interrupted_baseline: int | None = None
+    """What a recovery released in place of `interrupted_import`. The import's stage ends with the next release."""
 
     @property
     def next_generation(self) -> int:
@@ -233,6 +235,7 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
             unvalidated_imports=tuple(unvalidated[-RELEASED_UNVALIDATED_COUNT:]),
             interrupted_import=self.interrupted_import,
             inactive_validations=self.inactive_validations[-RELEASED_INACTIVE_COUNT:],
+            interrupted_baseline=self.interrupted_baseline,
         )
 
     def set_lineage_head(self, lineage: int, generation: int) -> "CoreState":
@@ -272,7 +275,7 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
         """Return `to`. The default is the released generation if a newer one is in trial, else its rollback target."""
         release = self.release
         # The stage of an interrupted import is about to start again or, if it is lost, was open until the recovery.
-        is_stage_open = self.interrupted_import in self.retained or release.released == self.loss_min_generation
+        is_stage_open = self.interrupted_import in self.retained or release.released == self.interrupted_baseline
         if to is None and release.released and self.interrupted_import and is_stage_open:
             return release.released
         if to is None:
@@ -289,7 +292,7 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
         if self.queued_import and self.queued_import.request.request_id == request_id:
             state = replace(state, queued_import=None)
         if subject == commands.MODELS:
-            state = replace(state, interrupted_import=None)
+            state = replace(state, interrupted_import=None, interrupted_baseline=None)
         if not request_id.startswith(RESUMED_REQUEST_PREFIX):
             state = replace(state, release=commands.record_command(state.release, subject))
         return state.update_release()

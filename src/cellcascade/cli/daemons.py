@@ -40,8 +40,8 @@ from cellcascade.storage.file_disk import open_archive
 
 THREAD_SWITCH_INTERVAL_S = 0.0002
 """How long a background thread may keep the interpreter lock from the event loop. Python's default is 5 ms."""
-TOWER_THREAD_COUNT = 4
-"""A tower's threads only read and write small files."""
+TOWER_THREAD_COUNT = 8
+"""A tower's threads only read and write small files. A stalled data disk blocks up to six, and a rollback needs one."""
 
 Node = tuple[NodeContext, Credentials, SettingsStore]
 NodeRunner = Callable[[NodeContext, Credentials, SettingsStore], Coroutine[None, None, None]]

@@ -19,7 +19,7 @@ from cellcascade.link.budget.buckets import BYTES_PER_S_PER_MBPS
 from cellcascade.link.budget.http_budget import CORE_CALLER_SHARE
 from cellcascade.link.identity.credentials import Credentials, PeerCertificate, format_server_name
 from cellcascade.link.rpc import RejectedError
-from cellcascade.link.sockets import bind_socket
+from cellcascade.link.sockets import bind_socket, limit_segment_size
 from cellcascade.node.context import NodeContext
 from cellcascade.node.listen_host import select_listen_host
 
@@ -47,7 +47,7 @@ class PeerTunnel:
         self._next_send_s: defaultdict[str, float] = defaultdict(float)
 
     async def run(self) -> None:
-        node = self._context.fleet.cores_by_id[self._context.node_id]
+        node, host = self._context.fleet.cores_by_id[self._context.node_id], select_listen_host(self._context)
         servers: list[asyncio.Server] = []
         try:
             for peer_id in list_peer_ids(self._context):
@@ -55,7 +55,7 @@ class PeerTunnel:
                 servers.append(await asyncio.start_unix_server(accept, self._get_socket_path(peer_id)))
             listener = await asyncio.start_server(
                 functools.partial(self._accept_stream, self._forward_inbound),
-                sock=bind_socket(socket.SOCK_STREAM, select_listen_host(self._context), node.port + 1),
+                sock=limit_segment_size(bind_socket(socket.SOCK_STREAM, host, node.port + 1)),
                 ssl=self._credentials.get_server_context(),
                 ssl_handshake_timeout=CONNECT_TIMEOUT_S,
             )

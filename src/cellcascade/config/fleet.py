@@ -143,7 +143,7 @@ class Fleet(Section, frozen=True, kw_only=True, dict=True):
     hubs: tuple[Hub, ...]
     towers: tuple[Tower, ...] = ()
     revoked_certificates: frozenset[Serial] = frozenset()
-    """Serial numbers of revoked certificates, in lower-case hexadecimal without leading zeros."""
+    """Serial numbers of revoked certificates and groups, in lower-case hexadecimal without leading zeros."""
     retired_authorities: frozenset[str] = frozenset()
     """Names of the certificate authorities that `fleet retire-keys` has retired."""
     settings_version: Annotated[int, msgspec.Meta(ge=0, le=2**48)] = 0

@@ -72,11 +72,11 @@ def fold_in_child(tmp_path, monkeypatch):
         save_model(BlobStore(disk), model)
     arguments = sum_contents(pair, train_contents(pair, 1)), None, SETTINGS, 1
     monkeypatch.setattr(fold_process, "build_candidate", mock.Mock(side_effect=AssertionError))
-    return fold_process.fold_batches(disk, pair, None, *arguments), build_candidate(pair, *arguments)
+    return fold_process.fold_batches(BlobStore(disk), pair, None, *arguments), build_candidate(pair, *arguments)
 
 
-def crash_children(monkeypatch, crash_count):
-    run_process, commands = subprocess.run, [["sh", "-c", "kill -FPE $$"]] * crash_count
+def crash_children(monkeypatch, crash_count, signal_name="FPE"):
+    run_process, commands = subprocess.run, [["sh", "-c", f"kill -{signal_name} $$"]] * crash_count
 
     def run_command(command, **options):
         return run_process(commands.pop() if commands else command, **options)

@@ -10,9 +10,10 @@ from cellcascade.core.folding import deferred_validation, fold_process
 from cellcascade.core.release import importer
 from cellcascade.core.validation.child_process import run_in_child
 from cellcascade.errors import InputError
+from cellcascade.generation.model_store import save_model
 from cellcascade.link.rpc import RejectedError
 from cellcascade.model.serving.mlp import MlpRuntime
-from cellcascade.storage.blob_store import MissingBlobError
+from cellcascade.storage.blob_store import BlobStore, MissingBlobError, UnreadableBlobError
 from cellcascade.storage.file_disk import FileDisk
 from tests.core.folding.test_candidate import crash_children
 from tests.core.release.test_trials import scale_hub_logits, start_fleet, submit_samples, wait_for_verdict
@@ -26,10 +27,11 @@ def use_children(tmp_path, monkeypatch):
     build_pair(), build_pair(1)
     disk = FileDisk(tmp_path)
 
-    def run_on_copy(virtual_disk, *arguments):
+    def run_on_copy(virtual_blobs, *arguments):
+        virtual_disk = virtual_blobs.disk
         for name in set(virtual_disk.list_files("blobs")) - set(disk.list_files("blobs")):
             disk.write_file(f"blobs/{name}", virtual_disk.read_file(f"blobs/{name}"))
-        return run_in_child(disk, *arguments)
+        return run_in_child(BlobStore(disk), *arguments)
 
     def patch_core():
         for module in (deferred_validation, fold_process, importer):
@@ -99,9 +101,35 @@ async def test_outcomes_that_crash_the_deferred_validation_stop_neither_the_impo
 
 
 def test_child_returns_its_result_or_its_error_and_a_missing_model_is_no_crash(tmp_path):
-    disk = FileDisk(tmp_path)
-    assert run_in_child(disk, os.getppid) == os.getpid()
+    blobs = BlobStore(FileDisk(tmp_path))
+    assert run_in_child(blobs, os.getppid) == os.getpid()
     with pytest.raises(InputError, match="invalid model spec"):
-        run_in_child(disk, importer.decode_spec, b"")
+        run_in_child(blobs, importer.decode_spec, b"")
     with pytest.raises(MissingBlobError):
-        run_in_child(disk, importer.check_model_pair, build_pair())
+        run_in_child(blobs, importer.check_model_pair, build_pair())
+
+
+def test_site_learns_of_a_blob_that_its_child_cannot_read(tmp_path, monkeypatch):
+    blobs, model = BlobStore(FileDisk(tmp_path)), build_pair().hub
+    save_model(blobs, model)
+    ref = model.spec.tensors[0].blob
+    (path := tmp_path / "blobs" / ref.sha256).unlink()
+    path.mkdir()  # Each read fails.
+    monkeypatch.setattr(blobs.disk, "get_size", lambda name: ref.size_bytes)
+    assert blobs.has_blob(ref)
+
+    with pytest.raises(UnreadableBlobError):
+        run_in_child(blobs, bool, model)
+
+    assert blobs.read_errors.keys() == {ref.sha256} and not blobs.has_blob(ref)
+
+
+def test_killed_children_are_started_again_after_a_delay_but_not_forever(tmp_path, monkeypatch):
+    blobs, sleep = BlobStore(FileDisk(tmp_path)), mock.Mock()
+    monkeypatch.setattr("cellcascade.core.validation.child_process.time", mock.Mock(sleep=sleep))
+    crash_children(monkeypatch, 6 + 5, "KILL")
+
+    with pytest.raises(ChildProcessError, match="signal 9"):
+        run_in_child(blobs, os.getppid)
+    assert sum(call.args[0] for call in sleep.call_args_list) == 15
+    assert run_in_child(blobs, os.getppid) == os.getpid()

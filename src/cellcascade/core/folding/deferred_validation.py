@@ -75,7 +75,7 @@ class DeferredValidator:
         arguments = pair, number, samples, queued_samples, settings, len(self._context.fleet.towers)
         try:
             result = await asyncio.to_thread(
-                lambda: run_in_child(self._context.disk, validate_served_hub_model, *arguments)
+                lambda: run_in_child(self._replica.blobs.local, validate_served_hub_model, *arguments)
             )
         except ChildProcessError as error:  # The rows of one tower can cause that.
             result = ServedModelResult(False, f"the reported outcomes cannot be evaluated: {error}")

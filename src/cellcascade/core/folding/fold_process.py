@@ -12,11 +12,11 @@ from cellcascade.delta.merge import BatchSum, SampleSet
 from cellcascade.delta.patch import apply_patch
 from cellcascade.errors import InputError
 from cellcascade.model.spec import Gate, ModelPair
-from cellcascade.storage.disk import Disk
+from cellcascade.storage.blob_store import BlobStore
 
 
 def fold_batches(
-    disk: Disk,
+    blobs: BlobStore,
     parent: ModelPair,
     released: ModelPair | None,
     batch_sum: BatchSum,
@@ -25,11 +25,11 @@ def fold_batches(
     generation: int,
     trusted_rows: bytes | None = None,
 ) -> Candidate:
-    """Return the result of `build_candidate`, which must also be able to replace `released`. `disk` stores both pairs.
+    """Return the result of `build_candidate`, which must also be able to replace `released`. `blobs` has both pairs.
 
     If the round keeps ending the child, its deltas are folded without any labelled row, and the candidate is rejected.
     """
-    run_child = functools.partial(run_in_child, disk, _build_patches, parent)
+    run_child = functools.partial(run_in_child, blobs, _build_patches, parent)
     try:
         candidate, gates = run_child(released, batch_sum, state, settings, generation, trusted_rows)
     except (ChildProcessError, InputError) as error:

@@ -128,7 +128,7 @@ class RoundCommitter:
         is_compared = is_served and not rejection and parent.content_hash != released.content_hash
         candidate = await asyncio.to_thread(
             fold_batches,
-            self._context.disk,
+            self._replica.blobs.local,
             parent_pair,
             await self._replica.blobs.load_pair(released) if is_compared else None,
             batch_sum,

@@ -179,7 +179,7 @@ class Importer:
 
     def _evaluate_models(self, function: Callable[..., ResultT], *arguments: object) -> ResultT:
         try:
-            return run_in_child(self._context.disk, function, *arguments)
+            return run_in_child(self._replica.blobs.local, function, *arguments)
         except ChildProcessError as error:  # The other site would fail likewise.
             raise InputError(f"the pair cannot be validated: {error}") from error
 

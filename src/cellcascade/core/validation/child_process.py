@@ -4,54 +4,71 @@ In a thread, the work on thousands of samples would also take the GIL at each sy
 (journal/core-load.md).
 """
 
+import copyreg
 import functools
 import os
 import pickle
+import signal
 import subprocess
 import sys
+import time
 from collections.abc import Callable
 from pathlib import Path
-from typing import BinaryIO, TypeVar, cast
+from typing import Any, BinaryIO, TypeVar, cast
 
 from cellcascade.errors import InputError
 from cellcascade.model.format.tensors import assemble_model
 from cellcascade.model.spec import Model, ModelSpec
-from cellcascade.storage.blob_store import BlobStore
-from cellcascade.storage.disk import Disk
+from cellcascade.storage.blob_ref import BlobRef
+from cellcascade.storage.blob_store import BlobStore, MissingBlobError
 from cellcascade.storage.file_disk import FileDisk
 
 ResultT = TypeVar("ResultT")
 
-_ATTEMPT_COUNT = 2
+_MAX_CRASH_COUNT = 2
+_KILL_RETRY_DELAYS_S = (1.0, 2.0, 4.0, 8.0)
+"""SIGKILL usually means that the machine is short of memory, which other processes may have caused."""
 
 
-def run_in_child(disk: Disk, function: Callable[..., ResultT], *arguments: object) -> ResultT:
-    """Return `function(*arguments)`, or raise its InputError or OSError. `disk` stores each model in `arguments`.
+def run_in_child(blobs: BlobStore, function: Callable[..., ResultT], *arguments: object) -> ResultT:
+    """Return `function(*arguments)`, or raise its InputError or OSError. `blobs` stores each model in `arguments`.
 
-    Raise ChildProcessError if two children end without either. A child cannot read a simulated disk, so none is used.
+    Raise ChildProcessError if the children keep ending without either. On a simulated disk, no child is used.
     """
-    if not isinstance(disk, FileDisk):
+    if not isinstance(disk := blobs.disk, FileDisk):
         return function(*arguments)
     environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
-    for _ in range(_ATTEMPT_COUNT):
+    crash_count, delays_s, refs = 0, list(_KILL_RETRY_DELAYS_S), set[BlobRef]()
+
+    def reduce_model(model: Model) -> Any:
+        """A model may have gigabytes, so the child reads it from the disk."""
+        refs.update(model.spec.list_blobs())
+        return _load_stored_model, (disk.root, model.spec)
+
+    while crash_count < _MAX_CRASH_COUNT:
         with open(os.memfd_create("evaluation"), "w+b", 0) as file:
-            _replace_content(file, (function, arguments), disk.root)
+            _replace_content(file, (function, arguments), {Model: reduce_model})
             code = subprocess.run([sys.executable, "-P", "-m", __name__], stdin=file, env=environment).returncode
             if not code:
-                if isinstance(result := pickle.load(file), Exception):
+                if isinstance(result := pickle.load(file), MissingBlobError):
+                    for ref in refs:  # Only the site's own store reports and repairs a blob.
+                        blobs.verify_blob(ref.sha256)
+                if isinstance(result, Exception):
                     raise result
                 return cast(ResultT, result)
+        if code == -signal.SIGKILL and delays_s:
+            time.sleep(delays_s.pop(0))
+        else:
+            crash_count += 1
     cause = f"signal {-code}" if code < 0 else f"exit status {code}"
     raise ChildProcessError(f"the process that evaluates the models ended with {cause}")
 
 
-def _replace_content(file: BinaryIO, value: object, root: Path | None = None) -> None:
-    """With a `root`, a model is written as a reference to its blobs there, because it may have gigabytes."""
+def _replace_content(file: BinaryIO, value: object, reducers: dict[type, Callable[[Any], Any]]) -> None:
     file.seek(0)
     with open(file.fileno(), "wb", closefd=False) as writer:  # Unlike `file`, it completes a partial write.
         pickler = pickle.Pickler(writer, protocol=5)
-        if root is not None:
-            pickler.dispatch_table = {Model: lambda model: (_load_stored_model, (root, model.spec))}
+        pickler.dispatch_table = copyreg.dispatch_table | reducers
         pickler.dump(value)
     file.seek(0)
 
@@ -71,7 +88,7 @@ def _serve_request(file: BinaryIO) -> None:
         result = function(*arguments)
     except (InputError, OSError) as error:
         result = error
-    _replace_content(file, result)
+    _replace_content(file, result, {})
 
 
 if __name__ == "__main__":

@@ -122,6 +122,7 @@ class OperatorService:
             except (CallError, InputError) as error:
                 is_slow = loop.time() - start_s > SLOW_FAILURE_S
                 if is_slow and self._leadership.can_commit() and not isinstance(error, ConflictError):
+                    await self._replica.read_snapshot()  # It raises without a quorum, and then no attempt counts.
                     self._rollback_errors = {request.request_id: [*errors, str(error)]}
                 raise
 

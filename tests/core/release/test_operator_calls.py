@@ -1,15 +1,18 @@
 import asyncio
 import dataclasses
+import itertools
 
 import pytest
 
+from cellcascade.core.store.etcd.member import REQUEST_TIMEOUT_S
 from cellcascade.delta.records import Refusal, RefusalReason
 from cellcascade.errors import InputError
 from cellcascade.generation.operator_messages import ROLL_BACK, RollbackRequest
 from cellcascade.generation.upload import UPLOAD_BLOB, UploadChunk
+from cellcascade.lab.simulation import store as virtual_store
 from cellcascade.link.rpc import RejectedError, RetryLaterError, UnreachableError
 from cellcascade.storage.blob_ref import compute_blob_ref
-from tests.core.support import build_batch, build_delta, build_pair
+from tests.core.support import CORE_IDS, build_batch, build_delta, build_pair
 from tests.core.virtual_core import PERIOD_S, run_idle_node, run_on_core
 
 
@@ -226,5 +229,15 @@ async def test_slow_rollback_succeeds_after_a_failed_attempt(core, monkeypatch):
         await replicate_proposal(proposal)
 
     monkeypatch.setattr(blobs, "replicate_proposal", fail_once)
+
+    assert await core.client.roll_back() == 3
+
+
+@run_on_core(leader_timeout_s=30)
+async def test_rollback_outlasts_a_loss_of_quorum_that_is_shorter_than_the_leader_timeout(core, monkeypatch):
+    monkeypatch.setattr(virtual_store, "TIMEOUT_S", REQUEST_TIMEOUT_S + 0.1)
+    await core.client.publish_models(build_pair(1))
+    core.network.blocked_pairs.update(itertools.permutations(CORE_IDS, 2))
+    asyncio.get_running_loop().call_later(15, core.network.blocked_pairs.clear)
 
     assert await core.client.roll_back() == 3

@@ -22,5 +22,3 @@
 - **A site that was down has gaps in its archive.** A tip leaves only once the leading site's own archive has it, so one archive always
   does. After a failover, `rollback --to` reads the new leader's archive, as documented, and names the missing generation. The files have
   the same names in both archives, so an operator can copy them. This was read, not run.
-- **`delta show` can say `archived` for a branch that release 0.3 deleted.** That needs a site whose archive was added later or was
-  failing. The state of 0.3 has no record of expired branches, so only reading every receipt in the archive could tell. This is open.

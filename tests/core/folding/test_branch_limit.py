@@ -12,6 +12,7 @@ from cellcascade.core.store.verdicts import derive_verdicts
 from cellcascade.delta.content import build_delta_content
 from cellcascade.delta.records import Delta
 from cellcascade.generation.history import SCORED_MODELS
+from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.model.format.tensors import get_trainable_vector
 from cellcascade.model.spec import DecisionType
 from cellcascade.model.training.scores import HeadScore
@@ -81,6 +82,31 @@ def test_oldest_branch_leaves_if_it_is_archived_or_may_expire(expected):
         if expected == "archived":
             await core.client.roll_back(to=2)
             assert await list_delta_states(core, 1) == ["folded"]
+
+    run_test()
+
+
+@pytest.mark.parametrize(("core_ids", "expected"), [(("east",), "expired"), (CORE_IDS, "unknown")])
+def test_deleted_branch_is_not_reported_as_archived_after_an_archive_is_added(core_ids, expected):
+    @run_on_core(core_ids=core_ids, retained_generations=2, retained_branches=2, expire_branches=True)
+    async def run_test(core):
+        core.network.has_core_archive = False
+        for node in map(core.nodes.get, core_ids):
+            node.archive = VirtualDisk()
+            node.restart()
+        await submit_rejected_rounds(core, 4)
+        replica = core.services[await core.get_leader_id()].replica
+        base = await replica.read_snapshot()
+        await replica.commit_state(base, replace(base.state, expired_branch_count=0))  # Release 0.3 kept no count.
+        core.network.has_core_archive = True
+        for node in map(core.nodes.get, core_ids):
+            node.restart()
+        await asyncio.sleep(10)
+
+        await core.submit_batch(build_batch(build_harmful_delta(4)))
+        await asyncio.sleep(2 * PERIOD_S)
+
+        assert await list_delta_states(core, 5) == [expected, "archived"] + ["folded"] * 3
 
     run_test()
 

@@ -1,20 +1,27 @@
 """Bounds the number of branch tips without deleting the last generation that contains a delta."""
 
 import asyncio
+import contextlib
 import dataclasses
 from typing import Literal
 
+import msgspec
 from msgspec.structs import replace
 
 from cellcascade.core.polling import repeat_step
 from cellcascade.core.store.branches import list_contained_tips
 from cellcascade.core.store.leadership import Leadership
+from cellcascade.core.store.ledger import Ledger, decode_ledger
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.state import Snapshot
 from cellcascade.delta.id_set import get_boot_key
 from cellcascade.delta.records import DeltaId
-from cellcascade.generation.signing import compute_manifest_hash
+from cellcascade.errors import DECODE_ERRORS, InputError
+from cellcascade.generation.manifest import Manifest
+from cellcascade.generation.signing import compute_manifest_hash, decode_signed
 from cellcascade.node.context import NodeContext
+from cellcascade.storage.blob_store import BlobStore
+from cellcascade.storage.disk import Disk
 
 CONDITION_NAME = "branch_limit"
 
@@ -82,7 +89,30 @@ async def find_branch_state(
         may_be_forgotten |= any(ids.horizon for ids in sets) and min(starts, default=-1) > delta_id.sequence
     if may_be_forgotten:
         return "unknown"
-    return "archived" if context.archive and not state.expired_branch_count else "expired"
+    if context.archive is None:
+        return "expired"
+    if await asyncio.to_thread(_is_delta_archived, context.archive, snapshot.ledger, delta_id):
+        return "archived"
+    is_only_archive = len(context.fleet.site_ids) == 1
+    return "expired" if is_only_archive or state.expired_branch_count else "unknown"
+
+
+def _is_delta_archived(archive: Disk, core_ledger: Ledger, delta_id: DeltaId) -> bool:
+    """Search the ledgers of the archived branch tips from the horizon of `delta_id` on. This blocks."""
+    horizon = min(ids.horizon for ids in core_ledger.hubs.values() if delta_id in ids)
+    names = [
+        (int(prefix), name) for name in archive.list_files("manifests") if (prefix := name.split(".")[0]).isdecimal()
+    ]
+    blobs, covered_specs = BlobStore(archive, is_archive=True), set()
+    for number, name in sorted((item for item in names if item[0] >= horizon), reverse=True):
+        with contextlib.suppress(InputError, FileNotFoundError, *DECODE_ERRORS):
+            manifest = msgspec.msgpack.decode(decode_signed(archive.read_file(f"manifests/{name}")).body, type=Manifest)
+            if manifest.ledger:
+                is_covered = (manifest.lineage, manifest.tower.spec) in covered_specs
+                if not is_covered and delta_id in decode_ledger(blobs.read_blob(manifest.ledger), number):
+                    return True
+                covered_specs.add((manifest.lineage, manifest.tower.patch_base))
+    return False
 
 
 async def _remove_tip(context: NodeContext, replica: Replica, base: Snapshot) -> bool:

@@ -40,4 +40,4 @@ confirmed clock are small again. Without one, each takes a 250th of the 32-bit r
 after hundreds of reboots. The checkpoint and the state have new fields with defaults.
 
 **Test.** `tests/core/recovery/test_numbering.py` and `test_reboot.py`; in `test_command_survival.py`, `test_number_that_no_hub_has_seen_is_not_issued_again` and
-`test_core_with_a_watermark_and_an_empty_disk_accepts_no_first_publish`. Expected failures show the open cases other than the random collision.
+`test_core_with_a_watermark_and_an_empty_disk_accepts_no_first_publish`. Expected failures show the open cases.

@@ -1,6 +1,7 @@
 """After any recovery, the operator's newest confirmed command is in force, and open trials continue."""
 
 import asyncio
+import contextlib
 from unittest import mock
 
 import msgspec
@@ -410,6 +411,25 @@ async def test_replaced_core_accepts_no_first_publish_from_a_copy_on_the_first_d
     disconnect_machines(core, MACHINE_IDS)
     restore_disks(core)
     assert await core.client.publish_models(build_pair(1), may_be_first=True) != 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="empty hubs and an empty core equal a new fleet")
+@run_on_core(run_simulated_hub, core_ids=("east",), hub_ids=TWO_HUBS)
+async def test_first_publish_from_an_old_directory_issues_no_number_again_if_only_empty_hubs_report(core):
+    await asyncio.sleep(5)
+    disconnect_machines(core, OTHER_MACHINE_IDS)
+    for node in map(core.nodes.get, MACHINE_IDS):
+        node.power_off()
+        node.disk.restore_files({})
+        node.restart()
+    restore_disks(core)
+
+    with contextlib.suppress(UnreachableError):
+        await core.client.publish_models(build_pair(1), is_directory_old=True)
+    await asyncio.sleep(10)
+
+    loads = {(event["generation"], event["content_hash"]) for event in core.list_events("generation_loaded")}
+    assert len(dict(loads)) == len(loads)
 
 
 @pytest.mark.xfail(strict=True, raises=UnreachableError, reason="the absent hub may hold a confirmed rollback")

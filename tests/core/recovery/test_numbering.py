@@ -1,6 +1,7 @@
 """One generation number has one content, also after the restore of a machine image and under a wrong clock."""
 
 import asyncio
+import itertools
 from random import Random
 
 import msgspec
@@ -179,6 +180,16 @@ async def test_all_clocks_that_repeat_at_each_boot_issue_no_number_twice(core, o
             await core.client.publish_models(build_pair(seed), True, True)
     loads = {(event["generation"], event["content_hash"]) for event in core.list_events("generation_loaded")}
     assert len(dict(loads)) == len(loads) >= 5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither recovery knows the other's random count")
+def test_two_random_skips_from_one_state_issue_no_number_twice():
+    """Of 100 recoveries without a confirmed clock, no two may overlap within a year's generations."""
+    generation_count = YEAR_S // 900
+    first_numbers = sorted(
+        skip_issued_numbers(CoreState(), [], None, Random(seed)).next_generation for seed in range(100)
+    )
+    assert all(second - first >= generation_count for first, second in itertools.pairwise(first_numbers))
 
 
 @pytest.mark.parametrize("is_clock_confirmed", [True, False])

@@ -1,15 +1,20 @@
 """A core of three nodes runs as a single site, and grows again with old or empty disks."""
 
 import asyncio
+import math
 
 import pytest
 from msgspec.structs import replace
 
+from cellcascade.config.fleet import Role
+from cellcascade.core.store.etcd.membership import UNLISTED_NODE_ERROR
 from cellcascade.lab.simulation.daemons import run_simulated_hub
+from cellcascade.link.identity.credentials import PeerCertificate
+from cellcascade.link.rpc import Peer, RejectedError
 from cellcascade.model.format.rows import encode_rows
 from tests.core.recovery.test_core_loss import disconnect_machines
 from tests.core.recovery.test_delta_survival import get_condition
-from tests.core.support import CORE_IDS, MACHINE_IDS, build_pair, build_rows, wait_until
+from tests.core.support import CORE_IDS, MACHINE_IDS, build_fleet, build_pair, build_rows, wait_until
 from tests.core.virtual_core import run_on_core
 
 
@@ -75,3 +80,44 @@ async def test_growing_core_waits_for_the_only_node_that_holds_its_generations(c
     await asyncio.sleep(60)
 
     assert (await core.client.fetch_models(pinned)).hub.spec == build_pair(1).hub.spec
+
+
+@pytest.mark.parametrize("is_reboot", [False, True])
+@pytest.mark.parametrize(
+    "is_site_reachable",
+    [
+        True,
+        pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="it equals the loss of one of three nodes")),
+    ],
+)
+@run_on_core(run_simulated_hub)
+async def test_removed_nodes_form_no_second_core_beside_the_single_site(core, is_reboot, is_site_reachable):
+    await asyncio.sleep(5)
+    fleet = core.network.fleet
+    for node in map(core.nodes.get, CORE_IDS):
+        node.power_off() if is_reboot else node.process.kill()
+    core.network.fleet = replace(fleet, cores=(fleet.cores_by_id["east"],))
+    core.nodes["east"].restart()
+    core.network.fleet = fleet
+    core.network.blocked_pairs.update((machine_id, "east") for machine_id in MACHINE_IDS)
+    core.events.clear()
+
+    for core_id in CORE_IDS[1:]:
+        core.network.blocked_pairs[core_id, "east"] = int(not is_site_reachable)
+        core.nodes[core_id].restart()
+    await asyncio.sleep(30)
+    core.nodes["east"].process.kill()
+    await asyncio.sleep(30)
+
+    assert not core.list_events("etcd_started")
+    assert "of east does not list this node" in core.nodes["west"].context.conditions["awaiting_core_nodes"]
+    core.network.blocked_pairs.clear()
+    core.nodes["east"].restart()
+    await core.client.publish_models(build_pair(1), True, True)
+    assert (await core.client.fetch_models()).hub.spec == build_pair(1).hub.spec
+
+
+def test_site_refuses_a_removed_node_with_the_error_that_the_supervisor_expects():
+    certificate = PeerCertificate(Peer("west", Role.CORE), "1", math.inf, "authority", "west.0")
+    with pytest.raises(RejectedError, match=f"^{UNLISTED_NODE_ERROR.format('west')}$"):
+        certificate.check_membership(build_fleet(core_ids=("east",)))

@@ -9,9 +9,10 @@ from typing import Any
 
 from cellcascade.config.fleet import Fleet, Role
 from cellcascade.core.store.checkpoint import EPOCH_ORIGIN_UNIX_S
+from cellcascade.core.store.etcd.membership import UNLISTED_NODE_ERROR
 from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.lab.simulation.loop import VirtualLoop, is_caller_alive
-from cellcascade.link.rpc import CallError, Peer, Priority, Router, Transport, UnreachableError
+from cellcascade.link.rpc import CallError, Peer, Priority, RetryLaterError, Router, Transport, UnreachableError
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import EventLog, LogSink
 
@@ -103,6 +104,8 @@ class VirtualNode(Transport):
 
         async def serve_request(router: Router) -> None:
             try:
+                if self.identity.role is Role.CORE and node_id not in network.nodes[peer_id].context.fleet.cores_by_id:
+                    raise RetryLaterError(UNLISTED_NODE_ERROR.format(node_id))
                 outcome: bytes | CallError = await router.dispatch_request(self.identity, name, body)
             except CallError as error:
                 outcome = type(error)(str(error))

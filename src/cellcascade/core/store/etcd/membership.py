@@ -26,6 +26,8 @@ STALL_TIMEOUT_FACTOR = 5
 The time doubles with each consecutive stall, so that a member on a slow link eventually has time to copy the log.
 """
 MAX_STALL_DOUBLING_COUNT = 6
+UNLISTED_NODE_ERROR = "the fleet file lists no core with ID {}"
+"""How a peer refuses the calls of a removed node. That peer may commit to the store of another set of nodes."""
 
 
 class Member(Protocol):

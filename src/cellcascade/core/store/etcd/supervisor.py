@@ -10,6 +10,7 @@ from cellcascade.core.store.etcd.membership import (
     MEMBER_COUNT,
     REPLACE_MEMBER,
     STALL_TIMEOUT_FACTOR,
+    UNLISTED_NODE_ERROR,
     Bootstrap,
     JoinRequest,
     Member,
@@ -56,6 +57,9 @@ class EtcdSupervisor:
         self._peer_ids = list_peer_ids(context)
         self._peer_statuses: dict[str, Stopped | Running] = {}
         """Of the peers that answered their last poll. Only a node without a quorum polls."""
+        self._unpolled_ids = set(self._peer_ids)
+        self._refusing_ids: set[str] = set()
+        """The peers whose fleet file lacked this node at their last answer. A cluster without them is a second core."""
         self._status: Stopped | Running = Stopped("")
         self._is_rebuild_requested = False
         self._restart_delay_s = 0.0
@@ -113,7 +117,8 @@ class EtcdSupervisor:
                 return None
             if bootstrap := propose_bootstrap(node_id, statuses, self._get_unix_time_s()):
                 is_complete = len(bootstrap.nonces) == MEMBER_COUNT or bootstrap.state.freshness is Freshness.CURRENT
-                if (is_complete or loop.time() > self._startup_end_s) and await self._are_stopped(statuses):
+                is_due = (is_complete or loop.time() > self._startup_end_s) and not self._unpolled_ids
+                if is_due and not self._refusing_ids and await self._are_stopped(statuses):
                     return bootstrap
             self._set_status(own_status)
             await asyncio.sleep(self._poll_interval_s)
@@ -169,6 +174,12 @@ class EtcdSupervisor:
         statuses = {self._context.node_id: status, **self._peer_statuses}
         has_quorum = isinstance(status, Running) and status.has_quorum
         self._context.metrics["store_has_quorum"] = float(has_quorum)
+        if self._refusing_ids and not has_quorum:
+            self._context.conditions[QUORUM_CONDITION] = (
+                f"no quorum: the fleet file of {min(self._refusing_ids)} does not list this node, so it may run "
+                "another core; restart it with this node's fleet file or, if it is gone, start a replacement"
+            )
+            return
         if has_quorum or len(statuses) == MEMBER_COUNT:
             self._context.conditions.pop(QUORUM_CONDITION, None)
             return
@@ -190,8 +201,12 @@ class EtcdSupervisor:
         try:
             response = await self._transport.call_method(peer_id, GET_MEMBER_STATUS, Empty(), STATUS_TIMEOUT_S)
             self._peer_statuses[peer_id] = response.status
-        except CallError:
+            self._refusing_ids.discard(peer_id)
+        except CallError as error:
+            if str(error).endswith(UNLISTED_NODE_ERROR.format(self._context.node_id)):
+                self._refusing_ids.add(peer_id)
             self._peer_statuses.pop(peer_id, None)
+        self._unpolled_ids.discard(peer_id)
         return self._peer_statuses.get(peer_id)
 
     async def _get_status(self, peer: Peer, request: Empty) -> StatusResponse:

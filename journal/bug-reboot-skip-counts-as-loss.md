@@ -18,4 +18,4 @@ with intact watermarks was undone.** The fixes above stay, because a core withou
 **Cost.** One more field in the state. A delta that waits
 across two skips still gets the minimum weight.
 
-**Test.** The last four tests in `tests/core/recovery/test_reboot.py`, and `test_hub_that_returns_after_the_skip_restores_the_commands_that_the_image_lacks` in `test_numbering.py`.
+**Test.** The tests that call `reboot_core` in `tests/core/recovery/test_reboot.py`, and `test_hub_that_returns_after_the_skip_restores_the_commands_that_the_image_lacks` in `test_numbering.py`.

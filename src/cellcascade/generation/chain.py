@@ -2,10 +2,13 @@
 
 import math
 
+import msgspec
+
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest, Release, Signed
 from cellcascade.generation.signing import compute_manifest_hash, verify_record
 from cellcascade.link.identity.keyring import Keyring
+from cellcascade.storage.blob_ref import compute_blob_ref
 
 
 class ManifestChain:
@@ -49,6 +52,13 @@ def list_release_generations(release: Release | None) -> list[int]:
     """Return the generations whose weights sites keep for `release`, most urgent first."""
     numbers = (release.released, release.canary, release.rollback_target) if release else ()
     return [number for number in numbers if number]
+
+
+def is_parent(parent: Manifest, child: Manifest) -> bool:
+    """Return whether `child` directly follows `parent`. Only a hash links across a jump of numbers."""
+    if parent.number == child.number - 1:
+        return True
+    return child.parent_hash == compute_blob_ref(msgspec.msgpack.encode(parent)).sha256
 
 
 def _check_hash(description: str, expected: str | None, actual: str | None) -> None:

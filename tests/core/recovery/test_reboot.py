@@ -131,3 +131,36 @@ async def test_canary_at_a_reboot_is_not_on_a_lost_branch(core):
 
     state = core.get_snapshot().state
     assert state.min_generation > 2 and not state.recovered_release.released < 2 < state.loss_min_generation
+
+
+@run_on_core(run_simulated_hub, core_ids=("east",))
+async def test_tower_can_replace_a_lost_payload_just_after_a_jump_of_numbers(core):
+    await asyncio.sleep(5)
+    await core.client.set_paused(True)
+    await upload_delta(core, delta := build_delta(0))
+    for node in map(core.nodes.get, MACHINE_IDS):
+        node.process.kill()
+        node.disk.delete_file(f"deltas/{delta.id}")
+        node.restart()
+    await reboot_core(core)
+    assert await core.client.publish_models(build_pair(1), True, True) > 2
+    await asyncio.sleep(10)
+
+    await upload_delta(core, delta)
+
+    await core.client.set_paused(False)
+    assert await find_generation(core, delta)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="admission counts the skipped numbers as generations")
+@run_on_core(run_simulated_hub, core_ids=("east",), tower_count=25)
+async def test_delta_on_the_released_generation_is_admitted_during_the_first_trial_after_a_jump(core):
+    await asyncio.sleep(5)
+    await reboot_core(core)
+    await upload_delta(core, build_delta(0))
+    await wait_until(lambda: (core.get_snapshot().state.release.canary or 0) > 2, timeout_s=300)
+    await asyncio.sleep(5)
+
+    await upload_delta(core, build_delta(1))
+
+    assert core.get_snapshot().state.release.released == 1

@@ -3,12 +3,11 @@
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
-import msgspec
 from msgspec.structs import replace
 
+from cellcascade.generation.chain import is_parent
 from cellcascade.generation.history import ReleaseRecord
 from cellcascade.generation.manifest import Manifest
-from cellcascade.storage.blob_ref import compute_blob_ref
 
 _RELEASED_VERDICTS = ("healthy", "unverified", "unhealthy")
 
@@ -45,13 +44,12 @@ def _find_predecessor(manifests: Mapping[int, Manifest], manifest: Manifest) -> 
 
 
 def _list_linked_manifests(manifests: Mapping[int, Manifest], manifest: Manifest) -> list[Manifest]:
-    """Return the manifests before `manifest`, newest first, up to a missing one. Only a hash links across a jump."""
+    """Return the manifests before `manifest`, newest first, up to a missing one."""
     linked = [manifest]
     for number in sorted((number for number in manifests if number < manifest.number), reverse=True):
-        child, parent = linked[-1], manifests[number]
-        if number != child.number - 1 and child.parent_hash != compute_blob_ref(msgspec.msgpack.encode(parent)).sha256:
+        if not is_parent(manifests[number], linked[-1]):
             break
-        linked.append(parent)
+        linked.append(manifests[number])
     return linked[1:]
 
 

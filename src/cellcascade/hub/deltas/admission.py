@@ -13,6 +13,7 @@ from cellcascade.delta.records import MAX_STALENESS, Delta, Refusal, RefusalReas
 from cellcascade.delta.sample import UNKNOWN_ORIGIN, decode_sample
 from cellcascade.delta.upload import LIST_INCARNATIONS, UPLOAD_DELTA, DeltaHeader, IncarnationList
 from cellcascade.errors import DECODE_ERRORS, InputError
+from cellcascade.generation.chain import is_parent
 from cellcascade.generation.view import GenerationView
 from cellcascade.hub.deltas.replica import DeltaReplica
 from cellcascade.hub.deltas.store import DeltaStore
@@ -36,6 +37,19 @@ class Upload:
     """The tower spec to validate against; None if a machine has already validated this payload."""
     last_chunk_s: float = 0.0
     data: bytearray = field(default_factory=bytearray)
+
+
+def count_commits(base_generation: int, head: int, view: GenerationView) -> int:
+    """Return `head` - `base_generation`, less one jump of numbers if the machine's manifests link across it."""
+    last, first = view.get_manifest(base_generation), view.get_manifest(head)
+    if last is None or first is None:
+        return head - base_generation
+    while last.number < head and (child := view.get_manifest(last.number + 1)):
+        last = child
+    while first.number > last.number and (parent := view.get_manifest(first.number - 1)):
+        first = parent
+    skipped_count = first.number - last.number - 1 if first.number > last.number and is_parent(last, first) else 0
+    return head - base_generation - skipped_count
 
 
 def find_refusal_reason(base_generation: int, head: int, view: GenerationView, period_s: float) -> RefusalReason | None:
@@ -161,7 +175,8 @@ class DeltaAdmission:
 
     def _is_expired(self, header: DeltaHeader, head: int) -> bool:
         if self._store.get_missing_payload(header.id):  # A peer may be raising the horizon past a lost payload.
-            return header.base_generation < head - self._context.fleet.deltas.verdict_retention_generations
+            age = count_commits(header.base_generation, head, self._view)
+            return age > self._context.fleet.deltas.verdict_retention_generations
         is_unknown = self._store.verdicts.get_entry(header.id).state is DeltaState.UNKNOWN
         return is_unknown and header.base_generation < self._store.verdicts.folded.horizon
 

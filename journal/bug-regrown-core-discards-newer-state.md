@@ -9,7 +9,10 @@ newer blobs as garbage.
 a running cluster starts again when that node asks to join. Versions cannot decide this, because the two nodes may have started a later epoch alone. Those two
 must not recover from the hubs first, so a quorum that a hub proves old waits for the third node, like a node with a provably old disk.
 
-**Cost.** That wait, which also follows the restore of two machine images. The checkpoint and the request to join have a new field with a default. If the two
+A model that tested this fix showed the same loss with two nodes that had no watermarks: they recovered from the hubs, and their skip outranked the site's state.
+They now wait too, if a hub has seen a skip that they have not. Another set of nodes always starts with one.
+
+**Cost.** That wait, which also follows the restore of two machine images, or of two disks from before a skip. The checkpoint and the request to join have a new field with a default. If the two
 nodes hear no hub that has the newer release, a command that they commit before the site returns can be lost, or can outrank the site's state after a skip.
 
 **Test.** `tests/core/recovery/test_regrown_core.py`.

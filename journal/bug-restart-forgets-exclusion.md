@@ -6,6 +6,9 @@ Found by a model that tested the core. The site restarted while it read a large 
 
 **Fix.** The leader writes it to its disk, with the hash of the state that the recovery started from, and the follower copies it. Each deletes it when the recovery ends.
 
+A model that tested this fix showed that a restored machine image still lost it: after a restart, such a site sees no need for a recovery until a hub
+reports, and deleted the file meanwhile. It now stays until the state changes.
+
 **Cost.** One small file and one call between the sites. A failover within a heartbeat interval of the command still loses it; `status` then names the hub again.
 
 **Test.** `tests/core/recovery/test_exclusions.py`.

@@ -11,7 +11,8 @@ from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.link.rpc import RetryLaterError
 from tests.core.recovery.test_core_loss import OTHER_MACHINE_IDS, copy_disks, disconnect_machines, restore_disks
 from tests.core.recovery.test_delta_survival import TWO_HUBS
-from tests.core.support import CORE_IDS, wait_until
+from tests.core.recovery.test_numbering import copy_images, restore_images
+from tests.core.support import CORE_IDS, MACHINE_IDS, build_pair, wait_until
 from tests.core.virtual_core import run_on_core
 
 
@@ -38,3 +39,24 @@ def test_exclusion_outlasts_the_process_that_received_it(core_ids, monkeypatch):
         assert "waiting for other" in (await core.client.get_status()).suspension
 
     run_test()
+
+
+@run_on_core(run_simulated_hub, core_ids=("east",), hub_ids=TWO_HUBS)
+async def test_exclusion_outlasts_a_restart_of_a_restored_machine_image(core, monkeypatch):
+    await asyncio.sleep(5)
+    images = copy_images(core)
+    await core.client.publish_models(build_pair(1), True, True)
+    await asyncio.sleep(5)
+    disconnect_machines(core, OTHER_MACHINE_IDS)
+    monkeypatch.setattr(HubRecovery, "recover_state", mock.AsyncMock(side_effect=RetryLaterError("slow link")))
+    restore_images(core, images)
+    await wait_until(lambda: core.list_events("core_state_lost"))
+    await core.client.call_leader(EXCLUDE_HUBS, Exclusion(["other"]))
+    disconnect_machines(core, (*MACHINE_IDS, *OTHER_MACHINE_IDS))
+    core.nodes["east"].restart()
+    monkeypatch.undo()
+    await asyncio.sleep(5)
+
+    disconnect_machines(core, OTHER_MACHINE_IDS)
+
+    await wait_until(lambda: core.list_events("core_state_recovered"))

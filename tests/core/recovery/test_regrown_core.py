@@ -33,9 +33,10 @@ async def run_single_site(core):
     return pinned
 
 
+@pytest.mark.parametrize("is_reboot", [False, True])
 @pytest.mark.parametrize(("delay_s", "is_hub_connected"), [(0, True), (60, True), (60, False)])
 @run_on_core(run_simulated_hub)
-async def test_returning_nodes_continue_from_the_state_of_the_single_site(core, delay_s, is_hub_connected):
+async def test_returning_nodes_continue_from_the_state_of_the_single_site(core, delay_s, is_hub_connected, is_reboot):
     await asyncio.sleep(5)
     fleet, site = core.network.fleet, core.nodes["east"]
     pinned = await run_single_site(core)
@@ -46,6 +47,8 @@ async def test_returning_nodes_continue_from_the_state_of_the_single_site(core, 
     core.network.fleet = fleet
     disconnect_machines(core, [] if is_hub_connected else MACHINE_IDS)
     for core_id in CORE_IDS[1:]:
+        if is_reboot:
+            core.nodes[core_id].power_off()
         core.nodes[core_id].restart()
     await asyncio.sleep(delay_s)
     site.restart()

@@ -83,7 +83,7 @@ class RecoveryCoordinator:
         if not self._reports.needs_recovery():
             self._declaration, self._incomplete_s = None, asyncio.get_running_loop().time()
             self._leadership.suspension = None
-            await self._exclusions.clear_hubs()
+            await self._exclusions.clear_hubs(self._replica.snapshot.record)
             await self._confirm_after_reboot()
 
     @property
@@ -172,12 +172,19 @@ class RecoveryCoordinator:
             await self._recover_state(stale, reports, is_complete)
 
     async def _find_awaited_node(self, stale: Snapshot, reports: Mapping[str, Report]) -> str | None:
-        """If a hub disproves checkpoints that match their watermarks, return a core node that has not joined them."""
-        fleet, state = self._context.fleet, stale.state
+        """If a hub shows that other nodes may have continued without these checkpoints, return an absent core node.
+
+        Any newer release disproves checkpoints that match their watermarks. Without watermarks, only a skip of
+        numbers counts, with which every other set of core nodes starts.
+        """
+        fleet, state, freshness = self._context.fleet, stale.state, stale.record.freshness
         newer_ids = {
-            fleet.get_hub(key).id for key, item in reports.items() if item.release.sequence > state.release.sequence
+            fleet.get_hub(key).id
+            for key, item in reports.items()
+            if item.release.sequence > state.release.sequence
+            and (freshness is Freshness.CURRENT or item.release.min_generation > state.min_generation)
         }
-        if stale.record.freshness is Freshness.CURRENT and newer_ids.difference(state.excluded_hub_ids):
+        if freshness is not Freshness.OUTDATED and newer_ids.difference(state.excluded_hub_ids):
             for peer_id in list_peer_ids(self._context):
                 try:
                     status = (await self._transport.call_method(peer_id, GET_MEMBER_STATUS, Empty())).status

@@ -41,8 +41,10 @@ class Exclusions:
         excluded_ids = tuple(sorted(self.list_hub_ids(stale).union(hub_ids)))
         await self._save_record(ExclusionRecord(hashlib.sha256(stale.value).hexdigest(), excluded_ids))
 
-    async def clear_hubs(self) -> None:
-        await self._save_record(ExclusionRecord())
+    async def clear_hubs(self, current: Record) -> None:
+        """Keep an exclusion for `current`: after a restart, only a hub's report shows that its recovery is open."""
+        if not self.list_hub_ids(current):
+            await self._save_record(ExclusionRecord())
 
     async def copy_from_other_site(self, stale: Record) -> None:
         for site_id in self._context.fleet.site_ids:

@@ -40,6 +40,9 @@ No cause in the product was found. The check needs idle CPUs of its own.
 A sixth run had those CPUs to itself, with no withheld time and about 38% idle. All 20,961 escalations were on time, and 0.4% of the requests had late
 rows. It still failed: 96.2% before the upgrade, 99.7% during it, 97.3% after it, and 94.2% during the key rotation and the commands that follow it.
 
+A seventh, as quiet, had 97.4%, 99.6%, 100% and 96.2%. Its 54 late requests of the last phase took 19 to 49 ms, and most came in bursts 8 s apart, often on both hubs.
+That is the period of generations, when all 13 daemons fold, copy and load one at once on the same CPUs.
+
 Four of the first five runs also reported 2 to 22 changed answers, with differences near 0.001. In the run that was examined in full, each of the 22 involved a compact row, which
 a tower sends while its link is busy. The record now marks those as `REDUCED_PRECISION`; they still fail the check.
 

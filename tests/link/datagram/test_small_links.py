@@ -26,6 +26,28 @@ def test_download_makes_no_escalation_late_on_a_slow_uplink(rows_per_s, round_tr
     assert link.synced_bytes / 15 > 100_000
 
 
+LOW_RATE_ESTIMATE = pytest.mark.xfail(strict=True, reason="journal/bug-slotted-uplink-slows-download.md")
+
+
+@pytest.mark.parametrize(
+    ("slot_s", "round_trip_ms"), [(0.04, 40), (0.08, 30), pytest.param(0.1, 30, marks=LOW_RATE_ESTIMATE)]
+)
+def test_escalating_tower_downloads_at_40_mb_in_30_minutes_over_a_slotted_uplink(slot_s, round_trip_ms):
+    link = VirtualLink(round_trip_ms=round_trip_ms)
+    deliver_datagram = link.fleet.network.deliver_datagram
+
+    def deliver_in_slot(arrival_s, source, *arguments):
+        if source[0] == TOWER_ID:  # The packets of a slot keep their order.
+            arrival_s = math.ceil(arrival_s / slot_s) * slot_s + arrival_s % slot_s / 1000
+        deliver_datagram(arrival_s, source, *arguments)
+
+    link.fleet.network.deliver_datagram = deliver_in_slot
+    link.apply_load(10, 8)
+    link.start_download()
+    link.apply_load(10, 60)
+    assert link.synced_bytes / 60 > 40e6 / 1800
+
+
 def create_small_link(**links):
     link = VirtualLink(links=links)
     link.advance_time(15)

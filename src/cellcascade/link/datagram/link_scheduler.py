@@ -36,6 +36,8 @@ MIN_TRANSFER_PAYLOAD_BYTES = 400
 ESCALATION_IDLE_TIMEOUT_S = 10.0
 IDLE_BACKLOG_FRAGMENT_COUNT = 3
 """The hub's backlog for a tower without recent escalations, in fragment times. That is the slack of its next row."""
+BURST_JITTER_BOUND_S, BURST_TIMEOUT_S = 0.03, 10.0
+"""With this much jitter, the link itself delivers requests in bursts. That suspends the hub's backlog limit."""
 
 _CONTROL = TrafficClass.CONTROL
 
@@ -72,7 +74,7 @@ class LinkScheduler:
         self._metrics = metrics
         self._exchanges: dict[bytes, tuple[Exchange, MachineState, AESGCM, ResponseCallback]] = {}
         self._next_expiry_s = now_s
-        self._escalating_until_s = -math.inf
+        self._escalating_until_s = self._bursty_until_s = -math.inf
         self.datagram_overhead_bytes = 0
         self.require_header_bytes(IP_UDP_HEADER_BYTES)
 
@@ -120,6 +122,8 @@ class LinkScheduler:
 
     def get_max_backlog_bytes(self, now_s: float) -> int:
         """Return how many bytes of fragments the hub may have queued before it refuses another, or 0 for any number."""
+        if now_s < self._bursty_until_s:
+            return 0
         fragment_count = 1 if now_s < self._escalating_until_s else IDLE_BACKLOG_FRAGMENT_COUNT
         size_bytes = fragment_count * self.fragment_time_s * self.model.rate_bytes_per_s
         return math.ceil(size_bytes) if size_bytes <= MAX_BACKLOG_LIMIT else 0
@@ -201,6 +205,8 @@ class LinkScheduler:
         self.mtu.record_delivery(exchange, wire_bytes)
         if exchange.hold_s < MAX_HOLD_TIME_S:
             self.model.record_response(exchange, wire_bytes)
+            if self.model.jitter_bound_s > BURST_JITTER_BOUND_S:
+                self._bursty_until_s = now_s + BURST_TIMEOUT_S
         on_response(payload, exchange, now_s)
 
     def expire_exchanges(self, now_s: float) -> None:

@@ -15,4 +15,6 @@ They now wait too, if a hub has seen a skip that they have not. Another set of n
 **Cost.** That wait, which also follows the restore of two machine images, or of two disks from before a skip. The checkpoint and the request to join have a new field with a default. If the two
 nodes hear no hub that has the newer release, a command that they commit before the site returns can be lost, or can outrank the site's state after a skip.
 
-**Test.** `tests/core/recovery/test_regrown_core.py`.
+That is open: to those two nodes, it equals the loss of one node of three while no hub is connected.
+
+**Test.** `tests/core/recovery/test_regrown_core.py`. An expected failure shows the lost `publish`.

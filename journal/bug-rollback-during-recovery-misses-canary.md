@@ -4,7 +4,7 @@ Found by a model that tested the core. An import ran on a canary when the site l
 
 **Cause.** Between the recovery's commit and the repeated import, the release names no stage, so the default target was the rollback target.
 
-**Fix.** An interrupted import counts as an open stage while the core retains it. One that is lost counts until the next generation.
+**Fix.** An interrupted import counts as an open stage [until the next release](bug-rollback-after-lost-import-changes-nothing.md).
 
 With that fix alone, a rerun on daemons still served the import: the core had already begun to repeat it, lost the compare-and-swap to the rollback, and tried
 again. Each attempt now checks that the import is still pending.

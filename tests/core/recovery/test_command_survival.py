@@ -14,6 +14,7 @@ from cellcascade.core.recovery.numbering import MIN_SKIPPED_GENERATIONS
 from cellcascade.core.recovery.pending_imports import MAX_START_COUNT, PendingImports
 from cellcascade.core.release.importer import Importer
 from cellcascade.core.store.commands import merge_commands
+from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Release
 from cellcascade.generation.recovery_record import RecoveryRecord
 from cellcascade.lab.simulation.daemons import run_simulated_hub
@@ -289,6 +290,24 @@ async def test_rollback_ends_a_repeated_import_that_has_started(core, monkeypatc
 
     await asyncio.sleep(10)
     assert core.get_snapshot().head.number == number
+
+
+@run_on_core(run_simulated_hub, tower_count=25)
+async def test_stage_of_a_refused_repeated_import_ends_with_the_next_learned_release(core, monkeypatch):
+    await asyncio.sleep(5)
+    expected = core.get_snapshot().released.tower.spec
+    await core.client.publish_models(build_pair(1), skip_validation=True)
+    await wait_until(lambda: core.nodes["m0"].context.metrics["generation"] == 2)
+    monkeypatch.setattr(Importer, "_commit_pair", mock.AsyncMock(side_effect=InputError("the model is too large")))
+    await lose_state(core)
+    RecoveryFleet(core)
+    await core.fold_deltas(build_delta(0))
+    await wait_until(lambda: core.get_snapshot().released.kind == "learned")
+    assert core.list_events("import_failed")
+
+    await core.client.roll_back()
+
+    assert core.get_snapshot().released.tower.spec == expected
 
 
 @pytest.mark.parametrize("is_stored", [True, False])

@@ -60,3 +60,29 @@ async def test_exclusion_outlasts_a_restart_of_a_restored_machine_image(core, mo
     disconnect_machines(core, OTHER_MACHINE_IDS)
 
     await wait_until(lambda: core.list_events("core_state_recovered"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the site's disk does not show that the recovery ended")
+@run_on_core(run_simulated_hub, hub_ids=TWO_HUBS)
+async def test_exclusion_on_a_site_that_missed_the_end_of_its_recovery_applies_to_no_later_one(core, monkeypatch):
+    await asyncio.sleep(5)
+    disconnect_machines(core, OTHER_MACHINE_IDS)
+    monkeypatch.setattr(HubRecovery, "recover_state", mock.AsyncMock(side_effect=RetryLaterError("slow link")))
+    restore_disks(core)
+    await core.client.call_leader(EXCLUDE_HUBS, Exclusion(["other"]))
+    await asyncio.sleep(2)
+    absent_id = (await core.client.get_status()).leader_id
+    core.nodes[absent_id].process.kill()
+    monkeypatch.undo()
+    await wait_until(lambda: core.list_events("core_state_recovered"))
+    await asyncio.sleep(5)
+
+    for node_id in CORE_IDS:
+        core.nodes[node_id].power_off()
+        if node_id != absent_id:
+            core.nodes[node_id].disk.restore_files({})
+    for node_id in CORE_IDS:
+        core.nodes[node_id].restart()
+    await asyncio.sleep(30)
+
+    assert len(core.list_events("core_state_recovered")) == 1

@@ -61,6 +61,26 @@ async def test_returning_nodes_continue_from_the_state_of_the_single_site(core, 
     assert (await core.client.fetch_models(pinned)).hub.spec == build_pair(1).hub.spec
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without a newer hub, it equals the loss of one node")
+@run_on_core(run_simulated_hub)
+async def test_publish_to_the_returning_nodes_outlasts_the_return_of_the_single_site(core):
+    await asyncio.sleep(5)
+    fleet, site = core.network.fleet, core.nodes["east"]
+    await run_single_site(core)
+    site.process.kill()
+    core.network.fleet = fleet
+    disconnect_machines(core, MACHINE_IDS)
+    for core_id in CORE_IDS[1:]:
+        core.nodes[core_id].restart()
+    await core.client.publish_models(build_pair(9), True, True)
+
+    site.restart()
+    disconnect_machines(core, [])
+    await asyncio.sleep(60)
+
+    assert (await core.client.fetch_models()).hub.spec == build_pair(9).hub.spec
+
+
 @pytest.mark.parametrize("stop_delay_s", [0, 10])  # Before and after the others have read its manifests.
 @run_on_core(run_simulated_hub)
 async def test_growing_core_waits_for_the_only_node_that_holds_its_generations(core, stop_delay_s):

@@ -274,10 +274,8 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
     def select_rollback_target(self, to: int | None) -> int:
         """Return `to`. The default is the released generation if a newer one is in trial, else its rollback target."""
         release = self.release
-        # The stage of an interrupted import is about to start again or, if it is lost, was open until the recovery.
-        is_stage_open = self.interrupted_import in self.retained or release.released == self.interrupted_baseline
-        if to is None and release.released and self.interrupted_import and is_stage_open:
-            return release.released
+        if to is None and self.interrupted_import and release.released == self.interrupted_baseline:
+            return release.released  # The import's stage was open until the recovery, and no release has followed.
         if to is None:
             to = release.released if release.staged or release.canary else release.rollback_target
         if to is None:

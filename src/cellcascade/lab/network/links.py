@@ -12,6 +12,7 @@ import msgspec
 from cellcascade.config.fleet import Fleet, Role
 from cellcascade.lab.faults.specs import Degrade, NetworkFault
 from cellcascade.lab.scenario.file import LinkConditions, NetworkSettings, override_section
+from cellcascade.link.budget.http_budget import SEGMENT_PAYLOAD_BYTES
 
 REORDERING_DELAY_S = 0.010
 TCP_HEADER_BYTES = 52
@@ -190,8 +191,7 @@ class Channel:
         A lost segment is counted twice, and delays the stream by one recovery.
         """
         conditions = self.conditions or LinkConditions()
-        segment_bytes = self._table.fleet.links.mtu_bytes - self._overhead_bytes - TCP_HEADER_BYTES
-        segment_count = max(1, -(-payload_bytes // segment_bytes))
+        segment_count = max(1, -(-payload_bytes // SEGMENT_PAYLOAD_BYTES))
         lost_count = int(segment_count * conditions.loss + self._random.random())
         sent_count = segment_count + lost_count
         size_bytes = payload_bytes * sent_count // segment_count + sent_count * TCP_HEADER_BYTES

@@ -14,3 +14,8 @@ today.
 **Cost.** None measured. A restart of the tower still loses the outcomes of its current period.
 
 **Test.** `tests/tower/decisions/test_client_connections.py`: the three tests on outcomes.
+
+**A second cause.** The same case later lost 100 of 3,000 outcomes in about one run of seven, on loaded CPUs. A client that
+closes with unread `STATUS` frames resets the connection. uvloop then calls the reader once and removes it, so the tower
+read only 64 KiB more, and never closed the socket. The tests had used asyncio's own loop. The tower now reads again without
+an event after a full read, and from a disconnection on. `test_outcomes_are_read_after_a_reset_under_uvloop` shows it.

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import uvloop
 
 from cellcascade.client import AsyncTowerClient, FallbackReason, Source
 from cellcascade.protocol.client import (
@@ -22,6 +23,7 @@ from cellcascade.protocol.client import (
 from cellcascade.tower.api import client_listener
 from tests.cascade import FEATURE_COUNT, draw_features
 from tests.client.test_c_client import OPTIONS
+from tests.tower.decisions.conftest import TowerUnderTest
 from tests.tower.decisions.test_service import decode_decisions, encode_requests
 from tests.waiting import wait_until
 
@@ -106,6 +108,29 @@ async def test_outcomes_are_read_after_the_client_has_closed(tower):
         connection.connect(str(tower.socket_path))
         connection.sendall(40 * OUTCOME_FRAME)
     await wait_until(lambda: len(tower.outcomes) == 40)
+
+
+@pytest.mark.parametrize("frame_rows", [1, 100, 4000])
+def test_outcomes_are_read_after_a_reset_under_uvloop(tmp_path, monkeypatch, connections, frame_rows):
+    """A client that closes with unread frames resets the connection. uvloop then calls a reader only once more."""
+
+    async def send_and_reset():
+        tower = TowerUnderTest(Path("tower.sock"))
+        await tower.start_service()
+        await tower.activate_generation(1)
+        with socket.socket(socket.AF_UNIX) as connection:
+            connection.connect("tower.sock")
+            connection.sendall(OUTCOME_FRAME)
+            await wait_until(lambda: tower.outcomes and connections[0].has_reader)
+            connection.sendall(frame_count * frame)
+        await wait_until(lambda: connections[0].socket.fileno() < 0)
+        assert len(tower.outcomes) == 1 + frame_count
+        await tower.stop_service()
+
+    monkeypatch.chdir(tmp_path)
+    frame = encode_frame(FrameKind.OUTCOMES, FEATURE_COUNT, build_outcomes(0, 0, draw_features(frame_rows)).tobytes())
+    frame_count = 1 if frame_rows == 1 else max(1, 150_000 // len(frame))
+    uvloop.run(send_and_reset())
 
 
 async def test_outcomes_of_a_replaced_connection_are_read(tower, monkeypatch):

@@ -41,6 +41,7 @@ class ClientConnection:
         self,
         client_socket: socket.socket,
         on_closed: Callable[["ClientConnection"], None],
+        on_readable: Callable[["ClientConnection"], None],
         get_time_ns: Callable[[], int],
         arrival_clock: ArrivalClock,
     ) -> None:
@@ -56,12 +57,15 @@ class ClientConnection:
         self.backlog: Iterator[int] | None = None
         """The unfinished work on the last read. Nothing more is read until it has finished."""
         self.has_reader = False
+        self.needs_read = False
+        """Whether to read again without an event. After a reset, uvloop calls a reader once, and then removes it."""
         self.is_watched = False
         """Whether the last read emptied the socket, and a reader has waited for its data since."""
         self.client_schema = ClientSchema()
         self.schema: Schema | None = None
         """The schema that was last announced to the client."""
         self._on_closed = on_closed
+        self._on_readable = on_readable
         self._arrival_clock = arrival_clock
         self._get_time_ns = get_time_ns
         self._loop = asyncio.get_running_loop()
@@ -116,6 +120,8 @@ class ClientConnection:
         self._loop.remove_writer(self.socket.fileno())
         with contextlib.suppress(OSError):
             self.socket.shutdown(socket.SHUT_RDWR)
+        self.needs_read = True
+        self._loop.call_soon(self._on_readable, self)
 
     def stop_reading(self) -> None:
         """Close the connection once the requests that it has already sent have their decisions."""
@@ -149,10 +155,12 @@ class ClientConnection:
         if self.is_watched:
             self._empty_ns = max(self._empty_ns, self._arrival_clock.get_read_bound_ns())
         self.earliest_arrival_ns, start_ns = self._empty_ns, self._get_time_ns()
+        self.needs_read = False
         try:
             if data := self.socket.recv(_READ_BYTES):
                 self.last_active_ns, self.is_watched = self._get_time_ns(), len(data) < _READ_BYTES
                 self._empty_ns = start_ns if self.is_watched else self._empty_ns
+                self.needs_read = len(data) == _READ_BYTES or not self.is_writable
                 return data
             self.stop_reading()
         except BlockingIOError:
@@ -208,7 +216,11 @@ class ClientListener:
                         await asyncio.sleep(_ACCEPT_RETRY_S)
                         continue
                     connection = ClientConnection(
-                        client_socket, self._connections.remove, self._get_time_ns, self._arrival_clock
+                        client_socket,
+                        self._connections.remove,
+                        self._handle_readable,
+                        self._get_time_ns,
+                        self._arrival_clock,
                     )
                     self._connections.append(connection)
                     loop.call_soon(self._handle_readable, connection)
@@ -257,11 +269,11 @@ class ClientListener:
         """Serve `connection` again in the next loop iteration, at the next tick, or when it has data."""
         if not connection.is_readable:
             return
-        if connection.backlog:
+        if is_busy := bool(connection.backlog or connection.needs_read):
             asyncio.get_running_loop().call_soon(self._handle_readable, connection)
         elif connection.poll_credit:
             self._steps.polls.append(partial(self._poll_connection, connection))
-        needs_reader = not (connection.backlog or connection.poll_credit)
+        needs_reader = not (is_busy or connection.poll_credit)
         if needs_reader and not connection.has_reader:
             asyncio.get_running_loop().add_reader(connection.socket.fileno(), self._handle_readable, connection)
         elif connection.has_reader and not needs_reader:

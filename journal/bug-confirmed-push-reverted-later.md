@@ -18,3 +18,4 @@ the hour, because it cannot be told from a node that the settings cut off.
 
 **Test.** `test_an_interrupted_push_is_judged_by_the_last_report_of_a_disconnected_node` in tests/admin/test_push_checks.py, and
 `test_a_push_keeps_an_interrupted_one_that_a_node_confirmed_before_both_sites_restarted` in tests/settings/test_push.py.
+`test_a_push_keeps_an_interrupted_one_whose_confirmation_no_site_has_stored` shows the open case, and is expected to fail.

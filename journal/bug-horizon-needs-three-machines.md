@@ -25,4 +25,4 @@ blob, so it has no limit except the disk, and does not count toward etcd's. A ve
 **Cost.** One optional field in the verdict table. While a machine is down, each generation costs one more write of the table.
 A delta that only the absent machine had received can be refused as `stale` after `verdict_retention_generations`.
 
-**Test.** `tests/hub/deltas/test_horizon.py`.
+**Test.** `tests/hub/deltas/test_horizon.py`. An expected failure there shows each of the two cases.

@@ -16,4 +16,7 @@ hub. Telemetry was not used: it has 0 both for no deltas and for a machine that 
 **Cost.** Moving the towers and removing the hub take two pushes. The poll has one more optional field, and the core one more
 method. Machines of earlier releases never report, so their hub needs the flag.
 
+**Limit.** A removal does not revoke the machines' certificates. Nodes refuse them because the fleet file lacks their IDs, so run `revoke`
+before another machine gets one of those IDs.
+
 **Test.** `test_a_hub_is_removed_only_without_towers_and_unfolded_deltas` in tests/settings/test_push.py.

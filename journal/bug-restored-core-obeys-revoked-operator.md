@@ -19,4 +19,8 @@ its image, which that operator was entitled to read. A revocation in the waterma
 **Cost.** Without `authority/`, a command needs one connected hub, also after a mere reboot of the core. Method `settings.revocations.v1`, and the file
 `revocation-statement`. A hub that missed the revoking push still counts as a report.
 
-**Test.** tests/core/recovery/test_revoked_operator.py, test_revocations.py beside it, and tests/settings/test_statements.py.
+**Open.** While no running node holds a revocation, the core cannot know of it, and answers that operator. Waiting for every hub would
+block the queries, and after a mere reboot every command, for as long as one is absent.
+
+**Test.** tests/core/recovery/test_revoked_operator.py, test_revocations.py beside it, and tests/settings/test_statements.py. The expected failures in
+tests/settings/test_lost_revocations.py show the open cases.

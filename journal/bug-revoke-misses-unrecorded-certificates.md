@@ -20,4 +20,5 @@ push. A certificate that an old command issues to a holder that this release has
 certificate that was never pushed until its upgrade.
 
 **Test.** `test_nodes_refuse_certificates_that_the_revoking_directory_has_no_record_of` in tests/settings/test_push.py, and the last four tests
-of tests/admin/test_old_directory_certificates.py.
+of tests/admin/test_old_directory_certificates.py. The expected failures in tests/upgrade/test_mixed_revocations.py show the case of earlier releases, whose
+code cannot change.

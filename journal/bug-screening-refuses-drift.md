@@ -25,5 +25,5 @@ A monotonic time needs an offset, which a restarted machine has lost.
 whose clocks are behind delay that by their error. A tower that becomes faulty during an outage gets its queued deltas
 accepted. The race remains for towers of 0.4.0 and earlier, and for a tower whose clock is periods behind the others'.
 
-**Test.** The tests of drift, of clocks and of forgotten samples in `tests/hub/deltas/test_screening.py`. The one without end
-times is marked `xfail`.
+**Test.** The tests of drift, of clocks and of forgotten samples in `tests/hub/deltas/test_screening.py`. Those without end
+times and with a clock that is periods behind are marked `xfail`.

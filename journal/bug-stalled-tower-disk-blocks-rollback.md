@@ -16,4 +16,4 @@ because the disk only raises the lower bound. A failed collection is logged, and
 **Limit.** A model that is not in memory is read by the background process, which a blocked write can occupy. A hung
 watermark blocks every activation, because the tower could otherwise go backwards. A hung disk is outside the fault model.
 
-**Test.** `tests/tower/generations/test_stalled_disk.py`.
+**Test.** `tests/tower/generations/test_stalled_disk.py`. Its two expected failures show the limits.

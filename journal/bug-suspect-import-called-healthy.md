@@ -17,6 +17,9 @@ and the baseline's hub model (98.3%) sided with the tower model on 158 of them. 
 rows that a failure needs. `test_hub_model_that_fails_on_the_only_tower_with_outcomes_is_rolled_back` shows the open case.
 
 **Cost.** A state field. One tower with wrong labels can make a healthy import `unverified` until two others have reported, and can so move the default
-target of `rollback` to the generation before the import. A core that loses its disks finds the suspicion again from the next outcomes.
+target of `rollback` to the generation before the import.
 
-**Tests.** `tests/core/release/test_suspect_imports.py`.
+**Open after a core loss.** Hubs store only the trials' verdicts, so a core that loses its disks calls the import `healthy` until the next outcomes
+arrive. No fix was tried.
+
+**Tests.** `tests/core/release/test_suspect_imports.py`, and the expected failure in `tests/core/recovery/test_lost_suspicion.py`.

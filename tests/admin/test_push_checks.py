@@ -214,6 +214,24 @@ def test_an_interrupted_push_is_judged_by_the_last_report_of_a_disconnected_node
     VirtualLoop(0).run_coroutine(push_twice())
 
 
+@pytest.mark.xfail(strict=True, raises=InputError, reason="it equals a node that the settings have cut off")
+def test_a_push_keeps_an_interrupted_one_whose_confirmation_no_site_has_stored(tmp_path):
+    core = StubCore(tmp_path)
+    with (tmp_path / "fleet.toml").open("a") as file:
+        file.write("\n[links]\ntower_budget_mbps = 3.0\n")
+
+    async def push_twice():
+        core.reported_versions["tower-1"] = 0
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(core.push(), 2)
+        # The tower confirms and stops, and both sites restart before their next write.
+        core.reported_versions["tower-1"], core.last_versions, core.stored_versions = None, {}, {}
+        assert (await core.push()).disconnected_ids == ["tower-1"]
+        assert core.get_fleet().links.tower_budget_mbps == 3.0
+
+    VirtualLoop(0).run_coroutine(push_twice())
+
+
 async def test_a_hub_cannot_be_renamed(core):
     path = core.directory / "fleet.toml"
     path.write_text(path.read_text().replace('"hub-1"', '"cork"'))

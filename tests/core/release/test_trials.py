@@ -413,6 +413,34 @@ async def test_import_of_an_idle_fleet_is_checked_when_requests_begin(core):
     assert core.get_snapshot().released.restores == 1
 
 
+@pytest.mark.parametrize(
+    "late_ids",
+    [
+        (),
+        pytest.param(
+            ("t1", "t2"),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="towers count as idle until they report"
+            ),
+        ),
+    ],
+)
+@run_on_core()
+async def test_first_tower_that_reports_traffic_in_an_idle_fleet_does_not_decide_a_trial(core, late_ids):
+    fleet = await start_fleet(core)
+    fleet.get_behavior = lambda tower_id, content: IDLE
+    await core.client.publish_models(build_pair(1))
+    await asyncio.sleep(10)
+
+    fleet.get_behavior = lambda tower_id, content: Behavior(error_share=(tower_id, content) == ("t0", 2))
+    fleet.disconnected_ids = set(late_ids)
+    await asyncio.sleep(core.network.fleet.telemetry.report_interval_s)
+    fleet.disconnected_ids = set()
+
+    record = await wait_for_verdict(core)
+    assert record.verdict == "healthy", record.reason
+
+
 @run_on_core()
 async def test_second_bad_import_is_compared_with_the_generation_before_the_first(core):
     fleet = await start_fleet(core)

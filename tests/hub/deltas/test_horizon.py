@@ -54,14 +54,20 @@ async def test_single_vote_of_the_absent_machine_expires(cluster):
     assert cluster.list_folded_ids() == []
 
 
-@run_on_cluster
-async def test_horizon_waits_for_a_delta_whose_other_copy_is_on_the_absent_machine(cluster):
+async def lose_second_copy(cluster):
+    """Return an acknowledged chunk whose payload only the stopped machine c holds."""
     cluster.isolate_machine("a")
     chunk = build_chunk(10)
     assert await cluster.send_chunk("c", chunk) == ACKNOWLEDGED
     cluster.nodes["c"].process.kill()
     cluster.nodes["b"].disk.delete_file(f"deltas/{chunk.header.id}")
     cluster.network.blocked_pairs.clear()
+    return chunk
+
+
+@run_on_cluster
+async def test_horizon_waits_for_a_delta_whose_other_copy_is_on_the_absent_machine(cluster):
+    chunk = await lose_second_copy(cluster)
     await advance_head(cluster)
     assert cluster.core_horizon == 10
     cluster.nodes["c"].restart()
@@ -124,5 +130,13 @@ async def test_horizon_advances_after_a_reboot_without_a_watermark_while_one_mac
     for machine_id in "bc":
         cluster.nodes[machine_id].power_off()
     cluster.nodes["b"].restart()
+    await advance_head(cluster)
+    assert cluster.core_horizon == 26
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the absent machine may hold the only copy of the delta")
+@run_on_cluster
+async def test_horizon_advances_while_the_only_copy_of_a_delta_is_on_the_absent_machine(cluster):
+    await lose_second_copy(cluster)
     await advance_head(cluster)
     assert cluster.core_horizon == 26

@@ -88,13 +88,19 @@ def test_drift_refuses_no_faster_tower_whose_samples_have_no_end_time():
     assert list_refusals_of_lagging_uploads((0, 2, 2, 2), lag_count=2, has_end_times=False) == []
 
 
-def list_refusals_of_lagging_uploads(excess_losses, lag_count, has_end_times):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-screening-refuses-drift.md")
+def test_drift_refuses_no_faster_tower_whose_clock_is_periods_behind():
+    assert list_refusals_of_lagging_uploads((0, 2, 2, 2), lag_count=2, has_end_times=True, clock_offset_s=-3) == []
+
+
+def list_refusals_of_lagging_uploads(excess_losses, lag_count, has_end_times, clock_offset_s=0):
+    """`clock_offset_s` applies to tower 0."""
     screening, refusals = TowerScreening({}), []
     screen_period(screening, 1)
     for step in range(4 + lag_count):  # Each upload takes a period, and tower 0 is `lag_count` deltas ahead.
         for index in range(8):
             if 0 <= (position := step - lag_count * (index > 0)) < 4:
-                end_unix_s = 2 + position + index / 10 if has_end_times else None
+                end_unix_s = 2 + position + index / 10 + clock_offset_s * (index == 0) if has_end_times else None
                 data = encode_delta(index, 2 + position, excess_losses[position], end_unix_s=end_unix_s)
                 if screening.screen_delta(data, now_s=6 + step, period_s=1, now_unix_s=6 + step):
                     refusals.append((index, step))

@@ -29,3 +29,41 @@ def test_records_of_the_former_hub_do_not_bound_a_restored_tower(is_move_reverte
         await cluster.wait_for_towers(1, 30, ["tower-0"])
 
     run_on_cluster(check_restore)
+
+
+@pytest.mark.parametrize(
+    "is_move_pushed",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the former hub knows of no move"),
+        ),
+    ],
+)
+def test_restored_tower_serves_no_older_generation_than_it_did_at_its_new_hub(is_move_pushed):
+    """The three machines act as the new hub, and then return to the files that they had as the former one."""
+
+    async def check_restore(cluster):
+        await asyncio.sleep(5)
+        node_ids, towers = (*MACHINE_IDS, "tower-0"), cluster.network.fleet.towers
+        cluster.nodes["tower-1"].power_off()
+        images = {
+            key: (dict(cluster.nodes[key].disk.files), dict(cluster.nodes[key].watermark.files)) for key in node_ids
+        }
+        cluster.update_towers(node_ids, (Tower(id="tower-0", hub="hub", rehome_count=1), *towers[1:]))
+        await cluster.advance_generations(1, ["tower-0"])
+        cluster.partition_nodes(["core"])
+        for node_id in node_ids:
+            cluster.nodes[node_id].lose_power()
+        cluster.network.log_sink = lambda event: None  # Its check of the activations would end the tower.
+        for node_id, (files, watermark_files) in images.items():
+            if node_id == "tower-0" or not is_move_pushed:
+                cluster.update_towers([node_id], towers)
+            cluster.nodes[node_id].watermark.restore_files(watermark_files)
+            cluster.restart_node(node_id, files, keep_watermark=node_id in MACHINE_IDS)
+
+        await asyncio.sleep(60)
+        assert cluster.active.get("tower-0") != 1
+
+    run_on_cluster(check_restore)

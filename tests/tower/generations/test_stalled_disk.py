@@ -2,9 +2,13 @@
 
 import asyncio
 import contextlib
+from collections import defaultdict
 from unittest import mock
 
-from tests.generation.sync_cluster import use_cluster
+import pytest
+
+from cellcascade.tower.generations import sync
+from tests.generation.sync_cluster import run_on_cluster, use_cluster
 
 TOWER_ID = "tower-0"
 
@@ -14,7 +18,7 @@ class BlockedChangeError(Exception):
 
 
 @contextlib.contextmanager
-def stall_disk(cluster):
+def stall_disk(cluster, includes_watermark=False):
     """A thread that changes the tower's data disk waits for the end of the block, and then runs from its start."""
     disk, resumed, run_thread = cluster.nodes[TOWER_ID].disk, asyncio.Event(), asyncio.to_thread
 
@@ -28,7 +32,10 @@ def stall_disk(cluster):
             await resumed.wait()
             return await run_thread(*arguments, **keywords)
 
-    with mock.patch.object(disk, "before_change", block_change), mock.patch("asyncio.to_thread", run_blocking_thread):
+    with contextlib.ExitStack() as stack:
+        for stalled in (disk, cluster.nodes[TOWER_ID].watermark) if includes_watermark else (disk,):
+            stack.enter_context(mock.patch.object(stalled, "before_change", block_change))
+        stack.enter_context(mock.patch("asyncio.to_thread", run_blocking_thread))
         yield
     resumed.set()
 
@@ -60,3 +67,46 @@ async def test_rollback_interrupts_a_download_whose_disk_has_stalled(cluster):
     with stall_disk(cluster):
         await asyncio.sleep(5)
         await cluster.wait_for_towers(cluster.core.roll_back(2), 5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tower writes its watermark before each switch")
+def test_tower_whose_watermark_is_on_the_stalled_disk_rolls_back():
+    async def check_rollback(cluster):
+        await cluster.advance_generations(2)
+        await asyncio.sleep(1)
+        with stall_disk(cluster, includes_watermark=True):
+            await cluster.wait_for_towers(cluster.core.roll_back(2), 60)
+
+    run_on_cluster(check_rollback)
+
+
+@pytest.mark.parametrize(
+    "has_blocked_job",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a blocked job delays the read")
+        ),
+    ],
+)
+def test_tower_rolls_back_to_a_model_that_is_only_on_its_stalled_disk(monkeypatch, has_blocked_job):
+    run_job, locks = sync.run_job, defaultdict(asyncio.Lock)
+
+    async def run_serial_job(function, blobs, *arguments):
+        """A tower's background process runs one job at a time."""
+        async with locks[id(blobs)]:
+            return await run_job(function, blobs, *arguments)
+
+    async def check_rollback(cluster):
+        await cluster.advance_generations(12)
+        cluster.restart_node(TOWER_ID)
+        await asyncio.sleep(5)
+        restored = cluster.core.release.head - 1
+        with stall_disk(cluster):
+            if has_blocked_job:
+                cluster.core.publish_learned()
+            await asyncio.sleep(5)
+            await cluster.wait_for_towers(cluster.core.roll_back(restored), 60, [TOWER_ID])
+
+    monkeypatch.setattr(sync, "run_job", run_serial_job)
+    run_on_cluster(check_rollback)

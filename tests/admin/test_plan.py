@@ -62,7 +62,12 @@ def test_tower_cores_match_the_calibration_runs(cost, rate, rows_per_request, ro
     "tolerance",
     [
         0.3,
-        pytest.param(0.2, marks=pytest.mark.xfail(strict=True, reason="the CPU estimate for this run is 28% off")),
+        pytest.param(
+            0.2,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the CPU estimate for this run is 28% off"
+            ),
+        ),
     ],
 )
 def test_tower_cores_for_requests_of_16_rows_match_the_calibration_run(tolerance):

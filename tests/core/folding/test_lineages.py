@@ -111,7 +111,15 @@ async def test_state_of_format_version_1_keeps_its_generations_and_lineages(core
 
 @pytest.mark.parametrize(
     "period_count",
-    [3, pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="one replaced lineage is folded per period"))],
+    [
+        3,
+        pytest.param(
+            1,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="one replaced lineage is folded per period"
+            ),
+        ),
+    ],
 )
 @run_on_core()
 async def test_deltas_of_three_replaced_lineages_are_folded(core, period_count):

@@ -124,7 +124,9 @@ def test_no_new_vote_accepts_a_delta_below_the_minimum_base(path, base):
     assert (table.get_entry(header.id).state is DeltaState.REFUSING) == (base == 9)
 
 
-@pytest.mark.xfail(strict=True, reason="the rebooted machine cannot prove that its disk is not an old copy")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the rebooted machine cannot prove that its disk is not an old copy"
+)
 @run_on_cluster
 async def test_horizon_advances_after_a_reboot_without_a_watermark_while_one_machine_is_down(cluster):
     for machine_id in "bc":

@@ -26,7 +26,9 @@ def test_download_makes_no_escalation_late_on_a_slow_uplink(rows_per_s, round_tr
     assert link.synced_bytes / 15 > 100_000
 
 
-LOW_RATE_ESTIMATE = pytest.mark.xfail(strict=True, reason="journal/bug-slotted-uplink-slows-download.md")
+LOW_RATE_ESTIMATE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-slotted-uplink-slows-download.md"
+)
 
 
 @pytest.mark.parametrize(

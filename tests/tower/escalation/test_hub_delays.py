@@ -58,7 +58,10 @@ def test_machine_failure_on_a_long_link_costs_rows_for_at_most_one_of_the_three_
     "max_retry_share",
     [
         0.75,
-        pytest.param(0.1, marks=pytest.mark.xfail(strict=True, reason="each refused batch is retried once")),
+        pytest.param(
+            0.1,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="each refused batch is retried once"),
+        ),
     ],
 )
 def test_retries_are_bounded_while_every_machine_sheds_without_a_rate_limit(monkeypatch, max_retry_share):

@@ -30,7 +30,9 @@ def test_rate_limit_is_spent_on_the_least_confident_of_200_rows_per_s(monkeypatc
     assert compute_ranks(link.get_confidences(indices)).mean() == pytest.approx(0.2, abs=0.075)
 
 
-@pytest.mark.xfail(strict=True, reason="two compact rows and their answers take 260 bytes on the wire")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="two compact rows and their answers take 260 bytes on the wire"
+)
 def test_credit_of_240_bytes_escalates_two_rows():
     link = VirtualLink()
     spent_bytes = link.scheduler.get_escalation_credit_bytes(link.now_s) - 240

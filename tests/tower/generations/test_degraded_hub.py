@@ -64,7 +64,11 @@ def test_rollback_through_one_machine_is_not_undone_after_the_loss_of_the_waterm
     run_on_cluster(run_scenario)
 
 
-@pytest.mark.xfail(strict=True, reason="a tower with a volatile watermark needs two machines to record an activation")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a tower with a volatile watermark needs two machines to record an activation",
+)
 def test_tower_with_a_volatile_watermark_rolls_back_through_one_machine():
     run_on_cluster(lambda cluster: roll_back_through_one_machine(cluster, has_persistent_watermark=False))
 

@@ -151,7 +151,9 @@ def test_towers_serve_generation_1_after_a_regional_power_loss(watermark_ids):
     run_on_cluster(lambda cluster: lose_regional_power(cluster, watermark_ids))
 
 
-@pytest.mark.xfail(strict=True, reason="without any watermark, a power loss looks like a restore of all disks")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="without any watermark, a power loss looks like a restore of all disks"
+)
 def test_towers_serve_generation_1_after_a_regional_power_loss_without_watermarks():
     run_on_cluster(lambda cluster: lose_regional_power(cluster, ()))
 

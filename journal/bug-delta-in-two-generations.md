@@ -15,6 +15,8 @@ hold those deltas until `restore` or `unpin`.
 
 The simulation's seed 50 showed the reverse order: the core adopted a fold from an old disk, and an excluded hub later returned a second fold with more deltas.
 After each adoption, the core now drops an unused branch if other tips contain every delta of its receipts.
+A model that tested this showed that it also dropped a restored backup's generations, whose descent the hubs' 32 manifests no longer showed. Only a tip
+whose ancestry is known beyond that branch now counts.
 
 **Open.** A second fold cannot be undone: its generation has other deltas too, hubs have deleted the raw ones, and a fold is
 rounded and clipped, so one delta cannot be subtracted. It can only be prevented, and in these cases the core has no sign of a need to wait:

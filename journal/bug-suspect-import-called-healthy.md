@@ -19,7 +19,7 @@ rows that a failure needs. `test_hub_model_that_fails_on_the_only_tower_with_out
 **Cost.** A state field. One tower with wrong labels can make a healthy import `unverified` until two others have reported, and can so move the default
 target of `rollback` to the generation before the import.
 
-**Open after a core loss.** Hubs store only the trials' verdicts, so a core that loses its disks calls the import `healthy` until the next outcomes
-arrive. No fix was tried.
+**After a core loss.** Hubs stored only the trials' verdicts, so a core that lost its disks called the import `healthy` again. The release now
+carries the suspicion of the released generation, its rollback target and its baseline.
 
-**Tests.** `tests/core/release/test_suspect_imports.py`, and the expected failure in `tests/core/recovery/test_lost_suspicion.py`.
+**Tests.** `tests/core/release/test_suspect_imports.py` and `tests/core/recovery/test_lost_suspicion.py`.

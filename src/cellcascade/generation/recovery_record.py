@@ -14,6 +14,7 @@ class RecoveryRecord(msgspec.Struct, frozen=True, kw_only=True, array_like=True)
     interrupted_import: int | None = None
     inactive_validations: tuple[int, ...] = ()
     interrupted_baseline: int | None = None
+    suspect_ancestors: tuple[tuple[int, int], ...] = ()
     """See the fields of the same names in the core's state."""
 
     def list_generations(self) -> list[int]:

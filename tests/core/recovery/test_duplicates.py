@@ -267,3 +267,20 @@ async def test_released_fold_of_an_old_disk_is_not_duplicated_by_an_excluded_hub
     await fold_without_hub(core, delta := build_delta(0))
     await refold_and_restore_old_disk(core, delta)
     check_single_fold(core, delta)
+
+
+@run_on_core(run_simulated_hub, core_ids=("east",))
+async def test_backup_keeps_its_generations_although_hubs_lack_the_manifests_since(core):
+    for sequence in range(44):
+        await core.fold_deltas(build_delta(sequence, sample_row_count=0))
+        if sequence == 1:
+            await write_backup(core.client, backup := VirtualDisk())
+    await asyncio.sleep(10)
+    restore_disks(core)
+    await asyncio.sleep(30)
+
+    await restore_backup(core.client, backup)
+    await asyncio.sleep(30)
+
+    snapshot = core.get_snapshot()
+    assert 4 not in snapshot.manifests and {2, 3} <= set(snapshot.state.retained)

@@ -1,4 +1,4 @@
-"""The suspicion of an import is in the core's state, and not in the release that hubs store."""
+"""The suspicion of an import outlasts the core's disks."""
 
 import asyncio
 
@@ -11,10 +11,8 @@ from tests.core.release.test_trials import scale_hub_logits, wait_for_verdict
 from tests.core.support import build_delta
 from tests.core.virtual_core import run_on_core
 
-LOST_SUSPICION = pytest.mark.xfail(strict=True, raises=AssertionError, reason="hubs store only the trials' verdicts")
 
-
-@pytest.mark.parametrize("is_state_lost", [False, pytest.param(True, marks=LOST_SUSPICION)])
+@pytest.mark.parametrize("is_state_lost", [False, True])
 @run_on_core(run_simulated_hub)
 async def test_suspect_import_is_not_called_healthy(core, is_state_lost):
     RecoveryFleet(core)

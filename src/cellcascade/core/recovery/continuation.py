@@ -63,6 +63,7 @@ async def continue_release(
         trial_baseline=recovery.trial_baseline if released == newest.released else None,
         unvalidated_imports=dict(recovery.unvalidated_imports),
         inactive_validations=tuple(sorted({*state.inactive_validations, *recovery.inactive_validations})),
+        suspect_ancestors=state.suspect_ancestors | dict(recovery.suspect_ancestors),
         interrupted_import=interrupted,
         interrupted_baseline=state.next_generation if released and is_stage_open else None,
     )

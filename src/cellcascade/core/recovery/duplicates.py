@@ -1,7 +1,7 @@
 """Finds the generations of a lost branch whose deltas the core has since folded again."""
 
 import asyncio
-from collections.abc import Collection, Container
+from collections.abc import Collection, Container, Iterable, Mapping
 
 import msgspec
 from msgspec.structs import replace
@@ -10,6 +10,7 @@ from cellcascade.core.store.ledger import EMPTY_LEDGER, Ledger
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.state import Snapshot
 from cellcascade.delta.records import DeltaId, Receipt
+from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.model_fetch import list_superseded_generations
 
 
@@ -38,8 +39,7 @@ async def find_duplicate_generations(
             return True
         if any(key > number and manifests[key].tower == manifests[number].tower for key in (tip, *ancestors[tip])):
             return manifests[number].kind == "learned"
-        is_traced = any(key < number or manifests[key].kind == "import" for key in (tip, *ancestors[tip]))
-        return is_traced and number not in (tip, *ancestors[tip])
+        return _is_traced_past(manifests, (tip, *ancestors[tip]), number) and number not in (tip, *ancestors[tip])
 
     refolded: dict[int, int] = {}
     for number in candidates:
@@ -91,7 +91,9 @@ async def drop_duplicate_branch(replica: Replica, base: Snapshot) -> Snapshot | 
         if any(manifests[key].kind == "import" and manifests[key].ledger != EMPTY_LEDGER for key in branch):
             continue  # It repeats the weights of a fold whose manifest may be missing.
         ledgers = ledgers or {key: await replica.read_ledger(base, manifests[key]) for key in tips}
-        others = [ledger for key, ledger in ledgers.items() if key != tip]
+        others = [
+            ledgers[key] for key in tips if key != tip and _is_traced_past(manifests, ancestors[key], folds[0].number)
+        ]
         for fold in folds:
             delta_ids = await _read_delta_ids(replica, base, fold.number)
             if not (delta_ids and all(any(delta_id in ledger for ledger in others) for delta_id in delta_ids)):
@@ -106,6 +108,11 @@ async def drop_duplicate_branch(replica: Replica, base: Snapshot) -> Snapshot | 
             )
             return base.replace_state(state.update_release(branch_tips=tuple(key for key in tips if key != tip)))
     return None
+
+
+def _is_traced_past(manifests: Mapping[int, Manifest], ancestors: Iterable[int], number: int) -> bool:
+    """Return whether `ancestors` reach back so far that they would include `number`, if it were one of them."""
+    return any(key < number or manifests[key].kind == "import" for key in ancestors)
 
 
 async def _read_delta_ids(replica: Replica, base: Snapshot, number: int) -> list[DeltaId]:

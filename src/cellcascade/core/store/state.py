@@ -231,6 +231,7 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
             command_sequences=tuple(commands.get_command_sequences(release).items()),
             healthy=tuple(number for number in numbers if self.get_verdict(number) == "healthy"),
             failed_ancestors=tuple(item for item in sorted(self.failed_ancestors.items()) if item[0] in numbers),
+            suspect_ancestors=tuple(item for item in sorted(self.suspect_ancestors.items()) if item[0] in numbers),
             trial_baseline=self.trial_baseline,
             unvalidated_imports=tuple(unvalidated[-RELEASED_UNVALIDATED_COUNT:]),
             interrupted_import=self.interrupted_import,

@@ -20,5 +20,7 @@ A round and an attempt of a deferred validation each start one child, and an imp
 
 The lab runs a core that shares its machine at idle priority, which magnifies this. In `canary_rollback` on 7 CPUs that were over 90% busy, the first import
 under load took 28 s with children and 7 s without, in one run each. Neither run released the healthy import in time; with half of the towers, it passed.
+On 21 quiet CPUs it passed at full size. At 13 to 25% steal time, four of six `chaos` seeds released only 2 to 4 generations instead of 5. In the
+one that was read, each round took several seconds, and faults kept interrupting it.
 
 **Tests.** `tests/core/folding/test_child_process.py`.

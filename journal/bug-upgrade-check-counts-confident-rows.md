@@ -47,3 +47,5 @@ Four of the first five runs also reported 2 to 22 changed answers, with differen
 a tower sends while its link is busy. The record now marks those as `REDUCED_PRECISION`; they still fail the check.
 
 Test: `tests/upgrade/test_rehearsal_check.py`.
+
+On eight idle CPUs, the check passed with 100% in every phase.

@@ -19,7 +19,7 @@ async def test_a_restored_core_refuses_a_revoked_operator_while_the_current_hub_
         await fleet.push(lambda deployment: deployment.add_operator("old"))
         for name in "abc":
             await fleet.stop_node(f"west-{name}")
-        image = shutil.copytree(tmp_path / "nodes", tmp_path / "image")
+        image = shutil.copytree(tmp_path / "nodes", tmp_path / "image", ignore=shutil.ignore_patterns(".tmp"))
         await fleet.wait_for_reports()
         await fleet.push(lambda deployment: deployment.revoke_credentials("old"))
         for node_id in (*CORE_IDS, "east-a", "east-b", "east-c", "mobile", "fixed"):

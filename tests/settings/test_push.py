@@ -183,7 +183,7 @@ async def test_keys_rotate_once_every_node_trusts_them_and_the_old_ones_are_then
 async def test_a_restored_core_adopts_the_revocations_and_keys_of_its_hubs(tmp_path):
     async with run_fleet(tmp_path) as fleet:
         core_ids = ("a", "b", "witness")
-        image = shutil.copytree(tmp_path / "nodes", tmp_path / "image")
+        image = shutil.copytree(tmp_path / "nodes", tmp_path / "image", ignore=shutil.ignore_patterns(".tmp"))
         await fleet.push(lambda deployment: (deployment.add_operator("old"), deployment.add_key(KeyKind.SIGNING)))
         result = await fleet.push(lambda deployment: deployment.revoke_credentials("old"), Push.retire_keys)
         for core_id in core_ids:
@@ -261,7 +261,9 @@ async def test_a_hub_is_removed_once_a_tower_that_missed_its_move_has_confirmed_
 @pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the former hub no longer lists the tower")
 async def test_a_tower_that_is_restored_from_before_its_move_finds_its_hub(tmp_path):
     async with run_fleet(tmp_path) as fleet:
-        image = shutil.copytree(tmp_path / "nodes" / "mobile", tmp_path / "image")
+        image = shutil.copytree(
+            tmp_path / "nodes" / "mobile", tmp_path / "image", ignore=shutil.ignore_patterns(".tmp")
+        )
         await fleet.push(lambda deployment: deployment.rehome_tower("mobile", "west"))
         await fleet.stop_node("mobile")
         shutil.rmtree(tmp_path / "nodes" / "mobile")

@@ -24,9 +24,11 @@ async def run_hub(
 ) -> None:
     router = Router()
     link = HubLink(context, credentials, router)
-    workers = WorkerPool(context, link, data_directory)
+    workers = WorkerPool(context, link, data_directory, lambda: sync.get_released())
     async with HttpTransport(context, credentials) as transport:
-        sync = HubGenerationSync(context, transport, router, credentials.keyring, workers.set_generations)
+        sync: HubGenerationSync = HubGenerationSync(
+            context, transport, router, credentials.keyring, workers.set_generations
+        )
         node = run_components(
             context,
             link,

@@ -80,7 +80,8 @@ class HubUnderTest:
         self._counter = 0
         self.context = create_context("a", PORT, 2, self._host, self.events)
         self.context.disk = FileDisk(data_directory)
-        self.pool = WorkerPool(self.context, self, data_directory)
+        self.released = 1
+        self.pool = WorkerPool(self.context, self, data_directory, lambda: self.released)
 
     def subscribe_sessions(self, callback):
         pass
@@ -181,25 +182,31 @@ async def test_other_generations_are_served_after_a_start_with_a_model_that_ends
 
 
 @pytest.mark.parametrize(("number", "cause"), [(16, "signal 6"), (17, "exit status 1")])
-async def test_generation_whose_calls_end_workers_is_suspended_until_it_is_the_most_urgent(hub, number, cause):
-    manifests = [hub.save_generation(1), hub.save_generation(number)]
+async def test_generation_whose_calls_end_workers_is_suspended_until_it_is_released(hub, number, cause):
+    manifests = [hub.save_generation(number), hub.save_generation(1)]  # The installer lists the newest one first.
     assert (await hub.crash_worker(manifests, number))[number].error is None
     assert cause in (await hub.crash_worker(manifests, number))[number].error
     assert not await hub.is_serving(0, number) and await hub.is_serving(0, 1)
     assert f"generation {number}: a call" in hub.context.conditions["generation_load_failed"]
-    assert (await hub.pool.set_generations(manifests[::-1]))[number].error is None
+    hub.released = number
+    await wait_until(lambda: "generation_load_failed" not in hub.context.conditions, 30)
+    assert (await hub.pool.set_generations(manifests))[number].error is None
 
 
-@pytest.mark.parametrize("numbers", [(16, 1), (1, 18)], ids=["most_urgent", "killed"])
-async def test_most_urgent_generation_and_one_whose_worker_is_killed_stay_in_service(hub, numbers):
-    manifests = [hub.save_generation(number) for number in numbers]
+@pytest.mark.parametrize(
+    ("numbers", "released"),
+    [((1, 16), 16), ((1, 16), 20), ((1, 18), 1)],
+    ids=["released", "released_successor_is_missing", "killed"],
+)
+async def test_released_generation_and_one_whose_worker_is_killed_stay_in_service(hub, numbers, released):
+    manifests, hub.released = [hub.save_generation(number) for number in numbers], released
     for _ in range(2):
         assert not any(report.error for report in (await hub.crash_worker(manifests, max(numbers))).values())
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-crashing-call-ends-other-generations.md")
 async def test_crash_in_a_call_of_the_released_generation_ends_no_process_that_serves_another(hub):
-    released, other = hub.save_generation(16), hub.save_generation(1)
+    released, other, hub.released = hub.save_generation(16), hub.save_generation(1), 16
     await hub.pool.set_generations([other])
     serving_pids = hub.list_worker_pids()
     await hub.crash_worker([released, other], 16)

@@ -53,16 +53,19 @@ class _Generation:
     tables: set[BlobRef] = field(default_factory=set)
     failure_count: int = 0
     crash_count: int = 0
-    """The workers that its model calls have ended while another generation was more urgent."""
+    """The workers that its model calls have ended while another generation was released."""
     error: str | None = None
 
 
 class WorkerPool:
     """A model of a new structure, or one that has failed, is first loaded by a trial process that serves nothing."""
 
-    def __init__(self, context: NodeContext, hub_link: SessionSource, data_directory: Path) -> None:
-        """`data_directory` is the root of `context.disk`."""
+    def __init__(
+        self, context: NodeContext, hub_link: SessionSource, data_directory: Path, get_released: Callable[[], int]
+    ) -> None:
+        """`data_directory` is the root of `context.disk`. `get_released` returns the released generation's number."""
         self._context = context
+        self._get_released = get_released
         self._hub_link = hub_link
         self._data_directory = data_directory
         self._machine = context.fleet.machines_by_id[context.node_id]
@@ -87,6 +90,7 @@ class WorkerPool:
                     tasks.create_task(self._supervise_worker(index, udp_socket))
                 while True:
                     await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+                    self._resume_released_generation()
                     self._update_conditions()
                     self._update_utilization()
                     for generation in self._generations.values():
@@ -115,8 +119,7 @@ class WorkerPool:
         for manifest in manifests:
             generation = previous.get(manifest.number)
             may_fit = generation and dropped_numbers and LoadReport(generation.error).is_out_of_memory
-            is_promoted = generation and generation.crash_count and manifest is manifests[0]
-            if generation and generation.admission and (may_fit or is_promoted):
+            if generation and generation.admission and may_fit:
                 generation.admission.cancel()
                 del previous[manifest.number]
             generation = self._generations[manifest.number] = previous.pop(manifest.number, _Generation(manifest))
@@ -210,10 +213,10 @@ class WorkerPool:
     def _record_crash(self, worker: WorkerProcess) -> None:
         """Suspend a generation whose calls keep ending workers, because they end the other generations too.
 
-        The most urgent one stays: one tower's rows may be the cause, and most towers would then get no answers.
+        The released one stays: one tower's rows may be the cause, and most towers would then get no answers.
         """
         generation = self._generations.get(worker.crashed_generation)
-        if generation is None or generation is next(iter(self._generations.values())):
+        if generation is None or generation is self._find_released_generation():
             return
         generation.crash_count += 1
         if generation.crash_count > 1 and generation.admission:
@@ -221,6 +224,19 @@ class WorkerPool:
             generation.failure_count, generation.is_admitted = _CRASH_FAILURE_COUNT + generation.crash_count, False
             generation.admission.cancel()
             generation.admission = asyncio.create_task(self._admit_generation(generation))
+
+    def _find_released_generation(self) -> _Generation | None:
+        """Until the released generation is installed, the towers stay on the newest one before it."""
+        released = self._get_released()
+        return self._generations.get(max((number for number in self._generations if number <= released), default=0))
+
+    def _resume_released_generation(self) -> None:
+        generation = self._find_released_generation()
+        if generation and generation.crash_count > 1 and generation.admission:
+            generation.admission.cancel()
+            generation = self._generations[generation.manifest.number] = _Generation(generation.manifest)
+            generation.admission = asyncio.create_task(self._admit_generation(generation))
+            self._notify_change()
 
     async def _supervise_worker(self, index: int, udp_socket: socket.socket) -> None:
         log = self._context.log

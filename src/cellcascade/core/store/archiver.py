@@ -7,12 +7,13 @@ from functools import partial
 import msgspec
 
 from cellcascade.core.polling import repeat_step
-from cellcascade.core.store.replicated_blobs import ReplicatedBlobs, list_generation_blobs
+from cellcascade.core.store.replicated_blobs import ReplicatedBlobs, list_audit_blobs, list_generation_blobs
 from cellcascade.core.store.state import Snapshot
 from cellcascade.generation.manifest import Manifest, Signed
 from cellcascade.generation.signing import compute_manifest_hash
 from cellcascade.generation.waiting import SYNC_ERRORS, consume_event
 from cellcascade.node.context import NodeContext
+from cellcascade.storage.blob_ref import BlobRef
 from cellcascade.storage.blob_store import BlobStore, MissingBlobError
 from cellcascade.storage.disk import describe_read_errors
 from cellcascade.storage.record_file import read_record, write_record
@@ -30,6 +31,8 @@ class Archiver:
         self.update_requested = asyncio.Event()
         self.unreadable_names: set[str] = set()
         """The files in QUEUE_DIRECTORY that are not loaded yet, because they cannot be read."""
+        self.unavailable_refs: set[BlobRef] = set()
+        """The blobs of retained generations that the last repair could not fetch."""
         self._context = context
         self._blobs = blobs
         is_witness = context.fleet.cores_by_id[context.node_id].witness
@@ -98,21 +101,31 @@ class Archiver:
                 write_record(disk, f"{QUEUE_DIRECTORY}/{name}", pending[name])
 
     def _archive_generation(self, archive: BlobStore, name: str, signed: Signed) -> bool:
-        """Return False while the generation awaits a blob. Nothing fetches the blobs of one that is not retained."""
+        """Return False while the generation awaits a blob. Nothing fetches the blobs of one that is not retained.
+
+        A receipt or patch in `unavailable_refs` does not delay the manifest, because a rollback needs neither.
+        """
         local, manifest = self._blobs.local, msgspec.msgpack.decode(signed.body, type=Manifest)
-        refs = list_generation_blobs(local, manifest)
-        if missing := [ref for ref in refs if not local.has_blob(ref)]:
-            if manifest.number in self._retained_numbers or any(local.has_file(ref.sha256) for ref in missing):
-                return False
-        elif archive.disk.get_size(f"manifests/{name}") is None:
-            if refs != list_generation_blobs(local, manifest):  # A spec has just arrived.
-                return False
-            for ref in refs:
-                if not archive.has_blob(ref):
-                    if not local.verify_blob(ref.sha256):
-                        raise MissingBlobError(f"blob {ref.sha256} of generation {manifest.number} is damaged")
-                    archive.write_blob(local.map_blob(ref))
-            archive.disk.write_file(f"manifests/{name}", msgspec.msgpack.encode(signed))
+        refs, audit_refs = list_generation_blobs(local, manifest), list_audit_blobs(manifest)
+        missing = {ref for ref in refs if not local.has_blob(ref)}
+        if missing <= self.unavailable_refs.intersection(audit_refs):
+            if archive.disk.get_size(f"manifests/{name}") is None:
+                if refs != list_generation_blobs(local, manifest):  # A spec has just arrived.
+                    return False
+                self._copy_blobs(archive, manifest, [ref for ref in refs if ref not in missing])
+                archive.disk.write_file(f"manifests/{name}", msgspec.msgpack.encode(signed))
+            late_refs = [ref for ref in audit_refs if ref not in missing and not archive.has_file(ref.sha256)]
+            self._copy_blobs(archive, manifest, late_refs)
+        if any(manifest.number in self._retained_numbers or local.has_file(ref.sha256) for ref in missing):
+            return False
         with contextlib.suppress(OSError):  # A damaged inode must not delay the other generations.
             self._context.disk.delete_file(f"{QUEUE_DIRECTORY}/{name}")
         return True
+
+    def _copy_blobs(self, archive: BlobStore, manifest: Manifest, refs: list[BlobRef]) -> None:
+        local = self._blobs.local
+        for ref in refs:
+            if not archive.has_blob(ref):
+                if not local.verify_blob(ref.sha256):
+                    raise MissingBlobError(f"blob {ref.sha256} of generation {manifest.number} is damaged")
+                archive.write_blob(local.map_blob(ref))

@@ -120,6 +120,7 @@ class Maintenance:
     async def _repair_blobs(self, snapshot: Snapshot) -> None:
         """Fetch every missing blob, newest generation first."""
         missing = await self._fetch_missing(list_state_blobs(snapshot))
+        unavailable_refs: set[BlobRef] = set()
         for number in reversed(snapshot.state.retained):
             manifest = snapshot.manifests[number]
             await self._fetch_missing([manifest.tower.spec, manifest.hub.spec])
@@ -127,7 +128,9 @@ class Maintenance:
             failed = await self._fetch_missing(refs)
             optional = list_audit_blobs(manifest) if number < snapshot.state.min_generation else []
             missing |= {ref: error for ref, error in failed.items() if ref not in optional}
+            unavailable_refs.update(failed)
             self._archiver.update_requested.set()
+        self._archiver.unavailable_refs = unavailable_refs
         if queued := snapshot.state.queued_import:
             missing |= await self._fetch_missing(list(queued.blobs))
         self._context.metrics["missing_blobs"] = len(missing)

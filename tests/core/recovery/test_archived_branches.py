@@ -1,0 +1,69 @@
+"""A branch tip can leave for the archive although no node has its patches or its receipt any more."""
+
+import asyncio
+
+import pytest
+
+from cellcascade.lab.simulation.daemons import run_simulated_hub
+from cellcascade.lab.simulation.disk import VirtualDisk
+from tests.core.recovery.test_core_loss import TOPOLOGIES, restore_disks, upload_delta
+from tests.core.recovery.test_delta_survival import count_folds, find_generation, has_deltas
+from tests.core.support import build_delta, build_pair, wait_until
+from tests.core.virtual_core import run_on_core
+
+
+async def fold_into_new_lineage(core, sequence):
+    """Return the new delta, the imported pair and the generation that has folded the delta into it."""
+    lineage = await core.client.publish_models(pair := build_pair(sequence), True, True)
+    await asyncio.sleep(10)
+    await upload_delta(core, delta := build_delta(sequence, lineage))
+    number = await find_generation(core, delta)
+    await wait_until(lambda: not has_deltas(core))
+    return delta, pair, number
+
+
+def delete_blob(core, ref):
+    """Delete `ref` everywhere, and restart the core nodes with empty archives."""
+    for node_id, node in core.nodes.items():
+        node.disk.delete_file(f"blobs/{ref.sha256}")
+        if node_id in core.services:
+            node.archive = VirtualDisk()
+            node.restart()
+
+
+@TOPOLOGIES
+@pytest.mark.parametrize("is_core_lost", [True, False])
+@pytest.mark.parametrize("lost_blob", ["patch", "receipt"])
+def test_tip_without_an_audit_blob_is_archived_and_holds_no_round(core_ids, is_core_lost, lost_blob):
+    @run_on_core(run_simulated_hub, core_ids=core_ids, retained_generations=2, retained_branches=1)
+    async def run_test(core):
+        delta, pair, number = await fold_into_new_lineage(core, 1)
+        manifest = core.get_snapshot().manifests[number]
+        await fold_into_new_lineage(core, 2)
+        delete_blob(core, manifest.tower.patch if lost_blob == "patch" else manifest.receipt)
+        if is_core_lost:
+            restore_disks(core)
+        await core.get_leader_id()
+        await asyncio.sleep(30)
+        assert number in core.get_snapshot().state.branch_tips
+
+        await fold_into_new_lineage(core, 3)
+
+        assert [event["generation"] for event in core.list_events("branch_archived")] == [number]
+        await core.client.roll_back(to=number)
+        assert await count_folds(core, delta, pair) == 1
+
+    run_test()
+
+
+@run_on_core(run_simulated_hub, core_ids=("east",))
+async def test_patch_that_returns_later_joins_its_generation_in_the_archive(core):
+    *_, number = await fold_into_new_lineage(core, 1)
+    data = core.read_blob(patch := core.get_snapshot().manifests[number].tower.patch)
+    delete_blob(core, patch)
+    node = core.nodes["east"]
+    await wait_until(lambda: any(name.startswith(f"{number}.") for name in node.archive.list_files("manifests")))
+
+    node.disk.write_file(name := f"blobs/{patch.sha256}", data)
+
+    await wait_until(lambda: node.archive.files.get(name) == data)

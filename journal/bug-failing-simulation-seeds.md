@@ -5,6 +5,5 @@ Found by a run of 4,626 short seeds at `ce7297d`. They are open: no cause is kno
 | Seeds | Violation |
 | --- | --- |
 | 2155, 3685, 3766 | `exactly_once`: a generation's step of 1.5e-05 discards the updates; the checker expects at least 2.4e-04 |
-| 3756 | `content_hash`: generation 1000109 was issued after 20461740. `exactly_once`: no restorable generation contains an acknowledged delta |
 
 **Test.** `test_known_failing_seed_keeps_every_promise` in `tests/lab/simulation/test_simulation.py` is expected to fail.

@@ -17,8 +17,8 @@ are from the running boots, the store's first state is marked, and no generation
 A skip at every such reboot closed the case completely. It was built, and undone: see [bug-reboot-skip-counts-as-loss.md](bug-reboot-skip-counts-as-loss.md).
 
 **Wrong clocks.** A core whose clock no other confirmed used to skip at random, and a later recovery could then continue below that number. The
-simulation's checker excused it. The core now takes the time on which any two machines agree. With no hub and no such time it waits, because no tower could get its
-generation anyway. The checker requires every number to be above all that a hub has seen.
+simulation's checker excused it. The core now takes the time on which any two machines agree. Without such a time it [waits](bug-random-skip-above-later-recovery.md).
+The checker requires every number to be above all that a hub has seen.
 
 **Old directories.** `init` writes its time into the file `unpublished`. A day later, a first `publish` needs the report of one hub, or `exclude`.
 The empty file of an earlier release counts by its modification time.
@@ -30,13 +30,13 @@ The empty file of an earlier release counts by its modification time.
 | An image is restored, and a hub reports that has not seen the later commits | It equals a plain reboot, which a skip harms |
 | The watermark directory is restored without a reboot, or with a snapshot of the memory | It equals a restart of the process. Skipping at each restart would make every upgrade jump, and would still miss the snapshot |
 | Two recoveries share no hub, and two clocks in each agree on the same wrong time | Random skips alone would collide with a probability of the commit count divided by 2^25 in *every* recovery, and exhaust 32 bits after about 250. A wider number would change the tower link |
-| A hub has reported, and no two clocks agree | The skip is random, with that probability. Waiting would block rollbacks in a fleet without time synchronization |
+| Two clocks agree on a time whose number is too low | The skip is random, with that probability. If an earlier skip was ahead of the clock, waiting could take years |
 | A new machine gets a `publish` from a deployment directory from before the first one, and reaches only empty hubs or, within a day of `init`, none | It equals a new fleet. Closing it requires the hubs before every first `publish`, or a first generation other than 1 |
 
 **Cost.** The numbers jump at each reboot of a core without persistent watermarks. That makes one period's
 unacknowledged deltas stale, and holds the ledger's horizon for `deltas.verdict_retention_generations`. After a reboot with them, `rollback` and `publish` wait for one hub
 machine or for `exclude`, and for three poll intervals if a machine is absent. After a random skip, the state keeps its distance from the clock, so later skips with a
-confirmed clock are small again. Without one, each takes a 250th of the 32-bit range at first, and never more than a 64th of the rest, which makes collisions likelier
+confirmed clock are small again. If that distance is lost, each takes a 250th of the 32-bit range at first, and never more than a 64th of the rest, which makes collisions likelier
 after hundreds of reboots. The checkpoint and the state have new fields with defaults.
 
 **Test.** `tests/core/recovery/test_numbering.py` and `test_reboot.py`; in `test_command_survival.py`, `test_number_that_no_hub_has_seen_is_not_issued_again` and

@@ -10,6 +10,7 @@ from cellcascade.delta.patch import apply_patch
 from cellcascade.generation.recovery_messages import EXCLUDE_HUBS, Exclusion
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.lab.simulation.disk import VirtualDisk
+from cellcascade.link.rpc import UnreachableError
 from cellcascade.model.format.rows import encode_rows
 from cellcascade.model.format.tensors import get_trainable_vector
 from tests.core.recovery.test_core_loss import (
@@ -43,6 +44,17 @@ async def find_generation(core, delta):
 async def exclude_hub(core, hub_id):
     await core.client.call_leader(EXCLUDE_HUBS, Exclusion([hub_id], core.nodes["admin"].get_unix_time_s()))
     await core.get_leader_id()
+
+
+async def set_clock_after_refusal(core, excluded_hub_id):
+    """Assert that the core commits nothing while no two clocks agree. Then correct its own and the operator's."""
+    commit_count = len(core.list_events("commit_started"))
+    await core.client.call_leader(EXCLUDE_HUBS, Exclusion([excluded_hub_id], core.nodes["admin"].get_unix_time_s()))
+    with pytest.raises(UnreachableError, match="needs a second clock: set the clocks"):
+        await core.client.publish_models(build_pair(9), True, True)
+    assert len(core.list_events("commit_started")) == commit_count
+    for node_id in (*core.services, "admin"):
+        core.nodes[node_id].clock_error_s = 0
 
 
 async def get_condition(core, name):
@@ -132,9 +144,9 @@ async def test_returning_hub_adds_no_delta_to_the_restored_generation_that_conta
     assert await count_folds(core, delta, build_pair(1)) == 1
 
 
-@pytest.mark.parametrize("seed", range(4))  # Either recovery can draw the larger skip.
+@pytest.mark.parametrize("seed", range(4))
 @pytest.mark.parametrize("boot_time_s", [0, 1_800_000_000])
-@pytest.mark.parametrize("hub_error_s", [0, 100])  # If no two clocks agree, the skips are random.
+@pytest.mark.parametrize("hub_error_s", [0, 100])  # With 100, no two clocks agree.
 @run_on_core(run_simulated_hub, hub_ids=TWO_HUBS)
 async def test_clock_that_repeats_at_each_boot_issues_no_number_twice(core, boot_time_s, hub_error_s, seed):
     await asyncio.sleep(5)
@@ -146,6 +158,8 @@ async def test_clock_that_repeats_at_each_boot_issues_no_number_twice(core, boot
         for index, machine_id in enumerate((*MACHINE_IDS, *OTHER_MACHINE_IDS), 1):
             core.nodes[machine_id].clock_error_s = index * hub_error_s
         restore_disks(core, disks)
+        if hub_error_s:
+            await set_clock_after_refusal(core, hub_id)
         await exclude_hub(core, hub_id)
         await core.client.publish_models(build_pair(model_seed), True, True)
         await asyncio.sleep(10)

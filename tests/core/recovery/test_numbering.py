@@ -22,7 +22,7 @@ from tests.core.recovery.test_core_loss import (
     disconnect_machines,
     restore_disks,
 )
-from tests.core.recovery.test_delta_survival import TWO_HUBS, exclude_hub, get_condition
+from tests.core.recovery.test_delta_survival import TWO_HUBS, exclude_hub, get_condition, set_clock_after_refusal
 from tests.core.support import MACHINE_IDS, build_pair, wait_until
 from tests.core.virtual_core import run_on_core
 
@@ -156,6 +156,26 @@ async def test_core_without_a_hub_skips_only_when_its_clock_agrees_with_the_oper
     assert await core.client.publish_models(build_pair(1), may_be_first=False) > MIN_SKIPPED_GENERATIONS
 
 
+@run_on_core(run_simulated_hub, core_ids=("east",))
+async def test_recovery_without_the_hub_continues_above_one_in_which_no_two_clocks_agreed(core):
+    await asyncio.sleep(5)
+    disks, nodes = copy_disks(core), [core.nodes[node_id] for node_id in ("east", *MACHINE_IDS)]
+    for index, node in enumerate(nodes, 1):
+        node.clock_error_s = index * 100
+    restore_disks(core)
+    await asyncio.sleep(30)
+    for node in nodes:
+        node.clock_error_s = 0
+    number = await core.client.publish_models(build_pair(1), True, True)
+    await asyncio.sleep(5)
+
+    disconnect_machines(core, MACHINE_IDS)
+    restore_disks(core, disks)
+    await exclude_hub(core, "hub")
+
+    assert core.get_snapshot().state.min_generation > number
+
+
 @pytest.mark.parametrize(
     "offset_s",
     [
@@ -175,6 +195,8 @@ async def test_all_clocks_that_repeat_at_each_boot_issue_no_number_twice(core, o
         for index, node in enumerate(core.nodes.values()):
             node.clock_error_s += 1_800_000_000 + index * offset_s - node.get_unix_time_s()
         restore_disks(core, disks)
+        if offset_s:
+            await set_clock_after_refusal(core, hub_id)
         await exclude_hub(core, hub_id)
         for _ in range(3):
             await core.client.publish_models(build_pair(seed), True, True)
@@ -184,22 +206,24 @@ async def test_all_clocks_that_repeat_at_each_boot_issue_no_number_twice(core, o
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither recovery knows the other's random count")
 def test_two_random_skips_from_one_state_issue_no_number_twice():
-    """Of 100 recoveries without a confirmed clock, no two may overlap within a year's generations."""
+    """Of 100 recoveries whose confirmed clock is behind the numbers, no two may overlap within a year's generations."""
     generation_count = YEAR_S // 900
+    state = CoreState(min_generation=50_000_000)
     first_numbers = sorted(
-        skip_issued_numbers(CoreState(), [], None, Random(seed)).next_generation for seed in range(100)
+        skip_issued_numbers(state, [], EPOCH_ORIGIN_UNIX_S, Random(seed)).next_generation for seed in range(100)
     )
     assert all(second - first >= generation_count for first, second in itertools.pairwise(first_numbers))
 
 
-@pytest.mark.parametrize("is_clock_confirmed", [True, False])
-def test_many_skips_after_a_random_one_stay_within_32_bits(is_clock_confirmed):
+@pytest.mark.parametrize("is_offset_kept", [True, False])
+def test_many_skips_after_a_random_one_stay_within_32_bits(is_offset_kept):
     random = Random(0)
-    state = skip_issued_numbers(CoreState(min_generation=50_000_000), [], None, random)
+    state = skip_issued_numbers(CoreState(min_generation=50_000_000), [], EPOCH_ORIGIN_UNIX_S, random)
     for day in range(1, 501):
         lowest, time_s = state.next_generation, EPOCH_ORIGIN_UNIX_S + day * 86_400
-        state = skip_issued_numbers(state, [], time_s if is_clock_confirmed else None, random)
-        assert lowest + 10_000 < state.next_generation < 1 << (28 if is_clock_confirmed else 32)
+        state = state if is_offset_kept else msgspec.structs.replace(state, skip_offset=0)
+        state = skip_issued_numbers(state, [], time_s, random)
+        assert lowest + 10_000 < state.next_generation < 1 << (28 if is_offset_kept else 32)
 
 
 @run_on_core(run_simulated_hub, core_ids=("east",))

@@ -22,7 +22,7 @@ def test_seed_keeps_every_promise(seed):
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="not diagnosed; a seed replays exactly only on the same machine")
-@pytest.mark.parametrize("seed", [2155, 3756])
+@pytest.mark.parametrize("seed", [2155])
 def test_known_failing_seed_keeps_every_promise(seed):
     result = simulate_seed(seed)
     assert result.has_passed, result.error or result.violations.examples

@@ -118,6 +118,7 @@ class RecoveryCoordinator:
         if is_ready and base.state.is_skip_pending and not self._reports.needs_recovery():
             state = replace(base.state, is_skip_pending=False)
             if not reports:
+                assert time_s is not None
                 state = replace(
                     skip_issued_numbers(state, [], time_s, context.random),
                     earlier_min_generation=state.loss_min_generation,

@@ -102,10 +102,10 @@ class HubReports:
             ]
         return dict(sorted(reports, key=lambda item: item[1].release.sequence))
 
-    async def read_confirmed_time_s(self) -> float | None:
-        """Return a time on which two of this site, the hub machines and the operator agree, or None.
+    async def read_confirmed_time_s(self) -> float:
+        """Return a time on which two of this site, the hub machines and the operator agree, or raise RetryLaterError.
 
-        Without one, raise RetryLaterError until a hub has reported: no tower could receive a generation before that.
+        No other number is both above every lost commit and below those of later recoveries.
         """
 
         def select_time_s(reports: Mapping[str, Report]) -> float | None:
@@ -116,13 +116,13 @@ class HubReports:
         epoch = self._replica.snapshot.record.epoch
         if time_s := select_time_s(self._select_reports(ReportQuery(epoch, math.inf))):
             return time_s  # A call to a dead site would cost SITE_TIMEOUT_S.
-        time_s = select_time_s(reports := await self.collect_reports(epoch))
-        if time_s is None and not list_majority_hubs(self._context.fleet, reports):
-            raise RetryLaterError(
-                "the next generation number needs a second clock: connect a hub, or run `cellcascade exclude HUB` "
-                f"on a machine whose clock is within {MAX_CLOCK_DIFFERENCE_S:g} s of that of {self._context.node_id}"
-            )
-        return time_s
+        if time_s := select_time_s(reports := await self.collect_reports(epoch)):
+            return time_s
+        remedy = "set the clocks of the core and the hub machines" if reports else "connect a hub"
+        raise RetryLaterError(
+            f"the next generation number needs a second clock: {remedy}, or run `cellcascade exclude HUB` "
+            f"on a machine whose clock is within {MAX_CLOCK_DIFFERENCE_S:g} s of that of {self._context.node_id}"
+        )
 
     def _select_reports(self, query: ReportQuery) -> dict[str, Report]:
         hubs = (hub for hub in self._context.fleet.hubs if query.hub_ids is None or hub.id in query.hub_ids)

@@ -34,21 +34,21 @@ def select_confirmed_time_s(own_s: float, others_s: Sequence[float]) -> float | 
 
 
 def skip_issued_numbers(
-    state: CoreState, releases: Collection[Release], confirmed_time_s: float | None, random: Random
+    state: CoreState, releases: Collection[Release], confirmed_time_s: float, random: Random
 ) -> CoreState:
     """Continue above `releases`, at a number that no lost commit has issued, even one that also skipped numbers.
 
-    A time on which two machines agree orders all skips. Without one, only a random skip can avoid an unknown one.
+    A time on which two machines agree orders all skips. If its number is too low, only a random skip can avoid an
+    unknown one.
     """
     lowest = max([state.next_generation, *(release.head + 1 for release in releases)])
     lowest += MAX_STALENESS  # A hub takes a smaller gap for missing manifests.
-    clock_generation = MIN_SKIPPED_GENERATIONS + int(confirmed_time_s or 0) - EPOCH_ORIGIN_UNIX_S + 1
+    clock_generation = MIN_SKIPPED_GENERATIONS + int(confirmed_time_s) - EPOCH_ORIGIN_UNIX_S + 1
     min_generation = clock_generation + state.skip_offset
-    if confirmed_time_s is None or not lowest - MAX_CLOCK_WAIT_S <= min_generation < GENERATION_LIMIT:
+    if not lowest - MAX_CLOCK_WAIT_S <= min_generation < GENERATION_LIMIT:
         skip_range = max(1, min(RANDOM_SKIP_RANGE, int((GENERATION_LIMIT - lowest) * MAX_SKIPPED_SHARE / 2)))
         min_generation = lowest + min(MIN_SKIPPED_GENERATIONS, skip_range) + random.randrange(skip_range)
-        if confirmed_time_s is not None:
-            state = replace(state, skip_offset=min_generation - clock_generation)
+        state = replace(state, skip_offset=min_generation - clock_generation)
     elif min_generation < lowest:
         raise RetryLaterError(f"waiting {lowest - min_generation} s for the clock to pass the last skip of numbers")
     sequence = max(

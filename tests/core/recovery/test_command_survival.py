@@ -423,7 +423,11 @@ async def test_first_publish_from_an_old_directory_needs_one_hub(core):
     assert await core.client.publish_models(build_pair(1), is_directory_old=True) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="a new machine that reaches no hub cannot tell a new fleet from an old one")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a new machine that reaches no hub cannot tell a new fleet from an old one",
+)
 @run_on_core(run_simulated_hub, core_ids=("east",))
 async def test_replaced_core_accepts_no_first_publish_from_a_copy_on_the_first_day(core):
     await asyncio.sleep(5)

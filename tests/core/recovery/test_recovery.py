@@ -73,7 +73,10 @@ async def send_tower_reports(core, site_id, uptimes_s):
     [
         "nearly_full",
         "read_only",
-        pytest.param("no_reserve", marks=pytest.mark.xfail(strict=True, reason="only this site can judge a trial")),
+        pytest.param(
+            "no_reserve",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only this site can judge a trial"),
+        ),
     ],
 )
 @run_on_core()

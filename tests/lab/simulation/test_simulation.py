@@ -1,3 +1,4 @@
+import asyncio
 import json
 import os
 import subprocess
@@ -7,6 +8,7 @@ from unittest import mock
 import pytest
 
 from cellcascade.lab.simulation.checker import SimulationChecker
+from cellcascade.lab.simulation.faults import delete_unreadable_deltas
 from cellcascade.lab.simulation.loop import VirtualLoop
 from cellcascade.lab.simulation.network import VirtualNetwork
 from cellcascade.lab.simulation.plan import draw_plan
@@ -57,3 +59,27 @@ def test_commit_that_is_not_above_a_learned_head_violates_content_hash(number, e
             fields = {"generation": number, "base_version": 1, "content_hash": ""}
             checker.handle_event({"event": name, "node": "core-a", **fields})
     assert checker.violations.counts["content_hash"] == expected
+
+
+@pytest.mark.parametrize("obstacle", [None, "decided", "readable", "unreported", "peer_copy", "tower_copy"])
+def test_operator_deletes_only_the_unreadable_last_copy_of_an_undecided_delta(obstacle):
+    async def run_test():
+        network = VirtualNetwork(loop, draw_plan(0).fleet, lambda event: None)
+        node_ids = [*network.fleet.machines_by_id, "tower-0"]
+        node, peer, *_, tower = (network.add_node(node_id, lambda node: asyncio.sleep(0)) for node_id in node_ids)
+        node.disk.write_file("deltas/id", b"payload")
+        if obstacle != "readable":
+            node.disk.unreadable_names.add("deltas/id")
+        if obstacle != "unreported":
+            node.context.conditions["deltas_unreadable"] = "deltas/id"
+        if obstacle == "peer_copy":
+            peer.disk.write_file("deltas/id", b"payload")
+        if obstacle == "tower_copy":
+            tower.disk.write_file("outbox/id", b"payload")
+
+        delete_unreadable_deltas(network, {"id"} if obstacle == "decided" else set())
+
+        assert node.disk.list_files("deltas") == (["id"] if obstacle else [])
+
+    loop = VirtualLoop(0)
+    loop.run_coroutine(run_test())

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import math
-from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterator
+from collections.abc import AsyncIterator, Callable, Container, Coroutine, Iterable, Iterator
 from typing import Any
 
 from msgspec.structs import replace
@@ -33,6 +33,23 @@ TRIGGER_EVENTS = (
     "recovery_finished",
     "etcd_started",
 )
+
+
+def delete_unreadable_deltas(network: VirtualNetwork, decided_ids: Container[str]) -> None:
+    """Follow the runbook for each undecided delta whose only copy a hub machine reports as unreadable."""
+    for node in map(network.nodes.__getitem__, network.fleet.machines_by_id):
+        others = [other for other in network.nodes.values() if other is not node]
+        names = {
+            f"deltas/{delta_id}"
+            for delta_id in node.disk.list_files("deltas")
+            if delta_id not in decided_ids
+            and not any(other.disk.files.keys() & {f"deltas/{delta_id}", f"outbox/{delta_id}"} for other in others)
+        } & node.disk.unreadable_names
+        if names and "deltas_unreadable" in node.context.conditions:
+            node.process.kill()
+            for name in sorted(names):
+                node.disk.delete_file(name)
+            node.restart()
 
 
 class FaultInjector:

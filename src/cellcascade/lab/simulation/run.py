@@ -12,7 +12,7 @@ from cellcascade.core.store.branch_limit import CONDITION_NAME as BRANCH_LIMIT_C
 from cellcascade.lab.checker.violations import Violations
 from cellcascade.lab.simulation.checker import SimulationChecker
 from cellcascade.lab.simulation.daemons import SimulatedTower, run_simulated_core, run_simulated_hub
-from cellcascade.lab.simulation.faults import FaultInjector
+from cellcascade.lab.simulation.faults import FaultInjector, delete_unreadable_deltas
 from cellcascade.lab.simulation.loop import VirtualLoop
 from cellcascade.lab.simulation.network import MAX_DELAY_S, VirtualNetwork
 from cellcascade.lab.simulation.plan import draw_plan
@@ -112,8 +112,10 @@ class Simulation:
         if await self._wait_until_empty(self._list_outdated_nodes, remaining_s):
             self._convergence_s = self._loop.time() - self._plan.fault_duration_s
             archive_task = asyncio.create_task(self._add_archive_at_branch_limit())
+            deletion = self._loop.call_later(CONVERGENCE_LIMIT_S / 2, self._delete_unreadable_deltas)
             await self._wait_until_empty(self._list_unfinished_work, CONVERGENCE_LIMIT_S + 3 * self._plan.period_s)
             archive_task.cancel()
+            deletion.cancel()
         self._checker.check_final_state()
 
     async def _add_archive_at_branch_limit(self) -> None:
@@ -125,6 +127,10 @@ class Simulation:
                 self._network.has_core_archive = True
                 for node in core_nodes:
                     node.restart()
+
+    def _delete_unreadable_deltas(self) -> None:
+        checker = self._checker
+        delete_unreadable_deltas(self._network, checker.acknowledged_ids | checker.refused_ids | checker.folded_ids)
 
     async def _wait_until_empty(self, list_problems: Callable[[], list[str]], timeout_s: float) -> bool:
         """Report a `convergence` violation if problems remain after `timeout_s`. Return False on any violation."""

@@ -9,8 +9,7 @@ that holds nothing new. Confirming on most hubs would let a recovery wait only f
 be confirmed during a wide outage, when it is needed most. The wait therefore stays. Towers and hubs keep serving, and
 `exclude` is now safe to use early: the hub's commands [apply at its return](bug-excluded-hub-commands-undone.md).
 
-The recovery also reads the released generation back before it commits anything. It uses 5% of a hub's budget, the headroom that the machines leave,
-so 2 GB take 53 minutes at 100 Mbps. No fix was tried for that wait.
+The recovery also reads the released generation back before it commits anything. That wait has [its own file](bug-slow-read-back-blocks-rollback.md).
 
 **Test.** `test_connected_hubs_get_a_rollback_while_another_hub_is_absent` in
-`tests/core/recovery/test_command_survival.py` is an expected failure, as is the case of 2 GB in `test_slow_read_back.py` beside it.
+`tests/core/recovery/test_command_survival.py` is an expected failure.

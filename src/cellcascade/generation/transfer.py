@@ -77,7 +77,7 @@ class PeerSource:
         has_response = False
         for peer_id in peer_ids:
             try:
-                chunk = await self._transport.call_method(peer_id, READ_BLOB, request)
+                chunk = await self._call_peer(peer_id, request)
             except CallError as error:
                 # A peer that stays down must not hide that the remaining peers lack the blob.
                 if peer_id not in self._unreachable_ids:
@@ -91,6 +91,9 @@ class PeerSource:
                 return chunk.data
         error_type = BlobUnavailableError if has_response else UnreachableError
         raise transient_error or error_type(f"none of {sorted(self._peer_ids)} returned blob {request.sha256}")
+
+    async def _call_peer(self, peer_id: str, request: BlobRequest) -> BlobChunk:
+        return await self._transport.call_method(peer_id, READ_BLOB, request)
 
 
 async def download_blob(

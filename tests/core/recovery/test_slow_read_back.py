@@ -2,22 +2,40 @@
 
 import asyncio
 import contextlib
+import itertools
+from collections import defaultdict
+from functools import partial
+from random import Random
 
 import pytest
+from msgspec.structs import replace
 
+from cellcascade.config.links import LinkSettings
 from cellcascade.core.store.hub_source import HubSource, compute_read_rate
+from cellcascade.generation.messages import READ_BLOB, BlobChunk
+from cellcascade.generation.transfer import download_blob
 from cellcascade.lab.simulation.daemons import run_simulated_hub
+from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.link.rpc import UnreachableError
-from tests.core.recovery.test_core_loss import restore_disks
-from tests.core.support import build_pair
+from cellcascade.storage.blob_ref import compute_blob_ref
+from cellcascade.storage.blob_store import BlobStore
+from tests.core.recovery.test_core_loss import OTHER_MACHINE_IDS, restore_disks
+from tests.core.recovery.test_delta_survival import TWO_HUBS
+from tests.core.support import MACHINE_IDS, build_pair
 from tests.core.virtual_core import run_on_core
 
 SLOW_READ = pytest.mark.xfail(strict=True, raises=TimeoutError, reason="2 GB take 53 minutes at 5% of 100 Mbps")
 
 
-@pytest.mark.parametrize("model_mb", [40, pytest.param(2000, marks=SLOW_READ)])
-@run_on_core(run_simulated_hub, core_ids=("east",))
-async def test_recovering_core_commits_a_rollback_within_30_minutes(core, monkeypatch, model_mb):
+@pytest.mark.parametrize(("model_mb", "hub_count"), [(40, 1), pytest.param(2000, 1, marks=SLOW_READ), (2000, 3)])
+def test_recovering_core_commits_a_rollback_within_30_minutes(monkeypatch, model_mb, hub_count):
+    hub_ids = ("hub", "second", "third")[:hub_count]
+    run_on_core(run_simulated_hub, core_ids=("east",), hub_ids=hub_ids)(assert_rollback_in_time)(
+        monkeypatch=monkeypatch, model_mb=model_mb
+    )
+
+
+async def assert_rollback_in_time(core, monkeypatch, model_mb):
     await core.client.publish_models(pair := build_pair(1), True, True)
     await asyncio.sleep(5)
     sizes = {tensor.blob.sha256: tensor.blob.size_bytes for tensor in pair.hub.spec.tensors}
@@ -30,6 +48,7 @@ async def test_recovering_core_commits_a_rollback_within_30_minutes(core, monkey
         return await read_chunk(source, request)
 
     monkeypatch.setattr(HubSource, "read_chunk", read_scaled_chunk)
+    monkeypatch.setattr(HubSource, "chunk_bytes", min(sizes.values()) // 4)  # A large tensor has many chunks.
     restore_disks(core)
 
     number = 0
@@ -38,3 +57,29 @@ async def test_recovering_core_commits_a_rollback_within_30_minutes(core, monkey
             with contextlib.suppress(UnreachableError):
                 number = await core.client.roll_back(1)
     assert core.get_snapshot().manifests[number].restores == 1
+
+
+@pytest.mark.parametrize(
+    ("holder_ids", "speedup"), [(MACHINE_IDS, 1), ((*MACHINE_IDS, "m3"), 1), ((*MACHINE_IDS, *OTHER_MACHINE_IDS), 2)]
+)
+@run_on_core(core_ids=("east",), hub_ids=TWO_HUBS)
+async def test_concurrent_reads_keep_their_share_of_each_hub_budget(core, holder_ids, speedup):
+    fleet = replace(core.network.fleet, links=LinkSettings(hub_core_budget_mbps=1))
+    data, loop, reads = Random(0).randbytes(500_000), asyncio.get_running_loop(), defaultdict(list)
+
+    async def read_blob(machine_id, peer, request):
+        if machine_id not in holder_ids:
+            return BlobChunk(None)
+        reads[fleet.get_hub(machine_id).id].append((loop.time(), request.length))
+        return BlobChunk(data[request.offset : request.offset + request.length])
+
+    for machine_id in fleet.machines_by_id:
+        core.nodes[machine_id].router.add_handler(READ_BLOB, partial(read_blob, machine_id))
+    source, start_s = HubSource(fleet, core.nodes["east"], fleet.machines_by_id), loop.time()
+    await download_blob(BlobStore(VirtualDisk()), source, compute_blob_ref(data))
+
+    bytes_per_s = compute_read_rate(fleet)
+    for hub_reads in reads.values():
+        for (time_s, length), (next_s, _) in itertools.pairwise(hub_reads):
+            assert next_s - time_s >= length / bytes_per_s
+    assert loop.time() - start_s < 1.2 * len(data) / bytes_per_s / speedup

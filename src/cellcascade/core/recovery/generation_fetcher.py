@@ -6,7 +6,7 @@ from collections.abc import Collection, Iterable
 import msgspec
 
 from cellcascade.core.recovery.hub_reports import list_majority_hubs
-from cellcascade.core.store.hub_source import HubSource, compute_read_rate
+from cellcascade.core.store.hub_source import MAX_CONCURRENT_HUBS, HubSource, compute_read_rate, interleave_hubs
 from cellcascade.core.store.ledger import EMPTY_LEDGER, Ledger
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.replicated_blobs import Proposal, list_audit_blobs, list_essential_blobs, list_peer_ids
@@ -102,7 +102,8 @@ class GenerationFetcher:
             if any(peer_answers.values()):
                 await blobs.fetch_blob(ref)
                 continue
-            if not any((answers := await self._probe_nodes(self._holder_ids[:3], ref)).values()):
+            likely_ids = interleave_hubs(self._context.fleet, self._holder_ids)[:MAX_CONCURRENT_HUBS]
+            if not any((answers := await self._probe_nodes(likely_ids, ref)).values()):
                 answers = await self._probe_nodes(self._machine_ids, ref)
             self._holder_ids = [machine_id for machine_id in answers if answers[machine_id]]
             if not self._holder_ids:

@@ -176,6 +176,21 @@ async def test_recovery_without_the_hub_continues_above_one_in_which_no_two_cloc
     assert core.get_snapshot().state.min_generation > number
 
 
+@run_on_core(run_simulated_hub, core_ids=("east",))
+async def test_exclude_that_supplies_the_second_clock_cuts_off_no_connected_hub(core):
+    await asyncio.sleep(5)
+    for index, machine_id in enumerate(MACHINE_IDS, 1):
+        core.nodes[machine_id].clock_error_s = index * 100
+    restore_disks(core)
+    await asyncio.sleep(30)
+    assert "needs a second clock" in core.nodes["east"].context.conditions["awaiting_hubs"]
+
+    await exclude_hub(core, "hub")
+
+    assert not core.get_snapshot().state.excluded_hub_ids
+    await assert_served(core, build_pair())
+
+
 @pytest.mark.parametrize(
     "offset_s",
     [

@@ -84,6 +84,8 @@ class Release(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     """The generations whose deltas no other one contains, least recently used first. Every hub stores them."""
     recovery: RecoveryRecord | None = None
     """None up to release 0.3, which ignores it."""
+    jumps: tuple[tuple[int, int], ...] = ()
+    """The numbers on both sides of the last jumps that skipped no generation of any hub. Release 0.4 ignores it."""
 
     def list_required_generations(self) -> list[int]:
         """Return the generations that a hub must store before it deletes the deltas that were folded so far."""

@@ -1,0 +1,29 @@
+import pytest
+
+from cellcascade.generation.jumps import add_jump, count_generations, list_admissible_bases
+
+JUMPS = ((5, 100), (101, 200))
+
+
+@pytest.mark.parametrize(
+    ("base", "head", "expected"),
+    [(2, 5, 3), (5, 100, 1), (3, 100, 3), (2, 100, 4), (5, 200, 3), (5, 201, 4), (100, 101, 1), (6, 100, 94)],
+)
+def test_skipped_numbers_are_not_generations(base, head, expected):
+    assert count_generations(base, head, JUMPS) == expected
+
+
+@pytest.mark.parametrize(("head", "expected"), [(2, [2, 1]), (100, [100, 5, 4, 3]), (200, [200, 101, 100, 5])])
+def test_admissible_bases_continue_before_a_jump(head, expected):
+    assert list_admissible_bases(head, JUMPS) == expected
+
+
+def test_jump_without_a_commit_is_replaced_by_the_next():
+    assert add_jump(JUMPS, 101, 300) == ((5, 100), (101, 300))
+
+
+def test_three_committed_jumps_are_kept_beside_a_pending_one():
+    jumps = ()
+    for last in range(10, 70, 10):
+        jumps = add_jump(jumps, last, last + 10)
+    assert list_admissible_bases(60, jumps) == [60, 50, 40, 30] and len(jumps) == 4

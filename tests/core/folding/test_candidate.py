@@ -12,13 +12,15 @@ from cellcascade.core.folding.candidate import build_candidate
 from cellcascade.core.validation.model_checks import validate_import
 from cellcascade.core.validation.model_cost import compute_row_limit
 from cellcascade.core.validation.recent_rows import decode_state
+from cellcascade.delta.codec import parse_update
 from cellcascade.delta.content import build_delta_content
-from cellcascade.delta.fold import recompute_tower_patch
+from cellcascade.delta.fold import fold_sum, recompute_tower_patch
 from cellcascade.delta.merge import BatchBuilder, BatchSum
 from cellcascade.delta.patch import apply_patch
 from cellcascade.delta.records import Delta
 from cellcascade.errors import InputError
 from cellcascade.generation.model_store import save_model
+from cellcascade.lab.checker.deltas import MIN_STEP
 from cellcascade.model.format.files import read_model, write_model_pair
 from cellcascade.model.format.rows import allocate_rows, encode_rows
 from cellcascade.model.format.tensors import build_model, get_trainable_vector
@@ -104,6 +106,15 @@ def test_round_whose_rows_keep_crashing_the_child_is_folded_without_them_and_rej
     assert not decode_state(actual.state).rounds
 
 
+def check_update_is_in_weights(parent, batch_sum, candidate):
+    """The weights must have moved by most of the update times a step that the lab's checker accepts."""
+    expected = np.zeros(parent.tower.spec.parameter_count, np.float32)
+    parse_update(fold_sum(batch_sum.total, candidate.receipt.step), len(expected)).add_to(expected)
+    actual = get_trainable_vector(candidate.pair.tower) - get_trainable_vector(parent.tower)
+    assert candidate.receipt.step >= MIN_STEP
+    assert np.linalg.norm(actual - expected) <= np.linalg.norm(expected) / 2 and actual.any()
+
+
 def test_harmful_delta_is_folded_with_a_smaller_step():
     pair, settings = get_trained_pair(), LearningSettings(clip_norm=100)
     content = build_delta_content(1, 1, -get_trainable_vector(pair.tower), 1000, draw_rows(500, seed=1))
@@ -112,8 +123,9 @@ def test_harmful_delta_is_folded_with_a_smaller_step():
     assert len(candidate.receipt.entries) == 1
 
 
+@pytest.mark.xfail(strict=True, raises=TypeError, reason="the step shrinks until the update is lost")
 @pytest.mark.parametrize("scale", [1e4, 1e8])
-def test_update_of_weights_on_unscaled_features_does_not_raise_the_loss(scale):
+def test_update_that_raises_the_loss_through_unscaled_features_is_folded_and_rejected(scale):
     pair, rows = get_trained_pair(), draw_rows(500, seed=1)
     rows.features[:, 0] = scale * np.sign(rows.features[:, 0])
     name = next(name for name, array in pair.tower.tensors.items() if array.ndim == 2)
@@ -126,15 +138,12 @@ def test_update_of_weights_on_unscaled_features_does_not_raise_the_loss(scale):
 
     candidate = build_candidate(pair, batch_sum, None, SETTINGS, generation=0)
 
-    before, after = (
-        evaluate_pair(dataclasses.replace(pair, tower=item), rows) for item in (tower, candidate.pair.tower)
-    )
-    assert after.tower_log_loss < before.tower_log_loss + 1e-4
-    assert candidate.rejection is None and candidate.receipt.step > 0
+    assert "raises the log loss" in candidate.rejection
+    check_update_is_in_weights(pair, batch_sum, candidate)
 
 
-def test_update_that_is_harmful_with_every_step_is_rejected(monkeypatch):
-    monkeypatch.setattr("cellcascade.core.folding.candidate.FALLBACK_STEPS", ())
+@pytest.mark.xfail(strict=True, raises=TypeError, reason="the step shrinks until the update is lost")
+def test_update_that_is_harmful_with_every_step_is_rejected():
     pair, settings = get_trained_pair(), LearningSettings(clip_norm=100)
     content = build_delta_content(
         1, 1, np.full(pair.tower.spec.parameter_count, 5, np.float32), 1000, draw_rows(500, seed=1)

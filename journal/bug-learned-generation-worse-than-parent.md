@@ -18,6 +18,8 @@ A step of 0 was rejected: the child would have its parent's tower spec with anot
 Significance is no usable criterion for small steps, because the rise and its standard error shrink together. A first range down
 to 2^-32 still rejected a model with features of 1e8.
 
+Steps below 2^-12 later proved to [discard the deltas](bug-small-step-discards-deltas.md), so such a round is now rejected.
+
 ## Cost
 
 A harmful round needs up to eight more evaluations of the tower model. Its deltas are folded with almost no effect. Drift that
@@ -25,5 +27,5 @@ starts during the trial of a round with under 32 sample rows can reject it.
 
 ## Test
 
-`test_update_of_weights_on_unscaled_features_does_not_raise_the_loss` and
+`test_update_that_raises_the_loss_through_unscaled_features_is_folded_and_rejected` and
 `test_loss_of_a_learned_generation_is_checked_unless_the_core_has_compared_it`.

@@ -115,6 +115,27 @@ def check_update_is_in_weights(parent, batch_sum, candidate):
     assert np.linalg.norm(actual - expected) <= np.linalg.norm(expected) / 2 and actual.any()
 
 
+@pytest.mark.parametrize(
+    ("scale", "is_rejected"),
+    [
+        pytest.param(-1e-5, False, id="a small step is lost to rounding"),
+        pytest.param(-0.01, False, id="a small step is harmless"),
+        pytest.param(-1, True, id="every step is harmful"),
+    ],
+)
+def test_update_that_raises_the_loss_is_in_the_weights(scale, is_rejected):
+    pair, rows = get_trained_pair(), draw_rows(500, seed=1, drift=1)
+    trained = run_to_completion(train_delta(pair.tower, 1, 1, rows, SETTINGS, seed=0))
+    update = np.zeros(pair.tower.spec.parameter_count, np.float32)
+    parse_update(trained.update, len(update)).add_to(update)
+    batch_sum = sum_contents(pair, [build_delta_content(1, 1, scale * update, 1000, rows)])
+
+    candidate = build_candidate(pair, batch_sum, None, SETTINGS, generation=0)
+
+    check_update_is_in_weights(pair, batch_sum, candidate)
+    assert (candidate.rejection is not None) == is_rejected
+
+
 def test_harmful_delta_is_folded_with_a_smaller_step():
     pair, settings = get_trained_pair(), LearningSettings(clip_norm=100)
     content = build_delta_content(1, 1, -get_trainable_vector(pair.tower), 1000, draw_rows(500, seed=1))
@@ -123,7 +144,6 @@ def test_harmful_delta_is_folded_with_a_smaller_step():
     assert len(candidate.receipt.entries) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=TypeError, reason="the step shrinks until the update is lost")
 @pytest.mark.parametrize("scale", [1e4, 1e8])
 def test_update_that_raises_the_loss_through_unscaled_features_is_folded_and_rejected(scale):
     pair, rows = get_trained_pair(), draw_rows(500, seed=1)
@@ -142,7 +162,6 @@ def test_update_that_raises_the_loss_through_unscaled_features_is_folded_and_rej
     check_update_is_in_weights(pair, batch_sum, candidate)
 
 
-@pytest.mark.xfail(strict=True, raises=TypeError, reason="the step shrinks until the update is lost")
 def test_update_that_is_harmful_with_every_step_is_rejected():
     pair, settings = get_trained_pair(), LearningSettings(clip_norm=100)
     content = build_delta_content(

@@ -2,8 +2,12 @@
 
 import math
 from collections import defaultdict
+from collections.abc import Mapping
 from itertools import combinations, pairwise
 
+import msgspec
+
+from cellcascade.core.recovery.numbering import MIN_SKIPPED_GENERATIONS
 from cellcascade.delta.codec import parse_update
 from cellcascade.delta.fixed_point import compute_block_units
 from cellcascade.delta.fold import recompute_tower_patch
@@ -14,6 +18,7 @@ from cellcascade.generation.manifest import Manifest
 from cellcascade.lab.checker.events import DELAYING_FAULTS, Event
 from cellcascade.lab.checker.history import History, get_clock_tolerance_s
 from cellcascade.model.spec import ModelSpec
+from cellcascade.storage.blob_ref import compute_blob_ref
 
 PROMISED_MAX_STALENESS = 3
 PEER_QUERY_S = 1.0
@@ -22,6 +27,14 @@ PEER_RECOVERY_S = 10.0
 MIN_STEP = 2.0**-12
 MIN_MAGNITUDE = 2.0**-26
 """The resolution of the sum. An update below it counts as zero."""
+
+
+def _is_stale(base: int, head: int, jumps: Mapping[int, int]) -> bool:
+    """`jumps` has the generation before each jump of numbers, by the one after it."""
+    oldest = head
+    for _ in range(PROMISED_MAX_STALENESS):
+        oldest = jumps.get(oldest, oldest - 1)
+    return base < oldest
 
 
 class DeltaChecker:
@@ -116,7 +129,7 @@ class DeltaChecker:
         return delta
 
     def check_staleness(self) -> None:
-        admissions = self._group_events("delta_admitted")
+        admissions, jumps = self._group_events("delta_admitted"), self._find_jumps()
         for delta_id in sorted(self.acknowledgements.keys() | self.folds.keys()):
             if delta_id in self.refusals:
                 self._add_violation("staleness", f"{delta_id} was refused, and also acknowledged or folded")
@@ -125,29 +138,46 @@ class DeltaChecker:
                 continue
             base = (self.acknowledgements.get(delta_id) or admissions[delta_id])[0].base_generation
             head = min(map(self._find_known_head, admissions[delta_id]))
-            if head - base > PROMISED_MAX_STALENESS:
+            if _is_stale(base, head, jumps):
                 self._add_violation("staleness", f"{delta_id} has base {base} and was admitted at head {head}")
         for delta_id, (refusal, *_) in self.refusals.items():
             if not self._is_justified(refusal):
                 message = f"{delta_id} has base {refusal.base_generation} and was wrongly refused as {refusal.reason}"
                 self._add_violation("staleness", message)
 
+    def _find_jumps(self) -> dict[int, int]:
+        """Return the generation before each jump of numbers, by the one after it. No claim of the core is used.
+
+        A commit counts as a generation unless the core lost it before any hub had learned it.
+        """
+        index, manifests = self._history.index, self._history.archive.manifests.values()
+        numbers = {event.generation for event in index.get_events("head_learned")}
+        hashes = {compute_blob_ref(msgspec.msgpack.encode(item)).sha256: item.number for item in manifests}
+        numbers |= {hashes[item.parent_hash] for item in manifests if item.parent_hash in hashes}
+        for number in sorted({event.generation for event in index.get_events("commit_started")}, reverse=True):
+            if number + 1 in numbers:
+                numbers.add(number)
+        return {
+            first: last
+            for last, first in pairwise(sorted(numbers))
+            if first - last > PROMISED_MAX_STALENESS and first > MIN_SKIPPED_GENERATIONS
+        }
+
     def _is_justified(self, refusal: Event) -> bool:
         """Compare the reason with the generations so far. The lab's towers send no invalid delta."""
         commits, manifests = self._history.index.get_events("commit_started"), self._history.archive.manifests
         base = refusal.base_generation
-        head = max(
-            (
-                item.generation
-                for item in commits
-                if item.time_s <= refusal.time_s + get_clock_tolerance_s(item, refusal)
-            ),
-            default=0,
-        )
+        heads = {
+            item.generation for item in commits if item.time_s <= refusal.time_s + get_clock_tolerance_s(item, refusal)
+        }
+        head = max(heads, default=0)
         later = [manifest for number, manifest in manifests.items() if base < number <= head]
         match refusal.reason:
             case "stale":
-                return head - base > PROMISED_MAX_STALENESS
+                # Any other jump follows a loss of state, and may hide generations.
+                confirmations = self._history.index.get_events("jump_confirmed")
+                jumps = {event.generation: event.base_generation for event in confirmations}
+                return any(_is_stale(base, number, jumps) for number in heads)
             case "rolled_back":
                 return any((manifest.restores or base) < base for manifest in later)
             case "replaced":

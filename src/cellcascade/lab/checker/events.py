@@ -34,6 +34,7 @@ CHECKED_EVENTS = frozenset(
         "generation_committed",
         "generation_released",
         "generation_adopted",
+        "jump_confirmed",
         "branch_expired",
         ACCOUNT_EVENT,
     }

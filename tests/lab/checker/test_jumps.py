@@ -1,0 +1,54 @@
+"""Plants admissions and refusals on both sides of a jump of generation numbers."""
+
+import pytest
+
+from tests.lab.checker.synthetic_history import SyntheticHistory
+
+FIRST = 2_000_000
+
+
+def build_history(head, parent=6, is_confirmed=True):
+    """Return generations 1 to 6, and FIRST to `head` after `parent`."""
+    history = SyntheticHistory()
+    if is_confirmed:
+        history.add_event(12.5, "core", "jump_confirmed", base_generation=parent, generation=FIRST)
+    for number in range(FIRST, head + 1):
+        history.add_copy(number, source=parent, parent=number - 1 if number > FIRST else parent, time_s=13)
+    return history
+
+
+def count_admission_violations(history, base, directory):
+    delta_id = history.find_events("delta_acknowledged", base_generation=5)[0]["delta_id"]
+    for event in history.find_events("delta_admitted", delta_id=delta_id):
+        event["time_s"] = 20
+    history.find_events("delta_acknowledged", delta_id=delta_id)[0]["base_generation"] = base
+    return history.check(directory).violations["staleness"]
+
+
+def count_refusal_violations(history, base, directory):
+    history.add_event(20, "tower", "delta_refused", delta_id="old", base_generation=base, reason="stale")
+    return history.check(directory).violations["staleness"]
+
+
+@pytest.mark.parametrize(
+    ("base", "head", "is_stale"),
+    [
+        (4, FIRST, False),
+        (3, FIRST, True),
+        (6, FIRST + 2, False),
+        (6, FIRST + 3, True),
+        (FIRST, FIRST + 3, False),
+        (FIRST, FIRST + 4, True),
+    ],
+)
+def test_generations_on_both_sides_of_a_jump_count(base, head, is_stale, tmp_path):
+    assert count_admission_violations(build_history(head), base, tmp_path / "admitted") == is_stale
+    assert count_refusal_violations(build_history(head), base, tmp_path / "refused") == (not is_stale)
+
+
+def test_lost_generations_that_a_hub_has_learned_count_whatever_the_core_confirms(tmp_path):
+    assert count_admission_violations(build_history(FIRST, parent=3), 3, tmp_path) == 1
+
+
+def test_refusal_across_a_jump_that_the_hubs_have_not_confirmed_is_justified(tmp_path):
+    assert count_refusal_violations(build_history(FIRST, is_confirmed=False), 6, tmp_path) == 0

@@ -30,6 +30,11 @@ rounded and clipped, so one delta cannot be subtracted. It can only be prevented
 Holding all deltas after each recovery until some `restore` would cover the backups, but would never fold them in a fleet without a backup. So the core
 keeps both generations. No weights contain the delta twice.
 
+No rule of the core can avoid this. Until the backup or the old disk returns, the fleet is in the same state as one that has neither. That fleet must fold
+the deltas again, or they are in no generation. Once both folds exist, the core can only delete one or replace it. A replacement without the
+duplicate needs the raw form of the other deltas, and the core only ever receives each hub's sum. It would also be a new generation with other
+weights, which is not what a `pin`, a `rollback` or the towers' served generation names.
+
 At first the held deltas counted toward `deltas.max_unfolded_per_tower`, so a full backlog stopped learning for as long as
 a hub was excluded. A model that tested this fix found it. They now have a limit of their own.
 

@@ -6,6 +6,9 @@ from msgspec.structs import replace
 
 from cellcascade.delta.fold import recompute_tower_patch
 from cellcascade.delta.patch import apply_patch
+from cellcascade.lab.simulation.daemons import run_simulated_hub
+from tests.core.recovery.test_core_loss import upload_delta
+from tests.core.recovery.test_delta_survival import find_generation
 from tests.core.support import CORE_IDS, build_batch, build_delta, build_pair
 from tests.core.virtual_core import PERIOD_S, run_on_core
 
@@ -133,3 +136,20 @@ async def test_deltas_of_three_replaced_lineages_are_folded(core, period_count):
     await asyncio.sleep(period_count * PERIOD_S + 5)
 
     assert core.list_folded_sequences() == [1, 2, 3]
+
+
+@run_on_core(run_simulated_hub)
+async def test_folds_of_replaced_lineages_do_not_make_a_delta_stale_within_one_period(core):
+    await core.client.set_paused(True)
+    for lineage in (1, 2, 3):
+        await core.submit_batch(build_batch(build_delta(lineage, lineage=lineage)))
+        await core.client.publish_models(build_pair(lineage), True, True)
+    await asyncio.sleep(5)
+    in_training = build_delta(4, lineage=4)
+    await core.client.set_paused(False)
+    await core.wait_for_head(5)
+    await asyncio.sleep(PERIOD_S / 2)
+
+    await upload_delta(core, in_training)
+
+    assert await find_generation(core, in_training)

@@ -21,6 +21,7 @@ from cellcascade.core.store.ledger import Ledger
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.state import CoreState, Snapshot
 from cellcascade.generation.chain import ManifestChain
+from cellcascade.generation.jumps import add_jump
 from cellcascade.generation.manifest import Release
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.node.context import NodeContext
@@ -73,6 +74,8 @@ class HubRecovery:
         for number in stale.list_used_generations():
             is_intact = is_intact and freshness is Freshness.UNKNOWN and await self._is_complete(stale, number)
         if is_intact:
+            last, known = state.release.head, [report.poll.newest_manifest for report in reports.values()]
+            is_last = last > 0 and all(number <= last for number in (*known, *(item.head for item in others)))
             if stale.head or self._has_lost_state:  # A commit that no hub has seen may have used the next number.
                 state = await self._skip_numbers(state, [own, *others])
                 if state.list_unread_pins() or (stale.head is None and state.recovered_release.head):
@@ -80,8 +83,11 @@ class HubRecovery:
                     state = replace(state, earlier_min_generation=stale.state.loss_min_generation)
                 else:  # A head that is not released yet is not on a lost branch.
                     state = replace(state, recovered_release=replace(stale.state.release, released=state.release.head))
-                state = state.update_release()
+                jumps = state.release.jumps
+                state = state.update_release(jumps=add_jump(jumps, last, state.min_generation) if is_last else jumps)
             await self._replica.commit_state(base, state)
+            if is_last:
+                self._context.log.emit_event("jump_confirmed", base_generation=last, generation=state.min_generation)
             self._context.log.emit_event("core_state_confirmed", head=newest.head)
         else:
             await self._fetch_manifests(reports)

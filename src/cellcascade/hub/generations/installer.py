@@ -5,6 +5,7 @@ import contextlib
 from collections.abc import Awaitable, Callable
 
 from cellcascade.generation.chain import list_release_generations
+from cellcascade.generation.jumps import list_admissible_bases
 from cellcascade.generation.load_report import LoadReport
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.manifest_store import ManifestStore
@@ -241,7 +242,8 @@ class GenerationInstaller:
         if (inputs := (state.release.head, numbers, unreadable)) == self._last_collection:
             return
         oldest = state.release.head - settings.retained_patch_count
-        await self._store.prune_manifests(lambda number: number > oldest or number in numbers)
+        kept = numbers.union(list_admissible_bases(state.release.head, state.release.jumps))
+        await self._store.prune_manifests(lambda number: number > oldest or number in kept)
         history = [manifests[number] for number in sorted(manifests)]
         refs = [ref for entry in history for ref in (entry.tower.spec, entry.tower.patch) if ref]
         refs += [ref for entry in history if entry.number in numbers for ref in (entry.receipt, entry.ledger) if ref]

@@ -10,6 +10,7 @@ import msgspec
 from cellcascade.delta.records import MAX_STALENESS
 from cellcascade.errors import InputError
 from cellcascade.generation.chain import list_release_generations
+from cellcascade.generation.jumps import list_admissible_bases
 from cellcascade.generation.manifest import Release, Signed
 from cellcascade.generation.manifest_store import ManifestStore
 from cellcascade.generation.messages import (
@@ -249,6 +250,7 @@ class ReleaseTracker:
         if self._is_newer(release):
             first = max(1, release.head - self._context.fleet.distribution.retained_patch_count + 1)
             numbers = [*range(first, release.head + 1), *list_release_generations(release)]
+            numbers += list_admissible_bases(release.head, release.jumps)
             await self._store.fetch_manifests(self._transport, source_id, numbers)
             if self._set_release(release, signed):
                 await self._save_release()

@@ -4,6 +4,7 @@ import asyncio
 
 from msgspec.structs import replace
 
+from cellcascade.generation.jumps import Jumps
 from cellcascade.generation.load_report import LoadReport
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.manifest_store import ManifestStore
@@ -72,6 +73,9 @@ class HubGenerationSync:
 
     def get_released(self) -> int:
         return self._state.release.released if self._state.release else 0
+
+    def get_jumps(self) -> Jumps:
+        return self._state.release.jumps if self._state.release else ()
 
     def get_core_contact_age_s(self) -> float:
         return asyncio.get_running_loop().time() - self._state.core_contact_time

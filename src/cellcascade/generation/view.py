@@ -3,6 +3,7 @@
 from collections.abc import Callable, Collection, Iterable
 from typing import Protocol
 
+from cellcascade.generation.jumps import Jumps
 from cellcascade.generation.manifest import Manifest
 from cellcascade.model.spec import ModelSpec
 
@@ -38,6 +39,9 @@ class GenerationView(Protocol):
 
     def get_released(self) -> int:
         """Return the generation that is released to all towers, or 0. It is below the head during a canary trial."""
+
+    def get_jumps(self) -> Jumps:
+        """Return the jumps of numbers that the machine's newest release lists."""
 
     def get_core_contact_age_s(self) -> float:
         """Return an upper bound on the time since the core had no generation above `get_head()`; may be infinite."""

@@ -152,7 +152,6 @@ async def test_tower_can_replace_a_lost_payload_just_after_a_jump_of_numbers(cor
     assert await find_generation(core, delta)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="admission counts the skipped numbers as generations")
 @run_on_core(run_simulated_hub, core_ids=("east",), tower_count=25)
 async def test_delta_on_the_released_generation_is_admitted_during_the_first_trial_after_a_jump(core):
     await asyncio.sleep(5)

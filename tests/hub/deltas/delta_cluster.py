@@ -50,6 +50,8 @@ class StubView:
         self.stored = self
         self.rolled_back = set()
         self.imports = [1]
+        self.jumps = ()
+        self.missing_manifests = set()
         self.is_head_canary = False
 
     def is_caught_up(self):
@@ -75,11 +77,14 @@ class StubView:
     def get_released(self):
         return self.head - self.is_head_canary
 
+    def get_jumps(self):
+        return self.jumps
+
     def get_core_contact_age_s(self):
         return self.core_contact_age_s
 
     def get_manifest(self, number):
-        if not 1 <= number <= self.head:
+        if not 1 <= number <= self.head or number in self.missing_manifests:
             return None
         return SimpleNamespace(number=number, lineage=max(other for other in self.imports if other <= number))
 

@@ -39,6 +39,38 @@ async def test_staleness_uses_the_newest_head_that_any_machine_knows(cluster):
     assert (await cluster.send_header("a", build_chunk(7))).result is RefusalReason.STALE
 
 
+def jump_to_100(cluster, machine_ids):
+    for machine_id in machine_ids:
+        cluster.views[machine_id].head, cluster.views[machine_id].jumps = 100, ((10, 100),)
+
+
+@run_on_cluster
+async def test_machine_that_has_not_learned_of_a_jump_refuses_only_what_its_own_head_makes_stale(cluster):
+    jump_to_100(cluster, "bc")
+    with pytest.raises(RetryLaterError, match="whether the numbers jumped"):
+        await cluster.send_header("a", build_chunk(8))
+    assert (await cluster.send_header("a", build_chunk(6, sequence=1))).result is RefusalReason.STALE
+    assert await cluster.send_chunk("b", build_chunk(8)) == ACKNOWLEDGED
+    assert await cluster.send_header("a", build_chunk(8)) == ACKNOWLEDGED
+
+
+@run_on_cluster
+async def test_machine_admits_nothing_across_a_jump_without_each_later_manifest(cluster):
+    jump_to_100(cluster, MACHINE_IDS)
+    cluster.views["a"].stored_generation, cluster.views["a"].missing_manifests = 9, {10}
+    with pytest.raises(RetryLaterError, match=r"lacks the manifests of generations \[10\]"):
+        await cluster.send_header("a", build_chunk(9))
+
+
+@run_on_cluster
+async def test_periods_without_core_contact_add_to_the_generations_across_a_jump(cluster):
+    jump_to_100(cluster, MACHINE_IDS)
+    cluster.views["a"].core_contact_age_s = 2.5 * PERIOD_S
+    assert await cluster.send_header("a", build_chunk(10)) == ADMITTED
+    with pytest.raises(RetryLaterError, match="may be stale"):
+        await cluster.send_header("a", build_chunk(9, sequence=1))
+
+
 @run_on_cluster
 async def test_hub_without_core_contact_counts_each_period_as_a_generation(cluster):
     cluster.views["a"].core_contact_age_s = 2.5 * PERIOD_S

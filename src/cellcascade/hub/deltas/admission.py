@@ -14,6 +14,7 @@ from cellcascade.delta.sample import UNKNOWN_ORIGIN, decode_sample
 from cellcascade.delta.upload import LIST_INCARNATIONS, UPLOAD_DELTA, DeltaHeader, IncarnationList
 from cellcascade.errors import DECODE_ERRORS, InputError
 from cellcascade.generation.chain import is_parent
+from cellcascade.generation.jumps import count_generations, list_admissible_bases
 from cellcascade.generation.view import GenerationView
 from cellcascade.hub.deltas.replica import DeltaReplica
 from cellcascade.hub.deltas.store import DeltaStore
@@ -40,22 +41,31 @@ class Upload:
 
 
 def count_commits(base_generation: int, head: int, view: GenerationView) -> int:
-    """Return `head` - `base_generation`, less one jump of numbers if the machine's manifests link across it."""
+    """Count the generations from `base_generation` to `head`, also across a recovery if the manifests link by hash."""
+    count = count_generations(base_generation, head, view.get_jumps())
     last, first = view.get_manifest(base_generation), view.get_manifest(head)
     if last is None or first is None:
-        return head - base_generation
+        return count
     while last.number < head and (child := view.get_manifest(last.number + 1)):
         last = child
     while first.number > last.number and (parent := view.get_manifest(first.number - 1)):
         first = parent
-    skipped_count = first.number - last.number - 1 if first.number > last.number and is_parent(last, first) else 0
-    return head - base_generation - skipped_count
+    if first.number > last.number and is_parent(last, first):
+        return count_generations(base_generation, head, [(last.number, first.number)])
+    return count
 
 
 def find_refusal_reason(base_generation: int, head: int, view: GenerationView, period_s: float) -> RefusalReason | None:
     """Return why a new delta on `base_generation` is refused, or None. Raise RetryLaterError if that is uncertain."""
-    if head - base_generation > MAX_STALENESS:
+    own_head, jumps = view.get_head(), view.get_jumps()
+    own_age = count_generations(base_generation, own_head, jumps)
+    if count_generations(base_generation, head, jumps) > MAX_STALENESS:
+        if own_age <= MAX_STALENESS < count_generations(own_head, head, jumps):
+            raise RetryLaterError(f"the machine has not learned whether the numbers jumped before generation {head}")
         return RefusalReason.STALE
+    later = [number for number in list_admissible_bases(own_head, jumps) if number > base_generation]
+    if missing := [number for number in later if view.get_manifest(number) is None]:  # One may be a rollback.
+        raise RetryLaterError(f"the machine lacks the manifests of generations {missing}")
     base_manifest, released = view.get_manifest(base_generation), view.get_manifest(view.get_released())
     if not view.is_caught_up() or base_manifest is None or released is None:
         raise RetryLaterError(f"the hub has not learned generation {base_generation} and the head from the core")
@@ -63,7 +73,7 @@ def find_refusal_reason(base_generation: int, head: int, view: GenerationView, p
         return RefusalReason.ROLLED_BACK
     if base_generation < released.number and base_manifest.lineage != released.lineage:
         return RefusalReason.REPLACED
-    if view.get_head() - base_generation + view.get_core_contact_age_s() / period_s >= MAX_STALENESS + 1:
+    if own_age + view.get_core_contact_age_s() / period_s >= MAX_STALENESS + 1:
         raise RetryLaterError(f"base generation {base_generation} may be stale: the hub has no contact with the core")
     return None
 

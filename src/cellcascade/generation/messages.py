@@ -15,6 +15,8 @@ from cellcascade.storage.blob_ref import Sha256
 ACTIVATION_QUORUM = 2
 """The number of hub machines that store a tower's next generation before the tower activates it."""
 CORE_WATCH_S = 30.0
+MOVE_REPORT_LIFETIME_S = 25.0
+"""How long a site takes a hub machine's REPORT_MOVES call as current."""
 
 
 class CorePoll(msgspec.Struct, frozen=True):
@@ -36,6 +38,13 @@ class CoreRelease(msgspec.Struct, frozen=True):
     """None before the first generation. A site that cannot confirm its state with a quorum raises RetryLaterError."""
     unconfirmed_sequence: int | None = None
     """Instead of `release`, while a rebooted core waits for other hubs: the sequence of the release on its disks."""
+
+
+class MoveStatus(msgspec.Struct, frozen=True):
+    rehome_counts: dict[str, int]
+    """By ID, for those of the caller's towers that the site or any hub machine lists with a higher count."""
+    is_complete: bool
+    """Whether the site has current reports from two machines of every other hub."""
 
 
 class Activation(msgspec.Struct, frozen=True, array_like=True):
@@ -134,6 +143,8 @@ class BlobChunk(msgspec.Struct, frozen=True, array_like=True):
 POLL_CORE = Method("core.poll.v1", CorePoll, CoreRelease, (Role.HUB,))
 WATCH_CORE = Method("core.watch.v1", int, int, (Role.HUB,))
 """Returns the site's release sequence once it exceeds the request's, or after CORE_WATCH_S. It is only a hint."""
+REPORT_MOVES = Method("core.moves.v1", dict[str, int], MoveStatus, (Role.HUB,))
+"""The request has the `rehome_count` of each tower in the machine's settings, by ID."""
 POLL_HUB = Method("hub.poll.v2", HubPoll, HubStatus, (Role.TOWER,))
 WATCH_HUB = dataclasses.replace(POLL_HUB, priority=Priority.LONG_POLL)
 """POLL_HUB with a `hold_ms`."""

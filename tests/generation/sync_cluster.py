@@ -8,6 +8,7 @@ import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from cellcascade.config.fleet import CoreNode, Fleet, Hub, HubMachine, Tower
+from cellcascade.core.move_registry import add_move_handler
 from cellcascade.delta.codec import encode_update
 from cellcascade.delta.patch import apply_patch
 from cellcascade.generation.chain import ManifestChain
@@ -63,6 +64,7 @@ class ScriptedCore:
 
         node.router.add_handler(WATCH_CORE, handle_watch)
         node.router.add_handler(POLL_CORE, handle_poll)
+        add_move_handler(node.context, node.router)
         add_blob_handler(node.router, self.blobs)
         add_manifest_handler(node.router, self.chain.signed_manifests.get)
 

@@ -10,6 +10,7 @@ from functools import partial
 from cellcascade.generation.messages import FORWARD_ACTIVATIONS, RECORD_ACTIVATION, Activation, ActivationRecord
 from cellcascade.generation.waiting import cancel_tasks, consume_event
 from cellcascade.hub.coalescer import Coalescer
+from cellcascade.hub.generations.move_tracker import MoveTracker
 from cellcascade.hub.generations.state import PEER_COUNT, HubGenerationState
 from cellcascade.hub.topology import check_hub_member, list_peer_ids
 from cellcascade.link.rpc import CallError, Peer, RetryLaterError, Router, Transport
@@ -26,6 +27,9 @@ class ActivationRegister:
     def __init__(self, context: NodeContext, transport: Transport, router: Router, state: HubGenerationState) -> None:
         self._context = context
         self._state = state
+        self._moves = MoveTracker(context, transport, state)
+        self._withheld_ids: set[str] = set()
+        """The towers whose last poll did not get their record, because the core has not ruled out a move."""
         self._unverified: dict[str, tuple[int, float]] = {}
         """By tower ID, a recorded generation above the head, and the time at which this machine noticed it."""
         self._transport = transport
@@ -40,12 +44,14 @@ class ActivationRegister:
         """Forget the towers that leave the hub or are moving, and save the records that polls have changed."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._writer.run())
+            tasks.create_task(self._moves.run())
             for forwarder in self._forwarders:
                 tasks.create_task(forwarder.run())
             fleet_changed = self._context.create_fleet_event()
             while True:
                 fleet = self._context.fleet
                 towers = fleet.towers_by_hub_id[fleet.get_hub(self._context.node_id).id]
+                self._moves.set_towers(towers)
                 self._records = {
                     tower.id: record
                     for tower in towers
@@ -55,6 +61,17 @@ class ActivationRegister:
                 await self._writer.submit_item(None)
                 await consume_event(fleet_changed, fleet.distribution.poll_interval_s)
 
+    async def fetch_record(self, tower_id: str, rehome_count: int) -> ActivationRecord | None:
+        """Return the record for a tower that has restarted, unless it may have moved since."""
+        if self.get_record(tower_id, rehome_count) and not await self._moves.refresh_moves():
+            self._withheld_ids.add(tower_id)
+            return None
+        self._withheld_ids.discard(tower_id)
+        return self.get_record(tower_id, rehome_count)
+
+    def is_record_withheld(self, tower_id: str) -> bool:
+        return tower_id in self._withheld_ids
+
     def get_record(self, tower_id: str, rehome_count: int) -> ActivationRecord | None:
         record = self._records.get(tower_id)
         is_valid = record and record.rehome_count == rehome_count and not self._precedes_move(tower_id, record)
@@ -63,7 +80,8 @@ class ActivationRegister:
     def _precedes_move(self, tower_id: str, record: ActivationRecord) -> bool:
         """A restored tower repeats its old `rehome_count`, although it may have activated more at another hub."""
         tower = self._context.fleet.towers_by_id.get(tower_id)
-        return tower is None or max(record.rehome_count, ~record.rehome_count) < tower.rehome_count
+        count = max(record.rehome_count, ~record.rehome_count)
+        return tower is None or count < max(tower.rehome_count, self._moves.get_foreign_count(tower_id))
 
     def update_record(self, tower_id: str, activation: Activation, is_from_tower: bool) -> None:
         """Only the tower's own message makes a record current: a forwarded one may have been delayed."""
@@ -97,6 +115,8 @@ class ActivationRegister:
         check_hub_member(self._context, peer)
         if activation.generation > (head := self._get_head()):
             raise RetryLaterError(f"generation {activation.generation} is above the machine's head, {head}")
+        if not self._moves.is_move_reported(peer.node_id):
+            raise RetryLaterError(f"the core sites have not acknowledged the move of {peer.node_id} yet")
         self.update_record(peer.node_id, activation, is_from_tower=True)
         write = asyncio.create_task(self._writer.submit_item(None))
         item = (peer.node_id, activation)

@@ -95,8 +95,13 @@ class HubGenerationSync:
     async def _handle_tower_poll(self, peer: Peer, poll: HubPoll) -> HubStatus:
         check_hub_member(self._context, peer)
         loop, state = asyncio.get_running_loop(), self._state
+        end_time, activation = loop.time() + poll.hold_ms / 1000, None
         if poll.active:
             self._register.update_record(peer.node_id, Activation(poll.active, poll.rehome_count), is_from_tower=True)
+        else:
+            if self._register.is_record_withheld(peer.node_id):
+                end_time = loop.time()  # A long poll would delay the record.
+            activation = await self._register.fetch_record(peer.node_id, poll.rehome_count)
 
         def has_newer_release() -> bool:
             return state.release is not None and state.release.sequence > (poll.release_sequence or 0)
@@ -109,13 +114,11 @@ class HubGenerationSync:
             status = state.handle_tower_poll(peer.node_id, poll, loop.time())
             return poll.awaited_available in status.available or poll.awaited_ready in status.ready
 
-        if (hold_s := poll.hold_ms / 1000) and not has_newer_release():
-            await self._tracker.state_changed.wait_until(
-                has_status_changed, hold_s + -(loop.time() + hold_s) % HOLD_STEP_S
-            )
+        if (hold_s := end_time - loop.time()) > 0 and not has_newer_release():
+            await self._tracker.state_changed.wait_until(has_status_changed, hold_s + -end_time % HOLD_STEP_S)
         return replace(
             state.handle_tower_poll(peer.node_id, poll, loop.time()),
-            activation=None if poll.active else self._register.get_record(peer.node_id, poll.rehome_count),
+            activation=activation,
             settings_version=self._context.offered_settings_version,
         )
 

@@ -1,0 +1,99 @@
+"""A tower moves by a copied fleet file. Its former hub and the core keep the old one."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from cellcascade.config.fleet import Hub, HubMachine, Tower
+from tests.generation.sync_cluster import MACHINE_IDS, run_on_cluster, use_cluster
+
+NEW_MACHINE_IDS = ("new-a", "new-b", "new-c")
+
+
+async def add_second_hub(cluster):
+    network = cluster.network
+    hub = Hub("new", tuple(HubMachine(id=node_id, host=node_id) for node_id in NEW_MACHINE_IDS))
+    network.fleet = replace(network.fleet, hubs=(*network.fleet.hubs, hub))
+    for node in cluster.nodes.values():
+        node.context.set_fleet(network.fleet)
+    for node_id in NEW_MACHINE_IDS:
+        network.add_node(node_id, cluster._run_machine)
+    await asyncio.sleep(60)
+
+
+def move_tower(cluster):
+    """Return the tower's files from before the move."""
+    fleet, files = cluster.network.fleet, dict(cluster.nodes["tower-0"].disk.files)
+    moved = replace(fleet, towers=(Tower(id="tower-0", hub="new", rehome_count=1), *fleet.towers[1:]))
+    for node_id in (*NEW_MACHINE_IDS, "tower-0"):
+        cluster.nodes[node_id].context.set_fleet(moved)
+    return files
+
+
+async def move_tower_and_advance(cluster, absent_ids=()):
+    await add_second_hub(cluster)
+    for node_id in absent_ids:
+        cluster.nodes[node_id].lose_power()
+    files = move_tower(cluster)
+    await cluster.wait_for_towers(cluster.core.publish_import(), 100, ["tower-0"])
+    return files
+
+
+@pytest.mark.parametrize("absent_ids", [(), MACHINE_IDS], ids=["running", "down"])
+def test_former_hub_does_not_let_the_restored_tower_go_back(absent_ids):
+    """The cluster fails a test in which a tower's generation decreases."""
+
+    async def check_restore(cluster):
+        cluster.restart_node("tower-0", await move_tower_and_advance(cluster, absent_ids), keep_watermark=False)
+        for node_id in absent_ids:
+            cluster.restart_node(node_id)
+        await cluster.wait_for_towers(2, 100, ["tower-0"])
+
+    run_on_cluster(check_restore)
+
+
+@use_cluster
+async def test_former_hub_remembers_the_move_after_a_restart_without_the_core(cluster):
+    files = await move_tower_and_advance(cluster)
+    cluster.partition_nodes(["core"])
+    for node_id in MACHINE_IDS:
+        cluster.restart_node(node_id)
+    cluster.restart_node("tower-0", files, keep_watermark=False)
+    await asyncio.sleep(60)
+    assert "tower-0" not in cluster.active
+
+
+@use_cluster
+async def test_core_that_has_restarted_without_the_new_hub_does_not_rule_out_a_move(cluster):
+    files = await move_tower_and_advance(cluster, MACHINE_IDS)
+    cluster.partition_nodes(["core"], NEW_MACHINE_IDS)
+    for node_id in ("core", *MACHINE_IDS):
+        cluster.restart_node(node_id)
+    cluster.restart_node("tower-0", files, keep_watermark=False)
+    await cluster.wait_for_towers(2, 100, ["tower-0"])
+
+
+@use_cluster
+async def test_new_hub_that_cannot_report_the_move_waits_until_its_last_report_has_expired(cluster):
+    await add_second_hub(cluster)
+    cluster.partition_nodes(["tower-0"])
+    cluster.core.publish_learned()
+    await asyncio.sleep(20)
+    cluster.partition_nodes(["core"], NEW_MACHINE_IDS)
+    files = move_tower(cluster)
+    await cluster.wait_for_towers(2, 60, ["tower-0"])
+    cluster.heal_partitions()
+    cluster.partition_nodes(["core"], NEW_MACHINE_IDS)
+    cluster.restart_node("tower-0", files, keep_watermark=False)
+    await cluster.wait_for_towers(2, 30, ["tower-0"])
+
+
+@use_cluster
+async def test_tower_that_has_not_moved_resumes_during_a_download(cluster):
+    await move_tower_and_advance(cluster)
+    await cluster.wait_for_towers(2, 60)
+    cluster.core.publish_import()
+    await asyncio.sleep(20)
+    cluster.restart_node("tower-1", keep_watermark=False)
+    await cluster.wait_for_towers(2, 2, ["tower-1"])

@@ -30,7 +30,7 @@ ROLE_LAYERS = {
         {"folding"},
         {"release"},
         {"store", "validation"},
-        {"fleet_status", "polling", "relay", "heap_trimmer", "http_server"},
+        {"fleet_status", "polling", "relay", "heap_trimmer", "http_server", "move_registry"},
     ],
     "tower": [{"daemon"}, {"api", "generations"}, {"decisions"}, {"escalation", "deltas"}, {"row"}],
     "hub": [{"daemon"}, {"deltas", "escalation", "generations"}, {"topology", "coalescer"}],

@@ -8,6 +8,7 @@ import zlib
 from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
 from http import HTTPStatus
+from typing import Any
 
 import msgspec
 from aiohttp import web
@@ -16,7 +17,7 @@ from aiohttp.typedefs import Handler
 from cellcascade.errors import InputError
 from cellcascade.node.context import NodeContext
 from cellcascade.telemetry.metrics import CONTENT_TYPE, Sample, format_samples, list_node_samples
-from cellcascade.telemetry.sliced_reader import SlicedReader
+from cellcascade.telemetry.sliced_reader import ReadClock, SlicedReader
 
 MAX_REQUEST_BYTES = 1 << 20
 MAX_CONNECTION_COUNT = 1024
@@ -38,7 +39,7 @@ def build_json_response(value: object, status: int = HTTPStatus.OK) -> web.Respo
     return web.Response(body=msgspec.json.encode(value), status=status, content_type="application/json")
 
 
-def get_reader(request: web.Request) -> SlicedReader | None:
+def get_reader(request: web.BaseRequest) -> SlicedReader | None:
     """Return None if the connection has closed."""
     protocol = request.transport and request.transport.get_protocol()
     return protocol if isinstance(protocol, SlicedReader) else None
@@ -70,6 +71,7 @@ class HttpEndpoints:
         routes: Iterable[web.RouteDef] = (),
         list_extra_samples: Callable[[], Awaitable[list[Sample]]] | None = None,
         get_time_ns: Callable[[], int] = time.monotonic_ns,
+        read_clock: ReadClock | None = None,
     ) -> None:
         self._context = context
         self._routes = [
@@ -79,6 +81,7 @@ class HttpEndpoints:
         ]
         self._list_extra_samples = list_extra_samples
         self._get_time_ns = get_time_ns
+        self._read_clock = read_clock
         self._last_active_s: dict[web.RequestHandler, float] = {}
 
     async def run(self) -> None:
@@ -99,7 +102,8 @@ class HttpEndpoints:
             if len(self._last_active_s) >= MAX_CONNECTION_COUNT:
                 self._close_idle_connections(time.monotonic())
             self._last_active_s[connection := runner.server()] = time.monotonic()
-            return SlicedReader(connection, lambda: self._last_active_s.pop(connection, None), self._get_time_ns)
+            on_close = partial(self._last_active_s.pop, connection, None)
+            return SlicedReader(connection, on_close, self._get_time_ns, self._read_clock)
 
         loop = asyncio.get_running_loop()
         application = web.Application(client_max_size=MAX_REQUEST_BYTES)
@@ -114,6 +118,8 @@ class HttpEndpoints:
             shutdown_timeout=_SHUTDOWN_TIMEOUT_S,
         )
         await runner.setup()
+        assert runner.server is not None
+        runner.server.request_factory = partial(_create_request, runner.server.request_factory)
         try:
             server = await loop.create_server(accept_connection, host, port, backlog=MAX_CONNECTION_COUNT)
             self._context.conditions.pop("http_listen_failed", None)
@@ -140,8 +146,6 @@ class HttpEndpoints:
     async def _call_handler(self, handler: Handler, request: web.Request) -> web.StreamResponse:
         if request.protocol in self._last_active_s:
             self._last_active_s[request.protocol] = time.monotonic()
-        if reader := get_reader(request):
-            request.content.on_eof(reader.end_request)
         try:
             if request.method not in ("GET", "HEAD") and "Origin" in request.headers:
                 raise HttpError(HTTPStatus.FORBIDDEN, f"a web page may not send {request.method} requests")
@@ -163,6 +167,14 @@ class HttpEndpoints:
             samples += await self._list_extra_samples()
         prefix = f"cellcascade_{self._context.fleet.get_role(self._context.node_id)}_"
         return web.Response(body=format_samples(prefix, samples), headers={"Content-Type": CONTENT_TYPE})
+
+
+def _create_request(request_factory: Callable[..., web.BaseRequest], *arguments: Any) -> web.BaseRequest:
+    """Unlike a handler or a middleware, this runs for every request, such as `OPTIONS *` or an unknown `Expect`."""
+    request = request_factory(*arguments)
+    if reader := get_reader(request):
+        reader.start_request()
+    return request
 
 
 async def _reject_path(request: web.Request) -> web.Response:

@@ -1,13 +1,43 @@
 """Bounds the work that one connection causes in one iteration of the event loop, and times its requests."""
 
 import asyncio
+import math
 import socket
 import struct
+from collections import deque
 from collections.abc import Callable
-from typing import cast
+from dataclasses import dataclass
+from typing import Protocol, cast
+
+from cellcascade.telemetry.request_framing import RequestFraming
 
 _SLICE_BYTES = 4 << 10
 _TCP_INFO = struct.Struct("52xI")  # struct tcp_info, up to tcpi_last_data_recv.
+_TCP_COUNTERS = struct.Struct("44xI80xQ16xI")  # Its tcpi_last_data_sent, tcpi_bytes_received and tcpi_data_segs_in.
+
+
+class ReadClock(Protocol):
+    def start(self) -> None: ...
+
+    def get_read_bound_ns(self) -> int:
+        """Return a time after which the data that wakes a reader has arrived. It advances only after `start`."""
+
+
+@dataclass
+class _Burst:
+    """The bytes that are read until the socket is empty again. The kernel keeps only the time of its last segment."""
+
+    earliest_ns: int
+    latest_ns: int
+    end_offset: int
+    """The stream offset up to which bytes had arrived at `latest_ns`."""
+
+
+@dataclass
+class _Request:
+    arrival_ns: int
+    burst: _Burst
+    """The burst that contains its first byte."""
 
 
 class SlicedReader(asyncio.BufferedProtocol):
@@ -16,26 +46,45 @@ class SlicedReader(asyncio.BufferedProtocol):
     _transport: asyncio.Transport
 
     def __init__(
-        self, protocol: asyncio.Protocol, on_close: Callable[[], object], get_time_ns: Callable[[], int]
+        self,
+        protocol: asyncio.Protocol,
+        on_close: Callable[[], object],
+        get_time_ns: Callable[[], int],
+        read_clock: ReadClock | None,
     ) -> None:
         self._protocol = protocol
         self._on_close = on_close
         self._buffer = memoryview(bytearray(_SLICE_BYTES))
         self._get_time_ns = get_time_ns
-        self._arrival_ns = 0
-        self._is_in_request = False
+        self._read_clock = read_clock
+        self._framing = RequestFraming()
+        self._burst = _Burst(0, 0, 0)
+        self._is_in_burst = False
+        self._read_bytes = self._received_bytes = self._segment_count = 0
+        self._sample_ns = 0
+        """Every byte after the first `_received_bytes`, which are in `_segment_count` segments, arrived after this."""
+        self._watch_start_ns = math.inf
+        """Since this time, the event loop has waited for the socket's data."""
+        self._handled_request = self._last_request = _Request(0, self._burst)
+        self._waiting_requests: deque[_Request] = deque()
 
-    def end_request(self) -> None:
-        """The next read starts another request. One that was read with its predecessor keeps that arrival time."""
-        self._is_in_request = False
+    def start_request(self) -> None:
+        """Make the next request of the stream the current one."""
+        self._handled_request = self._waiting_requests.popleft() if self._waiting_requests else self._last_request
 
     def create_age_timer(self) -> Callable[[], int]:
-        """Return a function that gives the age of the current request in nanoseconds, to within one clock tick."""
-        arrival_ns = self._arrival_ns
-        return lambda: self._get_time_ns() - arrival_ns
+        """Return a function that gives the age of the current request in nanoseconds, once its body has been read.
+
+        The age is too low by at most one clock tick.
+        """
+        request = self._handled_request
+        return lambda: self._get_time_ns() - request.arrival_ns
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
+        self._watch_start_ns = now_ns = self._get_time_ns()
+        connection_age_ms, _, _ = _TCP_COUNTERS.unpack(self._read_tcp_info())  # Nothing has been sent yet.
+        self._sample_ns = now_ns - connection_age_ms * 1_000_000
         self._protocol.connection_made(transport)
 
     def connection_lost(self, exc: Exception | None) -> None:
@@ -49,20 +98,51 @@ class SlicedReader(asyncio.BufferedProtocol):
         self._protocol.resume_writing()
 
     def get_buffer(self, sizehint: int) -> memoryview:
-        if not self._is_in_request:  # Before the read, which lets the client send the rest of a large request.
-            now_ns = self._get_time_ns()  # First, so that a stall before the next line counts as age.
-            connection = self._transport.get_extra_info("socket")
-            (age_ms,) = _TCP_INFO.unpack(connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size))
-            self._arrival_ns = now_ns - age_ms * 1_000_000
+        """Take the receive time before the read, which lets the client send the rest of a large request."""
+        now_ns = self._get_time_ns()  # First, so that a stall before the next line counts as age.
+        info = self._read_tcp_info()
+        _, received_bytes, segment_count = _TCP_COUNTERS.unpack(info)
+        if not self._is_in_burst:
+            (age_ms,) = _TCP_INFO.unpack(info[: _TCP_INFO.size])
+            latest_ns = now_ns - age_ms * 1_000_000
+            earliest_ns = latest_ns if segment_count == self._segment_count + 1 else self._get_empty_time_ns()
+            self._burst = _Burst(min(earliest_ns, latest_ns), latest_ns, received_bytes)
+        self._sample_ns, self._received_bytes, self._segment_count = now_ns, received_bytes, segment_count
         return self._buffer
 
     def buffer_updated(self, nbytes: int) -> None:
-        self._is_in_request = True
-        self._protocol.data_received(bytes(self._buffer[:nbytes]))
+        data = bytes(self._buffer[:nbytes])
+        self._read_bytes += nbytes
+        self._is_in_burst = nbytes == _SLICE_BYTES and self._read_bytes < self._received_bytes
+        self._time_requests(data)
+        self._protocol.data_received(data)
         if nbytes == _SLICE_BYTES and self._transport.is_reading():
             self._transport.pause_reading()
             asyncio.get_running_loop().call_soon(self._resume_reading)
+        self._watch_start_ns = self._sample_ns if self._transport.is_reading() else math.inf
+
+    def _read_tcp_info(self) -> bytes:
+        connection: socket.socket = self._transport.get_extra_info("socket")
+        return connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_COUNTERS.size)
+
+    def _get_empty_time_ns(self) -> int:
+        """Return the last time at which the socket is known to have had none of its unread bytes."""
+        bound_ns = self._read_clock.get_read_bound_ns() if self._read_clock else self._sample_ns
+        return max(bound_ns, self._sample_ns) if bound_ns > self._watch_start_ns else self._sample_ns
+
+    def _time_requests(self, data: bytes) -> None:
+        """A request has the kernel's receive time only if it contains the last byte that had arrived by then."""
+        for offset, is_start in self._framing.find_boundaries(data):
+            if is_start:
+                self._last_request = _Request(self._burst.latest_ns, self._burst)
+                self._waiting_requests.append(self._last_request)
+            request, burst = self._last_request, self._last_request.burst
+            if offset >= burst.end_offset if is_start else offset < burst.end_offset:
+                request.arrival_ns = burst.earliest_ns
+                if self._read_clock and burst.earliest_ns < burst.latest_ns:
+                    self._read_clock.start()
 
     def _resume_reading(self) -> None:
         if not self._transport.is_closing():
             self._transport.resume_reading()
+            self._watch_start_ns = self._get_time_ns()

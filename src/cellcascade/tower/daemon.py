@@ -59,7 +59,9 @@ async def run_tower(
             telemetry,
             SettingsSync(context, link, Router(), settings),
             CertificateMonitor(context, credentials),
-            HttpEndpoints(context, InferenceApi(service).list_routes(), telemetry.list_samples),
+            HttpEndpoints(
+                context, InferenceApi(service).list_routes(), telemetry.list_samples, read_clock=service.arrival_clock
+            ),
         ),
         service.drain,
     )

@@ -140,7 +140,6 @@ async def test_stall_just_before_the_write_makes_the_answer_a_fallback(tower, po
     assert outputs["source"] == ["local_fallback"]
 
 
-@pytest.mark.xfail(reason="the kernel keeps one receive time for a connection", raises=AssertionError, strict=True)
 async def test_pipelined_request_does_not_hide_the_age_of_its_predecessor(tower, address, monkeypatch):  # noqa: F811
     def unpack_receive_age(_):
         return ((tower.now_ns - last_sent_ns) // 10**6,)

@@ -1,4 +1,4 @@
-"""Bounds the arrival time of data on a Unix stream socket, for which the kernel keeps no timestamp."""
+"""Bounds the arrival time of data on a stream socket, for which the kernel keeps no timestamp, or only the last."""
 
 import asyncio
 from collections import deque

@@ -49,7 +49,7 @@ class DecisionService:
         self._context = context
         self._on_outcomes = on_outcomes
         self._get_time_ns = get_time_ns
-        self._arrival_clock = clock = ArrivalClock(get_time_ns)
+        self.arrival_clock = clock = ArrivalClock(get_time_ns)
         self._decider = Decider(context.metrics, self.replay.recent_rows, get_time_ns, clock.start)
         self.queue_requests, self.reject_requests = self._decider.queue_requests, self._decider.reject_requests
         self.count_errors, self.has_backlog = self._decider.count_errors, self._decider.has_backlog
@@ -71,7 +71,7 @@ class DecisionService:
         finally:
             monitor.cancel()
             self._steps.stop()
-            self._arrival_clock.stop()
+            self.arrival_clock.stop()
 
     async def drain(self) -> None:
         """Answer new requests with NOT_READY, and return when every accepted request has its decision."""

@@ -7,9 +7,12 @@ Found by a model that recorded clients under faults. With a pause of 30 ms at a 
 lost.
 
 **Fix.** The clock is read first, so such a stall counts as age. The same experiment, on the same CPUs at the same time,
-then gave 2 wrong labels. Those are stalls between the last clock reading and the `write` call. That interval stays
-open: no system call writes only if a deadline has not passed, and even that would not cover the time until the client
-reads. Only the client's clock does, so each response carries the local answer.
+then gave 2 wrong labels. Those are stalls between the last clock reading and the `write` call.
+
+**Open.** That interval holds one comparison and one function call, and no other event loop work. It cannot be closed: the label is among the
+bytes that are sent, so some clock reading is the last, and the machine can pause after it, even inside the system call. The client then gets the same bytes
+as without the pause. The same holds for the rest of a response that exceeds the socket's buffer. Only the client's clock covers
+that time, so each response carries the local answer.
 
 **Cost.** None.
 

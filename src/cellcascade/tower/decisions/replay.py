@@ -13,7 +13,7 @@ from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.waiting import CancelScope
 from cellcascade.model.schema import Schema
 from cellcascade.model.serving.served_model import ServedModel
-from cellcascade.model.spec import Model
+from cellcascade.model.spec import Floats, Model
 from cellcascade.node.context import NodeContext
 from cellcascade.tower.decisions.recent_rows import AnsweredRow, RecentRows
 from cellcascade.tower.deltas.scoring import evaluate_rows
@@ -34,6 +34,8 @@ class _Comparison:
     decision_types: set[int]
     """Those that both generations answer."""
     earlier_rows: list[AnsweredRow]
+    default_rows: tuple[Floats, Floats] | None
+    """The defaults of the new and of the earlier schema for the columns of `earlier_model`, if any differ."""
     row_count: int = 0
     increase: int = 0
 
@@ -106,7 +108,8 @@ class RequestReplay:
         rows = [row for row in rows if row.decision_type in comparison.decision_types]
         if not (rows := rows[: _COMPARED_ROW_COUNT - comparison.row_count]):
             return
-        change = await run_long_job(self._context.fleet.learning.training_cpu_share, _count_change, model, rows)
+        cpu_share = self._context.fleet.learning.training_cpu_share
+        change = await run_long_job(cpu_share, _count_change, model, rows, comparison.default_rows)
         if comparison is self._pending:
             comparison.row_count += len(rows)
             comparison.increase += sign * change
@@ -120,15 +123,28 @@ class RequestReplay:
 def _plan_comparison(model: TowerModel, earlier: TowerModel, earlier_rows: list[AnsweredRow]) -> _Comparison | None:
     """Return None if neither model can run on the rows of the other."""
     rows = earlier_rows if _is_row_prefix(model.schema, earlier.schema) else []
-    earlier_model = earlier.background_copy if _is_row_prefix(earlier.schema, model.schema) else None
+    earlier_model = earlier.background_copy if _is_layout_prefix(earlier.schema, model.schema) else None
+    if not (rows or earlier_model):
+        return None
+    default_rows = None
+    if not (rows or _is_row_prefix(earlier.schema, model.schema)):
+        default_rows = model.schema.default_row[: earlier.schema.column_count], earlier.schema.default_row
     decision_types = model.class_counts.keys() & earlier.class_counts.keys()
-    return _Comparison(model.background_copy, earlier_model, decision_types, rows) if rows or earlier_model else None
+    return _Comparison(model.background_copy, earlier_model, decision_types, rows, default_rows)
 
 
 def _is_row_prefix(schema: Schema, source: Schema) -> bool:
-    """Return whether a request yields, as its row of `schema`, the leading columns of its row of `source`.
+    """Return whether a request yields, as its row of `schema`, the leading columns of its row of `source`."""
+    if not _is_layout_prefix(schema, source):
+        return False
+    difference = schema.default_row - source.default_row[: schema.column_count]
+    return not np.nan_to_num(difference).any()  # NaN marks a value that the requests of one schema must supply.
 
-    Moved columns and changed defaults may be what makes a generation weak, and a replay would hide that.
+
+def _is_layout_prefix(schema: Schema, source: Schema) -> bool:
+    """Return whether the columns of `schema` are the leading columns of `source`.
+
+    Moved columns may be what makes a generation weak, and a replay would hide that.
     """
     if len(schema.inputs) > len(source.inputs):
         return False
@@ -136,13 +152,23 @@ def _is_row_prefix(schema: Schema, source: Schema) -> bool:
         has_same_start = schema.column_slices[item.name].start == source.column_slices[other.name].start
         if not (item.name == other.name and has_same_start and item.is_prefix_of(other)):
             return False
-    difference = schema.default_row - source.default_row[: schema.column_count]
-    return not np.nan_to_num(difference).any()  # NaN marks a value that the requests of one schema must supply.
+    return True
 
 
-def _count_change(model: BackgroundObject[ServedModel], requests: list[AnsweredRow]) -> Generator[None, None, int]:
-    """Return how many more of `requests` have low confidence with `model` than they had when they were answered."""
+def _count_change(
+    model: BackgroundObject[ServedModel], requests: list[AnsweredRow], default_rows: tuple[Floats, Floats] | None
+) -> Generator[None, None, int]:
+    """Return how many more of `requests` have low confidence with `model` than they had when they were answered.
+
+    A value that equals its new default was sent or omitted. With `default_rows`, a row must have low confidence in
+    both cases, so that a default which makes the new generation weak does not lower the confidence of `model` too.
+    """
     decision_types, rows, answered_flags = zip(*requests, strict=True)
+    types = np.array(decision_types, np.uint8)
     features = np.frombuffer(b"".join(rows), np.float32).reshape(len(rows), -1)[:, : model.value.feature_count]
-    _, _, is_low = yield from evaluate_rows(model.value, np.array(decision_types, np.uint8), features.copy())
+    _, _, is_low = yield from evaluate_rows(model.value, types, features.copy())
+    if default_rows:
+        new_row, earlier_row = default_rows
+        earlier_features = np.where((features == new_row) & ~np.isnan(earlier_row), earlier_row, features)
+        is_low = is_low & (yield from evaluate_rows(model.value, types, earlier_features))[2]
     return int(is_low.sum()) - answered_flags.count(True)

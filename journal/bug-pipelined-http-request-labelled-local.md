@@ -10,7 +10,14 @@ the kernel's time if it contains the last byte that had arrived, or if all unrea
 Any other request counts from when the socket was last known to be empty. The first such request starts the native socket's
 `ArrivalClock`, which keeps that bound recent. All 60 answers are now fallbacks, and 80 of 80 prompt pipelined ones stay `local`.
 
-Keeping the oldest time until the connection is idle was rejected: a client that sends its next request at once is never idle.
+Two rules without a second parser were rejected:
+
+| Rule | Why it fails |
+| --- | --- |
+| Keep the oldest time until the connection is idle | A client that sends its next request at once is never idle |
+| A request whose bytes were buffered before its predecessor ended inherits that arrival time | The wrong label is the predecessor's: the kernel has already replaced its time with the later request's. Correcting it requires knowing that bytes follow its end, even part of a head or an empty line, which aiohttp does not show |
+
+The second parser only sets times. It buffers at most 2 MiB of a head or line, and a seeded test compares its boundaries with aiohttp's.
 
 **Cost.** A tower's first pipelined requests may be fallbacks, and so may those behind a backlog that has not drained for 20 ms.
 CPU time of a real tower, in three alternating runs on a shared machine:

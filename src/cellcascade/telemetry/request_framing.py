@@ -6,6 +6,10 @@ aiohttp does not report them. It validates the same bytes, and closes the connec
 import re
 from collections.abc import Generator, Iterator
 
+from cellcascade.errors import InputError
+
+MAX_BUFFERED_BYTES = 2 << 20
+"""Above aiohttp's limit for a request's head. Bodies are not buffered."""
 _REQUEST_START = re.compile(rb"[^\r\n]")
 _CONTENT_LENGTH = re.compile(rb"\ncontent-length:[ \t]*0*(\d{1,20})")
 _CHUNK_SIZE = re.compile(rb"[0-9a-fA-F]*")
@@ -19,10 +23,15 @@ class RequestFraming:
         self._boundaries = self._parse_requests()
 
     def find_boundaries(self, data: bytes) -> Iterator[tuple[int, bool]]:
-        """Yield the stream offset of each start and end of a request in `data`, and whether it is a start."""
+        """Yield the stream offset of each start and end of a request in `data`, and whether it is a start.
+
+        Raise InputError if a head or a line exceeds MAX_BUFFERED_BYTES.
+        """
         self._data += data
         while boundary := next(self._boundaries):
             yield boundary
+        if len(self._data) > MAX_BUFFERED_BYTES:
+            raise InputError(f"a head or a chunk's line exceeds {MAX_BUFFERED_BYTES} bytes")
 
     def _parse_requests(self) -> Iterator[tuple[int, bool] | None]:
         """Yield None to wait for more data."""

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Protocol, cast
 
+from cellcascade.errors import InputError
 from cellcascade.telemetry.request_framing import RequestFraming
 
 _SLICE_BYTES = 4 << 10
@@ -114,7 +115,11 @@ class SlicedReader(asyncio.BufferedProtocol):
         data = bytes(self._buffer[:nbytes])
         self._read_bytes += nbytes
         self._is_in_burst = nbytes == _SLICE_BYTES and self._read_bytes < self._received_bytes
-        self._time_requests(data)
+        try:
+            self._time_requests(data)
+        except InputError:
+            self._transport.abort()
+            return
         self._protocol.data_received(data)
         if nbytes == _SLICE_BYTES and self._transport.is_reading():
             self._transport.pause_reading()

@@ -26,7 +26,15 @@ those that are listed with a higher count anywhere. Three rules close the races:
 **Cost.** One small call per machine and site every 10 s, and up to five a second while a tower of that hub has a record and serves nothing.
 While another hub is absent, or it or the core runs an earlier release, a tower without a watermark waits for its current target instead of resuming an older generation.
 Without the core, it waits until the hub has been cut off, or running, for 2.5 s. While a site is unreachable, a moved tower's
-activation can wait for 31 s. Nothing changes on the decision path.
+activation can wait for 31 s. Nothing changes on the decision path. Time from a reboot to the first activation, in three seeds of virtual time:
+
+| The tower's target | All hubs report | Another hub is absent, or the core lacks the call |
+| --- | --- | --- |
+| Is on its disk, also below the head in a trial or pause | 0.1 s | 0.8 to 1.2 s |
+| Is still being downloaded | 0.1 s | 38 to 41 s |
+| Cannot be installed | Not measured; it resumes its generation | Until a rollback, another release, or the other hub's return or removal |
+
+The last wait has no timeout, because serving after one would be the wrong answer again.
 
 **Open.** The former hub is cut off from the core when the restored tower calls, and has not heard of the move before. That holds for
 a push that it missed too. Take two histories in which that hub loses the core at the same time. In one, the tower is switched off. In the other, it

@@ -97,3 +97,33 @@ async def test_tower_that_has_not_moved_resumes_during_a_download(cluster):
     await asyncio.sleep(20)
     cluster.restart_node("tower-1", keep_watermark=False)
     await cluster.wait_for_towers(2, 2, ["tower-1"])
+
+
+async def disconnect_second_hub(cluster):
+    await add_second_hub(cluster)
+    cluster.partition_nodes(["core"], NEW_MACHINE_IDS)
+    await asyncio.sleep(60)
+
+
+@pytest.mark.parametrize("is_trial", [False, True])
+def test_absent_hub_does_not_delay_a_tower_that_holds_its_target(is_trial):
+    async def check_reboot(cluster):
+        await disconnect_second_hub(cluster)
+        if is_trial:
+            cluster.core.publish_import(canary_rank_limit=1)
+            await asyncio.sleep(5)
+        cluster.restart_node("tower-0", keep_watermark=False)
+        await cluster.wait_for_towers(1, 3, ["tower-0"])
+
+    run_on_cluster(check_reboot)
+
+
+@use_cluster
+async def test_rollback_ends_the_wait_for_a_target_that_cannot_be_loaded_while_a_hub_is_absent(cluster):
+    await disconnect_second_hub(cluster)
+    cluster.unloadable.add(("tower-0", cluster.core.publish_learned()))
+    await asyncio.sleep(10)
+    cluster.restart_node("tower-0", keep_watermark=False)
+    await asyncio.sleep(60)
+    assert "tower-0" not in cluster.active
+    await cluster.wait_for_towers(cluster.core.roll_back(1), 10, ["tower-0"])

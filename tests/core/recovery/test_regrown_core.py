@@ -10,7 +10,7 @@ from cellcascade.config.fleet import Role
 from cellcascade.core.store.etcd.membership import UNLISTED_NODE_ERROR
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.link.identity.credentials import PeerCertificate
-from cellcascade.link.rpc import Peer, RejectedError
+from cellcascade.link.rpc import Peer, RejectedError, UnreachableError
 from cellcascade.model.format.rows import encode_rows
 from tests.core.recovery.test_core_loss import disconnect_machines
 from tests.core.recovery.test_delta_survival import get_condition
@@ -144,3 +144,44 @@ def test_site_refuses_a_removed_node_with_the_error_that_the_supervisor_expects(
     certificate = PeerCertificate(Peer("west", Role.CORE), "1", math.inf, "authority", "west.0")
     with pytest.raises(RejectedError, match=f"^{UNLISTED_NODE_ERROR.format('west')}$"):
         certificate.check_membership(build_fleet(core_ids=("east",)))
+
+
+def restart_with_cores(core, node_id, core_ids):
+    fleet = core.network.fleet
+    core.network.fleet = replace(fleet, cores=tuple(map(fleet.cores_by_id.get, core_ids)))
+    core.nodes[node_id].restart()
+    core.network.fleet = fleet
+
+
+@run_on_core(run_simulated_hub)
+async def test_removed_nodes_that_still_have_a_quorum_stop_beside_the_single_site(core):
+    await asyncio.sleep(5)
+    core.network.blocked_pairs.update((machine_id, "east") for machine_id in MACHINE_IDS)
+
+    restart_with_cores(core, "east", ["east"])
+    await asyncio.sleep(10)
+
+    with pytest.raises(UnreachableError):
+        await core.client.publish_models(build_pair(1), True, True)
+    assert "of east does not list this node" in core.nodes["west"].context.conditions["awaiting_core_nodes"]
+
+
+@run_on_core(run_simulated_hub)
+async def test_refusal_does_not_outlast_a_cluster_with_the_refusing_node(core):
+    """Only `west` is refused. `witness` proposes the first cluster of the two, and `west` the last one."""
+    await asyncio.sleep(5)
+    core.network.blocked_pairs.update([("witness", "east"), *((machine_id, "east") for machine_id in MACHINE_IDS)])
+    restart_with_cores(core, "east", ["east"])
+    for core_id in ("west", "witness"):
+        core.nodes[core_id].restart()
+    await asyncio.sleep(10)
+    core.network.blocked_pairs.clear()
+    core.nodes["east"].restart()
+    await asyncio.sleep(60)
+    assert all(core.nodes[core_id].context.metrics["store_has_quorum"] for core_id in CORE_IDS)
+
+    core.nodes["east"].power_off()
+    core.nodes["witness"].power_off()
+    core.nodes["witness"].restart()
+
+    await core.client.set_paused(True)

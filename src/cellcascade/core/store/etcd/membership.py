@@ -86,6 +86,8 @@ Statuses = Mapping[str, Stopped | Running]
 GET_MEMBER_STATUS = Method("etcd.status.v1", Empty, StatusResponse, (Role.CORE,))
 REPLACE_MEMBER = Method("etcd.replace.v1", JoinRequest, Empty, (Role.CORE,))
 """Remove the caller's earlier member from the cluster, and add a new one."""
+PING_NODE = Method("etcd.ping.v1", Empty, Empty, (Role.CORE,))
+"""Provokes UNLISTED_NODE_ERROR, also in releases without this method. A status would carry a whole state."""
 
 
 def list_quorum_nodes(statuses: Statuses) -> list[str]:

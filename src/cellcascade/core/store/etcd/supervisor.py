@@ -8,6 +8,7 @@ from cellcascade.core.store.checkpoint import CheckpointFile
 from cellcascade.core.store.etcd.membership import (
     GET_MEMBER_STATUS,
     MEMBER_COUNT,
+    PING_NODE,
     REPLACE_MEMBER,
     STALL_TIMEOUT_FACTOR,
     UNLISTED_NODE_ERROR,
@@ -59,7 +60,10 @@ class EtcdSupervisor:
         """Of the peers that answered their last poll. Only a node without a quorum polls."""
         self._unpolled_ids = set(self._peer_ids)
         self._refusing_ids: set[str] = set()
-        """The peers whose fleet file lacked this node at their last answer. A cluster without them is a second core."""
+        """The peers whose fleet file lacked this node at their last answer. A cluster without them is a second core.
+
+        While there is one, this node runs no member and polls its peers, so their next answers update the set.
+        """
         self._status: Stopped | Running = Stopped("")
         self._is_rebuild_requested = False
         self._restart_delay_s = 0.0
@@ -68,6 +72,7 @@ class EtcdSupervisor:
         """How many members in a row have exited before they had a quorum."""
         router.add_handler(GET_MEMBER_STATUS, self._get_status)
         router.add_handler(REPLACE_MEMBER, self._replace_member)
+        router.add_handler(PING_NODE, self._handle_ping)
 
     @property
     def _poll_interval_s(self) -> float:
@@ -82,6 +87,7 @@ class EtcdSupervisor:
         async with contextlib.aclosing(self.store), asyncio.TaskGroup() as tasks:
             for peer_id in self._peer_ids:
                 tasks.create_task(self._watch_peer(peer_id))
+                tasks.create_task(self._detect_refusal(peer_id))
             while True:
                 try:
                     reason = await self._run_member(await self._wait_for_cluster())
@@ -107,9 +113,13 @@ class EtcdSupervisor:
             if self._file.is_unreadable and await self._join_quorum(self._peer_statuses):
                 return None
             raise
-        self._set_status(own_status := Stopped(f"{self._context.random.getrandbits(64):016x}", checkpoint))
+        own_status = Stopped(f"{self._context.random.getrandbits(64):016x}", checkpoint)
         loop, node_id = asyncio.get_running_loop(), self._context.node_id
         while True:
+            while self._refusing_ids:
+                self._set_status(Stopped(own_status.nonce))  # No peer proposes a cluster with this status.
+                await asyncio.sleep(self._poll_interval_s)
+            self._set_status(own_status)
             statuses = {node_id: own_status, **self._peer_statuses}
             if bootstrap := find_started_bootstrap(own_status.nonce, statuses):
                 return bootstrap
@@ -120,7 +130,6 @@ class EtcdSupervisor:
                 is_due = (is_complete or loop.time() > self._startup_end_s) and not self._unpolled_ids
                 if is_due and not self._refusing_ids and await self._are_stopped(statuses):
                     return bootstrap
-            self._set_status(own_status)
             await asyncio.sleep(self._poll_interval_s)
 
     async def _join_quorum(self, statuses: Statuses) -> bool:
@@ -148,6 +157,8 @@ class EtcdSupervisor:
         async with self._member.run_member(bootstrap) as get_exit_reason:
             while (exit_reason := get_exit_reason()) is None and not self._is_rebuild_requested:
                 await asyncio.sleep(self._poll_interval_s)
+                if self._refusing_ids:
+                    return f"the fleet file of {min(self._refusing_ids)} does not list this node"
                 try:
                     if bootstrap and self._status != Running(True, bootstrap):
                         await self.store.seed_state(bootstrap.state)
@@ -203,11 +214,27 @@ class EtcdSupervisor:
             self._peer_statuses[peer_id] = response.status
             self._refusing_ids.discard(peer_id)
         except CallError as error:
-            if str(error).endswith(UNLISTED_NODE_ERROR.format(self._context.node_id)):
-                self._refusing_ids.add(peer_id)
+            self._record_refusal(peer_id, error)
             self._peer_statuses.pop(peer_id, None)
         self._unpolled_ids.discard(peer_id)
         return self._peer_statuses.get(peer_id)
+
+    async def _detect_refusal(self, peer_id: str) -> None:
+        """A node with a quorum polls no status, but the third node may have left it for another set of nodes."""
+        while True:
+            await asyncio.sleep(self._peer_timeout_s)
+            if isinstance(self._status, Running) and self._status.has_quorum:
+                try:
+                    await self._transport.call_method(peer_id, PING_NODE, Empty(), STATUS_TIMEOUT_S)
+                except CallError as error:
+                    self._record_refusal(peer_id, error)
+
+    def _record_refusal(self, peer_id: str, error: CallError) -> None:
+        if str(error).endswith(UNLISTED_NODE_ERROR.format(self._context.node_id)):
+            self._refusing_ids.add(peer_id)
+
+    async def _handle_ping(self, peer: Peer, request: Empty) -> Empty:
+        return Empty()
 
     async def _get_status(self, peer: Peer, request: Empty) -> StatusResponse:
         return StatusResponse(self._status)

@@ -26,6 +26,8 @@ class Confirmation(msgspec.Struct, frozen=True):
     """Whether a hub must also store the generation that the request committed, or a later one."""
     requires_hub: bool = False
     """Whether the call fails if no hub is connected."""
+    requires_all_cores: bool = False
+    """Whether the call fails if no hub is connected and a core node lacks the commit."""
 
 
 class RecoveryStatus(msgspec.Struct, frozen=True):

@@ -64,7 +64,7 @@ class CoreClient:
     def __init__(self, fleet: Fleet, transport: Transport, timeout_s: float = DEFAULT_TIMEOUT_S) -> None:
         self.transport = transport
         self.requires_hub = True
-        """Whether a command other than `publish` raises UnconfirmedError if no hub is connected."""
+        """Whether a command raises UnconfirmedError if no hub is connected; `publish`, only without a core node."""
         self.send_revocations: Callable[[], Awaitable[None]] | None = None
         """Runs before a call is repeated that a site has refused with REVOCATIONS_UNCONFIRMED."""
         self._timeout_s = timeout_s
@@ -186,7 +186,7 @@ class CoreClient:
 
         while (generation := await self.run_on_leader(advance_import)) is None:
             pass
-        await self._confirm_command(Confirmation(request.request_id))
+        await self._confirm_command(Confirmation(request.request_id, requires_all_cores=self.requires_hub))
         if progress:
             progress(total_bytes, total_bytes)
         return generation

@@ -6,14 +6,16 @@ import math
 import pytest
 from msgspec.structs import replace
 
+from cellcascade.admin.core_client import UnconfirmedError
 from cellcascade.config.fleet import Role
 from cellcascade.core.store.etcd.membership import UNLISTED_NODE_ERROR
+from cellcascade.generation.recovery_messages import EXCLUDE_HUBS, Exclusion
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.link.identity.credentials import PeerCertificate
 from cellcascade.link.rpc import Peer, RejectedError, UnreachableError
 from cellcascade.model.format.rows import encode_rows
 from tests.core.recovery.test_core_loss import disconnect_machines
-from tests.core.recovery.test_delta_survival import get_condition
+from tests.core.recovery.test_delta_survival import exclude_hub, get_condition
 from tests.core.support import CORE_IDS, MACHINE_IDS, build_fleet, build_pair, build_rows, wait_until
 from tests.core.virtual_core import run_on_core
 
@@ -61,24 +63,53 @@ async def test_returning_nodes_continue_from_the_state_of_the_single_site(core, 
     assert (await core.client.fetch_models(pinned)).hub.spec == build_pair(1).hub.spec
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without a newer hub, it equals the loss of one node")
-@run_on_core(run_simulated_hub)
-async def test_publish_to_the_returning_nodes_outlasts_the_return_of_the_single_site(core):
+async def start_former_nodes(core, is_reboot=False):
+    """Start only the two nodes that the single site had left, without hubs, and return the site's pinned generation."""
     await asyncio.sleep(5)
-    fleet, site = core.network.fleet, core.nodes["east"]
-    await run_single_site(core)
-    site.process.kill()
+    fleet = core.network.fleet
+    pinned = await run_single_site(core)
+    core.nodes["east"].process.kill()
     core.network.fleet = fleet
     disconnect_machines(core, MACHINE_IDS)
     for core_id in CORE_IDS[1:]:
+        if is_reboot:
+            core.nodes[core_id].power_off()
         core.nodes[core_id].restart()
-    await core.client.publish_models(build_pair(9), True, True)
+    return pinned
 
-    site.restart()
+
+@run_on_core(run_simulated_hub)
+async def test_returning_nodes_confirm_no_publish_that_the_single_site_would_replace(core):
+    pinned = await start_former_nodes(core)
+    with pytest.raises(UnconfirmedError, match="east, which lacks the commit"):
+        await core.client.publish_models(build_pair(9), True, True)
+
+    core.nodes["east"].restart()
     disconnect_machines(core, [])
     await asyncio.sleep(60)
 
-    assert (await core.client.fetch_models()).hub.spec == build_pair(9).hub.spec
+    assert (await core.client.fetch_models()).hub.spec == build_pair(8).hub.spec
+    assert (await core.client.fetch_models(pinned)).hub.spec == build_pair(1).hub.spec
+
+
+@pytest.mark.parametrize("has_watermarks", [False, True])
+@run_on_core(run_simulated_hub)
+async def test_exclude_lets_no_returning_nodes_outrank_the_single_site(core, has_watermarks):
+    for core_id in CORE_IDS:
+        core.nodes[core_id].has_persistent_watermark = has_watermarks
+    pinned = await start_former_nodes(core, is_reboot=True)
+    await asyncio.sleep(30)
+    with pytest.raises(UnreachableError, match="started without east"):
+        await core.client.call_leader(EXCLUDE_HUBS, Exclusion(["hub"], core.nodes["admin"].get_unix_time_s()))
+
+    core.nodes["east"].restart()
+    await asyncio.sleep(30)
+    await exclude_hub(core, "hub")
+    disconnect_machines(core, [])
+    await asyncio.sleep(60)
+
+    assert await get_condition(core, "commands_lost") is None
+    assert (await core.client.fetch_models(pinned)).hub.spec == build_pair(1).hub.spec
 
 
 @pytest.mark.parametrize("stop_delay_s", [0, 10])  # Before and after the others have read its manifests.

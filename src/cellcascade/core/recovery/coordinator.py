@@ -15,6 +15,7 @@ from cellcascade.core.recovery.numbering import skip_issued_numbers
 from cellcascade.core.store.checkpoint import CHECKPOINT_NAME
 from cellcascade.core.store.commands import has_newer_command
 from cellcascade.core.store.etcd.membership import GET_MEMBER_STATUS, Running
+from cellcascade.core.store.etcd.supervisor import STATUS_TIMEOUT_S
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.replicated_blobs import list_peer_ids
@@ -66,6 +67,8 @@ class RecoveryCoordinator:
         self._skip_blocked_s = self._start_s
         """The last time at which no skip was pending, or the pending one lacked a report."""
         self._epoch = 0
+        self._exclude_epoch: int | None = None
+        """The store's epoch at the last `exclude`, which does not apply to a later reboot."""
         leadership.suspension = "the site has just started"
         router.add_handler(DECLARE_NEW_FLEET, self._declare_new_fleet)
         router.add_handler(EXCLUDE_HUBS, self._exclude_hubs)
@@ -102,7 +105,8 @@ class RecoveryCoordinator:
             return
         time_s = None
         with contextlib.suppress(RetryLaterError):  # If no report follows, only the operator can have confirmed it.
-            time_s = await self._reports.read_confirmed_time_s()
+            if self._exclude_epoch == base.record.epoch:
+                time_s = await self._reports.read_confirmed_time_s()
         if not (reports := await self._reports.collect_reports(base.record.epoch)) and time_s is None:
             self._skip_blocked_s = now_s
             context.conditions[HUBS_CONDITION] = (
@@ -130,6 +134,7 @@ class RecoveryCoordinator:
         stale, fleet = await self._replica.read_snapshot(), self._context.fleet
         if not self._reports.needs_recovery():
             return
+        await self._exclusions.renew_hubs(stale.record)
         reports = await self._reports.collect_reports(stale.record.epoch)
         now_s = asyncio.get_running_loop().time()
         if stale.record.epoch != self._epoch:
@@ -193,6 +198,29 @@ class RecoveryCoordinator:
                 if not (isinstance(status, Running) and status.has_quorum):
                     return peer_id
         return None
+
+    async def _check_founding_nodes(self) -> None:
+        """Raise RetryLaterError unless every core node has offered its checkpoint to the running cluster.
+
+        An absent one may have continued as another core. Only the hubs can show that, and a skip without their reports
+        would outrank its state.
+        """
+        peer_ids = list_peer_ids(self._context)
+        absent_ids = set(peer_ids)
+
+        async def check_peer(peer_id: str) -> None:
+            with contextlib.suppress(CallError):
+                response = await self._transport.call_method(peer_id, GET_MEMBER_STATUS, Empty(), STATUS_TIMEOUT_S)
+                if isinstance(status := response.status, Running) and status.has_quorum:
+                    # A member without a bootstrap has joined through a quorum of the other two nodes.
+                    absent_ids.difference_update((status.bootstrap and status.bootstrap.node_ids) or peer_ids)
+
+        await asyncio.gather(*map(check_peer, peer_ids))
+        if absent_ids:
+            raise RetryLaterError(
+                f"the core has started without {', '.join(sorted(absent_ids))}, which may hold newer data; start it, "
+                "or a replacement with an empty disk, before you exclude a hub"
+            )
 
     async def _readmit_hubs(self) -> None:
         """Once most machines of an excluded hub have reported, apply its newer commands and end its exclusion."""
@@ -272,6 +300,9 @@ class RecoveryCoordinator:
         if unknown_ids := sorted(set(exclusion.hub_ids) - {hub.id for hub in fleet.hubs}):
             raise InputError(f"the fleet has no hub {', '.join(unknown_ids)}")
         await self._check_revocations()
+        if self._reports.may_be_restored() and self._exclude_epoch != snapshot.record.epoch:
+            await self._check_founding_nodes()
+        self._exclude_epoch = snapshot.record.epoch
         self._reports.operator_clock_offset_s = exclusion.unix_time_s - asyncio.get_running_loop().time()
         if not self._reports.needs_recovery():
             return RecoveryStatus(snapshot.state.is_skip_pending, [])

@@ -10,7 +10,10 @@ from msgspec.structs import replace
 
 from cellcascade.config.fleet import Fleet, Role
 from cellcascade.core.recovery.numbering import MAX_CLOCK_DIFFERENCE_S, select_confirmed_time_s
+from cellcascade.core.store.etcd.store import CHECKPOINT_STATE, CheckpointRequest
+from cellcascade.core.store.interface import Record
 from cellcascade.core.store.replica import Replica
+from cellcascade.core.store.replicated_blobs import list_peer_ids
 from cellcascade.generation.manifest import Release
 from cellcascade.generation.messages import CorePoll
 from cellcascade.generation.recovery_messages import CONFIRM_REQUEST, Confirmation
@@ -136,6 +139,16 @@ class HubReports:
     async def _handle_query(self, peer: Peer, query: ReportQuery) -> dict[str, Report]:
         return self._select_reports(query)
 
+    async def _find_outdated_node(self, record: Record) -> str | None:
+        """Return a core node that cannot checkpoint `record`. A state that it commits alone would replace this one."""
+        for peer_id in list_peer_ids(self._context):
+            try:
+                request = CheckpointRequest(record.version)
+                await self._transport.call_method(peer_id, CHECKPOINT_STATE, request, SITE_TIMEOUT_S)
+            except CallError:
+                return peer_id
+        return None
+
     async def _confirm_request(self, peer: Peer, request: Confirmation) -> Empty:
         snapshot, fleet = await self._replica.read_snapshot(), self._context.fleet
         if self.needs_recovery():
@@ -163,15 +176,19 @@ class HubReports:
         connected_ids = [key for key, report in reports.items() if request.requires_hub or report.release.sequence]
         if list_majority_hubs(fleet, connected_ids):
             self._unconnected_since_s.pop(request_id, None)
-        elif not request.requires_hub:
-            return Empty()
-        else:  # After a restart or a failover, the hubs need this long to report.
+        else:
+            cause = "no hub is connected"
+            if not request.requires_hub:
+                if not (request.requires_all_cores and (absent_id := await self._find_outdated_node(snapshot.record))):
+                    return Empty()
+                cause += f", and {absent_id}, which lacks the commit, may run as another core"
+            # After a restart or a failover, the hubs need this long to report.
             since_s = self._unconnected_since_s.setdefault(request_id, now_s)
             recent_ids = dict(snapshot.state.requests)
             self._unconnected_since_s = {
                 key: item for key, item in self._unconnected_since_s.items() if key in recent_ids
             }
             if now_s - since_s >= 2 * max_age_s:
-                raise RejectedError("no hub is connected")
+                raise RejectedError(cause)
         awaited = f"generation {head}" if request.awaits_weights else "its release"
         raise RetryLaterError(f"no hub has stored {awaited} yet")

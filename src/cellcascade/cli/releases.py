@@ -23,6 +23,7 @@ from cellcascade.generation.operator_messages import (
     GenerationInfo,
     GenerationQuery,
 )
+from cellcascade.generation.recovery_record import RecoveryRecord
 from cellcascade.model.training.scores import Quality
 
 if TYPE_CHECKING:
@@ -63,15 +64,25 @@ def roll_back_generation(
     as_json: JsonOption = False,
 ) -> None:
     """Release an earlier generation's models to all towers, as a new generation."""
+    result, text = call_core(fleet, credentials, lambda client: restore_generation(client, to))
+    print_result(as_json, result, text)
 
-    async def restore_generation(client: "CoreClient") -> tuple[int, int | None]:
-        number = await client.roll_back(to)
-        listed = await client.call_leader(LIST_GENERATIONS, GenerationQuery(number, 1))
-        return number, listed.generations[0].manifest.restores
 
-    number, restores = call_core(fleet, credentials, restore_generation)
+async def restore_generation(client: "CoreClient", to: int | None) -> tuple[dict[str, int | None], str]:
+    """Roll back, and return the result as JSON fields and as text. Both name any known fault of the restored models."""
+    number = await client.roll_back(to)
+    restores = (await client.call_leader(LIST_GENERATIONS, GenerationQuery(number, 1))).generations[0].manifest.restores
+    release = (await client.get_status()).release
+    recovery = release.recovery if release and release.recovery else RecoveryRecord()
+    suspect, failed = dict(recovery.suspect_ancestors).get(number), dict(recovery.failed_ancestors).get(number)
     text = f"Released generation {number}, which restores generation {restores}."
-    print_result(as_json, {"generation": number, "restores": restores}, text)
+    if suspect:
+        text += f"\nIt is suspect: the outcomes of one tower contradict the hub model of import {suspect}."
+    if failed:
+        text += f"\nIt copies or descends from generation {failed}, which failed."
+    if causes := list(filter(None, (suspect, failed))):
+        text += f"\nTo replace those models, publish others, or use --to with a generation before {min(causes)}."
+    return {"generation": number, "restores": restores, "suspect_ancestor": suspect, "failed_ancestor": failed}, text
 
 
 def pause_releases(

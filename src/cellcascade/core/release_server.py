@@ -32,6 +32,8 @@ def add_release_handlers(
         if context.fleet.get_hub(peer.node_id).id in snapshot.state.excluded_hub_ids:
             # A newer release would overwrite what may be the only copy of a command.
             raise RetryLaterError("the core has excluded this hub, and waits for the reports of two of its machines")
+        if reports.has_missed_command(release):
+            raise RetryLaterError("this machine holds a command that the core lacks, and has yet to compare")
         return CoreRelease(snapshot.signed_release)
 
     router.add_handler(POLL_CORE, handle_poll)

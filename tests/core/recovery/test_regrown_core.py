@@ -8,11 +8,12 @@ from msgspec.structs import replace
 
 from cellcascade.admin.core_client import UnconfirmedError
 from cellcascade.config.fleet import Role
+from cellcascade.core.recovery.hub_recovery import HubRecovery
 from cellcascade.core.store.etcd.membership import UNLISTED_NODE_ERROR
 from cellcascade.generation.recovery_messages import EXCLUDE_HUBS, Exclusion
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.link.identity.credentials import PeerCertificate
-from cellcascade.link.rpc import Peer, RejectedError, UnreachableError
+from cellcascade.link.rpc import CallError, Peer, RejectedError, UnreachableError
 from cellcascade.model.format.rows import encode_rows
 from tests.core.recovery.test_core_loss import disconnect_machines
 from tests.core.recovery.test_delta_survival import exclude_hub, get_condition
@@ -137,15 +138,8 @@ async def test_growing_core_waits_for_the_only_node_that_holds_its_generations(c
 
 
 @pytest.mark.parametrize("is_reboot", [False, True])
-@pytest.mark.parametrize(
-    "is_site_reachable",
-    [
-        True,
-        pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="it equals the loss of one of three nodes")),
-    ],
-)
 @run_on_core(run_simulated_hub)
-async def test_removed_nodes_form_no_second_core_beside_the_single_site(core, is_reboot, is_site_reachable):
+async def test_removed_nodes_form_no_second_core_beside_the_single_site(core, is_reboot):
     await asyncio.sleep(5)
     fleet = core.network.fleet
     for node in map(core.nodes.get, CORE_IDS):
@@ -157,7 +151,6 @@ async def test_removed_nodes_form_no_second_core_beside_the_single_site(core, is
     core.events.clear()
 
     for core_id in CORE_IDS[1:]:
-        core.network.blocked_pairs[core_id, "east"] = int(not is_site_reachable)
         core.nodes[core_id].restart()
     await asyncio.sleep(30)
     core.nodes["east"].process.kill()
@@ -169,6 +162,49 @@ async def test_removed_nodes_form_no_second_core_beside_the_single_site(core, is
     core.nodes["east"].restart()
     await core.client.publish_models(build_pair(1), True, True)
     assert (await core.client.fetch_models()).hub.spec == build_pair(1).hub.spec
+
+
+@pytest.mark.parametrize("is_reboot", [False, True])
+@pytest.mark.parametrize("site_phase", ["awaits_hubs", "reads_hubs", "recovered", "has_the_only_hub_link"])
+def test_publish_to_removed_nodes_that_cannot_reach_the_site_fails_or_survives(site_phase, is_reboot, monkeypatch):
+    @run_on_core(run_simulated_hub)
+    async def run_test(core):
+        await asyncio.sleep(5)
+        is_published, recover_state = asyncio.Event(), HubRecovery.recover_state
+
+        async def recover_slowly(recovery, *arguments):
+            if site_phase == "reads_hubs" and recovery._context.node_id == "east":
+                await is_published.wait()
+            await recover_state(recovery, *arguments)
+
+        monkeypatch.setattr(HubRecovery, "recover_state", recover_slowly)
+        for node in map(core.nodes.get, CORE_IDS):
+            node.power_off() if is_reboot else node.process.kill()
+        disconnect_machines(core, MACHINE_IDS if site_phase == "awaits_hubs" else [], ["east"])
+        restart_with_cores(core, "east", ["east"])
+        await asyncio.sleep(20)
+        if site_phase == "has_the_only_hub_link":
+            disconnect_machines(core, MACHINE_IDS, CORE_IDS[1:])
+        core.network.blocked_pairs.update((node_id, "east") for node_id in (*CORE_IDS[1:], "admin"))
+        for core_id in CORE_IDS[1:]:
+            core.nodes[core_id].restart()
+        await asyncio.sleep(20)
+
+        if site_phase in ("recovered", "has_the_only_hub_link"):
+            with pytest.raises(CallError):
+                await core.client.publish_models(build_pair(1), True, True)
+            return
+        await core.client.publish_models(build_pair(1), True, True)
+        await asyncio.sleep(10)
+        is_published.set()
+        await asyncio.sleep(10)
+        for core_id in CORE_IDS[1:]:
+            core.nodes[core_id].process.kill()
+        core.network.blocked_pairs.clear()
+        await asyncio.sleep(30)
+        assert (await core.client.fetch_models()).hub.spec == build_pair(1).hub.spec
+
+    run_test()
 
 
 def test_site_refuses_a_removed_node_with_the_error_that_the_supervisor_expects():

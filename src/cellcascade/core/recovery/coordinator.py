@@ -81,8 +81,10 @@ class RecoveryCoordinator:
     async def _check_state(self) -> None:
         if self._reports.needs_recovery():
             await self._recover_if_ready()
-        elif self._replica.snapshot.state.excluded_hub_ids:
-            await self._readmit_hubs()
+        else:
+            await self._exclude_hubs_with_missed_commands()
+            if self._replica.snapshot.state.excluded_hub_ids:
+                await self._readmit_hubs()
         if not self._reports.needs_recovery():
             self._declaration, self._incomplete_s = None, asyncio.get_running_loop().time()
             self._leadership.suspension = None
@@ -221,6 +223,13 @@ class RecoveryCoordinator:
                 f"the core has started without {', '.join(sorted(absent_ids))}, which may hold newer data; start it, "
                 "or a replacement with an empty disk, before you exclude a hub"
             )
+
+    async def _exclude_hubs_with_missed_commands(self) -> None:
+        """Their readmission repeats those commands. The follower commits this too: a hub may reach only that site."""
+        base = self._replica.snapshot
+        hub_ids = {*base.state.excluded_hub_ids, *self._reports.list_hubs_with_missed_commands(self._grace_s)}
+        if hub_ids.difference(base.state.excluded_hub_ids):
+            await self._replica.commit_state(base, replace(base.state, excluded_hub_ids=tuple(sorted(hub_ids))))
 
     async def _readmit_hubs(self) -> None:
         """Once most machines of an excluded hub have reported, apply its newer commands and end its exclusion."""

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from cellcascade.config.fleet import Fleet, Role
 from cellcascade.core.recovery.numbering import MAX_CLOCK_DIFFERENCE_S, select_confirmed_time_s
+from cellcascade.core.store.commands import has_newer_command
 from cellcascade.core.store.etcd.store import CHECKPOINT_STATE, CheckpointRequest
 from cellcascade.core.store.interface import Record
 from cellcascade.core.store.replica import Replica
@@ -83,6 +84,22 @@ class HubReports:
         snapshot = self._replica.snapshot
         is_current = snapshot.record.version and snapshot.record.freshness is Freshness.CURRENT
         return not is_current or self._newest_sequence > snapshot.state.release.sequence
+
+    def has_missed_command(self, release: Release) -> bool:
+        """Return whether `release` has a command that reached its hub after the reports of the last recovery.
+
+        Removed core nodes that cannot reach this core can commit one, until the hubs have this core's release.
+        """
+        state = self._replica.snapshot.state
+        is_unseen = (
+            release.min_generation < state.min_generation and release.sequence > state.recovered_release.sequence
+        )
+        return is_unseen and has_newer_command(release, state.release)
+
+    def list_hubs_with_missed_commands(self, max_age_s: float) -> list[str]:
+        reports = self._select_reports(ReportQuery(self._replica.snapshot.record.epoch, max_age_s))
+        machine_ids = {key for key, report in reports.items() if self.has_missed_command(report.release)}
+        return list_majority_hubs(self._context.fleet, machine_ids)
 
     def may_be_restored(self) -> bool:
         """Like `needs_recovery`, but include a core that has rebooted, because a restored image looks the same."""

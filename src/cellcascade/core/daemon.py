@@ -16,6 +16,7 @@ from cellcascade.core.store.etcd.supervisor import EtcdSupervisor
 from cellcascade.core.store.etcd.tunnel import PeerTunnel, compute_transfer_time_s
 from cellcascade.core.store.interface import Store
 from cellcascade.core.store.local import LocalStore
+from cellcascade.core.store.watermark_disk import WatermarkDisk
 from cellcascade.errors import InputError
 from cellcascade.link.http.transport import HttpTransport
 from cellcascade.link.identity.credentials import SIGNING_KEY_FILE, Credentials
@@ -23,6 +24,7 @@ from cellcascade.link.rpc import Router
 from cellcascade.node.context import NodeContext
 from cellcascade.node.process import Component, run_components
 from cellcascade.settings.store import SettingsStore
+from cellcascade.storage.file_disk import FileDisk
 from cellcascade.telemetry.certificate_monitor import CertificateMonitor
 from cellcascade.telemetry.endpoints import HttpEndpoints
 
@@ -35,6 +37,10 @@ async def run_core(
     """Run until cancelled. `data_directory` is the root of `context.disk`."""
     if credentials.keyring.signing_key is None and context.node_id in context.fleet.site_ids:
         raise InputError(f"the credentials of core node {context.node_id} lack {SIGNING_KEY_FILE}")
+    if isinstance(context.watermark, FileDisk):
+        context.watermark = watermark = WatermarkDisk(context.watermark.root)
+        if watermark.clear_restored_stamp():
+            context.log.emit_event("watermark_restored", "warning", directory=str(watermark.root))
     router = Router()
     components: list[Component] = [
         HeapTrimmer(),

@@ -1,0 +1,39 @@
+"""A core node's watermark directory, which detects that its stamp was restored from a file backup.
+
+No tool that copies files can preserve an inode's change time. A snapshot of a device or of the memory does.
+"""
+
+import contextlib
+import os
+
+import msgspec
+
+from cellcascade.core.store.checkpoint import CHECKPOINT_NAME
+from cellcascade.storage.file_disk import FileDisk
+
+STAMP_NAME = f"{CHECKPOINT_NAME}.stamp"
+ORIGIN_NAME = f"{CHECKPOINT_NAME}.origin"
+"""The content and the change time of the last stamp that this node wrote."""
+MAX_CHANGE_TIME_ERROR_S = 1.0
+"""A power loss may undo the update of the change time by the stamp's rename."""
+
+
+class WatermarkDisk(FileDisk):
+    def write_file(self, name: str, data: bytes | memoryview) -> None:
+        super().write_file(name, data)
+        if name == STAMP_NAME:
+            with contextlib.suppress(OSError):  # Not synced: without it, only the detection is lost.
+                origin = bytes(data), self._get_path(name).stat().st_ctime
+                (self.root / ORIGIN_NAME).write_bytes(msgspec.msgpack.encode(origin))
+
+    def clear_restored_stamp(self) -> bool:
+        """Empty the stamp if it is a copy, so that it proves nothing. Return whether it was one."""
+        try:
+            data, change_time_s = msgspec.msgpack.decode(self.read_file(ORIGIN_NAME), type=tuple[bytes, float])
+            path = self._get_path(STAMP_NAME)
+            if path.read_bytes() != data or abs(path.stat().st_ctime - change_time_s) <= MAX_CHANGE_TIME_ERROR_S:
+                return False
+        except (OSError, msgspec.DecodeError):
+            return False
+        os.truncate(path, 0)  # This needs no free space.
+        return True

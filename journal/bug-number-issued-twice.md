@@ -23,12 +23,16 @@ generation anyway. The checker requires every number to be above all that a hub 
 **Old directories.** `init` writes its time into the file `unpublished`. A day later, a first `publish` needs the report of one hub, or `exclude`.
 The empty file of an earlier release counts by its modification time.
 
+**File backups.** A watermark that was restored without a reboot was listed here as equal to a restart. For copied files that was wrong: a copy has a new change time.
+A core node records the change time of each stamp, and discards a stamp that has another one. It then recovers as without a watermark. `chown` or a move to another
+file system has the same effect.
+
 **Open.** In each case, two runs have the same inputs, so no rule can separate them.
 
 | Case | Why it stays |
 | --- | --- |
-| An image is restored, and a hub reports that has not seen the later commits | It equals a plain reboot, which a skip harms |
-| The watermark directory is restored without a reboot, or with a snapshot of the memory | It equals a restart of the process. Skipping at each restart would make every upgrade jump, and would still miss the snapshot |
+| An image is restored, and a hub reports that has not seen the later commits | It equals a plain reboot, which a skip harms. A skip only if a hub is absent would harm each regional power loss |
+| The watermark's device is rolled back to a snapshot without a reboot, or together with the memory | It equals a restart of the process. Skipping at each restart would make every upgrade jump, and would still miss the snapshot |
 | Two recoveries share no hub, and two clocks in each agree on the same wrong time | Random skips alone would collide with a probability of the commit count divided by 2^25 in *every* recovery, and exhaust 32 bits after about 250. A wider number would change the tower link |
 | A hub has reported, and no two clocks agree | The skip is random, with that probability. Waiting would block rollbacks in a fleet without time synchronization |
 | A new machine gets a `publish` from a deployment directory from before the first one, and reaches only empty hubs or, within a day of `init`, none | It equals a new fleet. Closing it requires the hubs before every first `publish`, or a first generation other than 1 |
@@ -39,5 +43,5 @@ machine or for `exclude`, and for three poll intervals if a machine is absent. A
 confirmed clock are small again. Without one, each takes a 250th of the 32-bit range at first, and never more than a 64th of the rest, which makes collisions likelier
 after hundreds of reboots. The checkpoint and the state have new fields with defaults.
 
-**Test.** `tests/core/recovery/test_numbering.py` and `test_reboot.py`; in `test_command_survival.py`, `test_number_that_no_hub_has_seen_is_not_issued_again` and
+**Test.** `tests/core/store/test_watermark_disk.py`, `tests/core/recovery/test_numbering.py` and `test_reboot.py`; in `test_command_survival.py`, `test_number_that_no_hub_has_seen_is_not_issued_again` and
 `test_core_with_a_watermark_and_an_empty_disk_accepts_no_first_publish`. Expected failures show the open cases.

@@ -12,9 +12,14 @@ must not recover from the hubs first, so a quorum that a hub proves old waits fo
 A model that tested this fix showed the same loss with two nodes that had no watermarks: they recovered from the hubs, and their skip outranked the site's state.
 They now wait too, if a hub has seen a skip that they have not. Another set of nodes always starts with one.
 
-**Cost.** That wait, which also follows the restore of two machine images, or of two disks from before a skip. The checkpoint and the request to join have a new field with a default. If the two
-nodes hear no hub that has the newer release, a command that they commit before the site returns can be lost, or can outrank the site's state after a skip.
+**Second fix.** Two nodes that hear no hub with the newer release cannot tell the site from a dead third node. A `publish` to them was lost when the site returned, and
+after `exclude` their skip outranked the site's state, whose pinned weights were then deleted. Now they [confirm no `publish` without a hub](bug-removed-nodes-form-second-core.md).
+A cluster that has started without one node refuses `exclude` until that node, or an empty replacement, has offered its checkpoint.
 
-That is open: to those two nodes, it equals the loss of one node of three while no hub is connected.
+**Cost.** Those waits, which also follow the restore of two machine images, or of two disks from before a skip. Two nodes that reboot without watermarks need
+either every hub or the third node. The checkpoint and the request to join have a new field with a default.
 
-**Test.** `tests/core/recovery/test_regrown_core.py`. An expected failure shows the lost `publish`.
+**Limit.** If the site itself had excluded every hub that the two nodes hear, the two cores share no witness, and the one with the later skip decides.
+
+**Test.** `tests/core/recovery/test_regrown_core.py`. `test_returning_nodes_confirm_no_publish_that_the_single_site_would_replace` replaces an expected failure
+that required the `publish` to survive. The two nodes cannot promise that.

@@ -9,10 +9,17 @@ Found by a model that tested the core. The site restarted while it read a large 
 A model that tested this fix showed that a restored machine image still lost it: after a restart, such a site sees no need for a recovery until a hub
 reports, and deleted the file meanwhile. It now stays until the state changes.
 
-**Open.** A site that is down from during a recovery until the other two nodes have lost their disks again still has the file, and the second recovery starts from the
-same state. It then continues without that hub, whose commands apply only when it returns. Only the hubs' releases could show that the first recovery ended. Ending an exclusion
-at a newer report was considered and not built: a machine that merely reports late would undo the command. An expected failure shows the case.
+**Second fix.** A site that was down from during a recovery until the other two nodes lost their disks again still had the file, and applied it to a second recovery from the
+same state. An exclusion now names the store's epoch. It carries over to another epoch only if every site holds it, because the site that ends a recovery deletes its own.
 
-**Cost.** One small file and one call between the sites. A failover within a heartbeat interval of the command still loses it; `status` then names the hub again.
+Reading the code showed two more ways in which an `exclude` applied again:
+
+| Case | Fix |
+| --- | --- |
+| A disk is restored from a copy that was made during the recovery | The watermark directory records the epoch of the last exclusion that ended |
+| A site remembered the operator's clock, and skipped numbers after a later reboot of its peers | That skip needs an `exclude` in the same epoch |
+
+**Cost.** Two small files and one call between the sites. The operator must repeat the command after a failover within a heartbeat interval of it, or if the store starts again
+while a site lacks the exclusion. `status` then names the hub again. A copy from during a recovery still applies it if the watermark is lost too: that equals a reboot.
 
 **Test.** `tests/core/recovery/test_exclusions.py`.

@@ -165,7 +165,19 @@ async def test_removed_nodes_form_no_second_core_beside_the_single_site(core, is
 
 
 @pytest.mark.parametrize("is_reboot", [False, True])
-@pytest.mark.parametrize("site_phase", ["awaits_hubs", "reads_hubs", "recovered", "has_the_only_hub_link"])
+@pytest.mark.parametrize(
+    "site_phase",
+    [
+        "awaits_hubs",
+        "reads_hubs",
+        pytest.param(
+            "reads_a_lagging_machine",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the site never hears of the command"),
+        ),
+        "recovered",
+        "has_the_only_hub_link",
+    ],
+)
 def test_publish_to_removed_nodes_that_cannot_reach_the_site_fails_or_survives(site_phase, is_reboot, monkeypatch):
     @run_on_core(run_simulated_hub)
     async def run_test(core):
@@ -173,7 +185,7 @@ def test_publish_to_removed_nodes_that_cannot_reach_the_site_fails_or_survives(s
         is_published, recover_state = asyncio.Event(), HubRecovery.recover_state
 
         async def recover_slowly(recovery, *arguments):
-            if site_phase == "reads_hubs" and recovery._context.node_id == "east":
+            if site_phase.startswith("reads") and recovery._context.node_id == "east":
                 await is_published.wait()
             await recover_state(recovery, *arguments)
 
@@ -194,13 +206,18 @@ def test_publish_to_removed_nodes_that_cannot_reach_the_site_fails_or_survives(s
             with pytest.raises(CallError):
                 await core.client.publish_models(build_pair(1), True, True)
             return
+        if site_phase == "reads_a_lagging_machine":  # Only m2 reaches the site, and it reaches no other node.
+            for node_id in ("m0", "m1", *CORE_IDS[1:]):
+                core.network.blocked_pairs.update([(node_id, "m2"), ("m2", node_id), (node_id, "east")])
         await core.client.publish_models(build_pair(1), True, True)
         await asyncio.sleep(10)
         is_published.set()
         await asyncio.sleep(10)
         for core_id in CORE_IDS[1:]:
             core.nodes[core_id].process.kill()
-        core.network.blocked_pairs.clear()
+        disconnect_machines(core, MACHINE_IDS)
+        await asyncio.sleep(5)
+        disconnect_machines(core, [])
         await asyncio.sleep(30)
         assert (await core.client.fetch_models()).hub.spec == build_pair(1).hub.spec
 

@@ -413,18 +413,7 @@ async def test_import_of_an_idle_fleet_is_checked_when_requests_begin(core):
     assert core.get_snapshot().released.restores == 1
 
 
-@pytest.mark.parametrize(
-    "late_ids",
-    [
-        (),
-        pytest.param(
-            ("t1", "t2"),
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="towers count as idle until they report"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("late_ids", [(), ("t1", "t2")])
 @run_on_core()
 async def test_first_tower_that_reports_traffic_in_an_idle_fleet_does_not_decide_a_trial(core, late_ids):
     fleet = await start_fleet(core)
@@ -439,6 +428,26 @@ async def test_first_tower_that_reports_traffic_in_an_idle_fleet_does_not_decide
 
     record = await wait_for_verdict(core)
     assert record.verdict == "healthy", record.reason
+
+
+@pytest.mark.parametrize(("busy_count", "expected"), [(10, "healthy"), (2, "rejected"), (1, "rejected")])
+@run_on_core(tower_count=10)
+async def test_first_towers_with_traffic_decide_a_trial_only_if_the_others_stay_idle(core, busy_count, expected):
+    fleet = await start_fleet(core)
+    fleet.get_behavior = lambda tower_id, content: IDLE
+    await core.client.publish_models(build_pair(1))
+    await asyncio.sleep(10)
+    tower_ids, interval_s = [f"t{index}" for index in range(10)], core.network.fleet.telemetry.report_interval_s
+
+    fleet.get_behavior = lambda tower_id, content: (
+        Behavior(error_share=tower_id in tower_ids[:2] and content == 2) if tower_id in tower_ids[:busy_count] else IDLE
+    )
+    fleet.disconnected_ids = set(tower_ids[2:])
+    await asyncio.sleep(interval_s)
+    fleet.disconnected_ids = set()
+
+    async with asyncio.timeout(4 * interval_s if expected == "rejected" else None):
+        assert (await wait_for_verdict(core)).verdict == expected
 
 
 @run_on_core()

@@ -279,7 +279,9 @@ class Releaser:
         if verified is None or baseline is None or base.manifests[verified].lineage == baseline.lineage:
             return evaluator, self._evidence
         fleet, reports = self._context.fleet, self._status.get_connected_nodes()
+        traffic_start_s = evaluator.traffic_start_s
         evaluator = TrialEvaluator(copy.deepcopy(evaluator.history), base, fleet, verified)
+        evaluator.traffic_start_s = traffic_start_s
         times_s = asyncio.get_running_loop().time(), self._clock.age_s
         return evaluator, evaluator.evaluate_reports(fleet, base.state.release, reports, *times_s)
 

@@ -4,6 +4,7 @@ Each node passes or fails by itself and has one vote, so a node with extreme cou
 Only the misses that hub machines cause are also weighted by traffic.
 """
 
+import math
 import statistics
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
@@ -109,6 +110,8 @@ class TrialEvaluator:
         self._min_decision_count = min(MIN_SAMPLE_SIZE, fleet.release.canary_min_decisions)
         self._control_starts: dict[str, NodeReports] = {}
         """The control towers' reports from when most of the trial's towers activated the generation."""
+        self.traffic_start_s = math.inf
+        """Since when a tower of the trial has had traffic."""
 
     def evaluate_reports(
         self, fleet: Fleet, release: Release, reports: Reports, now_s: float, age_s: float
@@ -150,11 +153,18 @@ class TrialEvaluator:
         passed = {key: active[key] for key in active if key not in failed_ids and self._can_pass(compared[key])}
         lost_count = self._count_lost_members(fleet, history.member_ids, reports)
         stuck_count = _count_stuck_towers(fleet, [towers[key] for key in towers.keys() - active.keys()], age_s)
-        failure = _find_failed_vote(regressions, len(towers), stuck_count)
+        self.traffic_start_s = min(self.traffic_start_s, now_s) if towers else math.inf
+        failure, is_failure_open = _find_failed_vote(regressions, len(towers), stuck_count), False
+        if failure and history.passed_description is None:
+            max_tower_count = len(towers) + self._count_unreported_towers(fleet, release, reports, towers)
+            if not _find_failed_vote(regressions, min(max_tower_count, MAX_GROUP_SIZE), stuck_count):
+                failure, is_failure_open = None, True
         if self._has_new_hub_model:
             failure = failure or _find_weighted_failure(fleet, regressions, active, machines)
         silent_count = sum(key not in reports and key in fleet.towers_by_id for key in history.member_ids)
-        return self._count_votes(len(towers), lost_count, passed, len(failed_ids), failure)._replace(
+        evidence = self._count_votes(len(towers), lost_count, passed, len(failed_ids), failure)
+        return evidence._replace(
+            result="pending" if is_failure_open and not failure else evidence.result,
             lost_count=lost_count,
             unreachable_count=silent_count - lost_count,
             has_traffic=any(tower.compute_rate(REQUEST_COUNTERS) for tower in towers.values()),
@@ -224,6 +234,16 @@ class TrialEvaluator:
             if len(group) < MAX_GROUP_SIZE and (tower := reports.get(tower_id)) and self._has_traffic(tower):
                 group[tower_id] = tower
         return towers, controls
+
+    def _count_unreported_towers(self, fleet: Fleet, release: Release, reports: Reports, towers: Reports) -> int:
+        """Count the trial's connected towers that seem idle, but whose newest report may precede the traffic."""
+        min_received_s = self.traffic_start_s + fleet.telemetry.report_interval_s
+        return sum(
+            reports[tower_id].received_s < min_received_s
+            for rank, tower_id in self._ranks
+            if tower_id in reports and tower_id not in towers
+            if release.canary is None or rank < release.canary_rank_limit
+        )
 
     def _has_traffic(self, tower: NodeReports) -> bool:
         """A tower whose requests stop before it has enough of them to vote has none."""

@@ -7,7 +7,12 @@ from msgspec.structs import replace
 
 from cellcascade.core.folding.batch_intake import BatchIntake
 from cellcascade.core.release.releaser import Releaser
-from cellcascade.core.release.rollback import StoredGeneration, commit_rollback, load_archived_generation
+from cellcascade.core.release.rollback import (
+    StoredGeneration,
+    commit_rollback,
+    load_archived_generation,
+    select_rollback_target,
+)
 from cellcascade.core.store import commands
 from cellcascade.core.store.branch_limit import find_branch_state
 from cellcascade.core.store.leadership import Leadership
@@ -131,7 +136,7 @@ class OperatorService:
         self._leadership.check_can_commit()
         generation = base.state.get_request_result(request.request_id)
         if generation is None:
-            number = base.state.select_rollback_target(request.to)
+            number = select_rollback_target(base, request.to)
             target: int | StoredGeneration = number
             if number not in base.state.retained:
                 target = await load_archived_generation(self._context, self._keyring, base, number)

@@ -18,11 +18,21 @@ from cellcascade.model.spec import ModelPair
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.blob_store import BlobStore
 
+_RECOVERY_CAUSES = ("the core recovered from the hubs", "an operator restored a backup")
+"""As the releases up to 0.4.0 stored them."""
+
 
 class StoredGeneration(NamedTuple):
     manifest: Manifest
     pair: ModelPair
     ledger: Ledger
+
+
+def select_rollback_target(base: Snapshot, to: int | None) -> int:
+    """Return the generation that an operator's rollback restores, also if an earlier release wrote the state."""
+    if to is None and base.state.interrupted_baseline is None and _is_interrupted_stage_open(base):
+        return base.state.release.released
+    return base.state.select_rollback_target(to)
 
 
 async def commit_rollback(
@@ -136,3 +146,21 @@ def _find_continuing_head(base: Snapshot, target: Manifest) -> int | None:
             pairs.add((manifest.tower.spec, manifest.hub.spec))
     head = base.manifests.get(number or 0)
     return number if head and (head.tower.spec, head.hub.spec) in pairs else None
+
+
+def _is_interrupted_stage_open(base: Snapshot) -> bool:
+    """Return whether a recovery has interrupted an import, and has released the content from before that import.
+
+    Release 0.4.0 stores no `interrupted_baseline`, and 0.3.0 no `interrupted_import` either.
+    """
+    state, recovered = base.state, base.state.recovered_release
+    interrupted, number = state.interrupted_import, state.release.released
+    if interrupted is None and recovered.recovery is None:
+        in_trial = base.manifests.get(recovered.staged or recovered.canary or 0)
+        interrupted = in_trial.number if in_trial and in_trial.kind == "import" else None
+    record = state.get_record(number)
+    if interrupted is None or record is None or record.cause not in _RECOVERY_CAUSES:
+        return False
+    while number > interrupted and (manifest := base.manifests.get(number)) and manifest.restores:
+        number = manifest.restores
+    return number < interrupted < state.release.released

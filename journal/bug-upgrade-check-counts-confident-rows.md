@@ -44,7 +44,7 @@ A seventh, as quiet, had 97.4%, 99.6%, 100% and 96.2%. Its 54 late requests of t
 That is the period of generations, when all 13 daemons fold, copy and load one at once on the same CPUs.
 
 Four of the first five runs also reported 2 to 22 changed answers, with differences near 0.001. In the run that was examined in full, each of the 22 involved a compact row, which
-a tower sends while its link is busy. The record now marks those as `REDUCED_PRECISION`; they still fail the check.
+a tower sends while its link is busy. Those were [false alarms](bug-upgrade-check-counts-reduced-precision.md).
 
 Test: `tests/upgrade/test_rehearsal_check.py`.
 

@@ -34,5 +34,6 @@ def test_late_confident_rows_and_late_escalations_each_lower_the_share(
         violations=Counter(),
         list_tower_ids=lambda: ["tower-1"],
         read_requests=lambda tower_id: requests,
+        recompute_answer=lambda generation, index, is_reduced: ESCALATED[2],
     )
     assert Upgrade.check_requests(upgrade)["towers"]["share"] == pytest.approx(expected_share)

@@ -21,8 +21,10 @@ from pathlib import Path
 import numpy as np
 
 from cellcascade.admin.training_data.radio import RadioSimulator
+from cellcascade.model.spec import Floats
 from tests.local_fleet import LocalFleet
 from tests.waiting import block_until
+from tools.upgrade.expected_answers import compute_escalated_answers, load_archived_pair
 
 SETTINGS = {"learning": {"delta_period_s": 8.0}, "release": {"generation_period_s": 8.0, "canary_duration_s": 2.0}}
 MIN_ON_TIME_SHARE = 0.99
@@ -42,6 +44,7 @@ class Upgrade:
         self.phase_starts_s: dict[str, float] = {}
         self.restarts_s: dict[str, tuple[float, float]] = {}
         self.violations: Counter[str] = Counter()
+        self.escalated_answers: dict[tuple[int, bool], Floats] = {}
 
     def start_phase(self, name: str) -> None:
         print(name, file=sys.stderr)
@@ -147,6 +150,13 @@ class Upgrade:
                 self.violations["unfolded deltas"] += state != "folded"
         self.violations["crashes"] = len(self.fleet.read_events("node_failed"))
 
+    def recompute_answer(self, generation: int, index: int, is_reduced: bool) -> Floats:
+        """Return the probabilities that the archived `generation` gives to row `index` if it is escalated."""
+        if (key := (generation, is_reduced)) not in self.escalated_answers:
+            pair = load_archived_pair(self.fleet.directory / "archive", generation)
+            self.escalated_answers[key] = compute_escalated_answers(pair, self.rows, is_reduced)
+        return self.escalated_answers[key][index]
+
     def check_requests(self) -> dict[str, dict[str, float]]:
         """Return the outcome counts of each phase, and its lowest on-time share.
 
@@ -169,8 +179,12 @@ class Upgrade:
                     continue
                 self.violations["failed requests"] += not answers
                 for index, (source, generation, probabilities, reason) in enumerate(answers, first):
-                    expected = first_answers.setdefault((generation, index, source == "ESCALATED"), probabilities)
-                    self.violations["changed answers"] += np.abs(np.subtract(expected, probabilities)).max() > 1e-4
+                    is_escalated = source == "ESCALATED"
+                    is_reduced = is_escalated and reason == "REDUCED_PRECISION"
+                    expected = [first_answers.setdefault((generation, index, is_escalated, is_reduced), probabilities)]
+                    if is_escalated:  # The two versions may have answered the row only at different precisions.
+                        expected.append(self.recompute_answer(generation, index, is_reduced)[: len(probabilities)])
+                    self.violations["changed answers"] += not np.abs(np.subtract(expected, probabilities)).max() <= 1e-4
                     self.violations["lower generations"] += generation < newest
                     newest = generation
                     if reason == "LOCAL_DEADLINE" and (generation, index) in confident_rows:

@@ -76,6 +76,8 @@ class ModelSettings(Section, frozen=True):
     low_confidence_share: Share = 0.05
     """The share of rows below the published thresholds. A weak generation has a high one."""
     training_row_count: Count = 20_000
+    drifted_row_share: Share = 0.0
+    """The share of the training rows that have full drift."""
     training_step_count: Annotated[int, msgspec.Meta(ge=0)] = 2000
     seed: Annotated[int, msgspec.Meta(ge=0)] = 0
     """Added to the seed of the run."""

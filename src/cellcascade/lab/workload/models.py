@@ -6,6 +6,7 @@ from pathlib import Path
 
 import numpy as np
 
+from cellcascade.admin.training_data.radio import TRAINING_SITE_COUNT
 from cellcascade.admin.training_data.workload import Workload
 from cellcascade.config.fleet import Role
 from cellcascade.generation.model_store import list_model_blobs, load_model, save_model
@@ -14,9 +15,9 @@ from cellcascade.lab.scenario.plan import HostPaths, Plan, StoredPair
 from cellcascade.lab.workload.dense_model import create_dense_model
 from cellcascade.lab.workload.lookup_table import add_lookup_table
 from cellcascade.lab.workload.recurrent_model import create_recurrent_model
-from cellcascade.model.format.rows import select_rows
+from cellcascade.model.format.rows import concatenate_rows, select_rows
 from cellcascade.model.format.tensors import replace_spec
-from cellcascade.model.spec import Model, ModelPair, Precision
+from cellcascade.model.spec import LabelledRows, Model, ModelPair, Precision
 from cellcascade.model.training.calibration import calibrate_gates
 from cellcascade.model.training.pair import train_model_pair
 from cellcascade.storage.blob_ref import BlobRef
@@ -24,11 +25,13 @@ from cellcascade.storage.blob_store import BlobStore
 from cellcascade.storage.file_disk import FileDisk
 
 _CALIBRATION_ROW_COUNT = 8192
+_DRIFTED_SEED_OFFSET = 1 << 40
+"""Separates the drifted training rows from the requests and the outcomes of a run."""
 
 
 def train_pair(plan_directory: Path, settings: ModelSettings, workload: Workload, run_seed: int) -> StoredPair:
     seed = run_seed + settings.seed
-    rows = workload.draw_training_rows(settings.training_row_count, seed)
+    rows = _draw_training_rows(settings, workload, seed)
     pair = train_model_pair(
         rows,
         workload.heads,
@@ -54,6 +57,19 @@ def train_pair(plan_directory: Path, settings: ModelSettings, workload: Workload
         gates = calibrate_gates(tower, hub, calibration_rows, settings.low_confidence_share)
     blobs = _open_blobs(plan_directory)
     return StoredPair(save_model(blobs, tower), save_model(blobs, hub), gates)
+
+
+def _draw_training_rows(settings: ModelSettings, workload: Workload, seed: int) -> LabelledRows:
+    if not (site_row_count := int(settings.training_row_count * settings.drifted_row_share / TRAINING_SITE_COUNT)):
+        return workload.draw_training_rows(settings.training_row_count, seed)
+    parts = [
+        workload.draw_evaluation_rows(site_row_count, _DRIFTED_SEED_OFFSET + seed, index, drift=1.0)
+        for index in range(TRAINING_SITE_COUNT)
+    ]
+    if remaining_count := settings.training_row_count - sum(map(len, parts)):
+        parts.append(workload.draw_training_rows(remaining_count, seed))
+    rows = concatenate_rows(parts)
+    return select_rows(rows, np.random.default_rng(seed).permutation(len(rows)))
 
 
 def _set_precision(model: Model, precision: Precision) -> Model:

@@ -143,9 +143,16 @@ def check_staleness(history: History) -> Iterator[str]:
     def find_head(events: list[dict], time_s: float) -> int:
         return max((event["generation"] for event in events if event["time_s"] < time_s), default=0)
 
+    chain = set(history.list_final_chain())
+    numbers = chain | {event["generation"] for event in history.events["head_learned"]}
+
+    def count_generations(base: int, head: float) -> float:
+        """Numbers that the core skipped between two generations of the final chain are not generations."""
+        return sum(base < number <= head for number in numbers) if {base, head} <= chain else head - base
+
     for delta_id in sorted(accepted_ids):
         head = min((find_head(heads[event["node"]], event["time_s"]) for event in admissions[delta_id]), default=np.inf)
-        if head - (base := get_base(history, delta_id)) > MAX_STALENESS:
+        if count_generations(base := get_base(history, delta_id), head) > MAX_STALENESS:
             yield f"{delta_id} has base {base} and was admitted at head {head}"
     for event in history.events["delta_refused"]:
         delta_id = event["delta_id"]

@@ -10,7 +10,8 @@ rollback skips them. The records keep the trials' verdicts, so the trials of des
 ends the suspicion, not the expiry of the rows.
 
 **Open.** The import stays released until a further tower reports or the operator acts. A tower chooses both the features and the labels of its rows, so
-it can make a healthy import look exactly like this one. Any rule that rolls back here lets a stolen tower key roll back the fleet.
+it can make a healthy import look exactly like this one. Any rule that rolls back here lets a stolen tower key roll back the fleet. The core receives the same bytes if the hub model is wrong and the tower honest,
+and if the hub model is right and the tower reports other labels. A second tower that disagrees adds nothing, because either can be the faulty one.
 
 The baseline's hub model was tried as a second witness, which needs no labels. Of 20,000 rows, the models of a healthy import (98.4% accuracy) differed on 2,786,
 and the baseline's hub model (98.3%) sided with the tower model on 158 of them. A tower that reports those has a unanimous witness and more than the 100

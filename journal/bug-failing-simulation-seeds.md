@@ -1,9 +1,11 @@
-# Five simulation seeds fail
+# Simulation seeds that failed
 
-Found by a run of 4,626 short seeds at `ce7297d`. They are open: no cause is known, and no fix was tried.
+Found by runs of several thousand short seeds at `ce7297d` and `e430f62`. Each cause has its own file and a scripted test. The seeds are
+not tests, because any change to the order of events gives a seed another run.
 
-| Seeds | Violation |
-| --- | --- |
-| 2155, 3685, 3766 | `exactly_once`: a generation's step of 1.5e-05 discards the updates; the checker expects at least 2.4e-04 |
-
-**Test.** `test_known_failing_seed_keeps_every_promise` in `tests/lab/simulation/test_simulation.py` is expected to fail.
+| Seeds | Violation | Cause |
+| --- | --- | --- |
+| 2155, 3685, 3766 | A fold's step discards the updates | [bug-small-step-discards-deltas.md](bug-small-step-discards-deltas.md) |
+| 3756, 5383 | A generation number is lower than an earlier one | [bug-random-skip-above-later-recovery.md](bug-random-skip-above-later-recovery.md) |
+| 3893 | Acknowledged deltas are never folded | [bug-lost-patch-blocks-archive.md](bug-lost-patch-blocks-archive.md) |
+| 5195, 5333, 5693 | A hub machine still stores a delta | [bug-simulated-operator-keeps-unreadable-delta.md](bug-simulated-operator-keeps-unreadable-delta.md) |

@@ -23,13 +23,6 @@ def test_seed_keeps_every_promise(seed):
     assert all(result.counts[name] for name in ("faults", "deltas_acknowledged", "escalated"))
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="not diagnosed; a seed replays exactly only on the same machine")
-@pytest.mark.parametrize("seed", [2155])
-def test_known_failing_seed_keeps_every_promise(seed):
-    result = simulate_seed(seed)
-    assert result.has_passed, result.error or result.violations.examples
-
-
 @pytest.mark.parametrize("apply_mutation", VIOLATED_PROMISES)
 def test_mutation_is_caught(apply_mutation, monkeypatch):
     apply_mutation(monkeypatch)

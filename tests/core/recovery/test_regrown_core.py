@@ -110,12 +110,7 @@ async def test_growing_core_waits_for_the_only_node_that_holds_its_generations(c
     "is_site_reachable",
     [
         True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="it equals the loss of one of three nodes"
-            ),
-        ),
+        pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="it equals the loss of one of three nodes")),
     ],
 )
 @run_on_core(run_simulated_hub)

@@ -8,6 +8,7 @@ from cellcascade.core.folding.batch_intake import BatchIntake
 from cellcascade.core.release.rollback import commit_rollback
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.state import CoreState, Snapshot
+from cellcascade.core.store.suspicion import extend_suspects
 from cellcascade.core.validation.child_process import run_in_child
 from cellcascade.core.validation.model_checks import ServedModelResult, validate_served_hub_model
 from cellcascade.errors import InputError
@@ -137,12 +138,8 @@ def _remove_import(state: CoreState, number: int) -> CoreState:
 
 def _mark_suspect(base: Snapshot, number: int) -> CoreState:
     """Return the state in which the import `number`, its copies and its descendants are suspect."""
-    suspects, lineages = {number: number}, {number}
-    for key, manifest in sorted(base.manifests.items()):
-        if manifest.lineage in lineages or manifest.restores in suspects:
-            suspects[key] = number
-            lineages.add(manifest.lineage)
-    return _replace_suspects(base.state, base.state.suspect_ancestors | suspects)
+    suspects = extend_suspects(base.state.suspect_ancestors | {number: number}, base.manifests)
+    return _replace_suspects(base.state, suspects)
 
 
 def _replace_suspects(state: CoreState, suspects: dict[int, int]) -> CoreState:

@@ -17,6 +17,8 @@ The simulation's seed 50 showed the reverse order: the core adopted a fold from 
 After each adoption, the core now drops an unused branch if other tips contain every delta of its receipts.
 A model that tested this showed that it also dropped a restored backup's generations, whose descent the hubs' 32 manifests no longer showed. Only a tip
 whose ancestry is known beyond that branch now counts.
+Seed 5905 showed a branch whose last fold was repeated, while its first had the only copy of other deltas. The core now drops just the repeated
+folds at the end of a branch, and the retained generation before them becomes the tip.
 
 **Open.** A second fold cannot be undone: its generation has other deltas too, hubs have deleted the raw ones, and a fold is
 rounded and clipped, so one delta cannot be subtracted. It can only be prevented, and in these cases the core has no sign of a need to wait:

@@ -246,6 +246,26 @@ async def test_held_deltas_do_not_stop_learning(core):
 
 
 @run_on_core(core_ids=("east",))
+async def test_duplicate_fold_is_dropped_although_its_parent_has_the_only_copy_of_a_delta(core):
+    await core.fold_deltas(only_copy := build_delta(0))
+    await core.fold_deltas(build_delta(1))
+    await core.client.publish_models(build_pair(1), True, True)
+    await core.client.publish_models(build_pair(2), True, True)
+    await write_backup(core.client, backup := VirtualDisk())
+    restore_disks(core)
+    await exclude_hub(core, "hub")
+    lineage = await core.client.publish_models(build_pair(3), True, True)
+    await core.fold_deltas(repeated := build_delta(1, lineage))
+
+    await restore_backup(core.client, backup)
+    await asyncio.sleep(10)
+
+    check_single_fold(core, repeated)
+    check_single_fold(core, only_copy)
+    assert list_folding_generations(core, only_copy) == [2]
+
+
+@run_on_core(core_ids=("east",))
 async def test_restored_models_do_not_claim_the_deltas_of_another_generation(core):
     await core.fold_deltas(delta := build_delta(0))
     await core.client.roll_back(1)

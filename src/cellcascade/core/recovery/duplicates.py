@@ -58,7 +58,7 @@ async def find_duplicate_generations(
 
 
 async def drop_duplicate_branch(replica: Replica, base: Snapshot) -> Snapshot | None:
-    """Return `base` without one unused branch from before the last skip, all of whose deltas other tips contain.
+    """Return `base` without the last folds of one unused branch from before the last skip, if other tips repeat them.
 
     The core adopts the folds from an old disk before it has seen those of an excluded hub. This reads receipts,
     because a ledger forgets old IDs.
@@ -85,28 +85,38 @@ async def drop_duplicate_branch(replica: Replica, base: Snapshot) -> Snapshot | 
             for item in map(manifests.__getitem__, branch)
             if item.kind != "import"
         )
-        dropped = {key for key in branch if folds and key >= folds[0].number}
-        if not (folds and is_traced) or any(dropped & ancestors[key] for key in ancestors.keys() & used):
+        if not (folds and is_traced):
             continue
         if any(manifests[key].kind == "import" and manifests[key].ledger != EMPTY_LEDGER for key in branch):
             continue  # It repeats the weights of a fold whose manifest may be missing.
-        ledgers = ledgers or {key: await replica.read_ledger(base, manifests[key]) for key in tips}
-        others = [
-            ledgers[key] for key in tips if key != tip and _is_traced_past(manifests, ancestors[key], folds[0].number)
-        ]
-        for fold in folds:
+        reduced = None
+        for index, fold in reversed(list(enumerate(folds))):
+            dropped = {key for key in branch if key >= fold.number}
+            if any(dropped & ancestors[key] for key in ancestors.keys() & used):
+                break
+            ledgers = ledgers or {key: await replica.read_ledger(base, manifests[key]) for key in tips}
+            others = [
+                ledgers[key] for key in tips if key != tip and _is_traced_past(manifests, ancestors[key], fold.number)
+            ]
             delta_ids = await _read_delta_ids(replica, base, fold.number)
             if not (delta_ids and all(any(delta_id in ledger for ledger in others) for delta_id in delta_ids)):
                 break
-        else:
-            state = replace(
+            new_tips = [key for key in tips if key != tip]
+            if index:  # The earlier folds stay, so their last one becomes the tip.
+                parent = folds[index - 1]
+                is_complete = parent.number in state.retained and parent.exact_ledger
+                if not is_complete or parent.tower.spec != fold.tower.patch_base:
+                    continue
+                new_tips.insert(tips.index(tip), parent.number)
+            reduced = replace(
                 state,
                 retained=tuple(key for key in state.retained if key not in dropped),
                 released_generations=tuple(key for key in state.released_generations if key not in dropped),
                 lineage_heads={lineage: key for lineage, key in state.lineage_heads.items() if key not in dropped},
                 recovered=tuple(sorted({*state.recovered, *dropped})),  # Hubs need not offer them again.
-            )
-            return base.replace_state(state.update_release(branch_tips=tuple(key for key in tips if key != tip)))
+            ).update_release(branch_tips=tuple(new_tips))
+        if reduced:
+            return base.replace_state(reduced)
     return None
 
 

@@ -2,6 +2,7 @@ import asyncio
 import socket
 import time
 from random import Random
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -11,6 +12,7 @@ from cellcascade.config.fleet import CoreNode, Role
 from cellcascade.config.links import MIN_IP_PACKET_BYTES, LinkSettings
 from cellcascade.generation.transfer import PeerSource
 from cellcascade.link.budget.http_budget import compute_chunk_bytes, compute_share_mbps, estimate_wire_bytes
+from cellcascade.link.http import retransmissions
 from cellcascade.link.http import transport as transport_module
 from cellcascade.link.http.server import HttpServer
 from cellcascade.link.http.transport import HttpTransport
@@ -84,6 +86,19 @@ async def test_hub_machine_stays_within_a_third_of_the_core_budget_and_control_g
     await download
     assert 16 * transport.chunk_bytes <= 1_000_000 * (time.monotonic() - started_s)
     assert network.handled_requests[-1] == request
+
+
+async def test_retransmissions_of_both_ends_are_paid_for_once(network, monkeypatch):
+    """The kernel reports 200 retransmitted segments, about 226 kB, for each end of the one connection."""
+    monkeypatch.setattr(retransmissions, "_TCP_INFO", SimpleNamespace(size=104, unpack=lambda _: (200,)))
+    network.update_fleet(links=LinkSettings(hub_core_budget_mbps=24.0))
+    await start_server(network)
+    transport, started_s = await create_transport(network), time.monotonic()
+    for _ in range(3):
+        await transport.call_method("core", BULK_ECHO, EchoRequest(), 20)
+    assert 1_000_000 * (time.monotonic() - started_s) >= 520_000
+    for direction in ("up", "down"):
+        assert 226_000 < network.contexts["a0"].metrics[f"link_bytes_total:{direction}"] < 260_000
 
 
 async def test_only_an_operator_certificate_of_this_fleet_may_call_an_operator_method(network):

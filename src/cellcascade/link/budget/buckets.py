@@ -102,6 +102,12 @@ class LinkBudget:
         down.outstanding -= response_bytes
         down.tokens += refund_bytes
 
+    def charge_bytes(self, traffic_class: TrafficClass, up_bytes: int, down_bytes: int, now_s: float) -> None:
+        """Pay for bytes that were sent without a reservation. The tokens can become negative."""
+        self._refill_buckets(now_s)
+        self._up[traffic_class].tokens -= up_bytes
+        self._down[traffic_class].tokens -= down_bytes
+
     def compute_wait_s(
         self, traffic_class: TrafficClass, request_bytes: int, response_bytes: int, now_s: float
     ) -> float:

@@ -55,9 +55,14 @@ def compute_chunk_bytes(share_mbps: float) -> int:
 def estimate_wire_bytes(body_bytes: int, settings: LinkSettings, is_ipv6: bool = False) -> int:
     """Return the size of a message with its TLS records, TCP segments and one acknowledgement for each segment."""
     stream_bytes = MESSAGE_OVERHEAD_BYTES + body_bytes + body_bytes // 512
-    header_bytes = IPV6_TCP_HEADER_BYTES if is_ipv6 else IP_TCP_HEADER_BYTES
     segment_count = math.ceil(stream_bytes / SEGMENT_PAYLOAD_BYTES)
-    return stream_bytes + 2 * segment_count * (header_bytes + settings.tunnel_overhead_bytes)
+    return stream_bytes + segment_count * (estimate_segment_bytes(settings, is_ipv6) - SEGMENT_PAYLOAD_BYTES)
+
+
+def estimate_segment_bytes(settings: LinkSettings, is_ipv6: bool) -> int:
+    """Return the size of a full TCP segment and its acknowledgement."""
+    header_bytes = IPV6_TCP_HEADER_BYTES if is_ipv6 else IP_TCP_HEADER_BYTES
+    return SEGMENT_PAYLOAD_BYTES + 2 * (header_bytes + settings.tunnel_overhead_bytes)
 
 
 @dataclass
@@ -66,7 +71,7 @@ class Reservation:
 
 
 class HttpBudget:
-    """Admits exchanges in arrival order for each class. A tenth of the budget is headroom for TCP retransmissions."""
+    """Admits exchanges in arrival order for each class. A tenth of the budget covers unreported retransmissions."""
 
     def __init__(self, settings: LinkSettings, share_mbps: float, chunk_bytes: int) -> None:
         self.max_exchange_bytes = estimate_wire_bytes(6 * chunk_bytes, settings)
@@ -77,6 +82,10 @@ class HttpBudget:
         rate = compute_link_rate(share_mbps, self._limits)
         self._budget = LinkBudget(self._limits, settings.budget_per_direction, rate, time.monotonic())
         self._queues = {traffic_class: asyncio.Lock() for traffic_class in self._limits}
+
+    def charge_retransmissions(self, up_bytes: int, down_bytes: int) -> None:
+        """Transfers pay for those of both classes, so that they delay no control call."""
+        self._budget.charge_bytes(TrafficClass.SYNC, up_bytes, down_bytes, time.monotonic())
 
     @asynccontextmanager
     async def reserve_bytes(

@@ -11,5 +11,7 @@ RESPONSE_LIMIT_HEADER = "Response-Limit"
 RESPONSE_SIZE_HEADER = "Response-Size"
 RESPONSE_TOO_LARGE_STATUS = 406
 """The response has RESPONSE_SIZE_HEADER bytes, which exceeds the limit. The caller may pay more and call again."""
+RETRANSMISSIONS_HEADER = "Retransmitted-Segments"
+"""Optional: the TCP segments that the server has sent again on this connection since its previous response."""
 
 HTTP_STATUSES = {CallStatus.OK: 200, CallStatus.REJECTED: 400, CallStatus.RETRY_LATER: 503}

@@ -14,7 +14,9 @@ from cellcascade.link.http.protocol import (
     RESPONSE_LIMIT_HEADER,
     RESPONSE_SIZE_HEADER,
     RESPONSE_TOO_LARGE_STATUS,
+    RETRANSMISSIONS_HEADER,
 )
+from cellcascade.link.http.retransmissions import RetransmissionCounter
 from cellcascade.link.identity.credentials import Credentials, PeerCertificate
 from cellcascade.link.rpc import CallError, Peer, RejectedError, RetryLaterError, Router
 from cellcascade.link.sockets import LISTEN_BACKLOG, bind_socket
@@ -31,6 +33,7 @@ class HttpServer:
         self._credentials = credentials
         self._router = router
         self._violated_invariants = asyncio.Queue[AssertionError]()
+        self._retransmissions = RetransmissionCounter()
 
     async def run(self) -> None:
         application = web.Application(client_max_size=MAX_BODY_BYTES + 1)
@@ -71,9 +74,12 @@ class HttpServer:
         except AssertionError as error:
             self._violated_invariants.put_nowait(error)
             status, response = encode_error(RetryLaterError(f"{self._context.node_id} is stopping"))
+        segment_count = self._retransmissions.count_new_segments(request.transport)
+        headers = {RETRANSMISSIONS_HEADER: str(segment_count)} if segment_count else {}
         if status is CallStatus.OK and len(response) > limit_bytes:
-            return web.Response(status=RESPONSE_TOO_LARGE_STATUS, headers={RESPONSE_SIZE_HEADER: str(len(response))})
-        return web.Response(status=HTTP_STATUSES[status], body=response)
+            headers[RESPONSE_SIZE_HEADER] = str(len(response))
+            return web.Response(status=RESPONSE_TOO_LARGE_STATUS, headers=headers)
+        return web.Response(status=HTTP_STATUSES[status], body=response, headers=headers)
 
     def _authenticate_peer(self, request: web.Request) -> Peer:
         """Check the certificate on each request, so that a revocation also applies to open connections."""

@@ -4,7 +4,7 @@ import asyncio
 import io
 import socket
 import struct
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any, Self
@@ -16,7 +16,13 @@ from aiohttp.connector import Connection
 
 from cellcascade.config.fleet import Fleet
 from cellcascade.config.hosts import format_endpoint
-from cellcascade.link.budget.http_budget import HttpBudget, compute_chunk_bytes, compute_share_mbps, estimate_wire_bytes
+from cellcascade.link.budget.http_budget import (
+    HttpBudget,
+    compute_chunk_bytes,
+    compute_share_mbps,
+    estimate_segment_bytes,
+    estimate_wire_bytes,
+)
 from cellcascade.link.budget.tower_budget import compute_handshake_bytes
 from cellcascade.link.call_status import unwrap_result
 from cellcascade.link.http.protocol import (
@@ -27,7 +33,9 @@ from cellcascade.link.http.protocol import (
     RESPONSE_LIMIT_HEADER,
     RESPONSE_SIZE_HEADER,
     RESPONSE_TOO_LARGE_STATUS,
+    RETRANSMISSIONS_HEADER,
 )
+from cellcascade.link.http.retransmissions import RetransmissionCounter
 from cellcascade.link.identity.credentials import Credentials, PeerCertificate, format_server_name
 from cellcascade.link.rpc import Priority, RejectedError, Transport, UnreachableError
 from cellcascade.link.sockets import limit_segment_size
@@ -57,6 +65,8 @@ class _Response:
     body: bytes
     required_bytes: int
     """The size of the response that was withheld because of the caller's limit, or zero."""
+    retransmission_count: int
+    """The segments of earlier responses that the server has sent again."""
 
 
 def _get_connected_protocol(attempt: asyncio.Task[ResponseHandler]) -> ResponseHandler | None:
@@ -70,6 +80,9 @@ class _VerifyingConnector(aiohttp.TCPConnector):
     def __init__(self, get_fleet: Callable[[], Fleet]) -> None:
         super().__init__(limit=0, keepalive_timeout=KEEPALIVE_TIMEOUT_S, socket_factory=self._create_socket)
         self.connection_count = 0
+        self.retransmission_counts = Counter[str | None]()
+        """By server name, the segments of earlier requests that were sent again, and are not paid for yet."""
+        self._retransmissions = RetransmissionCounter()
         self._get_fleet = get_fleet
         self._attempts: dict[ConnectionKey, asyncio.Task[ResponseHandler]] = {}
         self._attempt_locks: defaultdict[ConnectionKey, asyncio.Lock] = defaultdict(asyncio.Lock)
@@ -98,8 +111,11 @@ class _VerifyingConnector(aiohttp.TCPConnector):
                 raise aiohttp.ClientConnectionError("the transport is closed")
             return attempt.result()
 
-    async def connect(self, *arguments: Any, **keywords: Any) -> Connection:
-        connection = await super().connect(*arguments, **keywords)
+    async def connect(self, req: aiohttp.ClientRequest, *arguments: Any, **keywords: Any) -> Connection:
+        connection = await super().connect(req, *arguments, **keywords)
+        self.retransmission_counts[req.server_hostname] += self._retransmissions.count_new_segments(
+            connection.transport
+        )
         try:
             fields = connection.transport and connection.transport.get_extra_info("peercert")
             if not fields:
@@ -211,6 +227,12 @@ class HttpTransport(Transport):
             received_bytes += handshake_bytes * (self._connector.connection_count != connection_count)
             metrics["link_bytes_total:down"] += received_bytes
             reservation.refund_bytes = response_bytes - received_bytes
+        segment_bytes = estimate_segment_bytes(settings, is_ipv6)
+        up_bytes = segment_bytes * self._connector.retransmission_counts.pop(format_server_name(peer_id), 0)
+        down_bytes = segment_bytes * response.retransmission_count
+        budget.charge_retransmissions(up_bytes, down_bytes)
+        metrics["link_bytes_total:up"] += up_bytes
+        metrics["link_bytes_total:down"] += down_bytes
         return response
 
     async def _post_request(self, peer_id: str, url: str, body: bytes, limit_bytes: int, timeout_s: float) -> _Response:
@@ -243,7 +265,8 @@ class HttpTransport(Transport):
                     self._extend_timeouts(peer_id)
                 is_withheld = response.status == RESPONSE_TOO_LARGE_STATUS
                 required_bytes = int(response.headers.get(RESPONSE_SIZE_HEADER, 0)) if is_withheld else 0
-                return _Response(response.status, b"".join(parts), required_bytes)
+                retransmission_count = int(response.headers.get(RETRANSMISSIONS_HEADER, 0))
+                return _Response(response.status, b"".join(parts), required_bytes, retransmission_count)
         except TimeoutError as error:
             raise UnreachableError(f"{peer_id} did not respond to {url} after {timeout_s} s") from error
         except (aiohttp.ClientError, OSError, ValueError) as error:

@@ -21,6 +21,6 @@ rows that a failure needs. `test_hub_model_that_fails_on_the_only_tower_with_out
 target of `rollback` to the generation before the import.
 
 **After a core loss.** Hubs stored only the trials' verdicts, so a core that lost its disks called the import `healthy` again. The release now
-carries the suspicion of the released generation, its rollback target and its baseline.
+carries the suspicion of the released generation, its rollback target and its baseline. Old disks and backups [followed later](bug-suspicion-lost-with-old-disk.md).
 
 **Tests.** `tests/core/release/test_suspect_imports.py` and `tests/core/recovery/test_lost_suspicion.py`.

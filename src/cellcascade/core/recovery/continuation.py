@@ -10,6 +10,7 @@ from cellcascade.core.store import commands
 from cellcascade.core.store.ancestry import trace_ancestry
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.state import CoreState, Snapshot
+from cellcascade.core.store.suspicion import merge_suspects
 from cellcascade.generation.history import Verdict
 from cellcascade.generation.manifest import Manifest, Release
 from cellcascade.generation.model_fetch import list_superseded_generations
@@ -63,7 +64,7 @@ async def continue_release(
         trial_baseline=recovery.trial_baseline if released == newest.released else None,
         unvalidated_imports=dict(recovery.unvalidated_imports),
         inactive_validations=tuple(sorted({*state.inactive_validations, *recovery.inactive_validations})),
-        suspect_ancestors=state.suspect_ancestors | dict(recovery.suspect_ancestors),
+        suspect_ancestors=merge_suspects(state.suspect_ancestors, newest, base.manifests),
         interrupted_import=interrupted,
         interrupted_baseline=state.next_generation if released and is_stage_open else None,
     )

@@ -31,6 +31,8 @@ RELEASED_UNVALIDATED_COUNT = 2
 """The newest unvalidated imports, whose validation survives the loss of the core's disks. Hubs store their weights."""
 RELEASED_INACTIVE_COUNT = 32
 """The newest of `inactive_validations`. They stay listed without their weights, which a hub or a backup may return."""
+RELEASED_SUSPECT_COUNT = 32
+"""The newest suspect imports. A release lists them even if it uses none of their generations."""
 RESUMED_REQUEST_PREFIX = "resume-import-"
 """Marks the requests with which the core itself repeats `interrupted_import`."""
 NO_RELEASE = Release(sequence=0, head=0, released=0)
@@ -175,8 +177,6 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
         inactive = {*required, *self.inactive_validations[-RELEASED_INACTIVE_COUNT:]}
         recorded = {*required, *self.failed_ancestors.values()}
         suspects = {key: old for key, old in self.suspect_ancestors.items() if key >= oldest_recent or key in required}
-        if ancestor := self.suspect_ancestors.get(manifest.restores or self.lineage_heads.get(manifest.lineage, 0)):
-            suspects[number] = ancestor
         return replace(
             state._end_stage(head=number),
             retained=tuple(old for old in candidates if old in required),
@@ -227,11 +227,13 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
     def build_recovery_record(self, release: Release) -> RecoveryRecord:
         numbers = sorted(filter(None, {release.released, release.rollback_target, self.trial_baseline}))
         unvalidated = sorted(item for item in self.unvalidated_imports.items() if item[0] in self.retained)
+        suspects = {key: key for key in sorted(set(self.suspect_ancestors.values()))[-RELEASED_SUSPECT_COUNT:]}
+        suspects |= {key: ancestor for key, ancestor in self.suspect_ancestors.items() if key in numbers}
         return RecoveryRecord(
             command_sequences=tuple(commands.get_command_sequences(release).items()),
             healthy=tuple(number for number in numbers if self.get_verdict(number) == "healthy"),
             failed_ancestors=tuple(item for item in sorted(self.failed_ancestors.items()) if item[0] in numbers),
-            suspect_ancestors=tuple(item for item in sorted(self.suspect_ancestors.items()) if item[0] in numbers),
+            suspect_ancestors=tuple(sorted(suspects.items())),
             trial_baseline=self.trial_baseline,
             unvalidated_imports=tuple(unvalidated[-RELEASED_UNVALIDATED_COUNT:]),
             interrupted_import=self.interrupted_import,

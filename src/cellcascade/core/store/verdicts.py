@@ -6,6 +6,7 @@ import msgspec
 from msgspec.structs import replace
 
 from cellcascade.core.store.state import CoreState
+from cellcascade.core.store.suspicion import extend_suspects
 from cellcascade.generation.history import SCORED_MODELS, ReleaseRecord
 from cellcascade.generation.manifest import Manifest
 
@@ -15,8 +16,13 @@ MAX_SHORT_REASON_LENGTH = 160
 
 
 def derive_verdicts(state: CoreState, manifests: Mapping[int, Manifest]) -> CoreState:
-    """Return `state` with the `failed_ancestors`, verdicts and rollback target that follow from `manifests`."""
+    """Return `state` with the suspects, failed ancestors, verdicts and rollback target that follow from `manifests`."""
+    state = replace(state, suspect_ancestors=extend_suspects(state.suspect_ancestors, manifests))
     state = _extend_failed_verdicts(state, manifests)
+    if state.release.rollback_target in state.suspect_ancestors:
+        target = state.select_healthiest(state.released_generations[:-1])
+        if target is not None and target not in state.suspect_ancestors and target not in state.failed_ancestors:
+            state = state.update_release(rollback_target=target)
     if state.release.head and state.release.recovery != state.build_recovery_record(state.release):
         state = state.update_release()
     return replace(state, format_version=4, history=_limit_history(state.history))

@@ -1,5 +1,6 @@
 """Serves the release and the manifests to hubs."""
 
+from cellcascade.core.move_registry import add_move_handler
 from cellcascade.core.recovery.hub_reports import HubReports
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.state import NO_RELEASE
@@ -32,7 +33,10 @@ def add_release_handlers(
         if context.fleet.get_hub(peer.node_id).id in snapshot.state.excluded_hub_ids:
             # A newer release would overwrite what may be the only copy of a command.
             raise RetryLaterError("the core has excluded this hub, and waits for the reports of two of its machines")
+        if reports.has_missed_command(release):
+            raise RetryLaterError("this machine holds a command that the core lacks, and has yet to compare")
         return CoreRelease(snapshot.signed_release)
 
     router.add_handler(POLL_CORE, handle_poll)
+    add_move_handler(context, router)
     add_manifest_handler(router, lambda number: replica.snapshot.signed_manifests.get(number))

@@ -138,16 +138,6 @@ async def test_growing_core_waits_for_the_only_node_that_holds_its_generations(c
 
 
 @pytest.mark.parametrize("is_reboot", [False, True])
-<<<<<<< HEAD
-=======
-@pytest.mark.parametrize(
-    "is_site_reachable",
-    [
-        True,
-        pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="it equals the loss of one of three nodes")),
-    ],
-)
->>>>>>> h60
 @run_on_core(run_simulated_hub)
 async def test_removed_nodes_form_no_second_core_beside_the_single_site(core, is_reboot):
     await asyncio.sleep(5)

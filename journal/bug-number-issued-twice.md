@@ -24,7 +24,7 @@ The checker requires every number to be above all that a hub has seen.
 The empty file of an earlier release counts by its modification time.
 
 **File backups.** A watermark that was restored without a reboot was listed here as equal to a restart. For copied files that was wrong: a copy has a new change time.
-A core node records the change time of each stamp, and discards a stamp that has another one. It then recovers as without a watermark. `chown` or a move to another
+A core node records the change time of each stamp, and discards a stamp that has another one. Its disk then counts as old. Counting it as a lost watermark was not enough: two such nodes recovered without an intact third one, and lost its pins. `chown` or a move to another
 file system has the same effect.
 
 **Open.** In each case, two runs have the same inputs, so no rule can separate them.

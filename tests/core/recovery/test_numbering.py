@@ -107,6 +107,33 @@ async def test_hub_that_returns_after_the_skip_restores_the_commands_that_the_im
     await assert_served(core, build_pair(1))
 
 
+@pytest.mark.parametrize("is_hub_connected", [False, True])
+@run_on_core(run_simulated_hub)
+async def test_two_restored_images_continue_from_the_intact_third_node(core, is_hub_connected):
+    await asyncio.sleep(5)
+    images = copy_images(core)
+    pinned = await core.client.publish_models(build_pair(1), True, True)
+    await core.client.set_pinned(pinned, True)
+    for seed in range(2, 9):
+        await core.client.publish_models(build_pair(seed), True, True)
+        await asyncio.sleep(3)
+    retained = core.get_snapshot().state.retained
+    core.nodes["west"].process.kill()
+    del images["west"]
+    disconnect_machines(core, [] if is_hub_connected else MACHINE_IDS)
+    restore_images(core, images)
+    await asyncio.sleep(30)
+
+    core.nodes["west"].restart()
+    await asyncio.sleep(30)
+    disconnect_machines(core, [])
+    await asyncio.sleep(30)
+
+    assert await get_condition(core, "commands_lost") is None
+    assert set(retained) <= set(core.get_snapshot().state.retained)
+    assert (await core.client.fetch_models(pinned)).hub.spec == build_pair(1).hub.spec
+
+
 @run_on_core(core_ids=("east",))
 async def test_checkpoint_without_a_boot_id_causes_no_skip(core):
     node = core.nodes["east"]

@@ -36,7 +36,7 @@ def test_restored_files_are_not_current_until_the_next_write(tmp_path):
 
     shutil.copytree(backup, node, dirs_exist_ok=True)
 
-    assert [open_checkpoint(node).freshness for _ in range(2)] == [Freshness.UNKNOWN] * 2
+    assert [open_checkpoint(node).freshness for _ in range(2)] == [Freshness.OUTDATED] * 2
     open_checkpoint(node).write_record(3, True)
     assert open_checkpoint(node).freshness is Freshness.CURRENT
 

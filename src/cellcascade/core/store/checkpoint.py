@@ -12,7 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from cellcascade.core.store.interface import VERSIONS_PER_EPOCH, CorruptStoreError, Record, decode_record
-from cellcascade.core.store.state_codec import decode_state, mark_skip_pending
+from cellcascade.core.store.state_codec import decode_outline, decode_state, mark_skip_pending
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.record_file import read_record
 from cellcascade.storage.watermarked_file import Freshness, WatermarkedFile
@@ -42,6 +42,19 @@ class Checkpoint(msgspec.Struct, frozen=True):
         """Return the release sequence of a foreign state, else 0. Unlike versions, sequences order different stores."""
         return decode_state(self.state.value).release.sequence if self.is_foreign else 0
 
+    def get_current_sequence(self) -> int:
+        """Return the release sequence of a state that matches its watermark, else 0."""
+        return decode_outline(self.state.value).release.sequence if self.state.freshness is Freshness.CURRENT else 0
+
+
+def is_restored_state(value: bytes, current_sequence: int) -> bool:
+    """Return whether rebooted nodes that started from `value` may be images from before another node's checkpoint.
+
+    Their epoch is then the higher one, so only `current_sequence`, that of the checkpoint, shows it.
+    """
+    state = decode_outline(value)
+    return state.is_skip_pending and current_sequence > state.release.sequence
+
 
 def select_first_state(checkpoints: Sequence[Checkpoint], quorum_size: int, unix_time_s: float) -> Record:
     """Return the newest state in `checkpoints`, in a new epoch. It is CURRENT if `quorum_size` checkpoints are.
@@ -54,6 +67,9 @@ def select_first_state(checkpoints: Sequence[Checkpoint], quorum_size: int, unix
     # Under a wrong clock, a restored checkpoint can have a higher epoch than the current ones.
     states = [item.state for item in checkpoints if freshness < Freshness.CURRENT or item.state.freshness is freshness]
     value = max(states).value
+    current = max(checkpoints, key=Checkpoint.get_current_sequence)
+    if is_restored_state(value, current.get_current_sequence()):
+        value, freshness = current.state.value, min(freshness, Freshness.UNKNOWN)
     foreign = max(checkpoints, key=Checkpoint.get_foreign_sequence)
     if foreign.is_foreign and foreign.get_foreign_sequence() > decode_state(value).release.sequence:
         value, freshness = foreign.state.value, min(freshness, Freshness.UNKNOWN)

@@ -4,12 +4,20 @@ from typing import Any
 
 import msgspec
 
-from cellcascade.core.store.state import CoreState
+from cellcascade.core.store.state import NO_RELEASE, CoreState
 from cellcascade.errors import InputError
 from cellcascade.generation.history import ReleaseRecord
+from cellcascade.generation.manifest import Release
 
 MAX_STATE_BYTES = 700_000
 """A swap carries the old and the new state, and etcd refuses a request above 1.5 MiB."""
+
+
+class StateOutline(msgspec.Struct, frozen=True):
+    """The fields of a CoreState that order the checkpoints of restored nodes."""
+
+    release: Release = NO_RELEASE
+    is_skip_pending: bool = False
 
 
 def encode_state(state: CoreState) -> bytes:
@@ -44,6 +52,14 @@ def decode_state(data: bytes) -> CoreState:
         except msgspec.ValidationError:
             _remove_scores(record)
     return msgspec.msgpack.decode(msgspec.msgpack.encode(fields), type=CoreState)
+
+
+def decode_outline(data: bytes) -> StateOutline:
+    """Return the defaults if `data` is empty or has another format. The store must start with any value."""
+    try:
+        return msgspec.msgpack.decode(data, type=StateOutline)
+    except msgspec.DecodeError:
+        return StateOutline()
 
 
 def mark_skip_pending(data: bytes) -> bytes:

@@ -4,16 +4,18 @@ No tool that copies files can preserve an inode's change time. A snapshot of a d
 """
 
 import contextlib
-import os
 
 import msgspec
 
 from cellcascade.core.store.checkpoint import CHECKPOINT_NAME
 from cellcascade.storage.file_disk import FileDisk
+from cellcascade.storage.record_file import write_record
 
 STAMP_NAME = f"{CHECKPOINT_NAME}.stamp"
 ORIGIN_NAME = f"{CHECKPOINT_NAME}.origin"
 """The content and the change time of the last stamp that this node wrote."""
+INVALID_STAMP = -1
+"""No checkpoint has it."""
 MAX_CHANGE_TIME_ERROR_S = 1.0
 """A power loss may undo the update of the change time by the stamp's rename."""
 
@@ -27,7 +29,7 @@ class WatermarkDisk(FileDisk):
                 (self.root / ORIGIN_NAME).write_bytes(msgspec.msgpack.encode(origin))
 
     def clear_restored_stamp(self) -> bool:
-        """Empty the stamp if it is a copy, so that it proves nothing. Return whether it was one."""
+        """Replace the stamp if it is a copy, so that the checkpoint is OUTDATED. Return whether it was one."""
         try:
             data, change_time_s = msgspec.msgpack.decode(self.read_file(ORIGIN_NAME), type=tuple[bytes, float])
             path = self._get_path(STAMP_NAME)
@@ -35,5 +37,5 @@ class WatermarkDisk(FileDisk):
                 return False
         except (OSError, msgspec.DecodeError):
             return False
-        os.truncate(path, 0)  # This needs no free space.
+        write_record(self, STAMP_NAME, INVALID_STAMP)
         return True

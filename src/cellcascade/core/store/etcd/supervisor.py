@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 from collections.abc import Callable
 
-from cellcascade.core.store.checkpoint import CheckpointFile
+from cellcascade.core.store.checkpoint import CheckpointFile, is_restored_state
 from cellcascade.core.store.etcd.membership import (
     GET_MEMBER_STATUS,
     MEMBER_COUNT,
@@ -136,7 +136,8 @@ class EtcdSupervisor:
         """Return whether a live quorum has added a member for this node."""
         for peer_id in list_quorum_nodes(statuses):
             with contextlib.suppress(CallError):
-                request = JoinRequest(self._file.checkpoint.get_foreign_sequence())
+                checkpoint = self._file.checkpoint
+                request = JoinRequest(checkpoint.get_foreign_sequence(), checkpoint.get_current_sequence())
                 await self._transport.call_method(peer_id, REPLACE_MEMBER, request, 4 * self._peer_timeout_s)
                 return True
         return False
@@ -244,7 +245,8 @@ class EtcdSupervisor:
         is_outdated = (
             request.foreign_sequence and request.foreign_sequence > decode_state(record.value).release.sequence
         )
-        if is_outdated or record.freshness is not Freshness.CURRENT:
+        is_restored = is_restored_state(record.value, request.current_sequence)
+        if is_outdated or is_restored or record.freshness is not Freshness.CURRENT:
             status = await self._poll_peer(peer.node_id)
             if isinstance(status, Stopped) and status.checkpoint is None:
                 raise RetryLaterError(f"{peer.node_id} has no checkpoint to offer, and must wait for the recovery")

@@ -147,7 +147,7 @@ class BackupService:
             released = backup.state.released_generations
             base = base.replace_state(replace(base.state, history=history, released_generations=released))
             cause = "an operator restored a backup"
-            await continue_release(context, replica, base, release, release.released, release.head, cause)
+            await continue_release(context, replica, base, release, release.released, release.head, own.released, cause)
         else:
             await replica.commit_snapshot(base.replace_state(base.state.update_release()))
         return RestoreProgress([number for number in numbers if number not in omitted], omitted=omitted)

@@ -45,13 +45,35 @@ def list_served_generations(manifests: Mapping[int, Manifest], released: Iterabl
     return served
 
 
+def find_lost_rollback(base: Snapshot, own_released: int, released: int) -> tuple[int, int] | None:
+    """If a rollback may separate `own_released` from `released`, return the generations for `roll_back_samples`.
+
+    The samples of `base` were collected up to `own_released`. Missing manifests or an import can hide a rollback.
+    """
+    manifests = base.manifests
+    ancestors = trace_ancestry(manifests, released).numbers
+    common = ancestors & trace_ancestry(manifests, own_released).numbers
+    missed = [key for key in (ancestors - common) & manifests.keys() if manifests[key].kind == "rollback"]
+    if not own_released:  # The core has no samples, but the towers may still send those from before a rollback.
+        by_operator = [key for key in missed if manifests[key].lineage == key]
+        return (0, max(by_operator)) if by_operator else None
+    return (max(common, default=0), base.state.next_generation) if missed or not common else None
+
+
 async def continue_release(
-    context: NodeContext, replica: Replica, base: Snapshot, newest: Release, released: int, known_head: int, cause: str
+    context: NodeContext,
+    replica: Replica,
+    base: Snapshot,
+    newest: Release,
+    released: int,
+    known_head: int,
+    own_released: int,
+    cause: str,
 ) -> None:
     """Commit a rollback to `released`, with the verdicts and the open trials of `newest`.
 
     `released` is that of `newest`, an earlier generation if no node stores that one, or 0 to release nothing. The
-    records of `base` were complete up to the generation `known_head`.
+    records of `base` were complete up to the generation `known_head`, and it had released `own_released`.
     """
     recovery = newest.recovery or RecoveryRecord()
     state = _restore_records(context, base, newest, released, known_head)
@@ -69,9 +91,10 @@ async def continue_release(
         interrupted_baseline=state.next_generation if released and is_stage_open else None,
     )
     if released:
-        await commit_rollback(replica, base.replace_state(state), released, cause)
+        lost_rollback = find_lost_rollback(base, own_released, released)
+        await commit_rollback(replica, base.replace_state(state), released, cause, lost_rollback=lost_rollback)
     else:
-        await replica.commit_snapshot(base.replace_state(state))
+        await replica.commit_snapshot(base.replace_state(replace(state, samples=None)))
 
 
 def _restore_records(

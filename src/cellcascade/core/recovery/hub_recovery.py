@@ -149,7 +149,8 @@ class HubRecovery:
         base = await adopt_state(context, replica, base, stale, kept)
         base = await adopt_generations(context, replica, base, sorted({*fetched, released} - {0, *base.state.retained}))
         cause = "the core recovered from the hubs"
-        await continue_release(context, replica, base, newest, released, stale.state.release.head, cause)
+        own = stale.state.release
+        await continue_release(context, replica, base, newest, released, own.head, own.released, cause)
         return released
 
     async def _fetch_manifests(self, reports: Mapping[str, Report]) -> None:

@@ -43,10 +43,12 @@ async def commit_rollback(
     *,
     request_id: str | None = None,
     discard_samples: bool = False,
+    lost_rollback: tuple[int, int] | None = None,
 ) -> Manifest:
     """Release the content of `target` to all towers, as the next generation.
 
     An operator's call has a `request_id`. That, or `discard_samples`, also discards the samples since `target`.
+    `lost_rollback` has the generations for `roll_back_samples` if this repeats a rollback that `base` had missed.
     """
     if isinstance(target, int):
         manifest = base.manifests[target]
@@ -62,6 +64,8 @@ async def commit_rollback(
     samples = await replica.read_samples(base)
     if request_id is not None or discard_samples:
         samples = await asyncio.to_thread(roll_back_samples, samples, restores, base.state.next_generation)
+    elif lost_rollback:
+        samples = await asyncio.to_thread(roll_back_samples, samples, *lost_rollback)
 
     keeps_withheld_rounds = lineage_head is not None and base.state.get_verdict(lineage_head) == "withheld"
     if base.head and base.head.lineage == lineage and base.state.get_verdict(base.head.number) == "rejected":

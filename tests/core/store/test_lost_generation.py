@@ -10,7 +10,7 @@ from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.link.rpc import CallError
 from tests.core.store.test_disk_faults import SINGLE_SITE, list_core_nodes
-from tests.core.support import CORE_IDS, build_delta, wait_until
+from tests.core.support import CORE_IDS, MACHINE_IDS, build_delta, wait_until
 from tests.core.virtual_core import run_on_core
 
 
@@ -88,6 +88,9 @@ def test_rollback_reads_its_target_from_the_archive_or_names_the_loss(core_ids, 
     @run_on_core(run_simulated_hub, core_ids=core_ids)
     async def run_test(core):
         delete_blob(core, (await prepare_generations(core))[1][0], core.nodes.values(), is_archived)
+        for machine_id in MACHINE_IDS:  # A machine's chunk cache can hold another copy.
+            core.nodes[machine_id].restart()
+        await asyncio.sleep(10)
         if is_archived:
             await core.client.roll_back(1)
             assert core.get_snapshot().head.restores == 1

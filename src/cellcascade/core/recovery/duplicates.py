@@ -1,11 +1,13 @@
 """Finds the generations of a lost branch whose deltas the core has since folded again."""
 
 import asyncio
+import itertools
 from collections.abc import Collection, Container, Iterable, Mapping
 
 import msgspec
 from msgspec.structs import replace
 
+from cellcascade.core.store.branches import is_import_without_deltas
 from cellcascade.core.store.ledger import EMPTY_LEDGER, Ledger
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.state import Snapshot
@@ -122,7 +124,10 @@ async def drop_duplicate_branch(replica: Replica, base: Snapshot) -> Snapshot | 
 
 def _is_traced_past(manifests: Mapping[int, Manifest], ancestors: Iterable[int], number: int) -> bool:
     """Return whether `ancestors` reach back so far that they would include `number`, if it were one of them."""
-    return any(key < number or manifests[key].kind == "import" for key in ancestors)
+    keys = sorted(ancestors)
+    # An import after the first fold only repeats a tower model. Its ancestry does not start there.
+    before_folds = itertools.takewhile(lambda key: manifests[key].kind != "learned", keys)
+    return keys[0] < number or any(is_import_without_deltas(manifests[key]) for key in before_folds)
 
 
 async def _read_delta_ids(replica: Replica, base: Snapshot, number: int) -> list[DeltaId]:

@@ -1,6 +1,7 @@
 """Finds the generations that must be kept because no other one contains their deltas. This module does no I/O.
 
-Folds make a tree of tower models. It branches at each rollback and rejected round, and each import starts a new one.
+Folds make a tree of tower models. It branches at each rollback and rejected round, and an import starts a new one
+unless it repeats a recent tower model, whose ledger it then inherits.
 """
 
 from collections.abc import Mapping, Sequence
@@ -10,14 +11,24 @@ from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.model_fetch import list_superseded_generations
 
 
+def is_import_without_deltas(manifest: Manifest) -> bool:
+    return manifest.kind == "import" and manifest.exact_ledger in (None, EMPTY_LEDGER)
+
+
 def add_branch_tip(tips: Sequence[int], number: int, manifests: Mapping[int, Manifest]) -> tuple[int, ...]:
     """Return `tips`, changed so that one contains the deltas of generation `number`, if it has any.
 
     They stay in order of their last use. Hubs return lost generations in any order, so `number` may precede some.
     """
     manifest, history = manifests[number], manifests.values()
-    if manifest.kind == "import" or manifest.ledger == EMPTY_LEDGER:
+    if is_import_without_deltas(manifest) or manifest.ledger == EMPTY_LEDGER:
         return tuple(tips)
+    if manifest.kind == "import" and any(
+        (tip.tower.spec, tip.ledger) == (manifest.tower.spec, manifest.ledger)
+        or number in list_superseded_generations(tip, history)
+        for tip in map(manifests.__getitem__, tips)
+    ):
+        return tuple(tips)  # The import may not pass its trial, so it replaces no tip that has its deltas.
     descendants = (tip for tip in reversed(tips) if number in list_superseded_generations(manifests[tip], history))
     newest = next(descendants, number)
     replaced = {newest, *list_superseded_generations(manifests[newest], history)}

@@ -216,7 +216,9 @@ class GenerationRetention:
     def _set_stored(self, lineages: dict[int, int]) -> None:
         manifests = self._store.manifests
         self._state.stored = lineages
+        # An import is not always offered, so it must not hide the tip whose tower model it repeats.
+        descendants = (manifests[number] for number in lineages if manifests[number].kind != "import")
         self._superseded = {
-            older for number in lineages for older in list_superseded_generations(manifests[number], manifests.values())
+            key for item in descendants for key in list_superseded_generations(item, manifests.values())
         }
         self._context.metrics["stored_generations"] = len(lineages)

@@ -1,0 +1,84 @@
+"""An import that keeps the tower model contains the deltas of the generation that it repeats."""
+
+import asyncio
+import dataclasses
+
+import pytest
+
+from cellcascade.admin.backup import restore_backup, write_backup
+from cellcascade.core.store.branches import add_branch_tip
+from cellcascade.core.store.ledger import EMPTY_LEDGER, decode_ledger
+from cellcascade.lab.simulation.daemons import run_simulated_hub
+from cellcascade.lab.simulation.disk import VirtualDisk
+from tests.core.recovery.test_core_loss import restore_disks, upload_delta
+from tests.core.recovery.test_delta_survival import count_folds, has_deltas
+from tests.core.support import build_delta, build_pair, wait_until
+from tests.core.virtual_core import run_on_core
+
+
+async def publish_hub_model(core, generation=None):
+    pair = dataclasses.replace(await core.client.fetch_models(generation), hub=build_pair(1).hub)
+    return await core.client.publish_models(pair, True, True)
+
+
+async def lose_core_disks(core):
+    await asyncio.sleep(10)
+    restore_disks(core)
+    await asyncio.sleep(60)
+
+
+def list_containing_tips(core, delta):
+    snapshot = core.get_snapshot()
+    ledgers = {tip: core.read_blob(snapshot.manifests[tip].ledger) for tip in snapshot.state.branch_tips}
+    return [tip for tip, data in ledgers.items() if delta.id in decode_ledger(data, tip)]
+
+
+@pytest.mark.parametrize("later_import_count", [0, 1, 2, 7])
+@run_on_core(run_simulated_hub, core_ids=("east",))
+async def test_deltas_outlast_two_core_losses_after_an_import_of_a_hub_model(core, later_import_count):
+    await asyncio.sleep(5)
+    await upload_delta(core, delta := build_delta(0))
+    await wait_until(lambda: not has_deltas(core), timeout_s=200)
+    await publish_hub_model(core)
+    for seed in range(later_import_count):
+        await asyncio.sleep(5)
+        await core.client.publish_models(build_pair(2 + seed), True, True)
+    assert list_containing_tips(core, delta) == [2]
+
+    for _ in range(2):
+        await lose_core_disks(core)
+
+        (tip,) = list_containing_tips(core, delta)
+        assert await count_folds(core, delta, build_pair(), tip) == 1
+
+
+@run_on_core(core_ids=("east",))
+async def test_import_with_deltas_becomes_a_tip_only_if_no_tip_has_them(core):
+    await core.fold_deltas(build_delta(0))
+    number = await publish_hub_model(core)
+    manifests = core.get_snapshot().manifests
+
+    assert add_branch_tip([], number, manifests) == (number,)
+    assert add_branch_tip([2], number, manifests) == (2,)
+    assert add_branch_tip([number], 2, manifests) == (number,)
+
+
+@pytest.mark.parametrize("is_rolled_back", [False, True], ids=["inherited ledger", "empty ledger, rolled back"])
+@run_on_core(run_simulated_hub, core_ids=("east",))
+async def test_backup_keeps_its_generations_after_an_import_of_a_hub_model(core, is_rolled_back):
+    for sequence in range(44):
+        await core.fold_deltas(build_delta(sequence, sample_row_count=0))
+        if sequence == 1:
+            await write_backup(core.client, backup := VirtualDisk())
+    lineage = await publish_hub_model(core, 35 if is_rolled_back else None)
+    assert (core.get_snapshot().head.ledger == EMPTY_LEDGER) == is_rolled_back
+    if is_rolled_back:
+        lineage = await core.client.roll_back(45)
+    await core.fold_deltas(build_delta(44, lineage, sample_row_count=0))
+    await lose_core_disks(core)
+
+    await restore_backup(core.client, backup)
+    await asyncio.sleep(30)
+
+    snapshot = core.get_snapshot()
+    assert 4 not in snapshot.manifests and {2, 3} <= set(snapshot.state.retained)

@@ -205,6 +205,7 @@ def test_publish_to_removed_nodes_that_cannot_reach_the_site_fails_or_survives(s
         if site_phase in ("recovered", "has_the_only_hub_link"):
             with pytest.raises(CallError):
                 await core.client.publish_models(build_pair(1), True, True)
+            await assert_site_continues(core)
             return
         if site_phase == "reads_a_lagging_machine":  # Only m2 reaches the site, and it reaches no other node.
             for node_id in ("m0", "m1", *CORE_IDS[1:]):
@@ -220,8 +221,24 @@ def test_publish_to_removed_nodes_that_cannot_reach_the_site_fails_or_survives(s
         disconnect_machines(core, [])
         await asyncio.sleep(30)
         assert (await core.client.fetch_models()).hub.spec == build_pair(1).hub.spec
+        await assert_site_continues(core)
 
     run_test()
+
+
+async def assert_site_continues(core):
+    """Stop the removed nodes. The hubs must follow the site's next publish, and no number may have two contents."""
+    for core_id in CORE_IDS[1:]:
+        core.nodes[core_id].process.kill()
+    core.network.blocked_pairs.clear()
+    await core.client.publish_models(build_pair(2), True, True)
+    await asyncio.sleep(30)
+
+    assert (await core.client.fetch_models()).hub.spec == build_pair(2).hub.spec
+    released = (await core.get_release()).released
+    assert {core.nodes[machine_id].context.metrics["generation"] for machine_id in MACHINE_IDS} == {released}
+    commits = {(event["generation"], event["content_hash"]) for event in core.list_events("generation_committed")}
+    assert len(dict(commits)) == len(commits)
 
 
 def test_site_refuses_a_removed_node_with_the_error_that_the_supervisor_expects():

@@ -52,3 +52,9 @@ def test_lost_generations_that_a_hub_has_learned_count_whatever_the_core_confirm
 
 def test_refusal_across_a_jump_that_the_hubs_have_not_confirmed_is_justified(tmp_path):
     assert count_refusal_violations(build_history(FIRST, is_confirmed=False), 6, tmp_path) == 0
+
+
+def test_confirmation_of_a_jump_to_a_lower_number_justifies_no_refusal(tmp_path):
+    history = SyntheticHistory()
+    history.add_event(12.5, "core", "jump_confirmed", base_generation=FIRST, generation=6)
+    assert count_refusal_violations(history, 5, tmp_path) == 1

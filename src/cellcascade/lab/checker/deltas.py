@@ -176,7 +176,7 @@ class DeltaChecker:
             case "stale":
                 # Any other jump follows a loss of state, and may hide generations.
                 confirmations = self._history.index.get_events("jump_confirmed")
-                jumps = {event.generation: event.base_generation for event in confirmations}
+                jumps = {event.generation: min(event.base_generation, event.generation - 1) for event in confirmations}
                 return any(_is_stale(base, number, jumps) for number in heads)
             case "rolled_back":
                 return any((manifest.restores or base) < base for manifest in later)

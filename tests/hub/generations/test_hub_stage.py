@@ -35,3 +35,15 @@ async def test_load_error_is_reported_and_does_not_delay_the_rollback(cluster):
     cluster.core.roll_back(1)
 
     await cluster.wait_for_towers(3, 1)
+
+
+@use_cluster
+async def test_canary_that_fails_after_its_load_is_withdrawn_from_the_workers_after_its_rollback(cluster):
+    number = cluster.core.publish_import(canary_rank_limit=1)
+    await cluster.wait_for_machines(number, 300)
+    cluster.unloadable.update((machine_id, number) for machine_id in MACHINE_IDS)
+
+    cluster.core.roll_back(1)
+    await asyncio.sleep(60)
+
+    assert [set(cluster.nodes[machine_id].view.get_load_reports()) for machine_id in MACHINE_IDS] == [{1, 3}] * 3

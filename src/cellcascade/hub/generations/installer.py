@@ -116,6 +116,7 @@ class GenerationInstaller:
             read_errors = describe_read_errors(list(self._blobs.read_errors.values()), "blobs")
             self._context.set_condition("blobs_unreadable", read_errors)
             await self._install_missing_generations()
+            await self._drop_failed_generations()
             if not (self._release_changed.is_set() or self._has_lost_blobs()):
                 resident = self._state.select_resident_generations(settings.resident_generation_limit)
                 self._is_download_urgent = False
@@ -155,6 +156,18 @@ class GenerationInstaller:
                 self._failures.record_failure(error, generation=number)
                 is_staged = state.release is not None and state.release.staged == number
                 state.is_lagging |= isinstance(error, OSError) and not is_staged
+
+    async def _drop_failed_generations(self) -> None:
+        """The workers retry a failed generation until it is withdrawn, but only a resident one keeps its blobs."""
+        state = self._state
+        if state.release is None or self._release_changed.is_set() or self._has_lost_blobs():
+            return
+        resident = state.select_resident_generations(self._context.fleet.distribution.resident_generation_limit)
+        if dropped := self.load_reports.keys() - state.loaded - set(resident):
+            try:
+                await self._load_generations(state.rank_generations(self.load_reports.keys() - dropped))
+            except SYNC_ERRORS as error:
+                self._failures.record_failure(error)
 
     async def _install_generation(self, manifest: Manifest) -> None:
         release = self._state.release

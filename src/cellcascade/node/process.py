@@ -16,6 +16,7 @@ from cellcascade.errors import InputError
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import EventLog
 from cellcascade.storage.file_disk import FileDisk
+from cellcascade.storage.spare_file_disk import SpareFileDisk
 
 FLEET_POLL_INTERVAL_S = 1.0
 
@@ -63,7 +64,7 @@ def open_data_directory(directory: Path) -> FileDisk:
 def open_watermark_directory(directory: Path) -> FileDisk:
     """Exclude the daemon's group, whose members are the clients. A file system without modes refuses the change."""
     directory.parent.mkdir(mode=0o755, parents=True, exist_ok=True)
-    disk = FileDisk(directory)
+    disk = SpareFileDisk(directory)
     with contextlib.suppress(PermissionError):
         directory.chmod(0o700)
     return disk

@@ -1,0 +1,55 @@
+"""A watermark stays writable on a full file system."""
+
+import errno
+import os
+from pathlib import Path
+
+import pytest
+
+from cellcascade.node.process import open_watermark_directory
+from cellcascade.storage.file_disk import FileDisk
+
+
+def fail_file_creation(monkeypatch, error_number=errno.ENOSPC):
+    open_path = Path.open
+
+    def open_existing_file(path, *arguments, **options):
+        if not path.exists():
+            raise OSError(error_number, os.strerror(error_number))
+        return open_path(path, *arguments, **options)
+
+    monkeypatch.setattr(Path, "open", open_existing_file)
+
+
+def list_inodes(directory):
+    return {path.stat().st_ino for path in directory.rglob("*")}
+
+
+@pytest.mark.parametrize("error_number", [errno.ENOSPC, errno.EDQUOT])
+@pytest.mark.parametrize("is_upgraded", [False, True])
+def test_watermark_is_replaced_repeatedly_on_a_full_file_system(tmp_path, monkeypatch, error_number, is_upgraded):
+    (FileDisk if is_upgraded else open_watermark_directory)(tmp_path).write_file("activation", b"first")
+    if is_upgraded:
+        open_watermark_directory(tmp_path)
+    inodes = list_inodes(tmp_path)
+    fail_file_creation(monkeypatch, error_number)
+    for data in (b"the second", b"third", b"", b"the fifth"):
+        open_watermark_directory(tmp_path).write_file("activation", data)
+        assert FileDisk(tmp_path).read_file("activation") == data
+        assert list_inodes(tmp_path) == inodes
+
+
+def test_failed_write_of_the_spare_keeps_the_old_content_and_raises_the_first_error(tmp_path, monkeypatch):
+    disk, sync_descriptor = open_watermark_directory(tmp_path), os.fsync
+    disk.write_file("activation", b"old")
+    fail_file_creation(monkeypatch)
+
+    def sync_only_directories(descriptor):
+        if not os.path.isdir(descriptor):
+            raise OSError(errno.EIO, "Input/output error")
+        sync_descriptor(descriptor)
+
+    monkeypatch.setattr(os, "fsync", sync_only_directories)
+    with pytest.raises(OSError, match="No space"):
+        disk.write_file("activation", b"new")
+    assert disk.read_file("activation") == b"old"

@@ -8,7 +8,7 @@ from unittest import mock
 import pytest
 
 from cellcascade.lab.simulation.checker import SimulationChecker
-from cellcascade.lab.simulation.faults import delete_unreadable_deltas
+from cellcascade.lab.simulation.faults import delete_unreadable_deltas, delete_unreadable_verdicts
 from cellcascade.lab.simulation.loop import VirtualLoop
 from cellcascade.lab.simulation.network import VirtualNetwork
 from cellcascade.lab.simulation.plan import draw_plan
@@ -73,6 +73,25 @@ def test_operator_deletes_only_the_unreadable_last_copy_of_an_undecided_delta(ob
         delete_unreadable_deltas(network, {"id"} if obstacle == "decided" else set())
 
         assert node.disk.list_files("deltas") == (["id"] if obstacle else [])
+
+    loop = VirtualLoop(0)
+    loop.run_coroutine(run_test())
+
+
+@pytest.mark.parametrize("obstacle", [None, "readable", "unreported", "recovered_peers"])
+def test_operator_deletes_only_an_unreadable_verdict_table_for_which_a_peer_waits(obstacle):
+    async def run_test():
+        network = VirtualNetwork(loop, draw_plan(0).fleet, lambda event: None)
+        node, *peers = (network.add_node(key, lambda node: asyncio.sleep(0)) for key in network.fleet.machines_by_id)
+        node.disk.write_file("verdicts", b"table")
+        if obstacle != "readable":
+            node.disk.unreadable_names.add("verdicts")
+        for other in {"unreported": peers, "recovered_peers": [node]}.get(obstacle, [node, peers[0]]):
+            other.context.conditions["awaiting_hub_peers"] = "may lack votes"
+
+        delete_unreadable_verdicts(network)
+
+        assert ("verdicts" in node.disk.files) == bool(obstacle)
 
     loop = VirtualLoop(0)
     loop.run_coroutine(run_test())

@@ -14,6 +14,8 @@ from cellcascade.admin.core_client import CoreClient
 from cellcascade.config.fleet import Role
 from cellcascade.errors import InputError
 from cellcascade.generation.recovery_messages import EXCLUDE_HUBS, Exclusion
+from cellcascade.hub.deltas.replica import RECOVERY_CONDITION
+from cellcascade.hub.deltas.store import VERDICTS_NAME
 from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.lab.simulation.loop import MEAN_THREAD_DELAY_S
 from cellcascade.lab.simulation.network import VirtualNetwork, VirtualNode
@@ -50,6 +52,18 @@ def delete_unreadable_deltas(network: VirtualNetwork, decided_ids: Container[str
             for name in sorted(names):
                 node.disk.delete_file(name)
             node.restart()
+
+
+def delete_unreadable_verdicts(network: VirtualNetwork) -> None:
+    """Follow the runbook for each unreadable verdict table that a hub machine keeps because a peer is recovering."""
+    for hub in network.fleet.hubs:
+        nodes = [network.nodes[machine.id] for machine in hub.machines]
+        waiting_nodes = [node for node in nodes if RECOVERY_CONDITION in node.context.conditions]
+        for node in waiting_nodes:
+            if len(waiting_nodes) > 1 and VERDICTS_NAME in node.disk.unreadable_names:
+                node.process.kill()
+                node.disk.delete_file(VERDICTS_NAME)
+                node.restart()
 
 
 class FaultInjector:

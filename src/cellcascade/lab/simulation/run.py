@@ -12,7 +12,7 @@ from cellcascade.core.store.branch_limit import CONDITION_NAME as BRANCH_LIMIT_C
 from cellcascade.lab.checker.violations import Violations
 from cellcascade.lab.simulation.checker import SimulationChecker
 from cellcascade.lab.simulation.daemons import SimulatedTower, run_simulated_core, run_simulated_hub
-from cellcascade.lab.simulation.faults import FaultInjector, delete_unreadable_deltas
+from cellcascade.lab.simulation.faults import FaultInjector, delete_unreadable_deltas, delete_unreadable_verdicts
 from cellcascade.lab.simulation.loop import VirtualLoop
 from cellcascade.lab.simulation.network import MAX_DELAY_S, VirtualNetwork
 from cellcascade.lab.simulation.plan import draw_plan
@@ -112,9 +112,11 @@ class Simulation:
         if await self._wait_until_empty(self._list_outdated_nodes, remaining_s):
             self._convergence_s = self._loop.time() - self._plan.fault_duration_s
             archive_task = asyncio.create_task(self._add_archive_at_branch_limit())
+            table_deletion = self._loop.call_later(CONVERGENCE_LIMIT_S / 6, delete_unreadable_verdicts, self._network)
             deletion = self._loop.call_later(CONVERGENCE_LIMIT_S / 2, self._delete_unreadable_deltas)
             await self._wait_until_empty(self._list_unfinished_work, CONVERGENCE_LIMIT_S + 3 * self._plan.period_s)
             archive_task.cancel()
+            table_deletion.cancel()
             deletion.cancel()
         self._checker.check_final_state()
 

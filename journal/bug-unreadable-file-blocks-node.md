@@ -6,7 +6,7 @@ Found by a model that tested towers and hubs, with a damaged inode on ext4.
 neither deleted nor replaced by a rename.
 
 **Fix.** The outbox skips and retries the file. A hub machine counts its table as missing once both peers answer and
-neither has lost its own; without that check, one error on all three machines would erase the verdicts. `FileDisk`
+[have recovered](bug-unreadable-verdicts-replaced-by-old-disk.md); without that check, one error on all three machines would erase the verdicts. `FileDisk`
 writes later versions of a file with a damaged inode to `.substitutes/`. A corrupt outbox file now logs the documented
 `delta_discarded`, and a write that hangs raises `disk_stalled`.
 

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from cellcascade.link.upload import UploadProgress
-from tests.hub.deltas.delta_cluster import MACHINE_IDS, PERIOD_S, build_chunk, run_on_cluster
+from tests.hub.deltas.delta_cluster import MACHINE_IDS, PERIOD_S, build_chunk, build_content, run_on_cluster
 
 
 async def save_unsubmitted_delta(cluster):
@@ -63,3 +63,84 @@ async def test_unreadable_table_is_kept_while_the_peers_cannot_restore_it(cluste
     cluster.network.blocked_pairs.clear()
     await asyncio.sleep(3 * PERIOD_S)
     assert cluster.list_folded_ids() == [chunk.header.id]
+
+
+async def save_delta_without_c(cluster):
+    """Return the chunk of a delta that only a and b hold, the machines, and the earlier files of a."""
+    cluster.network.blocked_pairs.update((machine_id, "core") for machine_id in MACHINE_IDS)
+    a, b, c = (cluster.nodes[machine_id] for machine_id in MACHINE_IDS)
+    old_files = dict(a.disk.files)
+    c.process.kill()
+    chunk = build_chunk(10)
+    assert await cluster.send_chunk("a", chunk) == UploadProgress()
+    return chunk, (a, b, c), old_files
+
+
+def reboot_with_files(node, files):
+    node.power_off()
+    node.disk.restore_files(files)
+    node.restart()
+
+
+async def assert_delta_survives(cluster, chunk):
+    await asyncio.sleep(PERIOD_S)
+    cluster.nodes["b"].disk.is_unreadable = False
+    cluster.set_head(20)
+    cluster.network.blocked_pairs.clear()
+    await asyncio.sleep(3 * PERIOD_S)
+    assert set(cluster.list_folded_ids()) == {chunk.header.id}
+    assert await cluster.send_chunk("c", chunk) == UploadProgress()
+    assert not any(cluster.nodes[machine_id].context.conditions for machine_id in MACHINE_IDS)
+
+
+@pytest.mark.parametrize("is_c_rebooted", [False, True])
+@run_on_cluster
+async def test_unreadable_table_is_kept_while_a_rebooted_peer_may_have_an_old_disk(cluster, is_c_rebooted):
+    chunk, (a, b, c), old_files = await save_delta_without_c(cluster)
+    b.disk.is_unreadable = True
+    b.restart()
+    reboot_with_files(a, old_files)
+    if is_c_rebooted:
+        c.power_off()
+    c.restart()
+
+    await assert_delta_survives(cluster, chunk)
+
+
+@run_on_cluster
+async def test_delta_survives_the_loss_of_a_disk_just_after_an_unreadable_table_is_replaced(cluster):
+    chunk, (a, b, c), _ = await save_delta_without_c(cluster)
+    cluster.network.blocked_pairs.update([("a", "c"), ("c", "a")])
+    b.disk.is_unreadable = True
+    b.restart()
+    c.restart()
+
+    def empty_disk_at_replacement(event):
+        if event["event"] == "verdicts_unreadable":
+            cluster.network.loop.call_soon(reboot_with_files, a, {})
+        cluster.events.append(event)
+
+    cluster.network.log_sink = empty_disk_at_replacement
+    await asyncio.sleep(10)
+    assert cluster.list_events("verdicts_unreadable")
+    cluster.network.blocked_pairs.subtract([("a", "c"), ("c", "a")])
+
+    await assert_delta_survives(cluster, chunk)
+
+
+@run_on_cluster
+async def test_rebooted_hub_acknowledges_deltas_until_the_operator_deletes_an_unreadable_table(cluster):
+    chunk, nodes = await save_unsubmitted_delta(cluster)
+    nodes[0].disk.unreadable_names.add("verdicts")
+    for node in nodes:
+        reboot_with_files(node, node.disk.files)
+    cluster.network.blocked_pairs.clear()
+    await asyncio.sleep(10)
+    await cluster.senders["t1"].seal_delta(build_content(10))
+    await asyncio.sleep(3 * PERIOD_S)
+    assert {delta_id.tower_id for delta_id in cluster.list_folded_ids()} == {chunk.header.id.tower_id, "t1"}
+    assert "Input/output error: 'verdicts'" in nodes[0].context.conditions["awaiting_hub_peers"]
+
+    nodes[0].disk.delete_file("verdicts")
+    await asyncio.sleep(10)
+    assert not any(node.context.conditions for node in nodes)

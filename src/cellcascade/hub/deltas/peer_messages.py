@@ -38,7 +38,7 @@ class ReplicaState(msgspec.Struct, frozen=True, kw_only=True):
     verdicts: VerdictTable
     copies: dict[DeltaId, BlobRef]
     is_outdated: bool = False
-    """Whether the machine started with a missing, corrupt or old verdict table, and has not recovered yet."""
+    """Whether the machine has not recovered yet. A peer of release 0.4.1 or earlier then keeps an unreadable table."""
 
 
 class CopyRequest(msgspec.Struct, frozen=True):

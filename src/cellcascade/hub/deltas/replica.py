@@ -184,19 +184,23 @@ class DeltaReplica:
         try:
             await self._store.load_verdicts()
         except OSError as error:  # The table may be intact, so it counts as missing only if the peers can restore it.
-            if is_resource_error(error) or not await self._can_peers_restore_verdicts():
+            if is_resource_error(error) or not await self._copy_verdicts_from_peers():
                 raise
             self._context.log.emit_event("verdicts_unreadable", "warning", error=str(error))
         await self._store.adopt_files()
         if self._store.has_watermark():
             self._votable_ids = None
 
-    async def _can_peers_restore_verdicts(self) -> bool:
+    async def _copy_verdicts_from_peers(self) -> bool:
+        """Return False unless both peers have recovered. Until then, only the own table may hold what one has lost."""
         try:
-            states = [await self._call_peer(peer_id, READ_STATE, StateRequest({})) for peer_id in self.get_peers()]
+            states = (await self._read_both_peers()).values()
         except CallError:
             return False
-        return not any(state.is_outdated for state in states)
+        if any(state.votable_ids is not None for state in states):
+            return False
+        self._store.verdicts.recover_from_peers([state.verdicts for state in states], ())
+        return True
 
     async def _recover_state(self) -> None:
         """Restore from both peers what the disk lacks or may lack."""
@@ -396,7 +400,7 @@ class DeltaReplica:
             max_horizon=max_horizon,
             verdicts=verdicts,
             copies=copies,
-            is_outdated=store.is_outdated(),
+            is_outdated=votable_ids is not None,
         )
 
     async def _handle_read_copy(self, peer: Peer, request: CopyRequest) -> BlobChunk:

@@ -78,10 +78,6 @@ class DeltaStore:
         """Return whether a restarted process would take the stored table as current."""
         return self._file.freshness is Freshness.CURRENT
 
-    def is_outdated(self) -> bool:
-        """Return whether the table that this process loaded was missing, corrupt or old, and is not recovered yet."""
-        return self._file.freshness is Freshness.OUTDATED
-
     async def set_watermark(self) -> None:
         """Cover this and every later version of `verdicts` with the watermark."""
         self._is_current = True

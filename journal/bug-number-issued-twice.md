@@ -23,6 +23,12 @@ The checker requires every number to be above all that a hub has seen.
 **Old directories.** `init` writes its time into the file `unpublished`. A day later, a first `publish` needs the report of one hub, or `exclude`.
 The empty file of an earlier release counts by its modification time.
 
+**A generation 1 that no hub holds.** Found by simulation seed 9511. The core lost its disks and watermark before any hub had polled generation 1. All hubs reported
+nothing, so the core took the fleet for new, and the next `publish` got number 1 again. Only the operator's directory knew better. A `publish` without the file
+`unpublished` now says so in an optional field, and an empty core skips numbers first. Hubs that have not reported count as excluded until they return.
+In a new fleet, a first `publish` from a pulled or partial copy of the directory therefore gets a number above a million, and needs a hub's report or `exclude`.
+The simulated operator's second `publish` no longer claims to be the first. The test is `test_generation_1_that_no_hub_holds_is_not_issued_again`.
+
 **File backups.** A watermark that was restored without a reboot was listed here as equal to a restart. For copied files that was wrong: a copy has a new change time.
 A core node records the change time of each stamp, and discards a stamp that has another one. Its disk then counts as old. Counting it as a lost watermark was not enough: two such nodes recovered without an intact third one, and lost its pins. `chown` or a move to another
 file system has the same effect.

@@ -157,12 +157,12 @@ class CoreClient:
         """Upload the blobs of `pair` that the core lacks, and return the number of the new generation.
 
         With `may_be_first`, an empty core creates generation 1 without waiting for the hubs, or for all but one if
-        `is_directory_old`. For `base_schema`, see `PublishRequest`.
+        `is_directory_old`. Without it, an empty core skips numbers. For `base_schema`, see `PublishRequest`.
         """
         contents = collect_blobs(pair.tower) | collect_blobs(pair.hub)
         spec_refs = compute_spec_ref(pair.tower.spec), compute_spec_ref(pair.hub.spec)
         request = messages.PublishRequest(
-            secrets.token_hex(16), *spec_refs, pair.gates, skip_validation, skip_canary, base_schema
+            secrets.token_hex(16), *spec_refs, pair.gates, skip_validation, skip_canary, base_schema, may_be_first
         )
         total_bytes = sum(ref.size_bytes for ref in contents)
         timeout_s = compute_disk_timeout_s(total_bytes)

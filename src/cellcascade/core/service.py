@@ -53,13 +53,15 @@ class CoreService:
             add_release_handlers(context, router, replica, reports, keyring)
             add_relay_handlers(context, transport, router)
             BackupService(context, router, replica, leadership, reports, keyring)
+            coordinator = RecoveryCoordinator(context, transport, router, replica, leadership, reports, keyring)
+            importer.skip_numbers = coordinator.skip_first_numbers
             self._runners += [
                 leadership.run,
                 importer.run,
                 PendingImports(context, replica, leadership, importer).run,
                 BranchLimit(context, replica, leadership).run,
                 InventoryService(context, transport, router, replica, leadership, intake, keyring).run,
-                RecoveryCoordinator(context, transport, router, replica, leadership, reports, keyring).run,
+                coordinator.run,
                 RoundCommitter(context, replica, leadership, self.fleet_status, intake, importer, releaser).run,
                 releaser.run,
             ]

@@ -23,7 +23,7 @@ from tests.core.recovery.test_core_loss import (
     restore_disks,
 )
 from tests.core.recovery.test_delta_survival import TWO_HUBS, exclude_hub, get_condition, set_clock_after_refusal
-from tests.core.support import MACHINE_IDS, build_pair, wait_until
+from tests.core.support import MACHINE_IDS, build_delta, build_pair, wait_until
 from tests.core.virtual_core import run_on_core
 
 YEAR_S = 365 * 86_400
@@ -278,3 +278,34 @@ async def test_command_just_after_the_boot_of_an_image_waits_for_the_hub_that_ha
     asyncio.get_running_loop().call_later(10, disconnect_machines, core, [])
 
     assert await core.client.publish_models(build_pair(2), True, True) > number
+
+
+@TOPOLOGIES
+@pytest.mark.parametrize("is_hub_absent", [False, True])
+def test_generation_1_that_no_hub_holds_is_not_issued_again(core_ids, is_hub_absent):
+    @run_on_core(run_simulated_hub, core_ids=core_ids, hub_ids=TWO_HUBS)
+    async def run_test(core):
+        nodes = [core.nodes[key] for key in (*MACHINE_IDS, *OTHER_MACHINE_IDS)]
+        for node in nodes:
+            node.power_off()
+            node.disk.restore_files({})
+            node.restart()
+        restore_disks(core)
+        await wait_until(lambda: len(core.list_events("core_state_confirmed")) == 2)
+        if is_hub_absent:
+            disconnect_machines(core, OTHER_MACHINE_IDS)
+            for core_id in core_ids:
+                core.nodes[core_id].restart()
+            await asyncio.sleep(10)
+
+        number = await core.client.publish_models(build_pair(1), may_be_first=False)
+
+        assert number > MIN_SKIPPED_GENERATIONS
+        assert core.get_snapshot().state.excluded_hub_ids == ("other",) * is_hub_absent
+        disconnect_machines(core, [])
+        await wait_until(lambda: all(node.context.metrics["generation"] == number for node in nodes))
+        await wait_until(lambda: not core.get_snapshot().state.unread_hub_ids)
+        await core.fold_deltas(build_delta(0, lineage=number))
+        assert not any(core.nodes[core_id].context.conditions for core_id in core_ids)
+
+    run_test()

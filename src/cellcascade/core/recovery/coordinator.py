@@ -78,6 +78,18 @@ class RecoveryCoordinator:
     async def run(self) -> None:
         await repeat_step(self._context, self._check_state, "commits_suspended")
 
+    async def skip_first_numbers(self, base: Snapshot) -> None:
+        """The core and the hubs looked like a new fleet, but the operator may have published to an earlier core."""
+        context, time_s = self._context, await self._reports.read_confirmed_time_s()
+        reports = await self._reports.collect_reports(base.record.epoch)
+        releases = [report.release for report in reports.values()]
+        if self._reports.may_be_restored() or any(item.sequence > base.state.release.sequence for item in releases):
+            raise RetryLaterError(f"{context.node_id} is comparing its state with the hubs")
+        state = skip_issued_numbers(base.state, releases, time_s, context.random)
+        absent_ids = tuple(sorted(context.fleet.hubs_by_id.keys() - list_majority_hubs(context.fleet, reports)))
+        state = replace(state, excluded_hub_ids=absent_ids, unread_hub_ids=absent_ids)
+        await self._replica.commit_state(base, state.update_release())
+
     async def _check_state(self) -> None:
         if self._reports.needs_recovery():
             await self._recover_if_ready()

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import dataclasses
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -52,6 +52,8 @@ class Importer:
     def __init__(
         self, context: NodeContext, router: Router, replica: Replica, leadership: Leadership, releaser: Releaser
     ) -> None:
+        self.skip_numbers: Callable[[Snapshot], Awaitable[None]]
+        """Set by the service on a site: commits a skip of numbers to an empty state."""
         self._context = context
         self._replica = replica
         self._leadership = leadership
@@ -136,7 +138,10 @@ class Importer:
             if request.request_id.startswith(RESUMED_REQUEST_PREFIX) and base.state.interrupted_import is None:
                 raise InputError("a later `rollback` or `publish` has ended the import that the core was repeating")
             canary = base.state.release.canary
-            if not (canary or base.state.release.staged) or request.skip_canary:
+            if base.state.next_generation == 1 and not request.may_be_first:
+                with contextlib.suppress(ConflictError):
+                    await self.skip_numbers(base)
+            elif not (canary or base.state.release.staged) or request.skip_canary:
                 with contextlib.suppress(ConflictError):
                     await self._commit_pair(base, pair, request, operator_id)
             elif (queued := base.state.queued_import) is None:  # Only a queued import can be superseded.

@@ -105,7 +105,7 @@ class Simulation:
                 while self._checker.read_head() is None:
                     await asyncio.sleep(self._plan.poll_interval_s)
         if self._checker.read_head() == 0:  # The core lost its disks, and every hub with a generation was excluded.
-            await first_operator.publish_models(create_model_pair(hidden_width=24))
+            await first_operator.publish_models(create_model_pair(hidden_width=24), may_be_first=False)
         first_operator.requires_hub = False  # The convergence check covers hubs that do not connect.
         await first_operator.set_paused(False)
         remaining_s = self._plan.fault_duration_s + CONVERGENCE_LIMIT_S - self._loop.time()

@@ -95,3 +95,17 @@ def test_operator_deletes_only_an_unreadable_verdict_table_for_which_a_peer_wait
 
     loop = VirtualLoop(0)
     loop.run_coroutine(run_test())
+
+
+def test_archived_branch_is_not_restorable_before_the_checker_has_read_a_state():
+    async def run_test():
+        network = VirtualNetwork(loop, draw_plan(0).fleet, lambda event: None)
+        for core_id in network.fleet.cores_by_id:
+            network.add_node(core_id, lambda node: asyncio.sleep(0))
+        checker = SimulationChecker(network)
+        checker.handle_event({"event": "branch_archived", "node": "core-a", "generation": 4})
+
+        assert checker.read_head() is None and not checker.folded_ids
+
+    loop = VirtualLoop(0)
+    loop.run_coroutine(run_test())

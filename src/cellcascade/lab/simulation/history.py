@@ -115,7 +115,8 @@ class SimulatedHistory(History):
         archive, core_disks = self.archive, [self._nodes[core_id].disk for core_id in self.fleet.cores_by_id]
 
         def is_complete(number: int, disks: list[VirtualDisk]) -> bool:
-            manifest = archive.manifests[number]
+            if (manifest := archive.manifests.get(number)) is None:  # The core has no current state that lists it.
+                return False
             specs = [manifest.tower.spec, manifest.hub.spec]
             refs = [ref for spec in specs for ref in decode_spec(archive.read_blob(spec)).list_blobs()]
             return all(

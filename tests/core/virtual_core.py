@@ -102,14 +102,15 @@ class VirtualCore:
         await service.run()
 
 
-def run_on_core(run_hub=run_idle_node, **fleet_options):
-    """Run a coroutine test in virtual time. Its first argument is a VirtualCore that has released generation 1."""
+def run_on_core(run_hub=run_idle_node, is_published=True, **fleet_options):
+    """Run a coroutine test in virtual time. Its first argument is a VirtualCore, by default with generation 1."""
     fleet = build_fleet(**{"generation_period_s": PERIOD_S, **fleet_options})
 
     def decorate_test(test):
         async def run_test(loop, arguments):
             core = VirtualCore(loop, fleet, run_hub)
-            assert await core.client.publish_models(build_pair()) == 1
+            if is_published:
+                assert await core.client.publish_models(build_pair()) == 1
             await test(core, **arguments)
 
         @functools.wraps(test)

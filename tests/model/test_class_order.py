@@ -39,3 +39,12 @@ def test_equal_order_passes_if_an_unpredictable_class_follows_a_common_class():
         tower, hub = draw_probabilities(3, 512, seed)
         tower[:, 0] = 0.02 * tower[:, 1]
         assert find_permuted_class(tower / tower.sum(axis=1, keepdims=True), hub) is None
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-class-order-beside-an-unpredictable-class.md"
+)
+def test_permutation_is_found_beside_a_weak_tower_model():
+    signal, noise = np.random.default_rng(0).normal(size=(2, 512))
+    tower, hub = (1 / (1 + np.exp(np.outer(logits, (1, -1)))) for logits in (0.4 * signal + noise, 4 * signal))
+    assert find_permuted_class(tower, hub[:, ::-1]) is not None

@@ -153,11 +153,13 @@ class CoreClient:
         may_be_first: bool = True,
         base_schema: str | None = None,
         is_directory_old: bool = False,
+        before_commit: Callable[[], None] = lambda: None,
     ) -> int:
         """Upload the blobs of `pair` that the core lacks, and return the number of the new generation.
 
         With `may_be_first`, an empty core creates generation 1 without waiting for the hubs, or for all but one if
         `is_directory_old`. Without it, an empty core skips numbers. For `base_schema`, see `PublishRequest`.
+        `before_commit` runs whenever the core has all blobs, and may therefore commit without a further response.
         """
         contents = collect_blobs(pair.tower) | collect_blobs(pair.hub)
         spec_refs = compute_spec_ref(pair.tower.spec), compute_spec_ref(pair.hub.spec)
@@ -182,6 +184,8 @@ class CoreClient:
             for ref in response.missing:
                 await upload_blob(self.transport, site_id, ref, contents[ref], report_offset)
                 remaining_bytes -= ref.size_bytes
+            if has_specs:
+                before_commit()
             return response.generation
 
         while (generation := await self.run_on_leader(advance_import)) is None:

@@ -1,6 +1,7 @@
 # A read error and one old disk lost acknowledged deltas
 
-Found by simulation seed 9637. Release 0.4.1 has the same code. Machines A and B acknowledged deltas
+Found by simulation seeds 9637 and 8487, and repeated on daemons. Release 0.4.1 has the same code.
+In the first seed, machines A and B acknowledged deltas
 while C was down. A rebooted with an old disk, and B restarted while its reads failed for a while. The deltas were never folded, and
 a tower that repeated one had it refused as stale.
 

@@ -14,6 +14,7 @@ from cellcascade.generation.transfer import PeerSource
 from cellcascade.link.budget.http_budget import compute_chunk_bytes, compute_share_mbps, estimate_wire_bytes
 from cellcascade.link.http import retransmissions
 from cellcascade.link.http import transport as transport_module
+from cellcascade.link.http.protocol import MAX_BODY_BYTES
 from cellcascade.link.http.server import HttpServer
 from cellcascade.link.http.transport import HttpTransport
 from cellcascade.link.identity.credentials import CA_CERTIFICATE_FILE, load_credentials
@@ -49,6 +50,20 @@ async def test_messages_up_to_four_chunks_arrive_intact(network, peer_id, method
     assert network.handled_requests[0].data == data
     response = await transport.call_method(peer_id, method, EchoRequest(b"abcd", transport.chunk_bytes), 20)
     assert response.data == b"abcd" * transport.chunk_bytes
+
+
+async def test_only_an_operator_may_send_a_backup_index_above_the_limit_of_a_node(network, monkeypatch):
+    await start_server(network, "core")
+    await start_server(network, "a1")
+    request, path = EchoRequest(bytes(MAX_BODY_BYTES + 1), 0), network.directory / "admin"
+    network.authority.issue_credentials(path, "admin", Role.OPERATOR)
+    async with HttpTransport.for_operator(network.fleet, load_credentials(path)) as client:
+        await client.call_method("core", OPERATOR_ECHO, request, 20)
+    assert network.handled_requests[0].data == request.data
+
+    monkeypatch.setattr(transport_module, "MAX_BODY_BYTES", 2 * MAX_BODY_BYTES)
+    with pytest.raises(RejectedError, match=f"the request exceeds {MAX_BODY_BYTES} bytes"):
+        await (await create_transport(network)).call_method("a1", ECHO, request, 20)
 
 
 async def test_errors_keep_their_type(network):

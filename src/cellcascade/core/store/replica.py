@@ -13,7 +13,15 @@ from msgspec.structs import replace
 
 from cellcascade.core.store.interface import Record, Store
 from cellcascade.core.store.ledger import Ledger, decode_ledger
-from cellcascade.core.store.replicated_blobs import PIN_PROPOSAL, MissingBlobs, Proposal, ReplicatedBlobs
+from cellcascade.core.store.replicated_blobs import (
+    PIN_PROPOSAL,
+    PIN_PROPOSAL_PART,
+    MissingBlobs,
+    Proposal,
+    ProposalPart,
+    ProposalProgress,
+    ReplicatedBlobs,
+)
 from cellcascade.core.store.state import CoreState, Snapshot
 from cellcascade.core.store.state_codec import decode_state, encode_state
 from cellcascade.core.store.verdicts import derive_verdicts
@@ -106,6 +114,7 @@ class Replica:
         self._next_read_s = 0.0
         self._finished_read: tuple[int, Exception | None] = (0, None)
         router.add_handler(PIN_PROPOSAL, self._handle_proposal)
+        router.add_handler(PIN_PROPOSAL_PART, self._handle_proposal_part)
 
     async def read_snapshot(self) -> Snapshot:
         """Return a snapshot with every commit that preceded the call.
@@ -206,6 +215,14 @@ class Replica:
         await asyncio.to_thread(self.blobs.local.check_free_space, proposal.refs)
         await self.blobs.pin_proposal(proposal)
         return MissingBlobs(await self.blobs.list_missing(proposal.refs))
+
+    async def _handle_proposal_part(self, peer: Peer, part: ProposalPart) -> ProposalProgress:
+        if part.base_version > self.snapshot.record.version:
+            await self.read_snapshot()
+        if len(refs := await self.blobs.pin_part(part)) < part.ref_count:
+            return ProposalProgress(len(refs))
+        await asyncio.to_thread(self.blobs.local.check_free_space, refs)
+        return ProposalProgress(len(refs), (await self.blobs.list_missing(refs))[: part.max_missing_count])
 
     async def _replicate_blobs(
         self, snapshot: Snapshot, contents: Sequence[bytes] = (), models: Sequence[Model] = ()

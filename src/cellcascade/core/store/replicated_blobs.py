@@ -35,11 +35,14 @@ from cellcascade.link.rpc import CallError, Method, Peer, RetryLaterError, Route
 from cellcascade.link.upload import UploadChunk, UploadProgress
 from cellcascade.model.spec import ModelPair
 from cellcascade.node.context import NodeContext
-from cellcascade.storage.blob_ref import BlobRef
+from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
 from cellcascade.storage.blob_store import RESERVE_BYTES, BlobStore, MissingBlobError
 
 MAX_PINNED_PROPOSALS = 16
 MAX_PINNED_IMPORTS = 3
+MIN_REFS_PER_CALL = 2048
+REFS_PER_CHUNK_BYTE = 1 / 32
+"""A call carries six chunks, each of 64 KiB or more. Its request and its response may each list this many blobs."""
 IMPORT_IDLE_TIMEOUT_S = 600.0
 _NO_SPACE_ERRNOS = (errno.ENOSPC, errno.EDQUOT)
 
@@ -63,7 +66,26 @@ class MissingBlobs(msgspec.Struct, frozen=True):
     refs: list[BlobRef]
 
 
+class ProposalPart(msgspec.Struct, frozen=True):
+    """The sorted blobs from index `offset` of a proposal that exceeds one call."""
+
+    base_version: int
+    proposal_id: str
+    """The hash of all `ref_count` sorted blobs, so that a later attempt resumes the transfer."""
+    ref_count: int
+    max_missing_count: int
+    offset: int
+    refs: list[BlobRef]
+
+
+class ProposalProgress(msgspec.Struct, frozen=True):
+    pinned_count: int
+    missing: list[BlobRef] = []
+    """Once all blobs are pinned, the first of those that the node lacks."""
+
+
 PIN_PROPOSAL = Method("core.pin.v1", Proposal, MissingBlobs, (Role.CORE,))
+PIN_PROPOSAL_PART = Method("core.pin_part.v1", ProposalPart, ProposalProgress, (Role.CORE,))
 
 
 def list_peer_ids(context: NodeContext) -> list[str]:
@@ -98,6 +120,8 @@ class ReplicatedBlobs:
         self._unreachable_ids: set[str] = set()
         self._source = PeerSource(transport, self._peer_ids, self._unreachable_ids)
         self._proposals: deque[Proposal] = deque(maxlen=MAX_PINNED_PROPOSALS)
+        self._split_proposals: dict[str, Proposal] = {}
+        """By proposal ID, the parts that have arrived."""
         self._imports: dict[str, _ImportPin] = {}
         self._held_refs: list[frozenset[BlobRef]] = []
         self._collection_lock = asyncio.Lock()
@@ -194,6 +218,17 @@ class ReplicatedBlobs:
                 self._proposals.append(proposal)
                 self.pin_count += 1
 
+    async def pin_part(self, part: ProposalPart) -> frozenset[BlobRef]:
+        """Pin `part` if it continues the earlier ones, and return all pinned blobs of its proposal."""
+        async with self._collection_lock:
+            earlier = self._split_proposals.pop(part.proposal_id, Proposal(part.base_version, frozenset()))
+            refs = earlier.refs.union(part.refs) if part.offset == len(earlier.refs) else earlier.refs
+            proposal = Proposal(max(part.base_version, earlier.base_version), refs)
+            items = [*self._split_proposals.items(), (part.proposal_id, proposal)]
+            self._split_proposals = dict(items[-MAX_PINNED_PROPOSALS:])
+            self.pin_count += len(items) > MAX_PINNED_PROPOSALS
+            return refs
+
     async def pin_import(self, request_id: str, refs: Iterable[BlobRef]) -> None:
         """Protect the blobs that are about to arrive, or raise InputError if they would fill the disk.
 
@@ -258,6 +293,9 @@ class ReplicatedBlobs:
                 return False
             undecided = [proposal for proposal in self._proposals if proposal.base_version >= version]
             self._proposals = deque(undecided, MAX_PINNED_PROPOSALS)
+            self._split_proposals = {
+                key: proposal for key, proposal in self._split_proposals.items() if proposal.base_version >= version
+            }
             retained = self._get_pinned_refs().union(referenced)
             return await asyncio.to_thread(self.local.collect_garbage, retained, unresolved_keys)
 
@@ -277,18 +315,36 @@ class ReplicatedBlobs:
 
     async def _send_proposal(self, peer_id: str, proposal: Proposal) -> str | None:
         """Return None on success, or a description of the error."""
-        timeout_s = compute_disk_timeout_s(sum(ref.size_bytes for ref in proposal.refs))
         try:
             # The last call confirms all blobs at once, because a peer that restarts between uploads loses its pins.
-            while missing := (await self._transport.call_method(peer_id, PIN_PROPOSAL, proposal, timeout_s)).refs:
+            while missing := await self._pin_on_peer(peer_id, proposal):
                 for ref in missing:
                     await upload_blob(self._transport, peer_id, ref, await asyncio.to_thread(self.local.map_blob, ref))
         except (CallError, OSError) as error:
             return f"{peer_id}: {error}"
         return None
 
+    async def _pin_on_peer(self, peer_id: str, proposal: Proposal) -> list[BlobRef]:
+        """Pin all blobs on `peer_id`, and return some that it lacks. The list is empty only if it holds them all."""
+        timeout_s = compute_disk_timeout_s(sum(ref.size_bytes for ref in proposal.refs))
+        max_count = max(MIN_REFS_PER_CALL, int(self._transport.chunk_bytes * REFS_PER_CHUNK_BYTE))
+        if len(proposal.refs) <= max_count:
+            return (await self._transport.call_method(peer_id, PIN_PROPOSAL, proposal, timeout_s)).refs
+        refs = await asyncio.to_thread(sorted, proposal.refs, key=lambda ref: (ref.sha256, ref.size_bytes))
+        proposal_id = compute_blob_ref(msgspec.msgpack.encode(refs)).sha256
+        offset = len(refs)  # The first call only asks for the progress.
+        while True:
+            part_refs = refs[offset : offset + max_count]
+            part = ProposalPart(proposal.base_version, proposal_id, len(refs), max_count, offset, part_refs)
+            progress = await self._transport.call_method(peer_id, PIN_PROPOSAL_PART, part, timeout_s)
+            if progress.pinned_count == len(refs):
+                return progress.missing
+            if part_refs and progress.pinned_count < offset:
+                raise RetryLaterError(f"the pins of version {proposal.base_version} ended during their transfer")
+            offset = progress.pinned_count
+
     async def _handle_upload(self, peer: Peer, chunk: UploadChunk[BlobRef]) -> UploadProgress[None]:
-        if chunk.header not in self._get_pinned_refs():
+        if not any(chunk.header in refs for refs in self._list_pins()):
             raise RetryLaterError(f"no pending commit or import names blob {chunk.header.sha256}")
         try:
             return await asyncio.to_thread(store_chunk, self.local, chunk)
@@ -306,5 +362,9 @@ class ReplicatedBlobs:
             raise InputError(f"{self._context.node_id} cannot store the blobs: {error.strerror}") from error
 
     def _get_pinned_refs(self) -> frozenset[BlobRef]:
-        pinned = (item.refs for items in (self._imports.values(), self._proposals) for item in items)
-        return frozenset().union(*self._held_refs, *pinned)
+        return frozenset().union(*self._list_pins())
+
+    def _list_pins(self) -> list[frozenset[BlobRef]]:
+        proposals = *self._proposals, *self._split_proposals.values()
+        pinned = (item.refs for items in (self._imports.values(), proposals) for item in items)
+        return [*self._held_refs, *pinned]

@@ -5,6 +5,9 @@ from cellcascade.link.call_status import CallStatus
 CALL_PATH_PREFIX = "/call/"
 MAX_CHUNK_BYTES = 1 << 20
 MAX_BODY_BYTES = 4 * MAX_CHUNK_BYTES
+MAX_UNBUDGETED_RESPONSE_BYTES = 64 << 20
+MAX_OPERATOR_BODY_BYTES = MAX_UNBUDGETED_RESPONSE_BYTES
+"""`restore` sends the index that `backup` has received, which lists every blob."""
 
 RESPONSE_LIMIT_HEADER = "Response-Limit"
 """The largest response body that the caller has paid for."""

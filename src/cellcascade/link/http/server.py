@@ -11,6 +11,7 @@ from cellcascade.link.http.protocol import (
     CALL_PATH_PREFIX,
     HTTP_STATUSES,
     MAX_BODY_BYTES,
+    MAX_OPERATOR_BODY_BYTES,
     RESPONSE_LIMIT_HEADER,
     RESPONSE_SIZE_HEADER,
     RESPONSE_TOO_LARGE_STATUS,
@@ -36,7 +37,7 @@ class HttpServer:
         self._retransmissions = RetransmissionCounter()
 
     async def run(self) -> None:
-        application = web.Application(client_max_size=MAX_BODY_BYTES + 1)
+        application = web.Application()
         application.router.add_post(CALL_PATH_PREFIX + "{name}", self._handle_call)
         runner = web.AppRunner(
             application,
@@ -62,7 +63,7 @@ class HttpServer:
     async def _handle_call(self, request: web.Request) -> web.Response:
         try:
             peer = self._authenticate_peer(request)
-            limit_bytes, body = await self._read_request(request)
+            limit_bytes, body = await self._read_request(request, peer)
             await self.wait_for_admission(peer)
             if request.transport is None:
                 raise RetryLaterError("the connection is closed")
@@ -99,14 +100,15 @@ class HttpServer:
         return certificate.peer
 
     @staticmethod
-    async def _read_request(request: web.Request) -> tuple[int, bytes]:
+    async def _read_request(request: web.Request, peer: Peer) -> tuple[int, bytes]:
+        max_bytes = MAX_OPERATOR_BODY_BYTES if peer.role is Role.OPERATOR else MAX_BODY_BYTES
         try:
             limit_bytes = int(request.headers.get(RESPONSE_LIMIT_HEADER, ""))
             async with asyncio.timeout(IDLE_CONNECTION_TIMEOUT_S):
-                return limit_bytes, await request.read()
+                return limit_bytes, await request.clone(client_max_size=max_bytes + 1).read()
         except ValueError as error:
             raise RejectedError(f"header {RESPONSE_LIMIT_HEADER} must be an integer") from error
         except web.HTTPRequestEntityTooLarge as error:
-            raise RejectedError(f"the request exceeds {MAX_BODY_BYTES} bytes") from error
+            raise RejectedError(f"the request exceeds {max_bytes} bytes") from error
         except (OSError, web.RequestPayloadError) as error:
             raise RetryLaterError("the request is incomplete") from error

@@ -30,6 +30,8 @@ from cellcascade.link.http.protocol import (
     HTTP_STATUSES,
     MAX_BODY_BYTES,
     MAX_CHUNK_BYTES,
+    MAX_OPERATOR_BODY_BYTES,
+    MAX_UNBUDGETED_RESPONSE_BYTES,
     RESPONSE_LIMIT_HEADER,
     RESPONSE_SIZE_HEADER,
     RESPONSE_TOO_LARGE_STATUS,
@@ -43,7 +45,6 @@ from cellcascade.node.context import NodeContext
 
 OPERATOR_CHUNK_BYTES = 512 << 10
 SMALL_RESPONSE_BYTES = 8 << 10
-MAX_UNBUDGETED_RESPONSE_BYTES = 64 << 20
 KEEPALIVE_TIMEOUT_S = 60.0
 CONNECT_TIMEOUT_S = 5.0
 BUSY_SITE_EXTENSION_S = 5.0
@@ -171,8 +172,8 @@ class HttpTransport(Transport):
         fleet = self._apply_fleet()
         if peer_id not in fleet.cores_by_id and peer_id not in fleet.machines_by_id:
             raise UnreachableError(f"{peer_id} is not a core or hub machine in the fleet file")
-        if len(body) > MAX_BODY_BYTES:
-            raise RejectedError(f"the {name} request has {len(body)} bytes; the limit is {MAX_BODY_BYTES}")
+        if len(body) > (max_bytes := MAX_OPERATOR_BODY_BYTES if self._context.node_id is None else MAX_BODY_BYTES):
+            raise RejectedError(f"the {name} request has {len(body)} bytes; the limit is {max_bytes}")
         host, port = fleet.get_address(self._context.node_id, peer_id)
         url = f"https://{format_endpoint(host, port)}{CALL_PATH_PREFIX}{name}"
         if self._context.node_id is None or peer_id not in fleet.cores_by_id:

@@ -72,9 +72,16 @@ def restore_core(
     text = (
         f"The core retains generations {_format_list(generations)} of the backup. Generation {released} is released.\n"
         "To release one of them, run `cellcascade rollback --to N`."
+        if generations
+        else f"Generation {released} is released."
     )
     text += "".join(f"\nGeneration {number} was left out: {reason}." for number, reason in omitted.items())
     print_result(as_json, {"generations": generations, "released": released, "omitted": omitted}, text)
+    if not generations:
+        raise InputError(
+            f"the core has left out all generations of the backup ({_format_list(list(omitted))}). "
+            "It has repeated the backup's newer commands, if any"
+        )
 
 
 def exclude_hubs(

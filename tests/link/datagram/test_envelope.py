@@ -95,3 +95,9 @@ def test_response_states_how_long_the_hub_held_the_request(session, hold_s, expe
     datagram, cipher = session.seal_request(0, b"", 1.0)
     (request,) = open_requests(create_table(), [datagram])
     assert open_response(cipher, request.seal_response(b"", HUB_CREATED_S + hold_s)) == (b"", pytest.approx(expected_s))
+
+
+def test_request_after_a_suspension_of_54_days_is_sealed_and_counts_as_late(session):
+    elapsed_s = 1300 * 3600.0
+    datagram, _ = session.seal_request(0, b"payload", elapsed_s + 1)
+    assert open_payloads(create_table(), [datagram], elapsed_s) == []

@@ -14,6 +14,8 @@ from cellcascade.link.identity.credentials import PeerCertificate
 REKEY_MISSED_HEARTBEATS = 4
 """A restarted machine asks for a new key. No response means an outage, or that the clock estimate is wrong."""
 MAX_CLOCK_DRIFT = 0.0002
+MAX_DEADLINE_MS = 2**32 - 1
+"""After a suspension of 50 days, a request can precede the heartbeat that ends the expired session."""
 
 
 class TowerSession:
@@ -39,7 +41,8 @@ class TowerSession:
             self._ciphers[channel] = derive_ciphers(self._secret, channel)
         request_cipher, response_cipher = self._ciphers[channel]
         self._counter += 1
-        header = HEADER.pack(self.session_id, self._counter, max(0, math.floor((deadline_s - self._epoch_s) * 1000)))
+        deadline_ms = math.floor((deadline_s - self._epoch_s) * 1000)
+        header = HEADER.pack(self.session_id, self._counter, min(max(0, deadline_ms), MAX_DEADLINE_MS))
         return header + request_cipher.encrypt(header, payload, None), response_cipher
 
     def synchronize_clock(self, hub_elapsed_s: float, sent_s: float, now_s: float) -> None:

@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Set
 from dataclasses import dataclass
+from typing import TypeVar
 
 from cryptography import x509
 from msgspec.structs import replace
@@ -10,7 +11,7 @@ from msgspec.structs import replace
 from cellcascade.admin.core_calls import call_majority, call_nodes, format_errors
 from cellcascade.admin.deployment import UNPUBLISHED_FILE, Deployment
 from cellcascade.admin.push_state import STATE_FILE, PushState
-from cellcascade.config.fleet import Fleet
+from cellcascade.config.fleet import CoreNode, Fleet, HubMachine
 from cellcascade.errors import InputError
 from cellcascade.link.identity.credentials import decode_certificate, format_serial
 from cellcascade.link.rpc import Empty, RejectedError, Transport, UnreachableError
@@ -19,6 +20,7 @@ from cellcascade.settings.encoding import decode_fleet, encode_fleet, verify_set
 from cellcascade.settings.messages import CORE_SCOPE, Package, Settings
 
 ScopePackages = dict[str, tuple[Settings, Package]]
+NodeT = TypeVar("NodeT", CoreNode, HubMachine)
 
 
 @dataclass(frozen=True)
@@ -67,7 +69,7 @@ async def pull_settings(deployment: Deployment, transport: Transport) -> PullRes
     serials = {record.serial for record in issued if record.id in revoked_ids}
     serials.update(format_serial(certificates[holder_id]) for holder_id in revoked_ids & certificates.keys())
     fleet = replace(
-        deployment.fleet if is_core_behind else fleet,
+        deployment.fleet if is_core_behind else _keep_unsent_watermarks(fleet, deployment.fleet, state),
         settings_version=max(newest.version, own_version),
         revoked_certificates=fleet.revoked_certificates | unsent_serials | serials | renewed_serials,
         retired_authorities=frozenset(authority.list_retired_names()),
@@ -90,6 +92,24 @@ async def pull_settings(deployment: Deployment, transport: Transport) -> PullRes
         tuple(superseded_ids),
         authority.has_overlapping_keys(),
     )
+
+
+def _keep_unsent_watermarks(fleet: Fleet, own: Fleet, state: PushState) -> Fleet:
+    """Return `fleet` with the watermark directories that `fleet migrate` has added to `own`, and no push has sent."""
+    unsent = _collect_watermarks(own)
+    for node_id in _collect_watermarks(decode_fleet(state.sent_fleet)) if state.sent_fleet else ():
+        unsent.pop(node_id, None)
+
+    def update_node(node: NodeT) -> NodeT:
+        return replace(node, watermark_directory=node.watermark_directory or unsent.get(node.id))
+
+    hubs = tuple(replace(hub, machines=tuple(update_node(node) for node in hub.machines)) for hub in fleet.hubs)
+    return replace(fleet, cores=tuple(update_node(node) for node in fleet.cores), hubs=hubs)
+
+
+def _collect_watermarks(fleet: Fleet) -> dict[str, str]:
+    nodes: list[CoreNode | HubMachine] = [*fleet.cores, *fleet.machines_by_id.values()]
+    return {node.id: node.watermark_directory for node in nodes if node.watermark_directory}
 
 
 def _list_revoked_renewals(deployment: Deployment, revoked_serials: Set[str], sent_serials: Set[str]) -> set[str]:

@@ -241,3 +241,18 @@ async def test_restore_waits_for_a_recovering_core(core):
         async with asyncio.timeout(300):
             await restore_backup(core.client, backup, reasons.append)
     assert "hub" in reasons[-1]
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@run_on_core(core_ids=SINGLE_SITE)
+async def test_single_site_reports_its_full_disk(core, is_restarted):
+    node = core.nodes["east"]
+    node.disk.is_full = True
+    if is_restarted:
+        node.restart()
+    await asyncio.sleep(5)
+    assert "disk_full" in node.context.conditions
+
+    node.disk.is_full = False
+    await asyncio.sleep(5)
+    assert "disk_full" not in node.context.conditions

@@ -1,6 +1,7 @@
 """Keeps a core node's disk equal to the committed state: repair, scrubbing, archiving and garbage collection."""
 
 import asyncio
+import contextlib
 import dataclasses
 
 import msgspec
@@ -8,6 +9,7 @@ import msgspec
 from cellcascade.core.polling import repeat_step
 from cellcascade.core.store.archiver import Archiver
 from cellcascade.core.store.interface import StoreUnavailableError
+from cellcascade.core.store.leadership import MIN_TAKEOVER_FREE_BYTES
 from cellcascade.core.store.replica import LOST_VALIDATION_ROWS, Replica
 from cellcascade.core.store.replicated_blobs import list_audit_blobs, list_essential_blobs, list_generation_blobs
 from cellcascade.core.store.state import Snapshot
@@ -48,6 +50,7 @@ class Maintenance:
         )
 
     async def _synchronize_disk(self) -> None:
+        self._report_full_disk()
         await self._blobs.expire_imports()
         await self._retry_unreadable_blobs()
         try:
@@ -67,6 +70,12 @@ class Maintenance:
         if self._completed_inputs is None:
             self._context.log.emit_event("recovery_finished", generation=snapshot.state.release.head)
         self._completed_inputs = inputs if is_collected else ()
+
+    def _report_full_disk(self) -> None:
+        with contextlib.suppress(OSError):
+            is_full = self._blobs.local.get_free_bytes() < MIN_TAKEOVER_FREE_BYTES
+            explanation = f"the data disk has less than {MIN_TAKEOVER_FREE_BYTES:,} bytes free, so commits can fail"
+            self._context.set_condition("disk_full", explanation if is_full else None)
 
     async def _retry_unreadable_blobs(self) -> None:
         local = self._blobs.local

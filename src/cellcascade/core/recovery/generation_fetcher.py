@@ -86,13 +86,14 @@ class GenerationFetcher:
         await self._blobs.replicate_proposal(Proposal(base_version, frozenset(self._fetched_refs)))
 
     def unpin_blobs(self) -> None:
-        self._blobs.unpin_import(_PIN_ID)
+        """Keep what failed attempts have downloaded for other generations, which hubs offer again."""
+        self._blobs.reduce_import(_PIN_ID, self._pinned_refs)
 
     async def _fetch_blobs(self, optional_refs: Iterable[BlobRef | None], needs_all_peers: bool = False) -> bool:
         """Download the blobs from the other core nodes, or else from the hubs. Return False if none holds one."""
         blobs, refs = self._blobs, [ref for ref in optional_refs if ref]
         self._pinned_refs.update(refs)
-        await blobs.pin_import(_PIN_ID, self._pinned_refs)
+        await blobs.pin_import(_PIN_ID, self._pinned_refs, is_cumulative=True)
         peer_ids = list_peer_ids(self._context)
         if EMPTY_LEDGER in refs:  # The machines that try an import's hub model do not download its ledger.
             await asyncio.to_thread(blobs.local.write_blob, msgspec.msgpack.encode(Ledger()))

@@ -229,11 +229,11 @@ class ReplicatedBlobs:
             self.pin_count += len(items) > MAX_PINNED_PROPOSALS
             return refs
 
-    async def pin_import(self, request_id: str, refs: Iterable[BlobRef]) -> None:
+    async def pin_import(self, request_id: str, refs: Iterable[BlobRef], is_cumulative: bool = False) -> None:
         """Protect the blobs that are about to arrive, or raise InputError if they would fill the disk.
 
         The pin ends with `unpin_import`, when newer imports displace it, or when it is neither repeated nor has
-        received data for IMPORT_IDLE_TIMEOUT_S.
+        received data for IMPORT_IDLE_TIMEOUT_S. With `is_cumulative`, the earlier blobs of `request_id` stay pinned.
         """
         refs = frozenset(refs)
         try:
@@ -241,6 +241,8 @@ class ReplicatedBlobs:
         except OSError as error:
             self._refuse_imports([request_id], error)
             raise
+        if is_cumulative and (earlier := self._imports.get(request_id)):
+            refs |= earlier.refs
         pin = await self._create_import_pin(refs)
         async with self._collection_lock:
             others = [item for item in self._imports.items() if item[0] != request_id]
@@ -250,6 +252,14 @@ class ReplicatedBlobs:
     def unpin_import(self, request_id: str) -> None:
         if self._imports.pop(request_id, None):
             self.pin_count += 1
+
+    def reduce_import(self, request_id: str, refs: Iterable[BlobRef]) -> None:
+        """Unpin `refs`. The other blobs of `request_id` stay until its pin ends."""
+        if pin := self._imports.get(request_id):
+            pin.refs = pin.refs.difference(refs)
+            self.pin_count += 1
+            if not pin.refs:
+                del self._imports[request_id]
 
     @contextlib.contextmanager
     def hold_import(self, request_id: str) -> Iterator[None]:

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from cellcascade.core.store.ledger import Ledger
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.state import CoreState, Snapshot
-from cellcascade.core.store.suspicion import merge_suspects
+from cellcascade.core.store.suspicion import list_unknown_validations, merge_suspects
 from cellcascade.errors import InputError
 from cellcascade.generation.chain import ManifestChain
 from cellcascade.generation.history import ReleaseRecord, Verdict
@@ -75,8 +75,10 @@ def adopt_records(state: CoreState, other: CoreState, chain: ManifestChain, numb
                 record = replace(record, verdict=verdict)
         records[number] = record
     history = tuple(records[number] for number in sorted(records))
-    suspects = merge_suspects(other.suspect_ancestors, state.update_release().release, chain.manifests)
-    lost = (number for number in other.inactive_validations if number not in state.released_generations)
+    release = state.update_release().release
+    suspects = merge_suspects(other.suspect_ancestors, release, chain.manifests)
+    unknown = list_unknown_validations(other.unvalidated_imports, release, chain.manifests)
+    lost = {*other.inactive_validations, *unknown}.difference(state.released_generations)
     return replace(
         state,
         history=history,

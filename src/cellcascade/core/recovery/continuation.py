@@ -10,7 +10,7 @@ from cellcascade.core.store import commands
 from cellcascade.core.store.ancestry import trace_ancestry
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.state import CoreState, Snapshot
-from cellcascade.core.store.suspicion import merge_suspects
+from cellcascade.core.store.suspicion import list_unknown_validations, merge_suspects
 from cellcascade.generation.history import Verdict
 from cellcascade.generation.manifest import Manifest, Release
 from cellcascade.generation.model_fetch import list_superseded_generations
@@ -57,13 +57,14 @@ async def continue_release(
     state = _restore_records(context, base, newest, released, known_head)
     interrupted = find_interrupted_import(base, newest, released)
     is_stage_open = interrupted != recovery.interrupted_import or released == recovery.interrupted_baseline
+    unknown = list_unknown_validations(state.unvalidated_imports, newest, base.manifests)
     state = replace(
         state,
         # The rollback then ends no stage, and continues the trial of `released`.
         release=replace(state.release, released=released, staged=None, canary=None),
         trial_baseline=recovery.trial_baseline if released == newest.released else None,
         unvalidated_imports=dict(recovery.unvalidated_imports),
-        inactive_validations=tuple(sorted({*state.inactive_validations, *recovery.inactive_validations})),
+        inactive_validations=tuple(sorted({*state.inactive_validations, *recovery.inactive_validations, *unknown})),
         suspect_ancestors=merge_suspects(state.suspect_ancestors, newest, base.manifests),
         interrupted_import=interrupted,
         interrupted_baseline=state.next_generation if released and is_stage_open else None,
@@ -91,12 +92,15 @@ def _restore_records(
         elif record.verdict == "in_trial" or is_outdated or (record.verdict == "replaced" and number in served):
             record = replace(record, verdict=verdict, reason=_LOST_REASON)
         records[number] = record
-    for _, ancestor in recovery.failed_ancestors:
+    ancestry = trace_ancestry(manifests, released)
+    for number, ancestor in sorted(recovery.failed_ancestors, key=lambda item: item[0] not in named):
         if ancestor in records and records[ancestor].verdict not in ("unhealthy", "rejected"):
             reason = "it had failed before the core lost its state"
-            records[ancestor] = replace(records[ancestor], verdict="unhealthy", reason=reason)
+            is_discarded = number not in named and ancestor > ancestry.end and ancestor not in ancestry.numbers
+            verdict = "rejected" if is_discarded else "unhealthy"
+            records[ancestor] = replace(records[ancestor], verdict=verdict, reason=reason)
     earlier = set(state.released_generations)
-    if (end := trace_ancestry(manifests, released).end) > known_head:
+    if (end := ancestry.end) > known_head:
         # A rollback whose manifest no node holds may have discarded the generations before the gap.
         for number in [number for number in earlier - named if number < end]:
             earlier.remove(number)

@@ -33,6 +33,8 @@ RELEASED_INACTIVE_COUNT = 32
 """The newest of `inactive_validations`. They stay listed without their weights, which a hub or a backup may return."""
 RELEASED_SUSPECT_COUNT = 32
 """The newest suspect imports. A release lists them even if it uses none of their generations."""
+RELEASED_FAILED_COUNT = 32
+"""Likewise, the newest failed imports. An old disk or a backup may list them as healthy."""
 RESUMED_REQUEST_PREFIX = "resume-import-"
 """Marks the requests with which the core itself repeats `interrupted_import`."""
 NO_RELEASE = Release(sequence=0, head=0, released=0)
@@ -229,10 +231,14 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
         unvalidated = sorted(item for item in self.unvalidated_imports.items() if item[0] in self.retained)
         suspects = {key: key for key in sorted(set(self.suspect_ancestors.values()))[-RELEASED_SUSPECT_COUNT:]}
         suspects |= {key: ancestor for key, ancestor in self.suspect_ancestors.items() if key in numbers}
+        ancestors = set(self.failed_ancestors.values())
+        imports = [item.generation for item in self.history if item.kind == "import" and item.generation in ancestors]
+        failed = {key: key for key in imports[::-1][:RELEASED_FAILED_COUNT]}
+        failed |= {key: ancestor for key, ancestor in self.failed_ancestors.items() if key in numbers}
         return RecoveryRecord(
             command_sequences=tuple(commands.get_command_sequences(release).items()),
             healthy=tuple(number for number in numbers if self.get_verdict(number) == "healthy"),
-            failed_ancestors=tuple(item for item in sorted(self.failed_ancestors.items()) if item[0] in numbers),
+            failed_ancestors=tuple(sorted(failed.items())),
             suspect_ancestors=tuple(sorted(suspects.items())),
             trial_baseline=self.trial_baseline,
             unvalidated_imports=tuple(unvalidated[-RELEASED_UNVALIDATED_COUNT:]),

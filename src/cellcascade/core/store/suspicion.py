@@ -1,8 +1,9 @@
 """Derives `CoreState.suspect_ancestors` from any of its entries. This module does no I/O."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 from cellcascade.generation.manifest import Manifest, Release
+from cellcascade.generation.recovery_record import RecoveryRecord
 
 
 def extend_suspects(suspects: Mapping[int, int], manifests: Mapping[int, Manifest]) -> dict[int, int]:
@@ -27,3 +28,12 @@ def merge_suspects(earlier: Mapping[int, int], release: Release, manifests: Mapp
     used = {earlier.get(number or 0) for number in (release.released, release.rollback_target, recovery.trial_baseline)}
     ended = used - {*current.values(), *dict(recovery.unvalidated_imports)}
     return extend_suspects({key: value for key, value in earlier.items() if value not in ended} | current, manifests)
+
+
+def list_unknown_validations(imports: Iterable[int], release: Release, manifests: Mapping[int, Manifest]) -> list[int]:
+    """Return the unvalidated `imports` of an old disk or a backup about whose validation `release` says nothing."""
+    origins = extend_suspects(own_origins := {number: number for number in imports}, manifests)
+    recovery = release.recovery or RecoveryRecord()
+    known = {origins.get(key or 0) for key in (release.released, release.rollback_target, recovery.trial_baseline)}
+    known.update(dict(recovery.unvalidated_imports), dict(recovery.failed_ancestors).values())
+    return [number for number in own_origins if number not in known]

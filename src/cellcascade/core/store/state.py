@@ -301,7 +301,7 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
         if subject == commands.MODELS:
             state = replace(state, interrupted_import=None, interrupted_baseline=None)
         if not request_id.startswith(RESUMED_REQUEST_PREFIX):
-            state = replace(state, release=commands.record_command(state.release, subject))
+            state = replace(state, release=commands.record_command(state.release, subject, state.min_generation))
         return state.update_release()
 
     def get_request_result(self, request_id: str) -> int | None:

@@ -35,6 +35,7 @@ activation can wait for 31 s. Nothing changes on the decision path. Time from a 
 | Cannot be installed | Not measured; it resumes its generation | Until a rollback, another release, or the other hub's return or removal |
 
 The last wait has no timeout, because serving after one would be the wrong answer again.
+The first form of this fix [held polls for too long](bug-long-round-trip-reboot-stays-not-ready.md); that file has the later times.
 
 **Open.** The former hub is cut off from the core when the restored tower calls, and has not heard of the move before. That holds for
 a push that it missed too. Take two histories in which that hub loses the core at the same time. In one, the tower is switched off. In the other, it

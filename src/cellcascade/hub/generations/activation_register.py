@@ -61,9 +61,9 @@ class ActivationRegister:
                 await self._writer.submit_item(None)
                 await consume_event(fleet_changed, fleet.distribution.poll_interval_s)
 
-    async def fetch_record(self, tower_id: str, rehome_count: int) -> ActivationRecord | None:
+    async def fetch_record(self, tower_id: str, rehome_count: int, hold_s: float) -> ActivationRecord | None:
         """Return the record for a tower that has restarted, unless it may have moved since."""
-        if self.get_record(tower_id, rehome_count) and not await self._moves.refresh_moves():
+        if self.get_record(tower_id, rehome_count) and not await self._moves.refresh_moves(hold_s):
             self._withheld_ids.add(tower_id)
             return None
         self._withheld_ids.discard(tower_id)

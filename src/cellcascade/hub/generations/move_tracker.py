@@ -17,6 +17,8 @@ from cellcascade.node.site_tasks import run_for_each_site
 REPORT_INTERVAL_S = 10.0
 MIN_REPORT_INTERVAL_S = 0.2
 REPORT_TIMEOUT_S = 6.0
+MAX_PLAIN_POLL_WAIT_S = 0.05
+"""Half of an INVOKE's hold time. A later response needs a second round trip, which the tower's timeout excludes."""
 
 
 @dataclass
@@ -63,15 +65,26 @@ class MoveTracker:
             for site_id in self._context.fleet.site_ids
         )
 
-    async def refresh_moves(self) -> bool:
+    async def refresh_moves(self, hold_s: float) -> bool:
         """Return whether `get_foreign_count` covers every earlier move, or the hub is cut off from the core.
 
         Otherwise the core confirms releases, which give a tower a bound that no move invalidates.
+        `hold_s` is that of the tower's poll. If it is 0, the wait is too short to show that no site responds.
         """
         settings, request_count = self._context.fleet.distribution, self._request_report()
         timeout_s = min(settings.poll_timeout_s, MAX_LONG_POLL_S) / 2
-        if await self._changed.wait_until(lambda: self._completed_request_count >= request_count, timeout_s):
+
+        def is_complete() -> bool:
+            return self._completed_request_count >= request_count
+
+        if not hold_s:
+            return await self._changed.wait_until(is_complete, min(timeout_s, MAX_PLAIN_POLL_WAIT_S))
+        if await self._changed.wait_until(is_complete, timeout_s) or self._is_cut_off():
             return True
+        return await self._changed.wait_until(is_complete, hold_s - timeout_s)
+
+    def _is_cut_off(self) -> bool:
+        settings = self._context.fleet.distribution
         silence_s = asyncio.get_running_loop().time() - max(self._state.core_contact_time, self._state.start_time)
         return silence_s > settings.poll_interval_s + 2 * settings.poll_timeout_s
 

@@ -105,7 +105,7 @@ class HubGenerationSync:
         else:
             if self._register.is_record_withheld(peer.node_id):
                 end_time = loop.time()  # A long poll would delay the record.
-            activation = await self._register.fetch_record(peer.node_id, poll.rehome_count)
+            activation = await self._register.fetch_record(peer.node_id, poll.rehome_count, poll.hold_ms / 1000)
 
         def has_newer_release() -> bool:
             return state.release is not None and state.release.sequence > (poll.release_sequence or 0)

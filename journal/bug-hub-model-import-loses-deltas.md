@@ -15,6 +15,9 @@ Found by two models that tested the core's recovery on daemons. The operator had
 
 The last condition also covers an import of an older tower model, which has an empty ledger and equals an ancestor of the tip.
 
+A third model published an older export again. Only the last four generations were searched for its tower model, so the import got an empty ledger. Its
+first fold replaced the tip, and `delta show` later said `expired`. The importer now searches all retained generations, which include the tips.
+
 **Cost.** A hub can keep the repeated generation beside the import; they share the tower model. Hub machines of release 0.4.1 or earlier still hide the tip.
 
 **Test.** `tests/core/recovery/test_hub_model_imports.py`.

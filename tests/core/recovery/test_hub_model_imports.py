@@ -16,8 +16,8 @@ from tests.core.support import build_delta, build_pair, wait_until
 from tests.core.virtual_core import run_on_core
 
 
-async def publish_hub_model(core, generation=None):
-    pair = dataclasses.replace(await core.client.fetch_models(generation), hub=build_pair(1).hub)
+async def publish_hub_model(core):
+    pair = dataclasses.replace(await core.client.fetch_models(), hub=build_pair(1).hub)
     return await core.client.publish_models(pair, True, True)
 
 
@@ -64,13 +64,15 @@ async def test_import_with_deltas_becomes_a_tip_only_if_no_tip_has_them(core):
 
 
 @pytest.mark.parametrize("is_rolled_back", [False, True], ids=["inherited ledger", "empty ledger, rolled back"])
-@run_on_core(run_simulated_hub, core_ids=("east",))
+@run_on_core(run_simulated_hub, core_ids=("east",), retained_generations=4)
 async def test_backup_keeps_its_generations_after_an_import_of_a_hub_model(core, is_rolled_back):
     for sequence in range(44):
         await core.fold_deltas(build_delta(sequence, sample_row_count=0))
         if sequence == 1:
             await write_backup(core.client, backup := VirtualDisk())
-    lineage = await publish_hub_model(core, 35 if is_rolled_back else None)
+        if sequence == 33:
+            expired = await core.client.fetch_models()
+    lineage = await (core.client.publish_models(expired, True, True) if is_rolled_back else publish_hub_model(core))
     assert (core.get_snapshot().head.ledger == EMPTY_LEDGER) == is_rolled_back
     if is_rolled_back:
         lineage = await core.client.roll_back(45)
@@ -82,3 +84,16 @@ async def test_backup_keeps_its_generations_after_an_import_of_a_hub_model(core,
 
     snapshot = core.get_snapshot()
     assert 4 not in snapshot.manifests and {2, 3} <= set(snapshot.state.retained)
+
+
+@run_on_core(core_ids=("east",))
+async def test_export_that_is_published_after_other_models_keeps_its_deltas(core):
+    await core.fold_deltas(delta := build_delta(0))
+    exported = await core.client.fetch_models()
+    for seed in range(1, 6):
+        await core.client.publish_models(build_pair(seed), True, True)
+    lineage = await core.client.publish_models(exported, True, True)
+
+    await core.fold_deltas(build_delta(1, lineage))
+
+    assert list_containing_tips(core, delta) == [lineage + 1]

@@ -13,14 +13,13 @@ from cellcascade.config.learning import LearningSettings
 from cellcascade.core.release.releaser import Releaser
 from cellcascade.core.release.trusted_rows import read_trusted_rows
 from cellcascade.core.store.leadership import Leadership
-from cellcascade.core.store.ledger import Ledger
+from cellcascade.core.store.ledger import EMPTY_LEDGER, Ledger
 from cellcascade.core.store.replica import ConflictError, Replica, Successor, Transition
 from cellcascade.core.store.replicated_blobs import Proposal
 from cellcascade.core.store.state import RESUMED_REQUEST_PREFIX, CoreState, QueuedImport, Snapshot
 from cellcascade.core.validation.child_process import ResultT, run_in_child
 from cellcascade.core.validation.import_precision import validate_import_precision
 from cellcascade.core.validation.model_checks import validate_import
-from cellcascade.delta.records import MAX_STALENESS
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.model_store import load_model
@@ -270,10 +269,12 @@ def _check_unpaused_canary(state: CoreState) -> None:
 
 
 def _find_repeated_generation(base: Snapshot, pair: ModelPair) -> Manifest | None:
-    """Return the recent generation with the tower model of `pair`, whose deltas the import therefore contains."""
-    released, tower_spec = base.released, compute_spec_ref(pair.tower.spec)
-    if released is not None and released.feature_count == pair.hub.spec.feature_count:
-        for number in reversed(base.state.retained[-1 - MAX_STALENESS :]):
-            if (manifest := base.manifests[number]).lineage == released.lineage and manifest.tower.spec == tower_spec:
-                return manifest
-    return None
+    """Return a retained generation with the tower model of `pair`, whose deltas the import therefore contains.
+
+    A fold into the import replaces every branch tip with that model, so a tip's ledger takes precedence.
+    """
+    tower_spec, tips = compute_spec_ref(pair.tower.spec), base.state.branch_tips
+    candidates = [base.manifests[key] for key in base.state.retained if base.manifests[key].tower.spec == tower_spec]
+    return max(
+        candidates, key=lambda item: (item.number in tips, item.ledger != EMPTY_LEDGER, item.number), default=None
+    )

@@ -1,7 +1,7 @@
 """Finds the generations that must be kept because no other one contains their deltas. This module does no I/O.
 
 Folds make a tree of tower models. It branches at each rollback and rejected round, and an import starts a new one
-unless it repeats a recent tower model, whose ledger it then inherits.
+unless it repeats a retained tower model, whose ledger it then inherits.
 """
 
 from collections.abc import Mapping, Sequence

@@ -13,4 +13,4 @@ would not do: it would also discard a pin that the core had lost, and with it a 
 or from a span that ended before this version, can still return after 16 further `unpin` commands. A release of bounded size must forget
 something, and an extra pin loses nothing.
 
-**Test.** `tests/core/recovery/test_forgotten_unpins.py`.
+**Test.** `tests/core/recovery/test_forgotten_unpins.py`. Its `xfail` shows the remainder.

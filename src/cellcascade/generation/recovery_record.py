@@ -8,7 +8,10 @@ class RecoveryRecord(msgspec.Struct, frozen=True, kw_only=True, array_like=True)
     """For each subject of an operator's command, the sequence of the release that first had its newest command."""
     healthy: tuple[int, ...] = ()
     failed_ancestors: tuple[tuple[int, int], ...] = ()
-    """Both cover the released generation, its rollback target and the baseline of its trial."""
+    """Both cover the released generation, its rollback target and the baseline of its trial.
+
+    `failed_ancestors` also lists the newest failed imports.
+    """
     trial_baseline: int | None = None
     unvalidated_imports: tuple[tuple[int, int | None], ...] = ()
     interrupted_import: int | None = None

@@ -51,3 +51,14 @@ def test_merge_tells_a_lost_pin_from_one_that_a_later_recovery_has_unpinned():
         merged = commands.merge_commands(own, [other])
         assert merged.pinned == commands.merge_commands(lost, [merged]).pinned == (2,)
     assert not commands.has_newer_command(seen.release, state.release)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-forgotten-unpin.md")
+def test_pin_from_before_many_recoveries_does_not_return():
+    old = set_pinned(CoreState(), 1, True)
+    state = set_pinned(old, 1, False)
+    for number in range(100, 100 + UNPIN_COUNT):
+        release = replace(state.release, sequence=number * commands.MAX_RELEASES_PER_GENERATION)
+        state = set_pinned(set_pinned(CoreState(release=release, min_generation=number), number, True), number, False)
+
+    assert commands.merge_commands(state.release, [old.release]).pinned == ()

@@ -20,12 +20,14 @@ def add_move_handler(context: NodeContext, router: Router) -> None:
         highest = {key: fleet.towers_by_id[key].rehome_count for key in counts if key in fleet.towers_by_id}
         machine_counts = Counter[str]()
         for hub in fleet.hubs:
-            for machine in hub.machines:
-                if reported := reported_counts.get(machine.id):
-                    for tower_id in reported.keys() & counts.keys():
-                        highest[tower_id] = max(highest.get(tower_id, 0), reported[tower_id])
-                if machine.id in report_times and now - report_times[machine.id] < MOVE_REPORT_LIFETIME_S:
-                    machine_counts[hub.id] += 1
+            machine_ids = [machine.id for machine in hub.machines if machine.id in report_times]
+            current_ids = [key for key in machine_ids if now - report_times[key] < MOVE_REPORT_LIFETIME_S]
+            machine_counts[hub.id] = len(current_ids)
+            # A quorum supersedes a dead machine's report, which may list a move that has been reverted.
+            for machine_id in current_ids if len(current_ids) >= ACTIVATION_QUORUM else machine_ids:
+                reported = reported_counts[machine_id]
+                for tower_id in reported.keys() & counts.keys():
+                    highest[tower_id] = max(highest.get(tower_id, 0), reported[tower_id])
         other_hub_ids = fleet.hubs_by_id.keys() - {fleet.get_hub(peer.node_id).id}
         return MoveStatus(
             {tower_id: count for tower_id, count in highest.items() if count > counts[tower_id]},

@@ -127,3 +127,17 @@ async def test_rollback_ends_the_wait_for_a_target_that_cannot_be_loaded_while_a
     await asyncio.sleep(60)
     assert "tower-0" not in cluster.active
     await cluster.wait_for_towers(cluster.core.roll_back(1), 10, ["tower-0"])
+
+
+@use_cluster
+async def test_report_of_a_dead_machine_does_not_outlast_a_reverted_move(cluster):
+    await add_second_hub(cluster)
+    move_tower(cluster)
+    await asyncio.sleep(30)
+    cluster.nodes["new-a"].lose_power()
+    for node_id in (*NEW_MACHINE_IDS[1:], "tower-0"):
+        cluster.nodes[node_id].context.set_fleet(cluster.network.fleet)
+    await asyncio.sleep(60)
+    cluster.partition_nodes(["core"])
+    cluster.restart_node("tower-0", keep_watermark=False)
+    await cluster.wait_for_towers(1, 10, ["tower-0"])

@@ -51,6 +51,9 @@ class TowerGenerationState:
     def get_active(self) -> int:
         return self._activations[-1] if self._activations else 0
 
+    def get_previous(self) -> int:
+        return self._activations[0] if len(self._activations) > 1 else 0
+
     def explain_wait(self) -> str | None:
         """Return what the tower awaits in order not to go backwards, if that keeps it from serving."""
         if self._lowest_permitted is None:
@@ -119,6 +122,8 @@ class TowerGenerationState:
         lowest = self._lowest_permitted
         assert lowest is not None and number >= lowest, f"generation {number} is below the lowest permitted, {lowest}"
         self._lowest_permitted, self._bound_search = number + 1, None
+        if not self._activations and 0 < self._stored_activation < number:
+            self._activations.append(self._stored_activation)  # Its model is the previous one, and stays on the disk.
         self._activations.append(number)
 
     def is_target(self, number: int) -> bool:

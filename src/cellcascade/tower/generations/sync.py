@@ -14,7 +14,7 @@ from cellcascade.generation.chain import list_release_generations
 from cellcascade.generation.manifest import Manifest, ModelRef, Release, Signed
 from cellcascade.generation.messages import ACTIVATION_QUORUM, POLL_HUB, RECORD_ACTIVATION, WATCH_HUB, Activation
 from cellcascade.generation.model_fetch import ModelFetcher, list_download_inputs
-from cellcascade.generation.model_store import copy_model, list_model_blobs
+from cellcascade.generation.model_store import copy_model, list_model_blobs, save_model
 from cellcascade.generation.signing import decode_signed, verify_record
 from cellcascade.generation.transfer import BlobUnavailableError, PeerSource
 from cellcascade.generation.waiting import SYNC_ERRORS, CancelScope, consume_event
@@ -79,6 +79,10 @@ class TowerGenerationSync:
         """The last generation that could not be activated. It does not interrupt a download."""
         self._recent_models: dict[BlobRef, Model] = {}
         """The active model and those that a rollback may restore, by spec. Reading 40 MB again takes up to a second."""
+        self._previous_spec: BlobRef | None = None
+        """The previous model, if the disk was full. It stays in `_recent_models` until the next activation."""
+        self._evicted_specs: set[BlobRef] = set()
+        """The keys of `_recent_models` whose files were deleted because the disk was full."""
         self._patched_model: Model | None = None
         """The result of the last download, kept until the next activation so that it need not be read again."""
 
@@ -279,9 +283,18 @@ class TowerGenerationSync:
                 self._state.handle_download_finish(manifest.number)
         except OSError as error:
             self._state.handle_download_failure(manifest.number)
-            if error.errno in (errno.ENOSPC, errno.EDQUOT) and self._state.is_target(manifest.number):
+            is_disk_full = error.errno in (errno.ENOSPC, errno.EDQUOT) and self._state.is_target(manifest.number)
+            if is_disk_full and await self._download_scope.run_operation(self._load_previous_model()):
                 await self._collect_garbage(unfinished=manifest, is_disk_full=True)
             raise
+
+    async def _load_previous_model(self) -> None:
+        """Copy the previous model into memory, so that a rollback can restore it after its files are deleted."""
+        if manifest := self._store.manifests.get(self._state.get_previous()):
+            spec_ref = self._previous_spec = manifest.tower.spec
+            if spec_ref not in self._recent_models:
+                with contextlib.suppress(*SYNC_ERRORS):
+                    self._recent_models[spec_ref] = await run_job(copy_model, self._blobs, spec_ref)
 
     async def _activate_generation(self, number: int) -> None:
         manifest = self._store.manifests[number]
@@ -313,7 +326,7 @@ class TowerGenerationSync:
             gates=[gate.summarize_for_log() for gate in manifest.gates],
         )
         switch_generation()
-        self._recent_models[spec_ref] = model
+        self._recent_models[spec_ref], self._previous_spec = model, None
 
     async def _record_at_hub(self, number: int) -> None:
         activation = Activation(number, self._get_record_key())
@@ -363,8 +376,12 @@ class TowerGenerationSync:
         specs = [manifests[number].tower.spec for number in sorted(numbers) if number in manifests]
         release = self._state.release
         restorable = {self._state.get_active(), *list_release_generations(release)} & numbers & manifests.keys()
-        restorable_specs = {manifests[number].tower.spec for number in restorable}
-        self._recent_models = {ref: model for ref, model in self._recent_models.items() if ref in restorable_specs}
+        restorable_specs = {self._previous_spec, *(manifests[number].tower.spec for number in restorable)}
+        if is_disk_full:
+            self._evicted_specs.update(self._recent_models.keys() - specs)
+        else:
+            self._recent_models = {ref: model for ref, model in self._recent_models.items() if ref in restorable_specs}
+            self._evicted_specs.intersection_update(self._recent_models)
 
         async def delete_files() -> None:
             await self._store.prune_manifests(
@@ -372,8 +389,17 @@ class TowerGenerationSync:
             )
             history = [manifest.tower for manifest in manifests.values()]
             await run_job(_delete_blobs, self._blobs, specs, unfinished.tower.spec if unfinished else None, history)
+            await self._save_active_model()
 
         await self._collections.submit_operation(delete_files)
+
+    async def _save_active_model(self) -> None:
+        """Write the active model if a rollback restored it after its files were deleted. Each collection retries."""
+        manifest = self._store.manifests.get(self._state.get_active())
+        if manifest and (spec_ref := manifest.tower.spec) in self._evicted_specs:
+            with contextlib.suppress(OSError):
+                await run_job(save_model, self._blobs, self._recent_models[spec_ref])
+                self._evicted_specs.discard(spec_ref)
 
 
 def _delete_blobs(blobs: BlobStore, specs: list[BlobRef], unfinished: BlobRef | None, history: list[ModelRef]) -> None:

@@ -67,3 +67,27 @@ async def test_patch_that_returns_later_joins_its_generation_in_the_archive(core
     node.disk.write_file(name := f"blobs/{patch.sha256}", data)
 
     await wait_until(lambda: node.archive.files.get(name) == data)
+
+
+@pytest.mark.parametrize("lost_blob", ["patch", "receipt"])
+@run_on_core(run_simulated_hub, core_ids=("east",), retained_generations=2)
+async def test_generation_without_an_audit_blob_outlasts_an_archive_outage(core, lost_blob):
+    node = core.nodes["east"]
+    node.archive.is_full = True
+    delta, pair, number = await fold_into_new_lineage(core, 1)
+    manifest = core.get_snapshot().manifests[number]
+    node.disk.delete_file(f"blobs/{(manifest.tower.patch if lost_blob == 'patch' else manifest.receipt).sha256}")
+    await upload_delta(core, later_delta := build_delta(2, manifest.lineage))
+    await find_generation(core, later_delta)  # Generation `number` is now no branch tip.
+    for seed in range(2, 6):
+        await core.client.publish_models(build_pair(seed), True, True)
+        await asyncio.sleep(10)
+    await asyncio.sleep(30)
+    assert number not in core.get_snapshot().state.retained
+
+    node.archive.is_full = False
+    await wait_until(lambda: "archive_failed" not in node.context.conditions)
+
+    assert any(name.startswith(f"{number}.") for name in node.archive.list_files("manifests"))
+    await core.client.roll_back(to=number)
+    assert await count_folds(core, delta, pair) == 1

@@ -103,12 +103,13 @@ class Archiver:
     def _archive_generation(self, archive: BlobStore, name: str, signed: Signed) -> bool:
         """Return False while the generation awaits a blob. Nothing fetches the blobs of one that is not retained.
 
-        A receipt or patch in `unavailable_refs` does not delay the manifest, because a rollback needs neither.
+        A receipt or patch that no repair will fetch does not delay the manifest, because a rollback needs neither.
         """
         local, manifest = self._blobs.local, msgspec.msgpack.decode(signed.body, type=Manifest)
         refs, audit_refs = list_generation_blobs(local, manifest), list_audit_blobs(manifest)
         missing = {ref for ref in refs if not local.has_blob(ref)}
-        if missing <= self.unavailable_refs.intersection(audit_refs):
+        is_retained = manifest.number in self._retained_numbers  # Read once: the event loop replaces the set.
+        if missing.issubset(audit_refs) and (not is_retained or missing <= self.unavailable_refs):
             if archive.disk.get_size(f"manifests/{name}") is None:
                 if refs != list_generation_blobs(local, manifest):  # A spec has just arrived.
                     return False
@@ -116,7 +117,7 @@ class Archiver:
                 archive.disk.write_file(f"manifests/{name}", msgspec.msgpack.encode(signed))
             late_refs = [ref for ref in audit_refs if ref not in missing and not archive.has_file(ref.sha256)]
             self._copy_blobs(archive, manifest, late_refs)
-        if any(manifest.number in self._retained_numbers or local.has_file(ref.sha256) for ref in missing):
+        if any(is_retained or local.has_file(ref.sha256) for ref in missing):
             return False
         with contextlib.suppress(OSError):  # A damaged inode must not delay the other generations.
             self._context.disk.delete_file(f"{QUEUE_DIRECTORY}/{name}")

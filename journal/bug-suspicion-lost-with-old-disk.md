@@ -10,7 +10,6 @@ copied none. A recovery also only added entries, so an old disk brought back a r
 lists the newest 32 suspect imports, also those that it does not use. The suspicions of an old disk or a backup are adopted, unless the newer release uses
 that import and lists it as neither suspect nor unvalidated.
 
-**Cost.** Up to 32 more entries in an existing field of the release. If the fleet has left an import since its refutation, the suspicion of an old disk
-or a backup returns. That import's generations then show as `unverified`.
+**Cost.** Up to 32 more entries in an existing field of the release. A [refuted suspicion can return](bug-refuted-suspicion-returns.md) if the core has lost the refutation.
 
 **Test.** `tests/core/recovery/test_lost_suspicion.py`.

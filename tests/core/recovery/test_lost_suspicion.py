@@ -95,3 +95,48 @@ async def test_refuted_suspicion_does_not_return(core, medium):
 
     assert not await get_suspicion(core)
     assert {2, 3, core.get_snapshot().released.number} <= await list_healthy_generations(core)
+
+
+async def refute_suspicion(core):
+    await fold_samples(core, *(build_delta(index, 2, 200, f"t{index}") for index in (1, 2)))
+    assert not await get_suspicion(core)
+
+
+async def leave_import(core):
+    """Publish until the release uses no generation of import 2."""
+    for seed in (2, 3):
+        await wait_for_verdict(core, await core.client.publish_models(build_pair(seed), skip_validation=True))
+
+
+@pytest.mark.parametrize("is_rolled_back", [False, True])
+@run_on_core(run_simulated_hub)
+async def test_restore_keeps_the_refutation_of_the_running_core(core, is_rolled_back):
+    await publish_unvalidated(core, pair := build_pair(1))
+    await fold_samples(core, build_delta(0, 2, tower_id="t0", rows=select_contradicting_rows(pair)))
+    assert await get_suspicion(core)
+    await write_backup(core.client, backup := VirtualDisk())
+    await refute_suspicion(core)
+    if is_rolled_back:
+        await core.client.roll_back(1)
+    await leave_import(core)
+
+    await restore_backup(core.client, backup)
+
+    assert not core.get_snapshot().state.suspect_ancestors
+
+
+@pytest.mark.parametrize("medium", ["old_disk", "backup"])
+@run_on_core(run_simulated_hub)
+async def test_towers_can_refute_a_suspicion_again_whose_result_is_lost(core, medium):
+    await publish_unvalidated(core, pair := build_pair(1))
+    await fold_samples(core, build_delta(0, 2, tower_id="t0", rows=select_contradicting_rows(pair)))
+    restore_state = await save_state(core, medium)
+    await refute_suspicion(core)
+    await leave_import(core)
+    await restore_state()
+
+    await core.client.roll_back(2)
+    number = core.get_snapshot().released.number
+    await fold_samples(core, *(build_delta(index + 2, number, 200, f"t{index}") for index in (1, 2)))
+
+    assert not core.get_snapshot().state.suspect_ancestors

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from cellcascade.core.store.ledger import Ledger
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.state import CoreState, Snapshot
-from cellcascade.core.store.suspicion import list_unknown_validations, merge_suspects
+from cellcascade.core.store.suspicion import extend_suspects, list_unknown_validations, merge_suspects
 from cellcascade.errors import InputError
 from cellcascade.generation.chain import ManifestChain
 from cellcascade.generation.history import ReleaseRecord, Verdict
@@ -76,7 +76,7 @@ def adopt_records(state: CoreState, other: CoreState, chain: ManifestChain, numb
         records[number] = record
     history = tuple(records[number] for number in sorted(records))
     release = state.update_release().release
-    suspects = merge_suspects(other.suspect_ancestors, release, chain.manifests)
+    suspects = merge_suspects(_omit_ended_suspicions(state, other, chain), release, chain.manifests)
     unknown = list_unknown_validations(other.unvalidated_imports, release, chain.manifests)
     lost = {*other.inactive_validations, *unknown}.difference(state.released_generations)
     return replace(
@@ -86,6 +86,15 @@ def adopt_records(state: CoreState, other: CoreState, chain: ManifestChain, numb
         suspect_ancestors=suspects | state.suspect_ancestors,
         inactive_validations=tuple(sorted({*state.inactive_validations, *lost})),
     )
+
+
+def _omit_ended_suspicions(state: CoreState, other: CoreState, chain: ManifestChain) -> dict[int, int]:
+    """Return the suspects of `other`, except those of an import that `state` has kept and has finished validating."""
+    suspects = extend_suspects(other.suspect_ancestors, chain.manifests)
+    kept = (key for key in state.retained if key >= state.loss_min_generation or key in state.released_generations)
+    undecided = {*state.suspect_ancestors.values(), *state.unvalidated_imports, *state.inactive_validations}
+    ended = set(map(suspects.get, kept)) - undecided
+    return {key: ancestor for key, ancestor in suspects.items() if ancestor not in ended}
 
 
 def build_returned_record(context: NodeContext, state: CoreState, manifest: Manifest) -> ReleaseRecord:

@@ -214,7 +214,7 @@ class Importer:
         inputs = pair, current, samples, self._context.fleet.learning, trusted_rows, request.skip_validation
         is_validated, gates = await asyncio.to_thread(lambda: self._evaluate_models(_validate_pair, *inputs))
         pair = dataclasses.replace(pair, gates=gates)
-        repeated = _find_repeated_generation(base, pair)
+        ledger = await self._read_inherited_ledger(base, pair)
         lineage = base.state.next_generation
         if base.released is None or request.skip_canary:
             transition: Transition = partial(CoreState.release_head, lineage=lineage)
@@ -226,7 +226,7 @@ class Importer:
             cause=f"publish{options} by {operator_id}",
             lineage=lineage,
             pair=pair,
-            ledger=await self._replica.read_ledger(base, repeated) if repeated else Ledger(),
+            ledger=ledger,
             samples=samples,
             release_generation=transition,
             request_id=request.request_id,
@@ -238,6 +238,16 @@ class Importer:
             baseline = None if request.skip_canary else state.trial_baseline or state.release.released or None
             state = replace(state, unvalidated_imports=state.unvalidated_imports | {state.next_generation: baseline})
         await self._replica.commit_generation(base.replace_state(state), successor)
+
+    async def _read_inherited_ledger(self, base: Snapshot, pair: ModelPair) -> Ledger:
+        """Return the ledger of a generation that `pair` repeats, or an empty one if no core node holds any."""
+        for manifest in _list_repeated_generations(base, pair):
+            try:
+                return await self._replica.read_ledger(base, manifest)
+            except CallError as error:
+                if not self._replica.blobs.is_loss(error):
+                    raise
+        return Ledger()
 
 
 def _validate_pair(
@@ -268,13 +278,13 @@ def _check_unpaused_canary(state: CoreState) -> None:
         raise InputError(f"generation {canary} is a paused canary; resume releases or roll it back first")
 
 
-def _find_repeated_generation(base: Snapshot, pair: ModelPair) -> Manifest | None:
-    """Return a retained generation with the tower model of `pair`, whose deltas the import therefore contains.
+def _list_repeated_generations(base: Snapshot, pair: ModelPair) -> list[Manifest]:
+    """Return the retained generations with the tower model of `pair`, whose deltas the import therefore contains.
 
-    A fold into the import replaces every branch tip with that model, so a tip's ledger takes precedence.
+    A fold into the import replaces every branch tip with that model, so the tips come first.
     """
     tower_spec, tips = compute_spec_ref(pair.tower.spec), base.state.branch_tips
     candidates = [base.manifests[key] for key in base.state.retained if base.manifests[key].tower.spec == tower_spec]
-    return max(
-        candidates, key=lambda item: (item.number in tips, item.ledger != EMPTY_LEDGER, item.number), default=None
+    return sorted(
+        candidates, key=lambda item: (item.number in tips, item.ledger != EMPTY_LEDGER, item.number), reverse=True
     )

@@ -5,6 +5,8 @@ import errno
 from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass
 
+import msgspec
+
 from cellcascade.background.jobs import run_job
 from cellcascade.background.objects import BackgroundObject
 from cellcascade.errors import InputError
@@ -15,8 +17,11 @@ from cellcascade.generation.model_store import list_model_blobs, load_spec
 from cellcascade.generation.transfer import BlobUnavailableError, ChunkSource, download_blob
 from cellcascade.model.spec import Model
 from cellcascade.node.context import NodeContext
-from cellcascade.storage.blob_ref import BlobRef
+from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
 from cellcascade.storage.blob_store import BlobStore, MissingBlobError
+
+_EMPTY_LEDGER = compute_blob_ref(msgspec.msgpack.encode({"hubs": {}, "format_version": 2}))
+"""Equals the core's `EMPTY_LEDGER`. Hubs do not decode ledgers."""
 
 
 @dataclass(frozen=True)
@@ -65,6 +70,20 @@ def list_superseded_generations(descendant: Manifest, history: Collection[Manife
         return item.tower.spec == descendant.tower.spec and item.number < descendant.number and has_ledger
 
     return {item.number for item in history if item.tower.spec in ancestors or is_repeated(item)}
+
+
+def list_inherited_generations(descendant: Manifest, history: Collection[Manifest]) -> set[int]:
+    """Return the superseded generations whose deltas the ledger of `descendant` has inherited too.
+
+    An import has an empty ledger if the core did not retain the generation that it repeats.
+    """
+    numbers = list_superseded_generations(descendant, history)
+    superseded = [item for item in history if item.number in numbers]
+    lineages = {descendant.lineage, *(item.lineage for item in superseded if item.kind == "learned")}
+    start = max(
+        (item.number for item in history if item.number in lineages and item.ledger == _EMPTY_LEDGER), default=0
+    )
+    return {item.number for item in superseded if item.number >= start or item.ledger == _EMPTY_LEDGER}
 
 
 class ModelFetcher:

@@ -6,7 +6,8 @@ import dataclasses
 import pytest
 
 from cellcascade.admin.backup import restore_backup, write_backup
-from cellcascade.core.store.branches import add_branch_tip
+from cellcascade.core.release import importer
+from cellcascade.core.store.branches import add_branch_tip, list_contained_tips
 from cellcascade.core.store.ledger import EMPTY_LEDGER, decode_ledger
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.lab.simulation.disk import VirtualDisk
@@ -97,3 +98,36 @@ async def test_export_that_is_published_after_other_models_keeps_its_deltas(core
     await core.fold_deltas(build_delta(1, lineage))
 
     assert list_containing_tips(core, delta) == [lineage + 1]
+
+
+@run_on_core(core_ids=("east",))
+async def test_export_of_a_generation_with_a_lost_ledger_can_be_published(core):
+    await core.fold_deltas(build_delta(0))
+    exported, ledger = await core.client.fetch_models(), core.get_snapshot().head.ledger
+    await core.fold_deltas(build_delta(1))
+    core.nodes["east"].disk.delete_file(f"blobs/{ledger.sha256}")
+
+    async with asyncio.timeout(120):
+        number = await core.client.publish_models(exported, True, True)
+
+    assert core.get_snapshot().released.number == number
+
+
+@run_on_core(run_simulated_hub, core_ids=("east",))
+async def test_fold_into_an_import_with_an_empty_ledger_replaces_no_tip(core, monkeypatch):
+    """As if the export were published before a hub or a backup has returned its generation."""
+    monkeypatch.setattr(importer, "_list_repeated_generations", lambda base, pair: [])
+    await asyncio.sleep(5)
+    await core.fold_deltas(delta := build_delta(0))
+    lineage = await publish_hub_model(core)
+    snapshot = core.get_snapshot()
+    assert snapshot.head.ledger == EMPTY_LEDGER
+    assert not list_contained_tips([2], lineage, snapshot.manifests)
+
+    for sequence in (1, 2):
+        await core.fold_deltas(build_delta(sequence, lineage))
+
+    snapshot = core.get_snapshot()
+    assert snapshot.state.branch_tips == add_branch_tip([lineage + 2], 2, snapshot.manifests) == (2, lineage + 2)
+    await lose_core_disks(core)
+    assert list_containing_tips(core, delta) == [2]

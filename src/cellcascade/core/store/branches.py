@@ -8,7 +8,7 @@ from collections.abc import Mapping, Sequence
 
 from cellcascade.core.store.ledger import EMPTY_LEDGER
 from cellcascade.generation.manifest import Manifest
-from cellcascade.generation.model_fetch import list_superseded_generations
+from cellcascade.generation.model_fetch import list_inherited_generations
 
 
 def is_import_without_deltas(manifest: Manifest) -> bool:
@@ -25,13 +25,13 @@ def add_branch_tip(tips: Sequence[int], number: int, manifests: Mapping[int, Man
         return tuple(tips)
     if manifest.kind == "import" and any(
         (tip.tower.spec, tip.ledger) == (manifest.tower.spec, manifest.ledger)
-        or number in list_superseded_generations(tip, history)
+        or number in list_inherited_generations(tip, history)
         for tip in map(manifests.__getitem__, tips)
     ):
         return tuple(tips)  # The import may not pass its trial, so it replaces no tip that has its deltas.
-    descendants = (tip for tip in reversed(tips) if number in list_superseded_generations(manifests[tip], history))
+    descendants = (tip for tip in reversed(tips) if number in list_inherited_generations(manifests[tip], history))
     newest = next(descendants, number)
-    replaced = {newest, *list_superseded_generations(manifests[newest], history)}
+    replaced = {newest, *list_inherited_generations(manifests[newest], history)}
     start = max([index + 1 for index, tip in enumerate(tips) if tip in replaced], default=0)
     end = next((index for index in range(start, len(tips)) if tips[index] > number), len(tips))
     return (*(tip for tip in tips[:end] if tip not in replaced), newest, *tips[end:])
@@ -39,6 +39,7 @@ def add_branch_tip(tips: Sequence[int], number: int, manifests: Mapping[int, Man
 
 def list_contained_tips(tips: Sequence[int], number: int, manifests: Mapping[int, Manifest]) -> list[int]:
     """Return the tips that a fold into generation `number` replaces. If there are none, the fold adds a tip."""
-    manifest = manifests[number]
-    ancestors = list_superseded_generations(manifest, manifests.values())
+    if (manifest := manifests[number]).ledger == EMPTY_LEDGER:
+        return []
+    ancestors = list_inherited_generations(manifest, manifests.values())
     return [tip for tip in tips if tip in ancestors or manifests[tip].tower.spec == manifest.tower.spec]

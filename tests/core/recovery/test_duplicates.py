@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from cellcascade.admin.backup import restore_backup, write_backup
+from cellcascade.core.recovery.duplicates import drop_duplicate_branch, find_duplicate_generations
 from cellcascade.core.store.ledger import decode_ledger
 from cellcascade.generation.signing import sign_record
 from cellcascade.lab.simulation.daemons import KEYRING, run_simulated_hub
@@ -304,3 +305,28 @@ async def test_backup_keeps_its_generations_although_hubs_lack_the_manifests_sin
 
     snapshot = core.get_snapshot()
     assert 4 not in snapshot.manifests and {2, 3} <= set(snapshot.state.retained)
+
+
+@pytest.mark.parametrize("command", ["rollback", "publish"])
+@run_on_core(core_ids=("east",))
+async def test_ledger_that_descends_from_an_inexact_one_proves_no_second_fold(core, command):
+    replica = core.services["east"].replica
+    base = await replica.read_snapshot()
+    old = replace(base.head, has_exact_ledger=False)
+    base.manifests[1], base.signed_manifests[1] = old, sign_record(old, KEYRING)
+    await replica.commit_snapshot(base)
+    pair = await core.client.fetch_models()
+    await core.fold_deltas(delta := build_delta(0))
+    lineage = await (
+        core.client.roll_back(1) if command == "rollback" else core.client.publish_models(pair, True, True)
+    )
+    await core.fold_deltas(build_delta(1, lineage))
+    await core.client.publish_models(build_pair(1), True, True)
+    base = await replica.read_snapshot()
+    tip = base.manifests[lineage + 1]
+    assert delta.id in await replica.read_ledger(base, tip)
+    recovered = replace(base.state, min_generation=100)
+    lost = replace(recovered, retained=(tip.number,)).update_release(branch_tips=(tip.number,))
+
+    assert await drop_duplicate_branch(replica, base.replace_state(recovered)) is None
+    assert not await find_duplicate_generations(replica, base.replace_state(lost), [2])

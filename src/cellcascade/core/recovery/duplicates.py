@@ -14,6 +14,7 @@ from cellcascade.core.store.state import Snapshot
 from cellcascade.delta.records import DeltaId, Receipt
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.model_fetch import list_superseded_generations
+from cellcascade.storage.blob_ref import BlobRef
 
 
 async def find_duplicate_generations(
@@ -47,7 +48,8 @@ async def find_duplicate_generations(
     for number in candidates:
         delta_ids = await _read_delta_ids(replica, base, number)
         for tip in tips:
-            if is_on_other_branch(number, tip) and any(delta_id in ledgers[tip] for delta_id in delta_ids):
+            is_exact = _is_ledger_exact(manifests, (tip, *ancestors[tip]), number)
+            if is_exact and is_on_other_branch(number, tip) and any(delta_id in ledgers[tip] for delta_id in delta_ids):
                 refolded[number] = tip
         if inherited := sorted(ancestors[number] & refolded.keys()):
             refolded.setdefault(number, refolded[inherited[0]])
@@ -98,7 +100,11 @@ async def drop_duplicate_branch(replica: Replica, base: Snapshot) -> Snapshot | 
                 break
             ledgers = ledgers or {key: await replica.read_ledger(base, manifests[key]) for key in tips}
             others = [
-                ledgers[key] for key in tips if key != tip and _is_traced_past(manifests, ancestors[key], fold.number)
+                ledgers[key]
+                for key in tips
+                if key != tip
+                and _is_traced_past(manifests, ancestors[key], fold.number)
+                and _is_ledger_exact(manifests, ancestors[key], fold.number)
             ]
             delta_ids = await _read_delta_ids(replica, base, fold.number)
             if not (delta_ids and all(any(delta_id in ledger for ledger in others) for delta_id in delta_ids)):
@@ -128,6 +134,20 @@ def _is_traced_past(manifests: Mapping[int, Manifest], ancestors: Iterable[int],
     # An import after the first fold only repeats a tower model. Its ancestry does not start there.
     before_folds = itertools.takewhile(lambda key: manifests[key].kind != "learned", keys)
     return keys[0] < number or any(is_import_without_deltas(manifests[key]) for key in before_folds)
+
+
+def _is_ledger_exact(manifests: Mapping[int, Manifest], ancestors: Iterable[int], number: int) -> bool:
+    """Return whether the ledger of the last of `ancestors` lists a delta of `number` only if its weights contain it.
+
+    A successor of a generation without an exact ledger inherits the core's, which lists the deltas of all branches.
+    """
+    ledger_refs: set[BlobRef | None] = {EMPTY_LEDGER}
+    for manifest in map(manifests.__getitem__, sorted(ancestors)):
+        is_later_copy = manifest.kind != "learned" and manifest.number > number
+        if not manifest.has_exact_ledger or (is_later_copy and manifest.ledger not in ledger_refs):
+            return False
+        ledger_refs.add(manifest.ledger)
+    return True
 
 
 async def _read_delta_ids(replica: Replica, base: Snapshot, number: int) -> list[DeltaId]:

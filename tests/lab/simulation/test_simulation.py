@@ -1,4 +1,5 @@
 import asyncio
+import errno
 import json
 import os
 import subprocess
@@ -13,6 +14,7 @@ from cellcascade.lab.simulation.loop import VirtualLoop
 from cellcascade.lab.simulation.network import VirtualNetwork
 from cellcascade.lab.simulation.plan import draw_plan
 from cellcascade.lab.simulation.run import simulate_seed
+from cellcascade.storage.disk import describe_read_errors
 from tests.lab.simulation.mutations import VIOLATED_PROMISES
 
 
@@ -54,7 +56,10 @@ def test_commit_that_is_not_above_a_learned_head_violates_content_hash(number, e
     assert checker.violations.counts["content_hash"] == expected
 
 
-@pytest.mark.parametrize("obstacle", [None, "decided", "readable", "unreported", "peer_copy", "tower_copy"])
+@pytest.mark.parametrize(
+    "obstacle",
+    [None, "delta_acknowledged", "delta_saved", "readable", "unreported", "other_name", "peer_copy", "tower_copy"],
+)
 def test_operator_deletes_only_the_unreadable_last_copy_of_an_undecided_delta(obstacle):
     async def run_test():
         network = VirtualNetwork(loop, draw_plan(0).fleet, lambda event: None)
@@ -64,13 +69,17 @@ def test_operator_deletes_only_the_unreadable_last_copy_of_an_undecided_delta(ob
         if obstacle != "readable":
             node.disk.unreadable_names.add("deltas/id")
         if obstacle != "unreported":
-            node.context.conditions["deltas_unreadable"] = "deltas/id"
+            error = OSError(errno.EIO, "Input/output error", "deltas/id2" if obstacle == "other_name" else "deltas/id")
+            node.context.conditions["deltas_unreadable"] = describe_read_errors([str(error)], "deltas")
+        checker = SimulationChecker(network)
+        if obstacle in ("delta_acknowledged", "delta_saved"):
+            checker.handle_event({"event": obstacle, "node": node_ids[0], "delta_id": "id"})
         if obstacle == "peer_copy":
             peer.disk.write_file("deltas/id", b"payload")
         if obstacle == "tower_copy":
             tower.disk.write_file("outbox/id", b"payload")
 
-        delete_unreadable_deltas(network, {"id"} if obstacle == "decided" else set())
+        delete_unreadable_deltas(network, checker.list_decided_ids())
 
         assert node.disk.list_files("deltas") == (["id"] if obstacle else [])
 

@@ -22,6 +22,8 @@ class SimulationChecker:
         self.violations, self.archive = self._history.violations, self._history.archive
         self.acknowledged_ids: set[str] = set()
         self.refused_ids: set[str] = set()
+        self.saved_ids: set[str] = set()
+        """The deltas that a hub has acknowledged, even if their tower has not received that response."""
         self.folded_ids: set[str] = set()
         self.decisions: list[tuple[str, LabelledRows, Records]] = []
         self.served_generations: dict[str, int] = {}
@@ -60,6 +62,8 @@ class SimulationChecker:
                 self.served_generations[node_id] = max(self.served_generations.get(node_id, 0), generation)
             case "delta_acknowledged":
                 self.acknowledged_ids.add(event["delta_id"])
+            case "delta_saved":
+                self.saved_ids.add(event["delta_id"])
             case "delta_refused":
                 self.refused_ids.add(event["delta_id"])
 
@@ -83,6 +87,9 @@ class SimulationChecker:
         if len(self._list_delta_ids(served)) < sum(len(archive.receipts[number].entries) for number in served):
             self._add_violation("exactly_once", "the head contains a delta twice")  # This ends the run early.
         return head
+
+    def list_decided_ids(self) -> set[str]:
+        return self.acknowledged_ids | self.saved_ids | self.refused_ids | self.folded_ids
 
     def count_archived_deltas(self) -> int:
         """Return the number of deltas that are only in archived branches beyond `release.retained_branches`."""

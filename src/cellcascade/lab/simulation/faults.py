@@ -38,16 +38,18 @@ TRIGGER_EVENTS = (
 
 
 def delete_unreadable_deltas(network: VirtualNetwork, decided_ids: Container[str]) -> None:
-    """Follow the runbook for each undecided delta whose only copy a hub machine reports as unreadable."""
+    """Follow the runbook for each undecided delta whose only copy the condition of a hub machine names."""
     for node in map(network.nodes.__getitem__, network.fleet.machines_by_id):
         others = [other for other in network.nodes.values() if other is not node]
+        explanation = node.context.conditions.get("deltas_unreadable", "")
         names = {
             f"deltas/{delta_id}"
             for delta_id in node.disk.list_files("deltas")
             if delta_id not in decided_ids
+            and f"'deltas/{delta_id}'" in explanation
             and not any(other.disk.files.keys() & {f"deltas/{delta_id}", f"outbox/{delta_id}"} for other in others)
         } & node.disk.unreadable_names
-        if names and "deltas_unreadable" in node.context.conditions:
+        if names:
             node.process.kill()
             for name in sorted(names):
                 node.disk.delete_file(name)

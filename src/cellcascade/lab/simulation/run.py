@@ -113,7 +113,7 @@ class Simulation:
             self._convergence_s = self._loop.time() - self._plan.fault_duration_s
             archive_task = asyncio.create_task(self._add_archive_at_branch_limit())
             table_deletion = self._loop.call_later(CONVERGENCE_LIMIT_S / 6, delete_unreadable_verdicts, self._network)
-            deletion = self._loop.call_later(CONVERGENCE_LIMIT_S / 2, self._delete_unreadable_deltas)
+            deletion = asyncio.create_task(self._delete_unreadable_deltas())
             await self._wait_until_empty(self._list_unfinished_work, CONVERGENCE_LIMIT_S + 3 * self._plan.period_s)
             archive_task.cancel()
             table_deletion.cancel()
@@ -130,9 +130,12 @@ class Simulation:
                 for node in core_nodes:
                     node.restart()
 
-    def _delete_unreadable_deltas(self) -> None:
-        checker = self._checker
-        delete_unreadable_deltas(self._network, checker.acknowledged_ids | checker.refused_ids | checker.folded_ids)
+    async def _delete_unreadable_deltas(self) -> None:
+        """Repeat the step, because the condition names one file at a time."""
+        await asyncio.sleep(CONVERGENCE_LIMIT_S / 2)
+        while True:
+            delete_unreadable_deltas(self._network, self._checker.list_decided_ids())
+            await asyncio.sleep(self._plan.poll_interval_s)
 
     async def _wait_until_empty(self, list_problems: Callable[[], list[str]], timeout_s: float) -> bool:
         """Report a `convergence` violation if problems remain after `timeout_s`. Return False on any violation."""

@@ -16,4 +16,4 @@ that has not recovered reports `is_outdated`, so peers of earlier releases wait 
 [operator](../docs/runbook.md#a-disk-returns-read-errors) must move the file. The machines cannot tell that case from the one above. Until then, the two peers acknowledge
 and submit deltas, and the horizon stays. The simulated operator now takes that step, but only while a peer waits.
 
-**Test.** `tests/hub/deltas/test_read_errors.py`
+**Test.** `tests/hub/deltas/test_read_errors.py`, where an expected failure shows the cost.

@@ -144,3 +144,15 @@ async def test_rebooted_hub_acknowledges_deltas_until_the_operator_deletes_an_un
     nodes[0].disk.delete_file("verdicts")
     await asyncio.sleep(10)
     assert not any(node.context.conditions for node in nodes)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-unreadable-verdicts-replaced-by-old-disk.md")
+@run_on_cluster
+async def test_machines_recover_from_an_unreadable_table_while_a_peer_has_rebooted_without_a_watermark(cluster):
+    _, (a, b, _) = await save_unsubmitted_delta(cluster)
+    a.disk.unreadable_names.add("verdicts")
+    a.restart()
+    reboot_with_files(b, b.disk.files)
+    cluster.network.blocked_pairs.clear()
+    await asyncio.sleep(10 * PERIOD_S)
+    assert [key for key in MACHINE_IDS if "awaiting_hub_peers" in cluster.nodes[key].context.conditions] == []

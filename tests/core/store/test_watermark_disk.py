@@ -8,9 +8,11 @@ import pytest
 
 from cellcascade.core.store import watermark_disk
 from cellcascade.core.store.checkpoint import CHECKPOINT_NAME
-from cellcascade.core.store.watermark_disk import ORIGIN_NAME, WatermarkDisk
+from cellcascade.core.store.watermark_disk import ORIGIN_NAME, STAMP_NAME, WatermarkDisk
 from cellcascade.storage.file_disk import FileDisk
+from cellcascade.storage.spare_file_disk import SPARE_DIRECTORY
 from cellcascade.storage.watermarked_file import Freshness, WatermarkedFile
+from tests.storage.test_spare_file_disk import fail_file_creation
 
 
 @pytest.fixture(autouse=True)
@@ -52,3 +54,36 @@ def test_crash_before_the_origin_is_written_keeps_the_checkpoint_current(tmp_pat
     path.unlink() if origin == "missing" else path.write_bytes(earlier * (origin == "earlier"))
 
     assert open_checkpoint(tmp_path).freshness is Freshness.CURRENT
+
+
+@pytest.mark.parametrize("has_spares", [False, True])
+def test_restored_files_are_not_current_on_a_full_file_system(tmp_path, monkeypatch, has_spares):
+    node, backup = tmp_path / "node", tmp_path / "backup"
+    open_checkpoint(node).write_record(1, True)
+    shutil.copytree(node, backup, ignore=None if has_spares else shutil.ignore_patterns(SPARE_DIRECTORY))
+    shutil.rmtree(node)
+    time.sleep(0.05)
+    shutil.copytree(backup, node)
+
+    with monkeypatch.context() as patch:
+        fail_file_creation(patch)
+        files = [open_checkpoint(node) for _ in range(2)]
+
+    assert [file.freshness for file in files] == [Freshness.OUTDATED] * 2
+    files[-1].write_record(2, True)
+    files[-1].freshness = Freshness.OUTDATED
+    assert files[-1].read_record() == 2 and files[-1].freshness is Freshness.CURRENT
+    assert open_checkpoint(node).freshness is Freshness.CURRENT
+
+
+def test_stamp_that_was_written_to_a_full_file_system_is_distinguished_from_its_copy(tmp_path, monkeypatch):
+    disk = WatermarkDisk(tmp_path)
+    disk.write_file(STAMP_NAME, b"the first")
+    fail_file_creation(monkeypatch)
+
+    disk.write_file(STAMP_NAME, b"second")
+
+    assert not WatermarkDisk(tmp_path).clear_restored_stamp()
+    time.sleep(0.05)
+    (tmp_path / STAMP_NAME).write_bytes(b"second")
+    assert WatermarkDisk(tmp_path).clear_restored_stamp()

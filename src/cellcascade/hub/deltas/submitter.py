@@ -23,6 +23,7 @@ from cellcascade.delta.messages import (
     Overlap,
 )
 from cellcascade.delta.records import Delta, DeltaId, Refusal
+from cellcascade.generation.jumps import count_generations
 from cellcascade.generation.view import GenerationView
 from cellcascade.hub.deltas.replica import DeltaReplica
 from cellcascade.hub.deltas.store import DeltaStore
@@ -218,13 +219,14 @@ class DeltaSubmitter:
         return list(builders.values())
 
     def _count_generations(self, base: int, head: int) -> int:
-        """Return the staleness of a delta, without the numbers that the core has last skipped."""
-        if not base < (first := self._status.min_generation) <= head:
-            return head - base
-        last = base
-        while last + 1 < first and self._view.get_manifest(last + 1):
-            last += 1
-        return last - base + head - first + 1
+        """Return the staleness of a delta, without the numbers that the release lists or the core has last skipped."""
+        jumps, first = self._view.get_jumps(), self._status.min_generation
+        if not base < first <= head or any(before < first <= after for before, after in jumps):
+            return count_generations(base, head, jumps)
+        last, successors = base, dict(jumps)
+        while (number := successors.get(last, last + 1)) < first and self._view.get_manifest(number):
+            last = number
+        return count_generations(base, last, jumps) + 1 + count_generations(first, head, jumps)
 
     async def _submit_batch(self, site_id: str, builder: BatchBuilder, horizon: int) -> None:
         batch = await asyncio.to_thread(builder.build_batch)

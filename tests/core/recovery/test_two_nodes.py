@@ -75,3 +75,34 @@ async def test_third_node_with_a_watermark_ends_the_wait_for_the_hubs(core):
         await core.client.publish_models(build_pair(1))
     core.nodes["east"].restart()
     assert await core.client.publish_models(build_pair(1)) == 2
+
+
+@pytest.mark.parametrize("seed", [0, 3])
+@pytest.mark.parametrize("rebooted_ids", [("east", "witness"), ("west", "witness")])
+@run_on_core(run_simulated_hub)
+async def test_rebooted_nodes_form_one_cluster_with_a_third_node_on_a_slow_link(core, rebooted_ids, seed):
+    await asyncio.sleep(5)
+    random = core.network.loop.random
+    core.network.draw_delay_s = lambda: 0.3 * random.random()
+    core.events.clear()
+    for core_id in rebooted_ids:
+        core.nodes[core_id].power_off()
+    await asyncio.sleep(random.random())
+    for core_id in rebooted_ids:
+        core.nodes[core_id].restart()
+
+    await core.client.set_paused(True)
+
+    assert sorted(event["node"] for event in core.list_events("etcd_started")) == sorted(CORE_IDS)
+
+
+@run_on_core(run_simulated_hub)
+async def test_rebooted_nodes_continue_without_a_third_node_that_answers_but_has_a_full_disk(core):
+    await asyncio.sleep(5)
+    core.nodes["east"].disk.is_full = True
+    for node in map(core.nodes.get, CORE_IDS):
+        node.power_off()
+        node.restart()
+
+    async with asyncio.timeout(15):
+        await core.client.set_paused(True)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Callable
 
 from cellcascade.core.store.checkpoint import CheckpointFile, is_restored_state
@@ -34,6 +35,11 @@ from cellcascade.storage.watermarked_file import Freshness
 
 STATUS_TIMEOUT_S = 1.5
 MAX_FAILED_START_COUNT = 2
+REACHABLE_PEER_TIMEOUT_FACTOR = 3
+"""For how many peer timeouts two nodes that are not CURRENT wait for a third that answers, but has not stopped yet.
+
+Its join request would dissolve their cluster. The time covers one failed store request and its restart delay.
+"""
 QUORUM_CONDITION = "awaiting_core_nodes"
 FAILURE_CONDITION = "etcd_failed"
 
@@ -115,6 +121,7 @@ class EtcdSupervisor:
             raise
         own_status = Stopped(f"{self._context.random.getrandbits(64):016x}", checkpoint)
         loop, node_id = asyncio.get_running_loop(), self._context.node_id
+        reachable_end_s = math.inf
         while True:
             while self._refusing_ids:
                 self._set_status(Stopped(own_status.nonce))  # No peer proposes a cluster with this status.
@@ -127,7 +134,10 @@ class EtcdSupervisor:
                 return None
             if bootstrap := propose_bootstrap(node_id, statuses, self._get_unix_time_s()):
                 is_complete = len(bootstrap.nonces) == MEMBER_COUNT or bootstrap.state.freshness is Freshness.CURRENT
-                is_due = (is_complete or loop.time() > self._startup_end_s) and not self._unpolled_ids
+                reachable_timeout_s = REACHABLE_PEER_TIMEOUT_FACTOR * self._peer_timeout_s
+                reachable_end_s = min(reachable_end_s, loop.time() + reachable_timeout_s)
+                end_s = reachable_end_s if len(statuses) == MEMBER_COUNT else self._startup_end_s
+                is_due = (is_complete or loop.time() > end_s) and not self._unpolled_ids
                 if is_due and not self._refusing_ids and await self._are_stopped(statuses):
                     return bootstrap
             await asyncio.sleep(self._poll_interval_s)

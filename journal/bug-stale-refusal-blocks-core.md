@@ -11,4 +11,8 @@ quorum pings its peers every 2 s, so that it notices a new refusal.
 **Cost.** One small call between core nodes (`etcd.ping.v1`). A node whose fleet file lacks a peer stops that peer's member, even if the peer has a quorum.
 So a site that returns with a file from before the replacement of another node stops commits, until it has the current settings.
 
-**Test.** `test_refusal_does_not_outlast_a_cluster_with_the_refusing_node` in `tests/core/recovery/test_regrown_core.py`.
+**A peer that was stopped.** The refusal outlasts the peer, as a second model that read the code suspected. That stays: a removed node sees the same while the
+remaining site is down, and a timeout would let it form a second core. But a node that was refused from its start logged nothing, and the condition told even a removed
+node's operator to give the peer the old fleet file. The node now logs `core_node_refused`. The event, the condition and the runbook give the remedy for both cases.
+
+**Test.** The tests that start with `test_refusal_` in `tests/core/recovery/test_regrown_core.py`.

@@ -286,3 +286,26 @@ async def test_refusal_does_not_outlast_a_cluster_with_the_refusing_node(core):
     core.nodes["witness"].restart()
 
     await core.client.set_paused(True)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@run_on_core(run_simulated_hub)
+async def test_refusal_by_a_stopped_node_is_logged_with_a_remedy_that_restores_the_quorum(core, is_restarted):
+    await asyncio.sleep(5)
+    core.network.blocked_pairs.update((machine_id, "east") for machine_id in MACHINE_IDS)
+    restart_with_cores(core, "east", ["east"])
+    for core_id in CORE_IDS[1:] if is_restarted else ():
+        core.nodes[core_id].restart()
+    await asyncio.sleep(10)
+    core.nodes["east"].process.kill()
+
+    with pytest.raises(UnreachableError):
+        await core.client.set_paused(True)
+
+    events = core.list_events("core_node_refused")
+    assert sorted(event["node"] for event in events) == ["west", "witness"]
+    for event in events:
+        assert "of east does not list" in event["reason"] and "stop it and then restart this node" in event["reason"]
+        assert event["reason"] in core.nodes[event["node"]].context.conditions["awaiting_core_nodes"]
+        core.nodes[event["node"]].restart()
+    await core.client.set_paused(True)

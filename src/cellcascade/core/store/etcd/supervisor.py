@@ -44,6 +44,13 @@ QUORUM_CONDITION = "awaiting_core_nodes"
 FAILURE_CONDITION = "etcd_failed"
 
 
+def _describe_refusal(peer_id: str) -> str:
+    return (
+        f"the fleet file of {peer_id} does not list this node. If this node was removed, keep it stopped. "
+        "Otherwise, restart that peer with the current fleet file, or stop it and then restart this node"
+    )
+
+
 class EtcdSupervisor:
     def __init__(
         self,
@@ -197,10 +204,7 @@ class EtcdSupervisor:
         has_quorum = isinstance(status, Running) and status.has_quorum
         self._context.metrics["store_has_quorum"] = float(has_quorum)
         if self._refusing_ids and not has_quorum:
-            self._context.conditions[QUORUM_CONDITION] = (
-                f"no quorum: the fleet file of {min(self._refusing_ids)} does not list this node, so it may run "
-                "another core; restart it with this node's fleet file or, if it is gone, start a replacement"
-            )
+            self._context.conditions[QUORUM_CONDITION] = f"no quorum: {_describe_refusal(min(self._refusing_ids))}"
             return
         if has_quorum or len(statuses) == MEMBER_COUNT:
             self._context.conditions.pop(QUORUM_CONDITION, None)
@@ -241,8 +245,9 @@ class EtcdSupervisor:
                     self._record_refusal(peer_id, error)
 
     def _record_refusal(self, peer_id: str, error: CallError) -> None:
-        if str(error).endswith(UNLISTED_NODE_ERROR.format(self._context.node_id)):
+        if str(error).endswith(UNLISTED_NODE_ERROR.format(self._context.node_id)) and peer_id not in self._refusing_ids:
             self._refusing_ids.add(peer_id)
+            self._context.log.emit_event("core_node_refused", "error", reason=_describe_refusal(peer_id))
 
     async def _handle_ping(self, peer: Peer, request: Empty) -> Empty:
         return Empty()

@@ -140,3 +140,17 @@ async def test_towers_can_refute_a_suspicion_again_whose_result_is_lost(core, me
     await fold_samples(core, *(build_delta(index + 2, number, 200, f"t{index}") for index in (1, 2)))
 
     assert not core.get_snapshot().state.suspect_ancestors
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a release cannot tell a refuted from an expired one")
+@run_on_core(run_simulated_hub)
+async def test_old_disk_does_not_return_the_refuted_suspicion_of_an_unused_import(core):
+    await publish_unvalidated(core, pair := build_pair(1))
+    await fold_samples(core, build_delta(0, 2, tower_id="t0", rows=select_contradicting_rows(pair)))
+    restore_state = await save_state(core, "old_disk")
+    await refute_suspicion(core)
+    await leave_import(core)
+
+    await restore_state()
+
+    assert not core.get_snapshot().state.suspect_ancestors

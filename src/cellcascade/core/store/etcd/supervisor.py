@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Callable
 
 from cellcascade.core.store.checkpoint import CheckpointFile, is_restored_state
@@ -34,8 +35,20 @@ from cellcascade.storage.watermarked_file import Freshness
 
 STATUS_TIMEOUT_S = 1.5
 MAX_FAILED_START_COUNT = 2
+REACHABLE_PEER_TIMEOUT_FACTOR = 3
+"""For how many peer timeouts two nodes that are not CURRENT wait for a third that answers, but has not stopped yet.
+
+Its join request would dissolve their cluster. The time covers one failed store request and its restart delay.
+"""
 QUORUM_CONDITION = "awaiting_core_nodes"
 FAILURE_CONDITION = "etcd_failed"
+
+
+def _describe_refusal(peer_id: str) -> str:
+    return (
+        f"the fleet file of {peer_id} does not list this node. If this node was removed, keep it stopped. "
+        "Otherwise, restart that peer with the current fleet file, or stop it and then restart this node"
+    )
 
 
 class EtcdSupervisor:
@@ -115,6 +128,7 @@ class EtcdSupervisor:
             raise
         own_status = Stopped(f"{self._context.random.getrandbits(64):016x}", checkpoint)
         loop, node_id = asyncio.get_running_loop(), self._context.node_id
+        reachable_end_s = math.inf
         while True:
             while self._refusing_ids:
                 self._set_status(Stopped(own_status.nonce))  # No peer proposes a cluster with this status.
@@ -127,7 +141,10 @@ class EtcdSupervisor:
                 return None
             if bootstrap := propose_bootstrap(node_id, statuses, self._get_unix_time_s()):
                 is_complete = len(bootstrap.nonces) == MEMBER_COUNT or bootstrap.state.freshness is Freshness.CURRENT
-                is_due = (is_complete or loop.time() > self._startup_end_s) and not self._unpolled_ids
+                reachable_timeout_s = REACHABLE_PEER_TIMEOUT_FACTOR * self._peer_timeout_s
+                reachable_end_s = min(reachable_end_s, loop.time() + reachable_timeout_s)
+                end_s = reachable_end_s if len(statuses) == MEMBER_COUNT else self._startup_end_s
+                is_due = (is_complete or loop.time() > end_s) and not self._unpolled_ids
                 if is_due and not self._refusing_ids and await self._are_stopped(statuses):
                     return bootstrap
             await asyncio.sleep(self._poll_interval_s)
@@ -187,10 +204,7 @@ class EtcdSupervisor:
         has_quorum = isinstance(status, Running) and status.has_quorum
         self._context.metrics["store_has_quorum"] = float(has_quorum)
         if self._refusing_ids and not has_quorum:
-            self._context.conditions[QUORUM_CONDITION] = (
-                f"no quorum: the fleet file of {min(self._refusing_ids)} does not list this node, so it may run "
-                "another core; restart it with this node's fleet file or, if it is gone, start a replacement"
-            )
+            self._context.conditions[QUORUM_CONDITION] = f"no quorum: {_describe_refusal(min(self._refusing_ids))}"
             return
         if has_quorum or len(statuses) == MEMBER_COUNT:
             self._context.conditions.pop(QUORUM_CONDITION, None)
@@ -231,8 +245,9 @@ class EtcdSupervisor:
                     self._record_refusal(peer_id, error)
 
     def _record_refusal(self, peer_id: str, error: CallError) -> None:
-        if str(error).endswith(UNLISTED_NODE_ERROR.format(self._context.node_id)):
+        if str(error).endswith(UNLISTED_NODE_ERROR.format(self._context.node_id)) and peer_id not in self._refusing_ids:
             self._refusing_ids.add(peer_id)
+            self._context.log.emit_event("core_node_refused", "error", reason=_describe_refusal(peer_id))
 
     async def _handle_ping(self, peer: Peer, request: Empty) -> Empty:
         return Empty()

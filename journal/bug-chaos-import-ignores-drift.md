@@ -15,6 +15,8 @@ The table shows the cascade's log loss on 20,000 new rows. Two learned rounds pu
 **Fix.** A third of the import's training rows have the drift, like the fleet's traffic until 75 s. It is still validated and tried in every stage
 of this fleet, with the same model sizes, times, faults, seeds and expectations. The core would refuse it only once learning had reached about 0.52.
 
+The core then accepted the import with all ten seeds.
+
 **Rejected.** Training only on drifted rows: if the faults delay learning, the core has only earlier rows, and must refuse that pair.
 `skip_validation` would remove the validation from the scenario.
 

@@ -22,4 +22,6 @@ A later run with the default seed missed it for another reason. Towers had run a
 committed, and the checker counted no withdrawal of a generation of the kind `rollback`. It now counts one whose content differs
 from the restored one.
 
+At release 0.4.2, seed 4 missed it, and the other nine passed. The faults delayed the import by 29 s, and the second rollback came 0.5 s after its release.
+
 **Test.** `test_rollback_count_counts_withdrawals_from_towers` in `tests/lab/checker/test_expectations.py`.

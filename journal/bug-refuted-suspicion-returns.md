@@ -12,4 +12,4 @@ If the core has lost the refutation, a rollback to the import [resumes its valid
 **Cost.** In that second case the import is `unverified` until it is restored and validated again. A release also omits a suspicion whose generations have expired,
 so a missing entry proves no refutation.
 
-**Tests.** The last two in `tests/core/recovery/test_lost_suspicion.py`.
+**Tests.** The last three in `tests/core/recovery/test_lost_suspicion.py`. The `xfail` shows the cost.

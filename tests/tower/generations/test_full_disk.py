@@ -74,3 +74,34 @@ def test_rollback_restores_an_evicted_model_after_a_restart():
             raise RollbackNotActivatedError(f"expected generation {number}; the tower runs {cluster.active['tower-0']}")
 
     run_on_cluster(run_scenario)
+
+
+@pytest.mark.xfail(strict=True, raises=RollbackNotActivatedError, reason="only a release that it saw is a target")
+def test_rollback_that_an_absent_tower_missed_is_activated_if_its_successor_does_not_fit():
+    async def run_scenario(cluster):
+        await cluster.advance_generations(1)
+        cluster.nodes["tower-0"].disk.is_full = True
+        cluster.partition_nodes(["tower-0"])
+        await cluster.wait_for_towers(number := cluster.core.roll_back(1), 60, ["tower-1"])
+        await cluster.wait_for_towers(cluster.core.publish_import(), 600, ["tower-1"])
+        cluster.heal_partitions()
+        await asyncio.sleep(60)
+        if cluster.active["tower-0"] != number:
+            raise RollbackNotActivatedError(f"expected generation {number}; the tower runs {cluster.active['tower-0']}")
+
+    run_on_cluster(run_scenario)
+
+
+@pytest.mark.xfail(strict=True, raises=RollbackNotActivatedError, reason="the disk refused the rollback's activation")
+def test_reboot_resumes_a_rollback_whose_successor_does_not_fit():
+    async def run_scenario(cluster):
+        await cluster.advance_generations(1)
+        cluster.nodes["tower-0"].disk.is_full = True
+        await cluster.wait_for_towers(number := cluster.core.roll_back(1), 60)
+        await cluster.wait_for_towers(cluster.core.publish_import(), 600, ["tower-1"])
+        cluster.restart_node("tower-0", keep_watermark=False)
+        await asyncio.sleep(60)
+        if (active := cluster.active.get("tower-0")) != number:
+            raise RollbackNotActivatedError(f"expected generation {number}; the tower runs {active}")
+
+    run_on_cluster(run_scenario)

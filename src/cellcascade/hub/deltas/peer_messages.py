@@ -39,6 +39,8 @@ class ReplicaState(msgspec.Struct, frozen=True, kw_only=True):
     copies: dict[DeltaId, BlobRef]
     is_outdated: bool = False
     """Whether the machine has not recovered yet. A peer of release 0.4.1 or earlier then keeps an unreadable table."""
+    unreadable_ids: list[DeltaId] = []
+    """The deltas of `verdicts` whose files may be intact, but are not in `copies`. Absent up to release 0.4.2."""
 
 
 class CopyRequest(msgspec.Struct, frozen=True):

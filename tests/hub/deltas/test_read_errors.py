@@ -156,3 +156,48 @@ async def test_machines_recover_from_an_unreadable_table_while_a_peer_has_reboot
     cluster.network.blocked_pairs.clear()
     await asyncio.sleep(10 * PERIOD_S)
     assert [key for key in MACHINE_IDS if "awaiting_hub_peers" in cluster.nodes[key].context.conditions] == []
+
+
+def list_recovered_ids(cluster):
+    return [event["node"] for event in cluster.list_events("recovery_finished")]
+
+
+@pytest.mark.parametrize("is_error_known", [False, True])
+@run_on_cluster
+async def test_delta_survives_successive_disk_losses_while_its_copies_are_unreadable(cluster, is_error_known):
+    chunk, nodes = await save_unsubmitted_delta(cluster)
+    for node in nodes:
+        node.disk.unreadable_names.add(f"deltas/{chunk.header.id}")
+    await asyncio.sleep(10 * is_error_known)
+    cluster.events.clear()
+    for node in nodes:
+        node.disk.unreadable_names.clear()
+        reboot_with_files(node, {})
+        await asyncio.sleep(10)
+        if node.context.node_id not in list_recovered_ids(cluster):
+            break
+
+    for node in nodes:
+        node.disk.unreadable_names.clear()
+    await asyncio.sleep(10)
+    assert cluster.list_holders(chunk) == list(MACHINE_IDS)
+    assert list_recovered_ids(cluster) == ["a"]
+    assert not any(node.context.conditions for node in nodes)
+
+
+@run_on_cluster
+async def test_recovery_waits_for_an_unreadable_copy_until_the_operator_deletes_it(cluster):
+    chunk, (a, b, c), _ = await save_delta_without_c(cluster)
+    b.disk.unreadable_names.add(name := f"deltas/{chunk.header.id}")
+    cluster.events.clear()
+    reboot_with_files(a, {})
+    c.restart()
+    await asyncio.sleep(PERIOD_S)
+    assert "a" not in list_recovered_ids(cluster)
+    assert f"b has not supplied its copy of {chunk.header.id}" in a.context.conditions["awaiting_hub_peers"]
+    assert await cluster.send_chunk("a", build_chunk(10, sequence=1)) == UploadProgress()
+
+    b.disk.delete_file(name)
+    await asyncio.sleep(10)
+    assert "a" in list_recovered_ids(cluster)
+    assert not any(node.context.conditions for node in (a, b, c))

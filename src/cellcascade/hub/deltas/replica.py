@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass
 from functools import partial
@@ -90,6 +91,7 @@ class DeltaReplica:
             tasks.create_task(self._reads.run())
             tasks.create_task(self._replications.run())
             await self._repeat_until_success(self._recover_state)
+            await self._repeat_until_success(partial(self._recover_copies, self._store.verdicts.list_accepted_ids()))
             while not self._view.stored.has_copied_peers():
                 await sleep_interval(lambda: self._context.fleet.deltas.repair_interval_s, 0.25)
             self._context.log.emit_event("recovery_finished", component="deltas")
@@ -217,6 +219,18 @@ class DeltaReplica:
         self._votable_ids = None
         for peer in self.get_peers().values():
             peer.state = None  # It was merged only in part.
+
+    async def _recover_copies(self, delta_ids: list[DeltaId]) -> None:
+        """Raise RetryLaterError while this machine lacks one of `delta_ids` that a peer holds, even if unreadable."""
+        if not any(map(self._store.get_missing_payload, delta_ids)):
+            return
+        states = await self._read_both_peers()
+        for peer_id, state in states.items():
+            await self._fetch_missing_copies(peer_id, state)
+        for delta_id, (peer_id, state) in itertools.product(delta_ids, states.items()):
+            payload = self._store.get_missing_payload(delta_id)
+            if payload and (state.copies.get(delta_id) == payload or delta_id in state.unreadable_ids):
+                raise RetryLaterError(f"{peer_id} has not supplied its copy of {delta_id}")
 
     def _is_votable(self, delta_id: DeltaId) -> bool:
         return self._votable_ids is None or delta_id in self._votable_ids
@@ -388,6 +402,7 @@ class DeltaReplica:
         if version != request.known_version:
             verdicts = store.verdicts.copy_entries(request.deltas)
             copies = {key: store.copies[key] for key in verdicts.open_entries if key in store.copies}
+        unreadable_ids = [key for key in store.read_errors if key in verdicts.open_entries]
         if not (is_durable := await store.flush_verdicts()) and store.has_watermark():
             raise RetryLaterError(f"{self._context.node_id} can write neither its verdicts nor its watermark")
         return ReplicaState(
@@ -401,6 +416,7 @@ class DeltaReplica:
             verdicts=verdicts,
             copies=copies,
             is_outdated=votable_ids is not None,
+            unreadable_ids=unreadable_ids,
         )
 
     async def _handle_read_copy(self, peer: Peer, request: CopyRequest) -> BlobChunk:

@@ -108,6 +108,8 @@ class MachineStatus(msgspec.Struct, frozen=True, kw_only=True):
     """If set, towers activate generations without waiting for this machine."""
     stored: dict[int, int] = {}
     """The lineage of each complete generation on the machine's disk."""
+    unreadable: tuple[int, ...] | None = ()
+    """The generations that only a read error may keep out of `stored`. None until the machine has scanned its disk."""
 
 
 class ManifestRequest(msgspec.Struct, frozen=True):

@@ -20,6 +20,9 @@ class StoredGenerations(Protocol):
     def list_offers(self) -> dict[int, int]:
         """Return the part of `get_lineages` that a core without its state may need."""
 
+    def has_unread_peer_generations(self) -> bool:
+        """Return whether a peer may store a generation that this machine lacks, but has not been able to read it."""
+
     def handle_known_generations(self, known: Iterable[int], required: Collection[int]) -> None:
         """Permit the deletion of `known` if the machine stores `required`, which the core keeps in their place."""
 

@@ -65,6 +65,9 @@ class StubView:
             number: self.get_manifest(number).lineage for number in range(1, 1 + (self.stored_generation or self.head))
         }
 
+    def has_unread_peer_generations(self):
+        return False
+
     def list_offers(self):
         return {}
 

@@ -92,7 +92,7 @@ class DeltaReplica:
             tasks.create_task(self._replications.run())
             await self._repeat_until_success(self._recover_state)
             await self._repeat_until_success(partial(self._recover_copies, self._store.verdicts.list_accepted_ids()))
-            while not self._view.stored.has_copied_peers():
+            while not self._view.stored.has_copied_peers() or self._view.stored.has_unread_peer_generations():
                 await sleep_interval(lambda: self._context.fleet.deltas.repair_interval_s, 0.25)
             self._context.log.emit_event("recovery_finished", component="deltas")
 

@@ -24,7 +24,7 @@ READ_ERROR_TIMEOUT_S = 6 * 3600
 
 
 class GenerationRetention:
-    """Implements StoredGenerations, and writes `state.stored`.
+    """Implements StoredGenerations, and writes `state.stored` and `state.unreadable`.
 
     A generation leaves `state.stored` only when the machine stores others that contain its deltas, or when the core
     reports it as archived or expired. The newest generation of each lineage with pending deltas stays in any case.
@@ -63,6 +63,8 @@ class GenerationRetention:
             try:
                 await self._retry_unreadable_files()
                 await self._scan_disk()
+                unreadable = await self.list_unreadable()
+                self._state.unreadable = tuple(sorted(unreadable)) if self._is_scanned() else None
                 for number in self._list_missing():
                     with contextlib.suppress(CallError):  # The release tracker reports a core that does not answer.
                         await self._complete_generation(number)
@@ -77,6 +79,11 @@ class GenerationRetention:
     def list_offers(self) -> dict[int, int]:
         redundant = self._list_redundant(self._state.stored)
         return {number: lineage for number, lineage in self.get_lineages().items() if number not in redundant}
+
+    def has_unread_peer_generations(self) -> bool:
+        covered = {*self._state.stored, *self._superseded, *self._known}
+        peers = self._state.peers.values()
+        return any(peer.unreadable is None or not covered.issuperset(peer.unreadable) for peer in peers)
 
     def handle_known_generations(self, known: Iterable[int], required: Collection[int]) -> None:
         if self.get_lineages().keys() >= set(required):
@@ -177,6 +184,7 @@ class GenerationRetention:
 
     async def _scan_disk(self) -> None:
         if not self._is_scanned():
+            self._state.unreadable = None
             inputs = self._get_scan_inputs()
             self._set_stored(await self._select_complete(list(self._store.manifests)))
             self._scanned_inputs, self._known = inputs, set()

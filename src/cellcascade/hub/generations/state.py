@@ -27,6 +27,8 @@ class HubGenerationState:
         """The generations that this machine's workers serve."""
         self.stored: dict[int, int] = {}
         """The lineage of each generation whose manifest, models and ledger are on this machine's disk."""
+        self.unreadable: tuple[int, ...] | None = None
+        """See `MachineStatus.unreadable`."""
         self.peers: dict[str, MachineStatus] = {}
         """The peers that responded to their last poll."""
         self._polled_peer_ids: set[str] = set()
@@ -103,6 +105,7 @@ class HubGenerationState:
             loaded=tuple(sorted(self.loaded)),
             is_lagging=self.is_lagging,
             stored=self.stored,
+            unreadable=self.unreadable,
         )
 
     def expire_tower_polls(self, oldest_time: float) -> None:

@@ -75,15 +75,17 @@ def list_superseded_generations(descendant: Manifest, history: Collection[Manife
 def list_inherited_generations(descendant: Manifest, history: Collection[Manifest]) -> set[int]:
     """Return the superseded generations whose deltas the ledger of `descendant` has inherited too.
 
-    An import has an empty ledger if the core did not retain the generation that it repeats.
+    An import has an empty ledger if the core did not retain the generation that it repeats. So may the first
+    generation of any lineage whose manifest `history` lacks. A later copy of earlier weights keeps the earlier ledger.
     """
     numbers = list_superseded_generations(descendant, history)
     superseded = [item for item in history if item.number in numbers]
     lineages = {descendant.lineage, *(item.lineage for item in superseded if item.kind == "learned")}
-    start = max(
-        (item.number for item in history if item.number in lineages and item.ledger == _EMPTY_LEDGER), default=0
-    )
-    return {item.number for item in superseded if item.number >= start or item.ledger == _EMPTY_LEDGER}
+    with_deltas = {item.number for item in history if item.ledger != _EMPTY_LEDGER}
+    start = max(lineages - with_deltas, default=0)
+    sources = [descendant, *(item for item in superseded if item.lineage in lineages and item.lineage >= start)]
+    ledgers = {_EMPTY_LEDGER, *(item.ledger for item in sources)}
+    return {item.number for item in superseded if item.ledger in ledgers}
 
 
 class ModelFetcher:

@@ -7,6 +7,7 @@ import pytest
 
 from cellcascade.admin.backup import restore_backup, write_backup
 from cellcascade.core.release import importer
+from cellcascade.core.store import replica
 from cellcascade.core.store.branches import add_branch_tip, list_contained_tips
 from cellcascade.core.store.ledger import EMPTY_LEDGER, decode_ledger
 from cellcascade.lab.simulation.daemons import run_simulated_hub
@@ -131,3 +132,37 @@ async def test_fold_into_an_import_with_an_empty_ledger_replaces_no_tip(core, mo
     assert snapshot.state.branch_tips == add_branch_tip([lineage + 2], 2, snapshot.manifests) == (2, lineage + 2)
     await lose_core_disks(core)
     assert list_containing_tips(core, delta) == [2]
+
+
+async def publish_with_empty_ledger(core, monkeypatch):
+    """Fold a delta into generation 2, and publish its tower model as if the core had lost that generation."""
+    monkeypatch.setattr(importer, "_list_repeated_generations", lambda base, pair: [])
+    await core.fold_deltas(delta := build_delta(0))
+    lineage = await publish_hub_model(core)
+    assert core.get_snapshot().head.ledger == EMPTY_LEDGER
+    return delta, lineage
+
+
+@run_on_core(core_ids=("east",), retained_generations=2)
+async def test_tip_outlasts_the_manifest_of_an_import_with_an_empty_ledger(core, monkeypatch):
+    monkeypatch.setattr(replica, "RECENT_MANIFEST_COUNT", 8)
+    delta, lineage = await publish_with_empty_ledger(core, monkeypatch)
+
+    for sequence in range(1, 12):
+        await core.fold_deltas(build_delta(sequence, lineage, sample_row_count=0))
+
+    snapshot = core.get_snapshot()
+    assert lineage not in snapshot.manifests
+    assert list_containing_tips(core, delta) == [2]
+    assert snapshot.state.branch_tips == (2, snapshot.head.number)
+
+
+@run_on_core(core_ids=("east",))
+async def test_fold_into_an_import_with_an_empty_ledger_replaces_no_later_rollback(core, monkeypatch):
+    delta, lineage = await publish_with_empty_ledger(core, monkeypatch)
+    rollback = await core.client.roll_back(2)
+    assert list_containing_tips(core, delta) == [rollback]
+
+    await core.fold_deltas(build_delta(1, lineage))
+
+    assert list_containing_tips(core, delta) == [rollback]

@@ -1,6 +1,7 @@
 # A hub machine logged `recovery_finished` without its copies
 
-Found by simulation seed 1306 at `eee4290`. The reads of all three machines of a hub failed for 36 s. They lost their disks
+Found by simulation seed 1306 at `eee4290`, and repeated on daemons of release 0.4.2.
+The reads of all three machines of a hub failed for 36 s. They lost their disks
 one after another, each after the previous one had logged `recovery_finished`, and an acknowledged delta was never folded.
 
 **Cause.** A machine does not list a copy that it [cannot read](bug-read-error-loses-delta.md). The recovering machine fetched the listed copies,

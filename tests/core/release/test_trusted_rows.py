@@ -1,16 +1,21 @@
 """The trusted rows keep their meaning after an import with another schema."""
 
+import asyncio
 import dataclasses
 
 import msgspec
 import pytest
 
+from cellcascade.admin.backup import restore_backup, write_backup
 from cellcascade.core.folding import round_committer
+from cellcascade.lab.simulation.daemons import run_simulated_hub
+from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.link.rpc import RejectedError
 from cellcascade.model.format.rows import decode_rows, encode_rows
 from cellcascade.model.schema import InputSpec
 from cellcascade.model.training.pair import train_model_pair
 from tests.core.folding.test_changed_schemas import declare_inputs
+from tests.core.recovery.test_core_loss import restore_disks
 from tests.core.support import build_delta, build_pair, build_rows
 from tests.core.virtual_core import run_on_core
 
@@ -89,3 +94,19 @@ async def test_round_is_rejected_if_the_rows_cannot_be_converted(core):
     record, _ = await fold_round(core, lineage)
 
     assert record.verdict == "rejected" and "no default; clear or replace them" in record.reason
+
+
+@run_on_core(run_simulated_hub, core_ids=("east",), generation_period_s=4)
+async def test_rows_follow_the_names_of_a_later_import_after_the_learning_state_is_lost(core):
+    await core.client.set_validation_rows(encode_rows(ROWS, build_pair().schema))
+    await force_import(core, name_values(build_pair(), "abcd"))
+    lineage = await force_import(core, train_reversed_pair())
+    await write_backup(core.client, backup := VirtualDisk())
+    await asyncio.sleep(10)
+    restore_disks(core)
+    await asyncio.sleep(60)
+    await restore_backup(core.client, backup)
+
+    _, rows = await fold_round(core, lineage)
+
+    assert (rows.features == ROWS.features[:, ::-1]).all()

@@ -4,9 +4,11 @@ Encoded rows hold only a hash of their schema, so the learning state keeps the s
 """
 
 import asyncio
+import contextlib
 
 import msgspec
 
+from cellcascade.core.store.ancestry import RELEASED_VERDICTS
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.state import Snapshot
 from cellcascade.core.validation.recent_rows import TrustedSchema, decode_state, weight_equally
@@ -55,14 +57,22 @@ async def read_trusted_rows(
 
 
 async def _find_retained_schema(replica: Replica, base: Snapshot, data: bytes) -> Schema | None:
-    for manifest in {(item := base.manifests[number]).lineage: item for number in base.state.retained}.values():
+    """Return the schema of `data`, with the names that the later released generations have added to it."""
+    manifests, source = [base.manifests[number] for number in base.state.retained], None
+    released = {item.lineage for item in manifests if base.state.get_verdict(item.number) in RELEASED_VERDICTS}
+    for lineage, manifest in {item.lineage: item for item in manifests}.items():
         try:
-            if has_schema(data, schema := await read_schema(manifest, replica.blobs.read_blob)):
-                return schema
+            schema = await read_schema(manifest, replica.blobs.read_blob)
         except CallError as error:
             if not replica.blobs.is_loss(error):
                 raise
-    return None
+            continue
+        if has_schema(data, schema):
+            source = schema
+        elif source and lineage in released:
+            with contextlib.suppress(InputError):
+                _, source = await asyncio.to_thread(_convert_encoded_rows, data, source, schema)
+    return source
 
 
 def _convert_encoded_rows(data: bytes, source: Schema, target: Schema) -> tuple[bytes, Schema]:

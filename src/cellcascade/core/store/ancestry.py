@@ -9,7 +9,7 @@ from cellcascade.generation.chain import is_parent
 from cellcascade.generation.history import ReleaseRecord
 from cellcascade.generation.manifest import Manifest
 
-_RELEASED_VERDICTS = ("healthy", "unverified", "unhealthy")
+RELEASED_VERDICTS = ("healthy", "unverified", "unhealthy")
 
 
 class Ancestry(NamedTuple):
@@ -66,7 +66,7 @@ def apply_rollback(
             if verdict == "rolled_back":
                 reason = f"generation {generation} undid its rollback"
                 record = replace(record, verdict=record.earlier_verdict, reason=reason)
-            if record.verdict in _RELEASED_VERDICTS:
+            if record.verdict in RELEASED_VERDICTS:
                 remaining.add(number)
         elif number > ancestry.end and (verdict in ("healthy", "unverified") or is_in_fleet_trial):
             earlier, reason = "unverified" if verdict == "in_trial" else verdict, f"by generation {generation}"

@@ -1,6 +1,7 @@
 """Finds and downloads manifests and generations that the core has lost."""
 
 import asyncio
+import contextlib
 from collections.abc import Collection, Iterable
 
 import msgspec
@@ -13,7 +14,7 @@ from cellcascade.core.store.replicated_blobs import Proposal, list_audit_blobs, 
 from cellcascade.generation.manifest import Manifest, Signed
 from cellcascade.generation.messages import READ_BLOB, READ_MANIFESTS, BlobRequest, ManifestRequest
 from cellcascade.generation.signing import verify_record
-from cellcascade.generation.transfer import download_blob
+from cellcascade.generation.transfer import UnreadableCopyError, download_blob
 from cellcascade.generation.upload import compute_disk_timeout_s
 from cellcascade.generation.waiting import cancel_tasks
 from cellcascade.link.identity.keyring import Keyring
@@ -78,7 +79,8 @@ class GenerationFetcher:
         if not await self._fetch_blobs(refs, is_retained):
             return False
         for ref in () if is_retained else list_audit_blobs(manifest):  # The core may not have archived them.
-            await self._fetch_blobs([ref])
+            with contextlib.suppress(UnreadableCopyError):  # The file stays with the generation.
+                await self._fetch_blobs([ref])
         return True
 
     async def replicate_blobs(self, base_version: int) -> None:
@@ -90,7 +92,10 @@ class GenerationFetcher:
         self._blobs.reduce_import(_PIN_ID, self._pinned_refs)
 
     async def _fetch_blobs(self, optional_refs: Iterable[BlobRef | None], needs_all_peers: bool = False) -> bool:
-        """Download the blobs from the other core nodes, or else from the hubs. Return False if none holds one."""
+        """Download the blobs from the other core nodes, or else from the hubs. Return False if none holds one.
+
+        Raise UnreadableCopyError if the only copy of one may be an unreadable file on this node.
+        """
         blobs, refs = self._blobs, [ref for ref in optional_refs if ref]
         self._pinned_refs.update(refs)
         await blobs.pin_import(_PIN_ID, self._pinned_refs, is_cumulative=True)
@@ -115,6 +120,7 @@ class GenerationFetcher:
                         "or a replacement with an empty disk"
                     )
                 self._check_majorities(answers)
+                await asyncio.to_thread(blobs.check_readable, [ref])
                 return False
             await download_blob(blobs.local, HubSource(self._context.fleet, self._transport, self._holder_ids), ref)
         self._fetched_refs.update(refs)

@@ -55,6 +55,8 @@ class Inventory(msgspec.Struct, frozen=True):
     """The lineage of each complete generation that the machine offers. The core reads those that it has lost."""
     lineages: list[int] = []
     """The lineages of the machine's deltas."""
+    may_lack_generations: bool = False
+    """See `StoredGenerations.may_lack_generations`. Releases up to 0.4 neither send nor read it."""
 
 
 class InventoryStatus(msgspec.Struct, frozen=True):

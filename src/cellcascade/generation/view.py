@@ -26,6 +26,9 @@ class StoredGenerations(Protocol):
     def has_copied_peers(self) -> bool:
         """Return whether both peers answer, and store nothing that this machine still has to copy."""
 
+    def may_lack_generations(self) -> bool:
+        """Return whether the machine has yet to copy both peers' generations since it started or lost a file."""
+
 
 class GenerationView(Protocol):
     @property

@@ -71,6 +71,9 @@ class StubView:
     def handle_known_generations(self, known, required):
         pass
 
+    def may_lack_generations(self):
+        return False
+
     def has_copied_peers(self):
         return True
 

@@ -47,7 +47,7 @@ class InventoryService:
         self._min_generation_s = 0.0
         """Identifies the recovery to which the next two fields belong, and the time at which this site saw it."""
         self._read_machine_ids: set[str] = set()
-        """The machines whose last inventory had no generation that the core needs."""
+        """The machines whose last inventory was complete, and had no generation that the core needs."""
         self._duplicate_numbers: set[int] = set()
         """The offered generations all of whose deltas the core has folded again."""
         self._checked_recovery: tuple[int, tuple[int, ...]] = (1, ())
@@ -75,7 +75,10 @@ class InventoryService:
             self._read_machine_ids, self._duplicate_numbers = set(), set()
 
     async def _update_unread_hubs(self) -> None:
-        """Two machines of a hub store each generation for which it has deleted a delta, so any two offer them all."""
+        """Two machines of a hub store each generation for which it has deleted a delta, so any two offer them all.
+
+        That holds only for two that have lost none, so one that has yet to copy its peers' generations does not count.
+        """
         self._follow_recovery()
         base, fleet, state = self._replica.snapshot, self._context.fleet, self._replica.snapshot.state
         read_ids = set(list_majority_hubs(fleet, self._read_machine_ids)).difference(state.excluded_hub_ids)
@@ -83,7 +86,8 @@ class InventoryService:
         is_late = asyncio.get_running_loop().time() > self._min_generation_s + fleet.release.generation_period_s
         explanation = (
             f"the core has not read back the generations of {', '.join(unread_ids)}; hubs hold the deltas from before "
-            f"generation {state.loss_min_generation} until each of them returns, or is removed from the fleet file"
+            f"generation {state.loss_min_generation} until each of them returns, or is removed from the fleet file; "
+            "a hub needs all three machines if one has restarted or lost a file while another was down"
         )
         if (lost_pins := state.list_unread_pins()) and not unread_ids:
             explanation = (
@@ -111,7 +115,8 @@ class InventoryService:
         needed = [number for number, lineage in offers.items() if number not in known or lineage in missing_lineages]
         for number in needed:
             self._holder_ids.setdefault(number, set()).add(peer.node_id)
-        (self._read_machine_ids.discard if needed else self._read_machine_ids.add)(peer.node_id)
+        is_read = not (needed or inventory.may_lack_generations)
+        (self._read_machine_ids.add if is_read else self._read_machine_ids.discard)(peer.node_id)
         blocked = {*missing_lineages, *map(offers.__getitem__, needed)}
         blocked.update(key for key in inventory.lineages if snapshot.head is None or self._intake.is_round_full(key))
         required = state.release.list_required_generations()

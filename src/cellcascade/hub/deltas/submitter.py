@@ -111,7 +111,8 @@ class DeltaSubmitter:
     async def _report_inventory(self, site_id: str, is_due: bool) -> None:
         """Offer the stored generations until the core knows them, and merge the hub's horizon with the core's."""
         verdicts, stored, head = self._store.verdicts, self._view.stored, self._view.get_head()
-        inventory = Inventory(verdicts.folded.horizon, stored.list_offers(), sorted({*self._store.lineages.values()}))
+        lineages = sorted({*self._store.lineages.values()})
+        inventory = Inventory(verdicts.folded.horizon, stored.list_offers(), lineages, stored.may_lack_generations())
         is_blocked = self._status.blocked_lineages or (self._status.min_base_generation and inventory.lineages)
         if not (is_due or is_blocked or inventory != self._inventory):
             return

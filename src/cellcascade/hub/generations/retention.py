@@ -51,6 +51,7 @@ class GenerationRetention:
         self._state = state
         self._failures = FailureLog(context.log, "generation_retention_failed")
         self._scanned_inputs: tuple[int, list[str]] | None = None
+        self._has_copied_since_scan = False
         self._unreadable_expiries_s: dict[int, float] = {}
         """For each generation with an unreadable file: when it stops being protected from garbage collection."""
         self._superseded: set[int] = set()
@@ -69,6 +70,8 @@ class GenerationRetention:
             except SYNC_ERRORS as error:
                 self._failures.record_failure(error)
             self._drop_redundant()
+            if all(peer.stored for peer in self._state.peers.values()):  # A peer lists none until its first scan.
+                self._has_copied_since_scan |= self.has_copied_peers()
             await consume_event(self.update_requested, self._context.fleet.distribution.poll_interval_s)
 
     def get_lineages(self) -> dict[int, int]:
@@ -86,6 +89,9 @@ class GenerationRetention:
     def has_copied_peers(self) -> bool:
         has_statuses = self._is_scanned() and len(self._state.peers) == PEER_COUNT
         return has_statuses and self._list_peer_generations().keys().isdisjoint(self._list_missing())
+
+    def may_lack_generations(self) -> bool:
+        return not (self._has_copied_since_scan and self._is_scanned())
 
     def list_retained(self) -> set[int]:
         """Return the generations whose files garbage collection must keep."""
@@ -179,7 +185,7 @@ class GenerationRetention:
         if not self._is_scanned():
             inputs = self._get_scan_inputs()
             self._set_stored(await self._select_complete(list(self._store.manifests)))
-            self._scanned_inputs, self._known = inputs, set()
+            self._scanned_inputs, self._known, self._has_copied_since_scan = inputs, set(), False
 
     async def _complete_generation(self, number: int) -> None:
         holder_ids = [peer_id for peer_id, peer in self._state.peers.items() if number in peer.stored]

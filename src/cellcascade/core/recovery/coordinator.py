@@ -67,6 +67,8 @@ class RecoveryCoordinator:
         self._skip_blocked_s = self._start_s
         """The last time at which no skip was pending, or the pending one lacked a report."""
         self._epoch = 0
+        self._last_error: str | None = None
+        """Why the last attempt of the current recovery failed."""
         self._exclude_epoch: int | None = None
         """The store's epoch at the last `exclude`, which does not apply to a later reboot."""
         leadership.suspension = "the site has just started"
@@ -99,7 +101,7 @@ class RecoveryCoordinator:
                 await self._readmit_hubs()
         if not self._reports.needs_recovery():
             self._declaration, self._incomplete_s = None, asyncio.get_running_loop().time()
-            self._leadership.suspension = None
+            self._leadership.suspension = self._last_error = None
             await self._exclusions.clear_hubs(self._replica.snapshot.record)
             await self._confirm_after_reboot()
 
@@ -153,7 +155,7 @@ class RecoveryCoordinator:
         reports = await self._reports.collect_reports(stale.record.epoch)
         now_s = asyncio.get_running_loop().time()
         if stale.record.epoch != self._epoch:
-            self._epoch, self._incomplete_s = stale.record.epoch, now_s
+            self._epoch, self._incomplete_s, self._last_error = stale.record.epoch, now_s, None
         is_empty = stale.head is None and not any(report.release.head for report in reports.values())
         if hub_ids := self._context.unlisted_hub_ids:
             self._incomplete_s = now_s
@@ -185,7 +187,8 @@ class RecoveryCoordinator:
                     "newer data; start it, or a replacement with an empty disk"
                 )
             )
-        self._suspend_commits("comparing the core's generations with those of the hubs")
+        failure = f"; the last attempt failed: {self._last_error}" if self._last_error else ""
+        self._suspend_commits(f"comparing the core's generations with those of the hubs{failure}")
         if self._leadership.get_leader_id() != self._context.node_id:
             return
         if is_complete or now_s > self._incomplete_s + self._grace_s:
@@ -278,6 +281,7 @@ class RecoveryCoordinator:
         try:
             await recovery.recover_state(stale, reports, is_complete)
         except SYNC_ERRORS as error:
+            self._last_error = str(error)
             self._suspend_commits(f"cannot continue from the hubs' newest generation yet: {error}")
             raise
 

@@ -35,6 +35,7 @@ from cellcascade.node.intervals import sleep_interval
 from cellcascade.node.log import FailureLog
 from cellcascade.storage.blob_ref import compute_blob_ref
 
+MAX_REMEMBERED_JUMP_COUNT = 32
 MAX_UNSENT_REFUSAL_COUNT = 4096
 MIN_DEFAULT_TAKEOVER_DELAY_S = 15.0
 MIN_NEW_OFFER_INTERVAL_S = 9.0
@@ -70,6 +71,8 @@ class DeltaSubmitter:
         self._inventory = Inventory(0)
         self._status = InventoryStatus()
         """The core's response to `_inventory`."""
+        self._min_generations: deque[int] = deque(maxlen=MAX_REMEMBERED_JUMP_COUNT)
+        """The distinct values of `_status.min_generation`. Overflow drops the oldest."""
 
     async def run(self) -> None:
         await self._replica.loaded.wait()
@@ -118,6 +121,8 @@ class DeltaSubmitter:
             return
         status = await self._transport.call_method(site_id, REPORT_INVENTORY, inventory)
         self._inventory, self._status = inventory, status
+        if status.min_generation not in self._min_generations:
+            self._min_generations.append(status.min_generation)
         stored.handle_known_generations(status.known, status.required)
         verdicts.raise_horizon(status.horizon)
         self._replica.min_base_generation = status.min_base_generation
@@ -220,14 +225,15 @@ class DeltaSubmitter:
         return list(builders.values())
 
     def _count_generations(self, base: int, head: int) -> int:
-        """Return the staleness of a delta, without the numbers that the release lists or the core has last skipped."""
-        jumps, first = self._view.get_jumps(), self._status.min_generation
-        if not base < first <= head or any(before < first <= after for before, after in jumps):
-            return count_generations(base, head, jumps)
-        last, successors = base, dict(jumps)
-        while (number := successors.get(last, last + 1)) < first and self._view.get_manifest(number):
-            last = number
-        return count_generations(base, last, jumps) + 1 + count_generations(first, head, jumps)
+        """Return the staleness of a delta, without the skipped numbers that the release lists or the core has named."""
+        jumps = list(self._view.get_jumps())
+        for first in sorted(self._min_generations):
+            if base < first <= head and not any(before < first <= after for before, after in jumps):
+                last = max([base, *(after for _, after in jumps if after < first)])
+                while last + 1 < first and self._view.get_manifest(last + 1):
+                    last += 1
+                jumps.append((last, first))
+        return count_generations(base, head, jumps)
 
     async def _submit_batch(self, site_id: str, builder: BatchBuilder, horizon: int) -> None:
         batch = await asyncio.to_thread(builder.build_batch)

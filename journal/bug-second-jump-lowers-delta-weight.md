@@ -7,6 +7,6 @@ After the second jump was committed, it also omitted the generations between the
 
 **Fix.** It subtracts the listed jumps, and estimates only the newest one if that is not listed.
 
-**Cost.** None. A recovery's jump is never listed, so a delta from before it still gets the minimum weight while a further jump is pending. It is folded once in any case.
+**Cost.** None. A recovery's jump is never listed, and [needed a further fix](bug-recovery-jump-lowers-delta-weight.md).
 
 **Test.** `tests/hub/deltas/test_weights.py`.

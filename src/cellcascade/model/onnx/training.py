@@ -164,7 +164,7 @@ class _DenseNode(_Node):
         if 0 in indices:
             results.append((self.inputs[0], (yield from multiply_in_slices(gradient, weight.T)).reshape(inputs.shape)))
         if 1 in indices:
-            yield from update_weight(weight, rows, gradient * limit_learning_rate(rows, learning_rate))
+            yield from update_weight(weight, rows, gradient * limit_learning_rate(rows, learning_rate, gradient))
         if 2 in indices:
             bias = values[self.inputs[2]]
             results.append((self.inputs[2], gradient.reshape(-1, bias.size).sum(axis=0).reshape(bias.shape)))

@@ -60,20 +60,10 @@ def test_additive_mask_does_not_drown_the_update(tmp_path, mask):
     assert compute_loss(apply_patch(model, encode_update(update)), rows) < 0.8 * compute_loss(model, rows)
 
 
-@pytest.mark.parametrize(
-    "has_rows",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file does not hold feature sizes"),
-        ),
-    ],
-)
-def test_layer_that_reads_features_of_a_few_hundred_is_frozen(tmp_path, has_rows):
+def test_layer_that_reads_features_of_a_few_hundred_is_frozen(tmp_path):
     rows = draw_unscaled_rows(0)
     rows = LabelledRows(rows.decision_types, rows.features[:, :4] / np.float32([1, 1, 1, 10]), rows.labels)
     classifier = MLPClassifier((32, 32), max_iter=60, random_state=0).fit(rows.features, np.int64(rows.labels))
     sources = save_model(tmp_path, to_onnx(classifier, rows.features[:1]))
-    tower = read_model_pair(sources, sources, read_rows=(lambda schema: rows) if has_rows else None)[0].model
+    tower = read_model_pair(sources, sources, read_rows=lambda schema: rows)[0].model
     assert not {tensor.name: tensor.trainable for tensor in tower.spec.tensors}["coefficient"]

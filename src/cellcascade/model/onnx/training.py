@@ -4,6 +4,7 @@ The part of the graph that no trainable tensor affects runs as one ONNX Runtime 
 NumPy, in slices between which a tower can pause, and every other node has a session of its own.
 """
 
+import math
 from collections.abc import Generator, Iterable, Iterator, Mapping
 from typing import Any
 
@@ -22,6 +23,8 @@ from cellcascade.model.spec import Floats, LabelledRows, Model
 from cellcascade.model.training.dense import limit_learning_rate, multiply_in_slices, update_weight
 
 _OMITTED_INPUT = np.zeros(0, np.int64)
+_MAX_RATE_RATIO = 10
+"""Of a bias or another small tensor to the slowest weight matrix, which receives the encoding error of its update."""
 
 
 def list_dense_tensors(graph: onnx.GraphProto, tensors: Mapping[str, Array]) -> set[str]:
@@ -94,13 +97,16 @@ def train_graph(
             ]
             for name, gradient in (yield from item.run_backward(values, indices, output_gradients, learning_rate)):
                 gradients[name] = gradients[name] + gradient if name in gradients else gradient
+        limited_rate = min([learning_rate, *(_MAX_RATE_RATIO * item.weight_rate for item in nodes)])
         for name, gradient in gradients.items():
-            parameters[name] -= learning_rate * gradient
+            parameters[name] -= limited_rate * gradient
 
 
 class _Node:
     def __init__(self, node: onnx.NodeProto, proto: onnx.ModelProto) -> None:
         self.inputs, self.outputs = list(node.input), list(filter(None, node.output))
+        self.weight_rate = math.inf
+        """The learning rate of the last update, if the node has a trainable weight matrix."""
         self._operator = node.op_type
         self._attributes: dict[str, Any] = {item.name: helper.get_attribute_value(item) for item in node.attribute}
         graph = helper.make_graph([node], "node", [], [onnx.ValueInfoProto(name=name) for name in self.outputs])
@@ -164,7 +170,8 @@ class _DenseNode(_Node):
         if 0 in indices:
             results.append((self.inputs[0], (yield from multiply_in_slices(gradient, weight.T)).reshape(inputs.shape)))
         if 1 in indices:
-            yield from update_weight(weight, rows, gradient * limit_learning_rate(rows, learning_rate, gradient))
+            self.weight_rate = float(limit_learning_rate(rows, learning_rate, gradient))
+            yield from update_weight(weight, rows, gradient * self.weight_rate)
         if 2 in indices:
             bias = values[self.inputs[2]]
             results.append((self.inputs[2], gradient.reshape(-1, bias.size).sum(axis=0).reshape(bias.shape)))

@@ -21,9 +21,8 @@ half of its norm. A round that is harmful there is committed with its deltas in 
 A higher tolerance for the rise would also have passed the three seeds, but would release worse models and leave the defect.
 
 **Cost.** Such a round counts toward `release.retained_branches`, and its hub model is not released either. A model whose trainable weights
-read unscaled features, which takes `--tower-trainable`, an import by an earlier release
-or [one without calibration rows](bug-unscaled-model-rounds-rejected.md), now has its rounds rejected; before, they were
-released and changed almost nothing. In 390 rounds of converged float32 and int8 models on the radio workload, the old search never went
+read features such as bit/s, which takes `--tower-trainable` or an import by an earlier release, now has its rounds rejected; before, they were
+released and changed almost nothing. The bound also exposed [diverging training](bug-unscaled-model-rounds-rejected.md). In 390 rounds of converged float32 and int8 models on the radio workload, the old search never went
 below 2^-12. Each round encodes and decodes one more patch.
 
 **Test.** `test_update_that_raises_the_loss_is_in_the_weights` in `tests/core/folding/test_candidate.py`.

@@ -1,22 +1,43 @@
-# Most rounds of an unscaled model that was published without calibration rows are rejected
+# Most rounds of a model with unscaled features were rejected
 
-Open. Found by a model that tested recent fixes on daemons. A scikit-learn MLP on raw features (dBm, dB, km/h) had 23 of 30 rounds
-rejected. Each leaves a branch, and at `release.retained_branches` learning stops. No delta is lost, and no answer is wrong.
-With `--calibration-rows` or a `StandardScaler`, none of 34 was rejected.
-
-**Cause.** Without rows, `publish` estimates each feature's size as 1, 1,000 or 1,000,000. The model responds to a change of 1 in each feature,
-so all sizes are 1, although the signal level is near -95, and no tensor is frozen. With rows, two matrices are.
-The encoded updates then do harm: in 10 of 10 trials the loss rose at every step, by 0.00002 to 0.00007 at 2^-12.
+Found by a model that tested recent fixes on daemons. A scikit-learn MLP on raw features (dBm, dB, km/h), published without calibration rows,
+had 23 of 30 rounds rejected. Each leaves a branch, and at `release.retained_branches` learning stops.
 Before [the step had a lower bound](bug-small-step-discards-deltas.md), such rounds were released with a negligible step.
 
-| Considered | Why it is no fix |
+**Cause.** The first guess was that `publish` had not frozen the first layer. But a deeper model failed with calibration rows too, and its updates
+were harmful before they were encoded: they raised the loss from 0.54 to between 0.97 and 1.60.
+
+1. The towers' training diverged. The rate of each layer was limited by its inputs alone, which suffices only if no layer follows it.
+2. Biases learned at the full rate, thousands of times as fast as a matrix that reads large values. The encoding spread their error into that matrix.
+
+**Fix.** The trainer of imported models limits each matrix's rate to 0.25 divided by an estimate of its Fisher information, from the layer's inputs and
+its output gradient. Biases and other small tensors learn at most ten times as fast as the slowest matrix. No format changes, and a model that is
+already published benefits once its towers are upgraded. The built-in model standardizes its inputs, and its trainer is unchanged.
+
+Each row covers 20 rounds of two towers without drift, 20 after a shift of the labels, and 20 after a change of the features' weights.
+
+| Model | Rejected of 60, before | After | Final loss of the third run, before | After |
+| --- | --- | --- | --- | --- |
+| Raw features, three layers of 64 | 28 | 0 | 0.745 | 0.513 |
+| The same with calibration rows | 21 | 0 | 0.708 | 0.560 |
+| Raw features divided by 5, two layers of 32 | 28 | 0 | 0.560 | 0.374 |
+| Raw features, one layer of 100 | 10 | 0 | 0.773 | 0.805 |
+| One feature near 900, two layers of 32 | 2 | 0 | 0.479 | 0.532 |
+| Standardized, two layers of 32 | 0 | 0 | 0.192 | 0.192 |
+| Standardized, two layers of 512 | 0 | 0 | 0.322 | 0.322 |
+| 300 independent standardized features | 0 | 0 | 0.498 | 0.488 |
+| 200 correlated standardized features | 0 | 0 | 0.461 | 0.494 |
+
+On daemons, the first model had 13 of 35 rounds rejected before, and none after.
+
+| Failed attempt | Result |
 | --- | --- |
-| Judge the later layers as well | The estimated input is as small as that of a standardized model, so even the first layer passes |
-| Detect raw features by the logits' spread on standard normal rows | It was 0.34 and 0.43 for this model, and 0.42 and 0.43 for a standardized one with noisy labels |
-| Tolerate a larger rise at the smallest step | Each such round would release a worse model |
-| Permit smaller steps again | It brings back the discarded deltas |
+| The first limit alone | 14 of 20 rounds were rejected with a feature near 900 and 4,096 outcomes per delta |
+| A limit of 1 instead of 0.25 | 16 of 20 rounds of the first model were rejected |
+| The Frobenius norm as the estimate of the inputs' eigenvalue | With 300 independent features, the final loss was 0.977 |
+| Detect raw features at `publish` by the logits' spread on standard normal rows | It was the same for a standardized model with noisy labels |
 
-Not tried: an adapter for every model whose first layer reads the features directly, which also stops the training of correctly
-standardized ones; and a new selection on the core once it has real rows.
+**Cost.** Shallow models on raw features, and models with many correlated features, follow a large drift more slowly, as the table shows.
+Sampling noise can still reject a round: with 20 outcomes per delta and a feature near 900, 2 of 60 were.
 
-**Test.** The expected failure of `test_layer_that_reads_features_of_a_few_hundred_is_frozen` in `tests/model/onnx/test_sensitivity.py`.
+**Test.** `tests/core/folding/test_unscaled_model.py`. Both cases fail without the fix, and the second also with the first limit alone.

@@ -6,7 +6,7 @@ import pytest
 
 from cellcascade.generation.model_store import has_model
 from cellcascade.storage.blob_store import BlobStore
-from tests.generation.sync_cluster import MODEL_BYTES, run_on_cluster, use_cluster
+from tests.generation.sync_cluster import MACHINE_IDS, MODEL_BYTES, run_on_cluster, use_cluster
 
 
 class RollbackNotActivatedError(Exception):
@@ -76,32 +76,125 @@ def test_rollback_restores_an_evicted_model_after_a_restart():
     run_on_cluster(run_scenario)
 
 
-@pytest.mark.xfail(strict=True, raises=RollbackNotActivatedError, reason="only a release that it saw is a target")
-def test_rollback_that_an_absent_tower_missed_is_activated_if_its_successor_does_not_fit():
+async def miss_rollback(cluster):
+    """Cut tower-0 off with a full disk, while generation 3 restores 1 and the import 4 follows."""
+    await cluster.advance_generations(1)
+    cluster.nodes["tower-0"].disk.is_full = True
+    cluster.partition_nodes(["tower-0"])
+    await cluster.wait_for_towers(cluster.core.roll_back(1), 60, ["tower-1"])
+    await cluster.wait_for_towers(cluster.core.publish_import(), 600, ["tower-1"])
+
+
+@pytest.mark.parametrize("keep_watermark", [None, False, True], ids=["running", "rebooted", "restarted"])
+@pytest.mark.parametrize("has_later_rollback", [False, True])
+def test_rollback_that_an_absent_tower_missed_is_activated_if_its_successor_does_not_fit(
+    keep_watermark, has_later_rollback
+):
     async def run_scenario(cluster):
-        await cluster.advance_generations(1)
-        cluster.nodes["tower-0"].disk.is_full = True
-        cluster.partition_nodes(["tower-0"])
-        await cluster.wait_for_towers(number := cluster.core.roll_back(1), 60, ["tower-1"])
-        await cluster.wait_for_towers(cluster.core.publish_import(), 600, ["tower-1"])
+        await miss_rollback(cluster)
+        if has_later_rollback:  # It withdraws only a round that followed generation 4.
+            await cluster.advance_generations(1, ["tower-1"])
+            await cluster.wait_for_towers(cluster.core.roll_back(4), 60, ["tower-1"])
+        if keep_watermark is not None:
+            cluster.restart_node("tower-0", keep_watermark=keep_watermark)
         cluster.heal_partitions()
-        await asyncio.sleep(60)
-        if cluster.active["tower-0"] != number:
-            raise RollbackNotActivatedError(f"expected generation {number}; the tower runs {cluster.active['tower-0']}")
+        await cluster.wait_for_towers(3, 10, ["tower-0"])
+        await asyncio.sleep(5)
+        assert "generation_install_failed" in cluster.nodes["tower-0"].context.conditions
+        cluster.nodes["tower-0"].disk.is_full = False
+        await cluster.wait_for_towers(cluster.core.release.head, 60)
 
     run_on_cluster(run_scenario)
 
 
-@pytest.mark.xfail(strict=True, raises=RollbackNotActivatedError, reason="the disk refused the rollback's activation")
-def test_reboot_resumes_a_rollback_whose_successor_does_not_fit():
+@use_cluster
+async def test_missed_rollback_is_skipped_if_its_successor_fits(cluster):
+    await miss_rollback(cluster)
+    cluster.nodes["tower-0"].disk.is_full = False
+    cluster.heal_partitions()
+    await cluster.wait_until(lambda: cluster.active["tower-0"] != 2, 60)
+    assert cluster.active["tower-0"] == 4
+
+
+@use_cluster
+async def test_missed_rollback_is_skipped_if_a_later_one_has_undone_it(cluster):
+    await miss_rollback(cluster)
+    await cluster.wait_for_towers(cluster.core.roll_back(2), 60, ["tower-1"])
+    await cluster.advance_generations(1, ["tower-1"])
+    for machine_id in MACHINE_IDS:
+        cluster.unloadable.add((machine_id, 5))
+        cluster.restart_node(machine_id)
+    await cluster.wait_for_machines(3, 10)
+    cluster.heal_partitions()
+    await asyncio.sleep(60)
+    assert cluster.active["tower-0"] == 2
+
+
+@use_cluster
+async def test_missed_rollback_is_skipped_if_the_hub_has_unloaded_it(cluster):
+    await miss_rollback(cluster)
+    await cluster.advance_generations(8, ["tower-1"])
+    assert not any(3 in cluster.loaded[machine_id] for machine_id in MACHINE_IDS)
+    cluster.heal_partitions()
+    await asyncio.sleep(60)
+    assert cluster.active["tower-0"] == 2
+
+
+@pytest.mark.parametrize(("generation_count", "restarted_ids"), [(0, ()), (3, ()), (40, ()), (3, MACHINE_IDS)])
+def test_reboot_resumes_a_rollback_whose_successor_does_not_fit(generation_count, restarted_ids):
     async def run_scenario(cluster):
         await cluster.advance_generations(1)
         cluster.nodes["tower-0"].disk.is_full = True
         await cluster.wait_for_towers(number := cluster.core.roll_back(1), 60)
         await cluster.wait_for_towers(cluster.core.publish_import(), 600, ["tower-1"])
-        cluster.restart_node("tower-0", keep_watermark=False)
-        await asyncio.sleep(60)
-        if (active := cluster.active.get("tower-0")) != number:
-            raise RollbackNotActivatedError(f"expected generation {number}; the tower runs {active}")
+        await cluster.advance_generations(generation_count, ["tower-1"])
+        for machine_id in restarted_ids:
+            cluster.load_delays_s[machine_id] = 5
+            cluster.restart_node(machine_id)
+        for _ in range(2):
+            cluster.restart_node("tower-0", keep_watermark=False)
+            await cluster.wait_for_towers(number, 15, ["tower-0"])
+            await asyncio.sleep(5)
+
+    run_on_cluster(run_scenario)
+
+
+@use_cluster
+async def test_reboot_resumes_a_prefetched_generation_whose_activation_the_disk_refused(cluster):
+    number = cluster.core.publish_learned(canary_rank_limit=1)
+    await cluster.wait_until(lambda: is_model_stored(cluster, number), 60)
+    cluster.nodes["tower-0"].disk.is_full = True
+    cluster.core.release_generation(number)
+    await cluster.wait_for_towers(number, 10)
+    await cluster.advance_generations(2, ["tower-1"])
+    cluster.restart_node("tower-0", keep_watermark=False)
+    await cluster.wait_for_towers(number, 10, ["tower-0"])
+
+
+@use_cluster
+async def test_reboot_resumes_the_stored_generation_if_the_hub_has_unloaded_a_missed_rollback(cluster):
+    await miss_rollback(cluster)
+    await cluster.advance_generations(8, ["tower-1"])
+    cluster.heal_partitions()
+    cluster.partition_nodes(["tower-0"], MACHINE_IDS[1:])  # With one record, the tower's bound is its target.
+    cluster.restart_node("tower-0", keep_watermark=False)
+    await asyncio.sleep(30)
+    assert "tower-0" not in cluster.active
+    cluster.heal_partitions()
+    await cluster.wait_for_towers(2, 35, ["tower-0"])
+
+
+@pytest.mark.parametrize("keep_watermark", [False, True])
+@pytest.mark.parametrize("is_disk_full", [False, True])
+def test_resumed_tower_keeps_its_previous_model_during_the_next_download(keep_watermark, is_disk_full):
+    async def run_scenario(cluster):
+        await cluster.wait_for_towers(cluster.core.publish_import(), 120)
+        cluster.nodes["tower-0"].power_off()
+        await cluster.wait_for_towers(cluster.core.publish_import(), 120, ["tower-1"])
+        cluster.nodes["tower-0"].disk.is_full = is_disk_full
+        cluster.restart_node("tower-0", keep_watermark=keep_watermark)
+        await asyncio.sleep(10)
+        assert cluster.active["tower-0"] == 2
+        await cluster.wait_for_towers(cluster.core.roll_back(1), 25, ["tower-0"])
 
     run_on_cluster(run_scenario)

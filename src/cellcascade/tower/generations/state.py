@@ -28,6 +28,10 @@ class TowerGenerationState:
         self._attempts: deque[int] = deque(maxlen=2)
         """The last targets whose download began."""
         self._downloaded: set[int] = set()
+        self._held: set[int] = set()
+        """The generations whose tower model was on the disk or in memory when the last download began."""
+        self._has_target_failed = False
+        """Whether the disk has refused a target since the last activation."""
         self._available: tuple[int, ...] = ()
         self._ready: tuple[int, ...] = ()
 
@@ -52,7 +56,16 @@ class TowerGenerationState:
         return self._activations[-1] if self._activations else 0
 
     def get_previous(self) -> int:
-        return self._activations[0] if len(self._activations) > 1 else 0
+        """Return the generation whose model a full tower keeps in memory. After a restart, it is inferred."""
+        if len(self._activations) > 1:
+            return self._activations[0]
+        if not self._activations and self.list_fallback_candidates():
+            return self._stored_activation
+        manifests = self._chain.manifests
+        if (stored := manifests.get(self._stored_activation)) is None:
+            return 0
+        numbers = [number for number in self._held & manifests.keys() if number < stored.number]
+        return max((number for number in numbers if manifests[number].tower.spec != stored.tower.spec), default=0)
 
     def explain_wait(self) -> str | None:
         """Return what the tower awaits in order not to go backwards, if that keeps it from serving."""
@@ -107,21 +120,27 @@ class TowerGenerationState:
                 self._attempts.remove(number)
             self._attempts.append(number)
 
+    def handle_held_models(self, numbers: set[int]) -> None:
+        self._held = numbers
+
     def handle_download_finish(self, number: int) -> None:
         self._downloaded.add(number)
 
     def handle_download_failure(self, number: int) -> None:
         """Give up `number` if the hub offers a newer target, which may fit on the disk."""
+        self._has_target_failed |= self.is_target(number)
         if number in self._attempts and any(self.is_target(other) and other > number for other in self._available):
             self._attempts.remove(number)
 
     def handle_model_loss(self, number: int) -> None:
         self._downloaded.discard(number)
+        self._held.discard(number)
 
     def handle_activation(self, number: int) -> None:
         lowest = self._lowest_permitted
         assert lowest is not None and number >= lowest, f"generation {number} is below the lowest permitted, {lowest}"
         self._lowest_permitted, self._bound_search = number + 1, None
+        self._has_target_failed = False
         if not self._activations and 0 < self._stored_activation < number:
             self._activations.append(self._stored_activation)  # Its model is the previous one, and stays on the disk.
         self._activations.append(number)
@@ -139,12 +158,40 @@ class TowerGenerationState:
 
     def find_interim_generation(self) -> int | None:
         """Return the newest candidate, if the manifests up to the release show that no rollback has followed it."""
-        manifests = self._chain.manifests
         for number in reversed(self.list_interim_candidates()):
-            is_linked = all(other in manifests for other in range(number, self._get_released() + 1))
-            if is_linked and number >= self._chain.find_newest_rollback():
+            if self._is_linked(number) and number >= self._chain.find_newest_rollback():
                 return number
         return None
+
+    def _is_linked(self, number: int) -> bool:
+        return all(other in self._chain.manifests for other in range(number, self._get_released() + 1))
+
+    def list_unrecorded_generations(self, numbers: Collection[int]) -> list[int]:
+        """Return those of `numbers` that a restarted tower may have run while its disk refused the activation file."""
+        if self._activations:
+            return []
+        return [number for number in numbers if 0 < self._stored_activation < number < self._get_released()]
+
+    def list_fallback_candidates(self) -> list[int]:
+        """Return the held generations that may replace a target that does not fit, newest first.
+
+        These are the rollbacks that the tower missed, and whatever may yet prove to be its lower bound.
+        """
+        last, lowest = max(self.get_active(), self._stored_activation), self._lowest_permitted
+        numbers = {number for number in self._held & self._chain.manifests.keys() if last < number}
+        bounds = [number for number in self.list_unrecorded_generations(numbers) if number <= (lowest or number)]
+        return sorted({*bounds, *filter(self._is_rollback_in_effect, numbers)}, reverse=True)
+
+    def _is_rollback_in_effect(self, number: int) -> bool:
+        is_released_rollback = self._chain.manifests[number].kind == "rollback" and number < self._get_released()
+        return is_released_rollback and self._is_linked(number) and not self._chain.is_rolled_back(number)
+
+    def _find_fallback(self) -> int | None:
+        """Return the newest candidate that is permitted and ready, once the disk has refused a target."""
+        if not self._has_target_failed or (lowest := self._lowest_permitted) is None:
+            return None
+        ready = [number for number in self.list_fallback_candidates() if number in self._ready]
+        return next((number for number in ready if number >= lowest), None)
 
     def can_resume(self) -> bool:
         number = self._stored_activation
@@ -162,7 +209,7 @@ class TowerGenerationState:
             return None
         if (interim := self.find_interim_generation()) in self._downloaded:
             return interim
-        return max(filter(self.is_target, self._downloaded.intersection(self._ready)), default=None)
+        return max(filter(self.is_target, self._downloaded.intersection(self._ready)), default=self._find_fallback())
 
     def select_download(self) -> int | None:
         """Return the unfinished target, else the newest target that the hub serves, else a generation to prefetch.
@@ -189,8 +236,12 @@ class TowerGenerationState:
     def evict_models(self, is_disk_full: bool) -> set[int]:
         """Forget the downloads that are no longer needed, and return the generations whose models stay on disk."""
         pending = list(filter(self.is_target, self._attempts))
-        retained = {self.get_active() or self.find_interim_generation() or self._stored_activation, *pending[-1:]}
+        current = self.get_active() or self.find_interim_generation() or self._stored_activation
+        candidates = self.list_fallback_candidates()
+        # On a full disk, a candidate replaces `current` unless that is active, so that as much space is freed.
+        retained = {self.get_active() or max(candidates, default=current), self._find_fallback() or 0, *pending[-1:]}
         if not is_disk_full:
-            retained.update(self._activations, pending, list_release_generations(self.release))
+            retained.update([current, self.get_previous()], candidates, pending, list_release_generations(self.release))
         self._downloaded &= retained
+        self._held &= retained
         return retained

@@ -80,7 +80,7 @@ class TowerGenerationSync:
         self._recent_models: dict[BlobRef, Model] = {}
         """The active model and those that a rollback may restore, by spec. Reading 40 MB again takes up to a second."""
         self._previous_spec: BlobRef | None = None
-        """The previous model, if the disk was full. It stays in `_recent_models` until the next activation."""
+        """The previous model, if the disk was full. It stays in `_recent_models` until the active one is replaced."""
         self._evicted_specs: set[BlobRef] = set()
         """The keys of `_recent_models` whose files were deleted because the disk was full."""
         self._patched_model: Model | None = None
@@ -181,6 +181,9 @@ class TowerGenerationSync:
         self._poll_failures.record_success()
         self._responsive_ids.add(machine_id)
         self._unreachable_ids.discard(machine_id)
+        with contextlib.suppress(*SYNC_ERRORS):  # First, because the status starts a download, which deletes models.
+            numbers = self._state.list_unrecorded_generations(status.available)
+            await self._store.fetch_manifests(self._transport, machine_id, numbers)
         self._state.handle_status(machine_id, status, uptime_s, self._list_machine_ids())
         await self._fetch_interim_manifests(machine_id)
         can_activate = self._state.can_resume() or self._state.find_ready_target() not in (None, self._failed_number)
@@ -272,6 +275,7 @@ class TowerGenerationSync:
         source = PeerSource(self._transport, machine_ids, self._unreachable_ids)
 
         async def fetch_model() -> None:
+            await self._find_held_models()
             await self._collect_garbage(unfinished=manifest)
             await self._collections.wait_until_empty()  # An earlier collection would delete the new files.
             history = [entry.tower for entry in self._store.manifests.values()]
@@ -287,6 +291,11 @@ class TowerGenerationSync:
             if is_disk_full and await self._download_scope.run_operation(self._load_previous_model()):
                 await self._collect_garbage(unfinished=manifest, is_disk_full=True)
             raise
+
+    async def _find_held_models(self) -> None:
+        specs = {number: manifest.tower.spec for number, manifest in self._store.manifests.items()}
+        held = {*await run_job(_list_stored_models, self._blobs, list(specs.values())), *self._recent_models}
+        self._state.handle_held_models({number for number, spec_ref in specs.items() if spec_ref in held})
 
     async def _load_previous_model(self) -> None:
         """Copy the previous model into memory, so that a rollback can restore it after its files are deleted."""
@@ -317,6 +326,8 @@ class TowerGenerationSync:
                 await self._make_records_current(number)
         if number > self._watermark_number:
             await self._write_activation(self._store.signed_manifests[number])
+        if self._state.get_active():
+            self._previous_spec = None
         self._state.handle_activation(number)
         self._context.log.emit_event(
             "generation_activated",
@@ -326,7 +337,7 @@ class TowerGenerationSync:
             gates=[gate.summarize_for_log() for gate in manifest.gates],
         )
         switch_generation()
-        self._recent_models[spec_ref], self._previous_spec = model, None
+        self._recent_models[spec_ref] = model
 
     async def _record_at_hub(self, number: int) -> None:
         activation = Activation(number, self._get_record_key())
@@ -374,8 +385,8 @@ class TowerGenerationSync:
         manifests = self._store.manifests
         oldest = max(manifests) - self._context.fleet.distribution.retained_patch_count
         specs = [manifests[number].tower.spec for number in sorted(numbers) if number in manifests]
-        release = self._state.release
-        restorable = {self._state.get_active(), *list_release_generations(release)} & numbers & manifests.keys()
+        named = {*list_release_generations(self._state.release), *self._state.list_fallback_candidates()}
+        restorable = {self._state.get_active(), *named} & numbers & manifests.keys()
         restorable_specs = {self._previous_spec, *(manifests[number].tower.spec for number in restorable)}
         if is_disk_full:
             self._evicted_specs.update(self._recent_models.keys() - specs)
@@ -400,6 +411,11 @@ class TowerGenerationSync:
             with contextlib.suppress(OSError):
                 await run_job(save_model, self._blobs, self._recent_models[spec_ref])
                 self._evicted_specs.discard(spec_ref)
+
+
+def _list_stored_models(blobs: BlobStore, specs: list[BlobRef]) -> list[BlobRef]:
+    """Return those of `specs` whose files have the expected sizes. An activation verifies their hashes."""
+    return [spec for spec in specs if not any(map(blobs.count_missing_bytes, list_model_blobs(blobs, spec)))]
 
 
 def _delete_blobs(blobs: BlobStore, specs: list[BlobRef], unfinished: BlobRef | None, history: list[ModelRef]) -> None:

@@ -8,6 +8,7 @@ import pytest
 
 from cellcascade.node.process import open_watermark_directory
 from cellcascade.storage.file_disk import FileDisk
+from cellcascade.storage.spare_file_disk import SPARE_DIRECTORY
 
 
 def fail_file_creation(monkeypatch, error_number=errno.ENOSPC):
@@ -37,6 +38,31 @@ def test_watermark_is_replaced_repeatedly_on_a_full_file_system(tmp_path, monkey
         open_watermark_directory(tmp_path).write_file("activation", data)
         assert FileDisk(tmp_path).read_file("activation") == data
         assert list_inodes(tmp_path) == inodes
+
+
+def get_spare_bytes(directory):
+    return (directory / SPARE_DIRECTORY / "activation").stat().st_blocks * 512
+
+
+def test_sparse_spare_is_allocated_again(tmp_path):
+    open_watermark_directory(tmp_path).write_file("activation", bytes(20_000))
+    size_bytes = (path := tmp_path / SPARE_DIRECTORY / "activation").stat().st_size
+    os.truncate(path, 0)
+    os.truncate(path, size_bytes)
+
+    open_watermark_directory(tmp_path)
+
+    assert get_spare_bytes(tmp_path) >= 40_000
+
+
+def test_spare_has_room_for_a_file_that_keeps_growing_on_a_full_file_system(tmp_path, monkeypatch):
+    disk = open_watermark_directory(tmp_path)
+    disk.write_file("activation", b"first")
+    fail_file_creation(monkeypatch)
+    for size_bytes in (4000, 5000, 9000, 13_000):
+        assert get_spare_bytes(tmp_path) >= size_bytes
+        disk.write_file("activation", data := os.urandom(size_bytes))
+        assert disk.read_file("activation") == data
 
 
 def test_failed_write_of_the_spare_keeps_the_old_content_and_raises_the_first_error(tmp_path, monkeypatch):

@@ -15,6 +15,8 @@ from cellcascade.storage.file_disk import FileDisk, sync_path
 
 SPARE_DIRECTORY = ".spares"
 SPARE_GROWTH_FACTOR = 2
+MIN_SPARE_BYTES = 32 << 10
+ALLOCATION_STEP_BYTES = 4 << 10
 _AT_FDCWD = -100
 _RENAME_EXCHANGE = 2
 
@@ -39,20 +41,25 @@ class SpareFileDisk(FileDisk):
                 self._write_through_spare(name, data)
             except OSError as spare_error:
                 raise error from spare_error
-        else:
-            self._allocate_spare(name)
+        self._allocate_spare(name)
 
     def _allocate_spare(self, name: str) -> None:
-        """After a failure, the next write of `name` tries again."""
+        """Allocate in steps, to get as many blocks as are free. The next write of `name` tries again.
+
+        The spare's size proves nothing, because a copy from a backup may be sparse.
+        """
         with self._spare_lock, contextlib.suppress(OSError):
             size_bytes, path = self.get_size(name) or 0, self.root / SPARE_DIRECTORY / name
             self._create_directory(path.parent)
-            with path.open("ab") as file:
-                if file.tell() < SPARE_GROWTH_FACTOR * size_bytes:
-                    os.posix_fallocate(file.fileno(), 0, SPARE_GROWTH_FACTOR * size_bytes)
+            with path.open("r+b" if path.exists() else "x+b") as file:
+                for offset in range(0, max(SPARE_GROWTH_FACTOR * size_bytes, MIN_SPARE_BYTES), ALLOCATION_STEP_BYTES):
+                    os.posix_fallocate(file.fileno(), offset, ALLOCATION_STEP_BYTES)
 
     def _write_through_spare(self, name: str, data: bytes | memoryview) -> None:
-        """Overwrite the spare in place, and exchange it with the file, whose blocks become the next spare."""
+        """Overwrite the spare in place, and exchange it with the file, whose blocks become the next spare.
+
+        The truncation releases the spare's other blocks, which the caller allocates again.
+        """
         path, spare_path = self._get_path(name), self.root / SPARE_DIRECTORY / name
         with self._spare_lock:
             sync_path(path.parent)  # After an interrupted exchange, the spare may still be the durable version.

@@ -1,6 +1,7 @@
 """A tower that runs generation 2, and whose disk is full, gets a rollback to generation 1."""
 
 import asyncio
+import errno
 
 import pytest
 
@@ -74,6 +75,48 @@ def test_rollback_restores_an_evicted_model_after_a_restart():
             raise RollbackNotActivatedError(f"expected generation {number}; the tower runs {cluster.active['tower-0']}")
 
     run_on_cluster(run_scenario)
+
+
+def limit_disk(cluster, capacity_bytes):
+    """Make each write beyond `capacity_bytes` fail. Return the list to which the sizes of blob writes are appended."""
+    disk, sizes = cluster.nodes["tower-0"].disk, []
+    disk.is_full, disk.capacity_bytes, write_file = False, int(capacity_bytes), disk.write_file
+
+    def write_limited_file(name, data):
+        if name.startswith("blobs/"):
+            sizes.append(len(data))
+        if len(data) > disk.get_free_bytes():
+            raise OSError(errno.ENOSPC, "No space left on device")
+        write_file(name, data)
+
+    disk.write_file = write_limited_file
+    return sizes
+
+
+@use_cluster
+async def test_rollback_to_an_evicted_model_evicts_the_replaced_one_and_survives_a_restart(cluster):
+    await evict_previous_model(cluster)
+    limit_disk(cluster, 1.5 * MODEL_BYTES)
+    await cluster.wait_for_towers(cluster.core.roll_back(1), 5, ["tower-0"])
+    await asyncio.sleep(5)
+    assert is_model_stored(cluster, 1)
+    await cluster.wait_for_towers(number := cluster.core.roll_back(2), 5, ["tower-0"])
+    await asyncio.sleep(5)
+    cluster.partition_nodes(["tower-0"])
+    cluster.restart_node("tower-0")
+    await cluster.wait_for_towers(number, 5, ["tower-0"])
+
+
+@use_cluster
+async def test_active_model_that_does_not_fit_is_not_written_until_it_does(cluster):
+    await evict_previous_model(cluster)
+    sizes = limit_disk(cluster, 0.9 * MODEL_BYTES)
+    await cluster.wait_for_towers(cluster.core.roll_back(1), 5, ["tower-0"])
+    await cluster.wait_for_towers(cluster.core.publish_import(), 120, ["tower-1"])
+    await asyncio.sleep(60)
+    assert max(sizes) < MODEL_BYTES / 2
+    cluster.nodes["tower-0"].disk.capacity_bytes = int(1.5 * MODEL_BYTES)
+    await cluster.wait_until(lambda: is_model_stored(cluster, 1), 5)
 
 
 async def miss_rollback(cluster):

@@ -99,8 +99,8 @@ def test_tower_rolls_back_to_a_model_that_is_only_on_its_stalled_disk(monkeypatc
 
     async def check_rollback(cluster):
         await cluster.advance_generations(12)
-        cluster.nodes[TOWER_ID].restart()  # A power loss would restore deleted files, whose collection blocks.
-        await asyncio.sleep(5)
+        cluster.restart_node(TOWER_ID)
+        await asyncio.sleep(5 + sync.MAX_PREFETCH_DELAY_S)  # The prefetch collects what the power loss has left.
         restored = cluster.core.release.head - 1
         if has_blocked_job:  # The next collection blocks when it deletes this file.
             cluster.nodes[TOWER_ID].disk.write_file("blobs/" + "0" * 64, b"")

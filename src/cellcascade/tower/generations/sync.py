@@ -20,6 +20,7 @@ from cellcascade.generation.transfer import BlobUnavailableError, PeerSource
 from cellcascade.generation.waiting import SYNC_ERRORS, CancelScope, consume_event
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import CallError, RetryLaterError, Transport, UnreachableError
+from cellcascade.model.format.tensors import compute_spec_ref
 from cellcascade.model.spec import Model
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import FailureLog
@@ -236,6 +237,7 @@ class TowerGenerationSync:
                     self._context.set_condition("generation_install_failed", None)
                     if not is_resume:  # An interrupted download is not known yet, and must stay on the disk.
                         await self._collect_garbage(unfinished=None)
+                        await self._make_room_for_active_model()
                     continue
                 except SYNC_ERRORS as error:  # A later generation may be loadable, so downloads continue.
                     self._failed_number = self._failed_number if is_resume else number
@@ -287,10 +289,25 @@ class TowerGenerationSync:
                 self._state.handle_download_finish(manifest.number)
         except OSError as error:
             self._state.handle_download_failure(manifest.number)
-            is_disk_full = error.errno in (errno.ENOSPC, errno.EDQUOT) and self._state.is_target(manifest.number)
-            if is_disk_full and await self._download_scope.run_operation(self._load_previous_model()):
-                await self._collect_garbage(unfinished=manifest, is_disk_full=True)
+            if error.errno in (errno.ENOSPC, errno.EDQUOT) and self._state.is_target(manifest.number):
+                await self._evict_inactive_models(unfinished=manifest)
             raise
+
+    async def _evict_inactive_models(self, unfinished: Manifest | None) -> None:
+        if await self._download_scope.run_operation(self._load_previous_model()):
+            await self._collect_garbage(unfinished, is_disk_full=True)
+
+    async def _make_room_for_active_model(self) -> None:
+        """Evict the other models if the last collection could not write the active one, which a restart needs."""
+        if self._get_unsaved_spec():
+            is_collected = await self._download_scope.run_operation(self._collections.wait_until_empty())
+            if is_collected and self._get_unsaved_spec():
+                await self._evict_inactive_models(unfinished=None)
+
+    def _get_unsaved_spec(self) -> BlobRef | None:
+        """Return the spec of the active model if it is only in memory."""
+        manifest = self._store.manifests.get(self._state.get_active())
+        return manifest.tower.spec if manifest and manifest.tower.spec in self._evicted_specs else None
 
     async def _find_held_models(self) -> None:
         specs = {number: manifest.tower.spec for number, manifest in self._store.manifests.items()}
@@ -406,11 +423,18 @@ class TowerGenerationSync:
 
     async def _save_active_model(self) -> None:
         """Write the active model if a rollback restored it after its files were deleted. Each collection retries."""
-        manifest = self._store.manifests.get(self._state.get_active())
-        if manifest and (spec_ref := manifest.tower.spec) in self._evicted_specs:
+        if spec_ref := self._get_unsaved_spec():
             with contextlib.suppress(OSError):
-                await run_job(save_model, self._blobs, self._recent_models[spec_ref])
-                self._evicted_specs.discard(spec_ref)
+                if await run_job(_save_model_if_it_fits, self._blobs, self._recent_models[spec_ref]):
+                    self._evicted_specs.discard(spec_ref)
+
+
+def _save_model_if_it_fits(blobs: BlobStore, model: Model) -> bool:
+    """The next collection deletes a partly written model, so each failed attempt would write the same bytes again."""
+    refs = {compute_spec_ref(model.spec), *model.spec.list_blobs()}
+    if is_fitting := sum(map(blobs.count_missing_bytes, refs)) <= max(blobs.get_free_bytes(), 0):
+        save_model(blobs, model)
+    return is_fitting
 
 
 def _list_stored_models(blobs: BlobStore, specs: list[BlobRef]) -> list[BlobRef]:

@@ -11,6 +11,6 @@ writer overwrites the spare and exchanges the two files atomically, so the old b
 demand was rejected: the process that fills the disk takes its blocks, and on ext4 they may count toward the blocks reserved for root.
 
 **Cost.** Twice the watermark's size in space. A write still fails on a full copy-on-write file system, without `RENAME_EXCHANGE`, or
-if the file outgrows the blocks of its spare, which from the second write on are those of an earlier version.
+if the file [outgrows its spare](bug-spare-file-lacks-blocks.md).
 
 **Test.** `tests/storage/test_spare_file_disk.py`.

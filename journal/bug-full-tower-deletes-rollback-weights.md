@@ -17,7 +17,6 @@ another process may take the freed blocks, and a disk that holds two models need
 **Cost.** One more tower model in memory while the disk is full. A tower that restarts before the write has succeeded is
 `not_ready` until it has downloaded the model; before, it served the rolled-back generation.
 
-**Still open.** A restart loses the copy in memory, so a later rollback to that model needs disk space. A tower that resumes
-also does not know its previous generation, and deletes that model at its next download unless the release names it.
+**Still open.** A restart loses the copy in memory, so a later rollback to that model needs disk space.
 
 **Test.** `tests/tower/generations/test_full_disk.py`. Its expected failure shows the lost copy.

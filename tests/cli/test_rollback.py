@@ -19,7 +19,7 @@ async def test_rollback_names_a_suspicion_only_if_it_restores_the_import(core, t
     result, text = await restore_generation(core.client, to)
 
     assert result == {"generation": 4, "restores": restores, "suspect_ancestor": suspect, "failed_ancestor": None}
-    assert ("suspect" in text) == bool(suspect)
+    assert ("suspect" in text) == ("use --to with a generation before 2" in text) == bool(suspect)
 
 
 @run_on_core()

@@ -1,5 +1,6 @@
 """A checkpoint that is restored together with its watermark from a file backup is not current."""
 
+import os
 import shutil
 import time
 from random import Random
@@ -87,3 +88,19 @@ def test_stamp_that_was_written_to_a_full_file_system_is_distinguished_from_its_
     time.sleep(0.05)
     (tmp_path / STAMP_NAME).write_bytes(b"second")
     assert WatermarkDisk(tmp_path).clear_restored_stamp()
+
+
+def test_origin_keeps_its_block_while_it_is_rewritten(tmp_path, monkeypatch):
+    disk, open_file, sizes = WatermarkDisk(tmp_path), os.open, []
+    disk.write_file(STAMP_NAME, b"first")
+
+    def record_origin_size(path, *arguments, **options):
+        descriptor = open_file(path, *arguments, **options)
+        if path == tmp_path / ORIGIN_NAME:
+            sizes.append(os.fstat(descriptor).st_size)
+        return descriptor
+
+    monkeypatch.setattr(os, "open", record_origin_size)
+    disk.write_file(STAMP_NAME, b"second")
+
+    assert sizes and all(sizes)

@@ -16,4 +16,15 @@ that has not recovered reports `is_outdated`, so peers of earlier releases wait 
 [operator](../docs/runbook.md#a-disk-returns-read-errors) must move the file. The machines cannot tell that case from the one above. Until then, the two peers acknowledge
 and submit deltas, and the horizon stays. The simulated operator now takes that step, but only while a peer waits.
 
-**Test.** `tests/hub/deltas/test_read_errors.py`, where an expected failure shows the cost.
+**Failed attempt to remove that cost.** A machine stores a delta before it votes for it. So B replaced its table whenever a peer had a verdict on each
+file in B's `deltas/`. That ended the wait and lost no acknowledged delta. But a verdict without a payload leaves no file, and with A's old disk two of them changed:
+
+| Verdict of A and B | After the replacement |
+| --- | --- |
+| Folded, while C was down | A tower that repeated the delta had it refused |
+| Refused as stale, while C was cut off with a vote to accept | The delta was folded, although its tower had the refusal |
+
+The core's ledger could restore the first, but nothing stores the second. A time limit would only make both need a longer read error. The attempt was undone.
+
+**Test.** `tests/hub/deltas/test_read_errors.py`, where an expected failure shows the cost. The two tests with
+`only_an_unreadable_table_lists` in their names fail with the attempt.

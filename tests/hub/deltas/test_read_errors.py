@@ -4,6 +4,8 @@ import asyncio
 
 import pytest
 
+from cellcascade.delta.records import RefusalReason
+from cellcascade.link.rpc import RetryLaterError
 from cellcascade.link.upload import UploadProgress
 from tests.hub.deltas.delta_cluster import MACHINE_IDS, PERIOD_S, build_chunk, build_content, run_on_cluster
 
@@ -105,6 +107,53 @@ async def test_unreadable_table_is_kept_while_a_rebooted_peer_may_have_an_old_di
     c.restart()
 
     await assert_delta_survives(cluster, chunk)
+
+
+async def hide_table_beside_old_disk(cluster, old_files):
+    """Give a the disk `old_files`, make the table of b unreadable, and connect all nodes for 30 minutes."""
+    a, b = cluster.nodes["a"], cluster.nodes["b"]
+    b.disk.unreadable_names.add("verdicts")
+    b.restart()
+    reboot_with_files(a, old_files)
+    cluster.network.blocked_pairs.clear()
+    await asyncio.sleep(1800)
+
+
+@run_on_cluster
+async def test_folded_delta_that_only_an_unreadable_table_lists_is_not_refused(cluster):
+    chunk, (_, b, c), old_files = await save_delta_without_c(cluster)
+    cluster.network.blocked_pairs.clear()
+    await asyncio.sleep(3 * PERIOD_S)
+    assert cluster.list_folded_ids() == [chunk.header.id] and not cluster.list_holders(chunk)
+    cluster.set_head(20)
+    c.restart()
+
+    await hide_table_beside_old_disk(cluster, old_files)
+
+    with pytest.raises(RetryLaterError):
+        await cluster.send_chunk("c", chunk)
+    b.disk.unreadable_names.clear()
+    await asyncio.sleep(PERIOD_S)
+    assert await cluster.send_chunk("c", chunk) == UploadProgress()
+
+
+@run_on_cluster
+async def test_refused_delta_that_only_an_unreadable_table_lists_is_not_folded(cluster):
+    old_files, chunk = dict(cluster.nodes["a"].disk.files), build_chunk(10)
+    assert await cluster.send_header("c", chunk) == UploadProgress(0)
+    cluster.isolate_machine("c")
+    with pytest.raises(RetryLaterError):
+        await cluster.send_chunk("c", chunk)
+    assert cluster.list_holders(chunk) == ["c"]
+    cluster.set_head(20)
+    assert await cluster.send_chunk("a", chunk) == UploadProgress(result=RefusalReason.STALE)
+
+    await hide_table_beside_old_disk(cluster, old_files)
+
+    cluster.nodes["b"].disk.unreadable_names.clear()
+    await asyncio.sleep(3 * PERIOD_S)
+    assert cluster.list_folded_ids() == []
+    assert await cluster.send_chunk("c", chunk) == UploadProgress(result=RefusalReason.STALE)
 
 
 @run_on_cluster

@@ -8,10 +8,17 @@ learning stopped at generation 11, with a state of 69 kB. The same fleet reached
 **Fix.** The timeouts include the time that the budget needs for a swap. At first only the swap's own did. That reached
 generation 60 at 10 Mbps, but stopped at 37 kB on 3 Mbps, because reads wait behind a swap too.
 
-**Cost.** On a small budget, a site notices a lost quorum later. The default adds under 0.1 s.
+**Second fix.** At 3 Mbps, swaps still failed once the state had 105 kB, because etcd ends a request after 8 s whatever the caller's timeout.
+Nearly all of that size was counts by class, which the history keeps for up to 128 KiB. That limit is now at most what etcd's share carries in 0.5 s.
+Trials read only the sums, which every record keeps.
+
+Shortened records are then among the four whose metrics are exported. Their summed counts showed there, and on the dashboard, as the recall
+of class 0. Only `generations` omitted them; now `summarize_scores` does.
+
+**Rejected.** A larger minimum budget would stop working fleets at their upgrade. Comparing revisions instead of values would halve a swap, but a
+rebuilt cluster repeats revisions.
+
+**Cost.** On a small budget, a site notices a lost quorum later. The default adds under 0.1 s. Below 30 Mbps, fewer generations keep their recall by class
+and a reason of over 160 characters: about three at 3 Mbps with 255 classes.
 
 **Test.** `tests/core/store/test_slow_swaps.py`.
-
-**Open.** At 3 Mbps, commits now stop at 130 kB, probably because etcd ends a request after 8 s. Only scores of very many classes
-reach that size. A larger minimum budget would stop working fleets at their upgrade, and dropping scores would remove a
-trial's baseline. The file's second test is expected to fail.

@@ -4,7 +4,6 @@ from datetime import UTC, datetime
 from typing import TYPE_CHECKING, Annotated
 
 import typer
-from msgspec.structs import replace
 
 from cellcascade.cli.options import (
     DEFAULT_FLEET_PATH,
@@ -164,13 +163,8 @@ def _describe_generation(generation: GenerationInfo, release: Release) -> dict[s
         "cause": record and record.cause,
         "verdict": record and record.verdict,
         "reason": record and record.reason,
-        **{f"{model}_quality": quality and _omit_summed_recall(quality) for model, quality in qualities.items()},
+        **{f"{model}_quality": quality for model, quality in qualities.items()},
     }
-
-
-def _omit_summed_recall(quality: Quality) -> Quality:
-    """The core sums the classes of old records."""
-    return replace(quality, recall={name: values for name, values in quality.recall.items() if len(values) > 1})
 
 
 def _format_generations(rows: list[dict[str, object]]) -> str:

@@ -13,9 +13,14 @@ from cellcascade.core.store.etcd import member as member_module
 from cellcascade.core.store.etcd.process import CLIENT_SOCKET_NAME, open_socket_directory
 from cellcascade.core.store.etcd.tunnel import compute_transfer_time_s
 from cellcascade.core.store.interface import Record, StoreUnavailableError
-from cellcascade.core.store.verdicts import MAX_DETAILED_HISTORY_BYTES
+from cellcascade.core.store.state import RECENT_RECORD_COUNT
+from cellcascade.core.store.verdicts import MAX_DETAILED_HISTORY_BYTES, compute_max_detailed_bytes
+from cellcascade.generation.history import SCORED_MODELS
 from cellcascade.link.budget.http_budget import MIN_SHARE_MBPS, compute_share_mbps
+from cellcascade.model.spec import DecisionType
+from cellcascade.model.training.scores import HeadScore
 from tests.core.support import CORE_IDS, build_fleet
+from tests.core.virtual_core import run_on_core
 
 
 async def test_timeouts_grow_with_the_state(tmp_path, monkeypatch):
@@ -41,9 +46,34 @@ async def test_timeouts_grow_with_the_state(tmp_path, monkeypatch):
         await runner.cleanup()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the swap takes 12 s")
-def test_least_budget_carries_a_state_with_many_classes_before_etcd_gives_up():
-    fleet = msgspec.structs.replace(build_fleet(), links=LinkSettings(core_core_budget_mbps=2.5))
+async def commit_many_classes(core, budget_mbps):
+    """Commit a full history whose scores have 255 classes, and return the fleet and the committed snapshot."""
+    fleet = msgspec.structs.replace(core.network.fleet, links=LinkSettings(core_core_budget_mbps=budget_mbps))
+    core.nodes[leader_id := await core.get_leader_id()].context.fleet = fleet
+    replica = core.services[leader_id].replica
+    base = await replica.read_snapshot()
+    scores = tuple(HeadScore(decision_type, 1.0, (100,) * 255, (50,) * 255) for decision_type in DecisionType)
+    record = msgspec.structs.replace(base.state.history[0], **{f"{model}_scores": scores for model in SCORED_MODELS})
+    history = tuple(msgspec.structs.replace(record, generation=1 + index) for index in range(RECENT_RECORD_COUNT))
+    await replica.commit_state(base, msgspec.structs.replace(base.state, history=history))
+    return fleet, replica.snapshot
+
+
+@run_on_core()
+async def test_least_budget_carries_a_state_with_many_classes_before_etcd_gives_up(core):
+    fleet, snapshot = await commit_many_classes(core, 2.5)
+
     assert compute_share_mbps(fleet, "east") == MIN_SHARE_MBPS
     etcd_timeout_s = 5 + 2 * 1.5  # etcd adds two election timeouts to 5 s.
-    assert compute_transfer_time_s(fleet, 2 * MAX_DETAILED_HISTORY_BYTES) < etcd_timeout_s
+    assert (
+        2 * compute_transfer_time_s(fleet, 2 * len(snapshot.record.value)) < etcd_timeout_s
+    )  # To the leader and back.
+    oldest, *_, newest = (record.summarize_quality()["tower"] for record in snapshot.state.history)
+    assert (oldest.row_count, oldest.log_loss, oldest.accuracy) == (newest.row_count, newest.log_loss, 0.5)
+    assert oldest.recall == {} and newest.recall["handoff"] == [0.5] * 255
+
+
+@pytest.mark.parametrize(("core_ids", "budget_mbps"), [(CORE_IDS, 1000), (("east",), 2.5)])
+def test_default_budget_and_single_site_keep_the_most_detail(core_ids, budget_mbps):
+    fleet = msgspec.structs.replace(build_fleet(core_ids), links=LinkSettings(core_core_budget_mbps=budget_mbps))
+    assert compute_max_detailed_bytes(fleet) == MAX_DETAILED_HISTORY_BYTES

@@ -24,7 +24,7 @@ from cellcascade.core.store.replicated_blobs import (
 )
 from cellcascade.core.store.state import CoreState, Snapshot
 from cellcascade.core.store.state_codec import decode_state, encode_state
-from cellcascade.core.store.verdicts import derive_verdicts
+from cellcascade.core.store.verdicts import compute_max_detailed_bytes, derive_verdicts
 from cellcascade.delta.records import Receipt
 from cellcascade.errors import InputError
 from cellcascade.generation.history import ReleaseRecord
@@ -176,7 +176,8 @@ class Replica:
         """Replace `base` with `state`, whose blobs are already replicated, or raise ConflictError."""
         for number in base.expired_tips:  # Logged first, because the process may end just after the commit.
             self._context.log.emit_event("branch_expired", generation=number, kept=state.release.branch_tips)
-        previous, state = self.snapshot.state, derive_verdicts(state, base.manifests)
+        previous = self.snapshot.state
+        state = derive_verdicts(state, base.manifests, compute_max_detailed_bytes(self._context.fleet))
         record = await self._store.swap_record("state", base.record, encode_state(state))
         if record is None:
             raise ConflictError(f"another commit replaced version {base.record.version} of the core state")

@@ -5,6 +5,8 @@ from collections.abc import Mapping
 import msgspec
 from msgspec.structs import replace
 
+from cellcascade.config.fleet import Fleet
+from cellcascade.core.store.etcd.tunnel import compute_transfer_time_s
 from cellcascade.core.store.state import CoreState
 from cellcascade.core.store.suspicion import extend_suspects
 from cellcascade.generation.history import SCORED_MODELS, ReleaseRecord
@@ -12,10 +14,21 @@ from cellcascade.generation.manifest import Manifest
 
 MAX_DETAILED_HISTORY_BYTES = 128 << 10
 """Older records are shortened. A commit sends the old and the new state to etcd, whose limit is 1.5 MiB."""
+MAX_DETAILED_TRANSFER_S = 0.5
+"""A swap carries two states to etcd's leader and back, while the sites' heartbeats wait. etcd ends it after 8 s."""
 MAX_SHORT_REASON_LENGTH = 160
 
 
-def derive_verdicts(state: CoreState, manifests: Mapping[int, Manifest]) -> CoreState:
+def compute_max_detailed_bytes(fleet: Fleet) -> int:
+    """Return the size of the newest history records that stay unshortened on the budget between the core nodes."""
+    if len(fleet.cores) == 1:
+        return MAX_DETAILED_HISTORY_BYTES
+    return min(MAX_DETAILED_HISTORY_BYTES, int(MAX_DETAILED_TRANSFER_S / compute_transfer_time_s(fleet, 1)))
+
+
+def derive_verdicts(
+    state: CoreState, manifests: Mapping[int, Manifest], max_detailed_bytes: int = MAX_DETAILED_HISTORY_BYTES
+) -> CoreState:
     """Return `state` with the suspects, failed ancestors, verdicts and rollback target that follow from `manifests`."""
     state = replace(state, suspect_ancestors=extend_suspects(state.suspect_ancestors, manifests))
     state = _extend_failed_verdicts(state, manifests)
@@ -25,14 +38,14 @@ def derive_verdicts(state: CoreState, manifests: Mapping[int, Manifest]) -> Core
             state = state.update_release(rollback_target=target)
     if state.release.head and state.release.recovery != state.build_recovery_record(state.release):
         state = state.update_release()
-    return replace(state, format_version=4, history=_limit_history(state.history))
+    return replace(state, format_version=4, history=_limit_history(state.history, max_detailed_bytes))
 
 
-def _limit_history(history: tuple[ReleaseRecord, ...]) -> tuple[ReleaseRecord, ...]:
+def _limit_history(history: tuple[ReleaseRecord, ...], max_detailed_bytes: int) -> tuple[ReleaseRecord, ...]:
     records, size_bytes = [], 0
     for record in reversed(history):
         size_bytes += len(msgspec.msgpack.encode(record))
-        records.append(record if size_bytes <= MAX_DETAILED_HISTORY_BYTES else _shorten_record(record))
+        records.append(record if size_bytes <= max_detailed_bytes else _shorten_record(record))
     return tuple(reversed(records))
 
 

@@ -82,6 +82,7 @@ def summarize_scores(scores: Scores) -> Quality | None:
                 for correct_count, label_count in zip(score.correct_counts, score.label_counts, strict=False)
             ]
             for score in scores
+            if len(score.label_counts) > 1  # The core sums the classes of old records.
         },
     )
 

@@ -5,7 +5,8 @@ reads failed. The core then issued generation 1 again, and the hub's deltas were
 
 **Cause.** The machines took the unreadable release for a missing one, and reported none.
 
-**Fix.** Such a machine waits until it can read the release and its manifests, or until both peers have a release.
+**Fix.** Such a machine waits until it can read the release and its manifests, or until both peers have a release
+and one is [current](bug-unreadable-release-replaced-by-old-disk.md).
 A manifest alone [needs only one source](bug-unreadable-manifest-stops-hub-machine.md).
 
 **Cost.** It serves nothing meanwhile.

@@ -75,6 +75,32 @@ def test_release_with_an_unavailable_manifest_is_replaced_only_by_a_newer_releas
     run_on_cluster(check_restart)
 
 
+@pytest.mark.parametrize("is_error_permanent", [False, True])
+@pytest.mark.parametrize("name", ["release", "manifests/2"])
+def test_unreadable_release_is_not_replaced_by_those_of_an_old_disk_and_a_lagging_peer(name, is_error_permanent):
+    async def check_restart(cluster):
+        await asyncio.sleep(5)
+        disk, old_files = cluster.nodes["hub-a"].disk, dict(cluster.nodes["hub-b"].disk.files)
+        cluster.partition_nodes(["hub-c"])
+        cluster.core.publish_learned()
+        await asyncio.sleep(20)
+        newest_release = disk.files["release"]
+        assert newest_release == cluster.nodes["hub-b"].disk.files["release"] != old_files["release"]
+
+        disk.unreadable_names.add(name)
+        cluster.restart_node("hub-a")
+        cluster.restart_node("hub-b", old_files, keep_watermark=False)
+        cluster.heal_partitions()
+        cluster.partition_nodes(["core"])
+        await asyncio.sleep(60)
+        assert disk.files["release"] == newest_release
+
+        cluster.heal_partitions() if is_error_permanent else disk.unreadable_names.clear()
+        await cluster.wait_for_machines(2, 60)
+
+    run_on_cluster(check_restart)
+
+
 @pytest.mark.parametrize("prefix", ["blobs/", "manifests/1"])
 def test_generation_with_unreadable_files_is_not_collected(prefix):
     async def check_files(cluster):

@@ -75,8 +75,9 @@ class ReleaseTracker:
         While it is unreadable, wait until both peers have one: a recovering core would take no release for a new fleet.
         If only manifests are unreadable, one peer or site is sufficient.
         """
+        start_time = asyncio.get_running_loop().time()
         while problem := await self._load_release():
-            if await self._complete_stored_release() or await self._copy_release_from_peers():
+            if await self._complete_stored_release() or await self._copy_release_from_peers(start_time):
                 break
             self._context.set_condition("release_unreadable", f"waiting for the disk or for a copy: {problem}")
             await sleep_interval(lambda: self._context.fleet.distribution.poll_interval_s)
@@ -98,9 +99,9 @@ class ReleaseTracker:
         signed = decode_signed(await asyncio.to_thread(self._context.disk.read_file, RELEASE_FILE))
         return verify_record(signed, Release, self._keyring), signed
 
-    async def _fetch_peer_release(self, peer_id: str) -> Signed | None:
+    async def _fetch_peer_status(self, peer_id: str) -> MachineStatus:
         poll, timeout_s = MachinePoll(has_changed=False), self._context.fleet.distribution.poll_timeout_s
-        return (await self._transport.call_method(peer_id, POLL_MACHINE, poll, timeout_s)).release
+        return await self._transport.call_method(peer_id, POLL_MACHINE, poll, timeout_s)
 
     async def _complete_stored_release(self) -> bool:
         """Adopt the stored release with the manifests of any peer or site, and return whether that succeeded.
@@ -114,19 +115,24 @@ class ReleaseTracker:
         peer_ids = list_peer_ids(self._context)
         for source_id in (*peer_ids, *self._context.fleet.site_ids):
             with contextlib.suppress(*SYNC_ERRORS):
-                offered = await self._fetch_peer_release(source_id) if source_id in peer_ids else None
+                offered = (await self._fetch_peer_status(source_id)).release if source_id in peer_ids else None
                 is_newer = offered and verify_record(offered, Release, self._keyring).sequence > release.sequence
                 await self._adopt_release(source_id, offered if is_newer else stored)
                 return True
         return False
 
-    async def _copy_release_from_peers(self) -> bool:
-        """Adopt the peers' newest release if both have one, and return whether that succeeded."""
+    async def _copy_release_from_peers(self, start_time: float) -> bool:
+        """Adopt the peers' newest release if both have one, and return whether that succeeded.
+
+        The core must have confirmed one since `start_time`: a peer may have an old disk while the other one lags.
+        """
+        elapsed_s = asyncio.get_running_loop().time() - start_time
         with contextlib.suppress(*SYNC_ERRORS):
-            releases = {peer_id: await self._fetch_peer_release(peer_id) for peer_id in list_peer_ids(self._context)}
-            if all(releases.values()):
-                for peer_id, signed in releases.items():
-                    await self._adopt_release(peer_id, signed)
+            statuses = {peer_id: await self._fetch_peer_status(peer_id) for peer_id in list_peer_ids(self._context)}
+            is_confirmed = any(status.core_contact_age_s <= elapsed_s for status in statuses.values())
+            if is_confirmed and all(status.release for status in statuses.values()):
+                for peer_id, status in statuses.items():
+                    await self._adopt_release(peer_id, status.release)
                 return True
         return False
 

@@ -12,13 +12,20 @@ generation 60 at 10 Mbps, but stopped at 37 kB on 3 Mbps, because reads wait beh
 Nearly all of that size was counts by class, which the history keeps for up to 128 KiB. That limit is now at most what etcd's share carries in 0.5 s.
 Trials read only the sums, which every record keeps.
 
+That alone moved the fault: from 25 kB on, the heartbeat waited behind a swap for longer than `leader_timeout_s`, and the leadership lapsed at each commit.
+That timeout now includes the time of a swap too.
+
 Shortened records are then among the four whose metrics are exported. Their summed counts showed there, and on the dashboard, as the recall
 of class 0. Only `generations` omitted them; now `summarize_scores` does.
 
 **Rejected.** A larger minimum budget would stop working fleets at their upgrade. Comparing revisions instead of values would halve a swap, but a
 rebuilt cluster repeats revisions.
 
-**Cost.** On a small budget, a site notices a lost quorum later. The default adds under 0.1 s. Below 30 Mbps, fewer generations keep their recall by class
+**Cost.** On a small budget, a site notices a lost quorum or a dead leader later: by up to 6 s at 3 Mbps. The default adds under 0.1 s.
+Below 30 Mbps, fewer generations keep their recall by class
 and a reason of over 160 characters: about three at 3 Mbps with 255 classes.
 
 **Test.** `tests/core/store/test_slow_swaps.py`.
+
+**Open.** A shortened record still takes about 400 bytes, whatever its number of classes. A `retained_generations` above 64 can therefore need more than
+the least budget: about 7 Mbps for 256. One case of the test is expected to fail.

@@ -13,7 +13,7 @@ from cellcascade.core.store.checkpoint import CheckpointFile
 from cellcascade.core.store.etcd.member import EtcdMember
 from cellcascade.core.store.etcd.process import find_etcd, open_socket_directory
 from cellcascade.core.store.etcd.supervisor import EtcdSupervisor
-from cellcascade.core.store.etcd.tunnel import PeerTunnel, compute_transfer_time_s
+from cellcascade.core.store.etcd.tunnel import PeerTunnel, compute_swap_time_s
 from cellcascade.core.store.interface import Store
 from cellcascade.core.store.local import LocalStore
 from cellcascade.core.store.watermark_disk import WatermarkDisk
@@ -63,7 +63,7 @@ async def run_core(
                 context.fleet.cores_by_id,
                 log_directory,
                 socket_directory,
-                lambda size_bytes: compute_transfer_time_s(context.fleet, size_bytes),
+                lambda size_bytes: compute_swap_time_s(context.fleet, size_bytes),
             )
             stack.push_async_callback(member.aclose)
             supervisor = EtcdSupervisor(context, transport, router, member, file, time.time)

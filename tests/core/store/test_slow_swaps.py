@@ -11,11 +11,12 @@ from aiohttp import web
 from cellcascade.config.links import LinkSettings
 from cellcascade.core.store.etcd import member as member_module
 from cellcascade.core.store.etcd.process import CLIENT_SOCKET_NAME, open_socket_directory
-from cellcascade.core.store.etcd.tunnel import compute_transfer_time_s
+from cellcascade.core.store.etcd.tunnel import compute_swap_time_s
 from cellcascade.core.store.interface import Record, StoreUnavailableError
 from cellcascade.core.store.state import RECENT_RECORD_COUNT
 from cellcascade.core.store.verdicts import MAX_DETAILED_HISTORY_BYTES, compute_max_detailed_bytes
 from cellcascade.generation.history import SCORED_MODELS
+from cellcascade.lab.simulation.store import VirtualMember
 from cellcascade.link.budget.http_budget import MIN_SHARE_MBPS, compute_share_mbps
 from cellcascade.model.spec import DecisionType
 from cellcascade.model.training.scores import HeadScore
@@ -36,7 +37,7 @@ async def test_timeouts_grow_with_the_state(tmp_path, monkeypatch):
     await (runner := web.AppRunner(application)).setup()
     with open_socket_directory(tmp_path / "sockets") as directory:
         await web.UnixSite(runner, f"{directory}/{CLIENT_SOCKET_NAME}").start()
-        get_time_s = partial(compute_transfer_time_s, fleet)
+        get_time_s = partial(compute_swap_time_s, fleet)
         member = member_module.EtcdMember("east", CORE_IDS, tmp_path / "log", directory, get_time_s)
         async with contextlib.aclosing(member):
             with pytest.raises(StoreUnavailableError, match="no quorum"):
@@ -46,31 +47,60 @@ async def test_timeouts_grow_with_the_state(tmp_path, monkeypatch):
         await runner.cleanup()
 
 
-async def commit_many_classes(core, budget_mbps):
+async def commit_many_classes(core, budget_mbps, record_count=RECENT_RECORD_COUNT):
     """Commit a full history whose scores have 255 classes, and return the fleet and the committed snapshot."""
     fleet = msgspec.structs.replace(core.network.fleet, links=LinkSettings(core_core_budget_mbps=budget_mbps))
-    core.nodes[leader_id := await core.get_leader_id()].context.fleet = fleet
-    replica = core.services[leader_id].replica
+    for core_id in CORE_IDS:
+        core.nodes[core_id].context.fleet = fleet
+    replica = core.services[await core.get_leader_id()].replica
     base = await replica.read_snapshot()
     scores = tuple(HeadScore(decision_type, 1.0, (100,) * 255, (50,) * 255) for decision_type in DecisionType)
     record = msgspec.structs.replace(base.state.history[0], **{f"{model}_scores": scores for model in SCORED_MODELS})
-    history = tuple(msgspec.structs.replace(record, generation=1 + index) for index in range(RECENT_RECORD_COUNT))
+    history = tuple(msgspec.structs.replace(record, generation=1 + index) for index in range(record_count))
     await replica.commit_state(base, msgspec.structs.replace(base.state, history=history))
     return fleet, replica.snapshot
 
 
+@pytest.mark.parametrize(
+    "record_count",
+    [
+        RECENT_RECORD_COUNT,
+        pytest.param(
+            256, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="each record keeps its sums")
+        ),
+    ],
+)
 @run_on_core()
-async def test_least_budget_carries_a_state_with_many_classes_before_etcd_gives_up(core):
-    fleet, snapshot = await commit_many_classes(core, 2.5)
+async def test_least_budget_carries_a_state_with_many_classes_before_etcd_gives_up(core, record_count):
+    fleet, snapshot = await commit_many_classes(core, 2.5, record_count)
 
     assert compute_share_mbps(fleet, "east") == MIN_SHARE_MBPS
     etcd_timeout_s = 5 + 2 * 1.5  # etcd adds two election timeouts to 5 s.
-    assert (
-        2 * compute_transfer_time_s(fleet, 2 * len(snapshot.record.value)) < etcd_timeout_s
-    )  # To the leader and back.
+    assert compute_swap_time_s(fleet, len(snapshot.record.value)) < etcd_timeout_s
     oldest, *_, newest = (record.summarize_quality()["tower"] for record in snapshot.state.history)
     assert (oldest.row_count, oldest.log_loss, oldest.accuracy) == (newest.row_count, newest.log_loss, 0.5)
     assert oldest.recall == {} and newest.recall["handoff"] == [0.5] * 255
+
+
+@run_on_core()
+async def test_leader_stays_while_its_heartbeat_waits_behind_a_swap(core, monkeypatch):
+    fleet, snapshot = await commit_many_classes(core, 2.5)
+    await asyncio.sleep(5)
+    swap_time_s, run_operation = compute_swap_time_s(fleet, len(snapshot.record.value)), VirtualMember._run_operation
+    assert swap_time_s > fleet.release.leader_timeout_s
+    end_s = asyncio.get_running_loop().time() + swap_time_s
+
+    async def run_after_swap(member, operation):
+        await asyncio.sleep(end_s - asyncio.get_running_loop().time())
+        return await run_operation(member, operation)
+
+    monkeypatch.setattr(VirtualMember, "_run_operation", run_after_swap)
+    await asyncio.sleep(30)
+    (event,) = core.list_events("leadership_acquired")
+
+    core.nodes[event["node"]].process.kill()
+    await asyncio.sleep(fleet.release.leader_timeout_s + swap_time_s + 2)
+    assert len(core.list_events("leadership_acquired")) == 2
 
 
 @pytest.mark.parametrize(("core_ids", "budget_mbps"), [(CORE_IDS, 1000), (("east",), 2.5)])

@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterator
 import msgspec
 
 from cellcascade.core.polling import repeat_step
+from cellcascade.core.store.etcd.tunnel import compute_swap_time_s
 from cellcascade.core.store.interface import Record, Store
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.replicated_blobs import list_essential_blobs
@@ -65,9 +66,10 @@ class Leadership:
                 tasks.create_task(repeat_step(self._context, self._update_space, "heartbeat_failed"))
 
     def get_leader_id(self) -> str | None:
-        """Return the site whose heartbeat changed within `leader_timeout_s`, by this site's clock."""
-        age_s = asyncio.get_running_loop().time() - self._heartbeat_seen_s
-        is_current = age_s < self._context.fleet.release.leader_timeout_s
+        """Return the site whose heartbeat changed within `leader_timeout_s` and one swap, by this site's clock."""
+        fleet, age_s = self._context.fleet, asyncio.get_running_loop().time() - self._heartbeat_seen_s
+        swap_time_s = compute_swap_time_s(fleet, len(self._replica.snapshot.record.value))
+        is_current = age_s < fleet.release.leader_timeout_s + swap_time_s
         return self._heartbeat.node_id if is_current and self._heartbeat else None
 
     def can_commit(self) -> bool:

@@ -29,9 +29,9 @@ class EtcdMember:
         core_ids: Collection[str],
         log_directory: Path,
         socket_directory: str,
-        compute_transfer_time_s: Callable[[int], float],
+        compute_swap_time_s: Callable[[int], float],
     ) -> None:
-        self._compute_transfer_time_s = compute_transfer_time_s
+        self._compute_swap_time_s = compute_swap_time_s
         self._state_bytes = 0
         self._node_id = node_id
         self._core_ids = core_ids
@@ -86,8 +86,7 @@ class EtcdMember:
             await self._post_request("cluster/member/add", {"peerURLs": [peer_url]})
 
     async def _post_request(self, path: str, body: dict[str, object]) -> Any:
-        # Any request may wait behind a swap, whose two states travel to etcd's leader, and then to the other members.
-        timeout_s = REQUEST_TIMEOUT_S + 2 * self._compute_transfer_time_s(2 * self._state_bytes)
+        timeout_s = REQUEST_TIMEOUT_S + self._compute_swap_time_s(self._state_bytes)
         timeout = aiohttp.ClientTimeout(timeout_s)
         try:
             async with self._session.post(f"http://localhost/v3/{path}", json=body, timeout=timeout) as response:

@@ -38,6 +38,11 @@ def compute_transfer_time_s(fleet: Fleet, size_bytes: int) -> float:
     return size_bytes / (fleet.links.core_core_budget_mbps * BYTES_PER_S_PER_MBPS * BUDGET_SHARE)
 
 
+def compute_swap_time_s(fleet: Fleet, state_bytes: int) -> float:
+    """Return how long a swap delays other requests. Its two states travel to etcd's leader, and then to the others."""
+    return 2 * compute_transfer_time_s(fleet, 2 * state_bytes)
+
+
 class PeerTunnel:
     def __init__(self, context: NodeContext, credentials: Credentials, socket_directory: str) -> None:
         self._context = context

@@ -15,6 +15,12 @@ leadership, and then do the same on the other site.
 **Failed attempt.** Space first ranked above reports. A model that tested this showed that an isolated site then led, and never rolled back a weak
 import, because reports are not relayed. That is worse than a refused import, so the reports decide.
 
+**Second failed attempt.** Hub machines sent their reports to an unreachable site through the other one. The site with room then kept the lead, and took
+an import. But a site reads generations back only from hubs that it reaches, so a recovery under that leader never finished:
+`tests/core/recovery/test_isolated_leader.py` fails with the attempt. Relaying only through a site without room would leave that risk whenever one disk is
+nearly full. Every hub would also download the import over the link between the sites: 60 copies of 2 GB take over 50 minutes on the default budget,
+against the 30 that are promised. A refused `publish` breaks no promise, so the attempt was undone.
+
 **Open.** If the hubs reach only a site without room, it leads and refuses `publish`, with an error that names its disk.
 
 **Cost.** One more field in the heartbeat, and one measurement per heartbeat interval. A model that is larger than the released one can still be

@@ -15,4 +15,8 @@ So a site that returns with a file from before the replacement of another node s
 remaining site is down, and a timeout would let it form a second core. But a node that was refused from its start logged nothing, and the condition told even a removed
 node's operator to give the peer the old fleet file. The node now logs `core_node_refused`. The event, the condition and the runbook give the remedy for both cases.
 
+**A restart forgets the refusal.** A third model suspected that; it is no further bug. A restarted node that reaches the peer is refused again before it proposes a
+cluster. One that does not is in the state of a removed node that has [never reached the site](bug-removed-nodes-form-second-core.md), or has an old disk, and a stored refusal
+would prevent neither. It would also remove the remedy above: if the refusing peer never returned, no restart could restore the quorum.
+
 **Test.** The tests that start with `test_refusal_` in `tests/core/recovery/test_regrown_core.py`.

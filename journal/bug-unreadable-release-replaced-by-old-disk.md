@@ -1,8 +1,8 @@
 # An old disk and a lagging peer replaced a newer, unreadable release
 
-Suspected by a model that read the code, and reproduced in virtual time. Machines A and B stored a release while C was cut off. Then B returned with an old
+Suspected by a model that read the code, and reproduced in virtual time and on daemons. Machines A and B stored a release while C was cut off. Then B returned with an old
 disk, A restarted while it could not read the release or its newest manifest, and the hub lost contact with the core. A overwrote the hub's only copy of that
-release. If the core had then lost its disks, a confirmed command would have been lost.
+release. When the core then lost its disks, a confirmed `pause` was lost.
 
 **Cause.** A took the [peers' release](bug-unreadable-release-looks-like-new-fleet.md) whenever both had one, however old.
 

@@ -8,7 +8,7 @@ generation, the second had an old disk, and the third was down. The core took th
 The third then returned the first fold, which had the only copy of other deltas. A machine that had yet to scan its disk also counted, with no offers.
 
 **Fix.** An inventory has `may_lack_generations` until the machine has copied the generations of both peers, after each start and each lost or unreadable file.
-The core reads its offers, but does not count it among the two.
+A generation that a peer cannot read counts as not copied. The core reads its offers, but does not count it among the two.
 
 | Rejected option | Reason |
 | --- | --- |

@@ -85,6 +85,20 @@ async def test_delta_is_held_while_the_machine_with_its_generation_scans_its_dis
 
 
 @run_on_core(run_simulated_hub, hub_ids=TWO_HUBS)
+async def test_delta_is_held_while_the_machine_with_its_generation_cannot_read_it(core):
+    delta = await fold_on_two_machines(core)
+    unreadable_names = core.nodes["m5"].disk.unreadable_names
+    unreadable_names.add(f"blobs/{core.get_snapshot().manifests[2].ledger.sha256}")
+    restart_with_damage(core, {})
+    core.nodes["m5"].restart()
+
+    await check_delta_is_held(core, delta)
+    unreadable_names.clear()
+
+    await check_original_fold_returns(core, delta)
+
+
+@run_on_core(run_simulated_hub, hub_ids=TWO_HUBS)
 async def test_two_machines_suffice_if_neither_has_restarted_since_the_third_stopped(core):
     await asyncio.sleep(5)
     await core.client.set_paused(True)

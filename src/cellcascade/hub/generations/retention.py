@@ -73,7 +73,7 @@ class GenerationRetention:
                 self._failures.record_failure(error)
             self._drop_redundant()
             if all(peer.stored for peer in self._state.peers.values()):  # A peer lists none until its first scan.
-                self._has_copied_since_scan |= self.has_copied_peers()
+                self._has_copied_since_scan |= self.has_copied_peers() and not self.has_unread_peer_generations()
             await consume_event(self.update_requested, self._context.fleet.distribution.poll_interval_s)
 
     def get_lineages(self) -> dict[int, int]:

@@ -20,6 +20,7 @@ from cellcascade.generation.transfer import BlobUnavailableError, PeerSource
 from cellcascade.generation.waiting import SYNC_ERRORS, CancelScope, consume_event
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import CallError, RetryLaterError, Transport, UnreachableError
+from cellcascade.model.format.tensors import compute_spec_ref
 from cellcascade.model.spec import Model
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import FailureLog
@@ -80,7 +81,7 @@ class TowerGenerationSync:
         self._recent_models: dict[BlobRef, Model] = {}
         """The active model and those that a rollback may restore, by spec. Reading 40 MB again takes up to a second."""
         self._previous_spec: BlobRef | None = None
-        """The previous model, if the disk was full. It stays in `_recent_models` until the next activation."""
+        """The previous model, if the disk was full. It stays in `_recent_models` until the active one is replaced."""
         self._evicted_specs: set[BlobRef] = set()
         """The keys of `_recent_models` whose files were deleted because the disk was full."""
         self._patched_model: Model | None = None
@@ -181,6 +182,9 @@ class TowerGenerationSync:
         self._poll_failures.record_success()
         self._responsive_ids.add(machine_id)
         self._unreachable_ids.discard(machine_id)
+        with contextlib.suppress(*SYNC_ERRORS):  # First, because the status starts a download, which deletes models.
+            numbers = self._state.list_unrecorded_generations(status.available)
+            await self._store.fetch_manifests(self._transport, machine_id, numbers)
         self._state.handle_status(machine_id, status, uptime_s, self._list_machine_ids())
         await self._fetch_interim_manifests(machine_id)
         can_activate = self._state.can_resume() or self._state.find_ready_target() not in (None, self._failed_number)
@@ -233,6 +237,7 @@ class TowerGenerationSync:
                     self._context.set_condition("generation_install_failed", None)
                     if not is_resume:  # An interrupted download is not known yet, and must stay on the disk.
                         await self._collect_garbage(unfinished=None)
+                        await self._make_room_for_active_model()
                     continue
                 except SYNC_ERRORS as error:  # A later generation may be loadable, so downloads continue.
                     self._failed_number = self._failed_number if is_resume else number
@@ -272,6 +277,7 @@ class TowerGenerationSync:
         source = PeerSource(self._transport, machine_ids, self._unreachable_ids)
 
         async def fetch_model() -> None:
+            await self._find_held_models()
             await self._collect_garbage(unfinished=manifest)
             await self._collections.wait_until_empty()  # An earlier collection would delete the new files.
             history = [entry.tower for entry in self._store.manifests.values()]
@@ -283,10 +289,30 @@ class TowerGenerationSync:
                 self._state.handle_download_finish(manifest.number)
         except OSError as error:
             self._state.handle_download_failure(manifest.number)
-            is_disk_full = error.errno in (errno.ENOSPC, errno.EDQUOT) and self._state.is_target(manifest.number)
-            if is_disk_full and await self._download_scope.run_operation(self._load_previous_model()):
-                await self._collect_garbage(unfinished=manifest, is_disk_full=True)
+            if error.errno in (errno.ENOSPC, errno.EDQUOT) and self._state.is_target(manifest.number):
+                await self._evict_inactive_models(unfinished=manifest)
             raise
+
+    async def _evict_inactive_models(self, unfinished: Manifest | None) -> None:
+        if await self._download_scope.run_operation(self._load_previous_model()):
+            await self._collect_garbage(unfinished, is_disk_full=True)
+
+    async def _make_room_for_active_model(self) -> None:
+        """Evict the other models if the last collection could not write the active one, which a restart needs."""
+        if self._get_unsaved_spec():
+            is_collected = await self._download_scope.run_operation(self._collections.wait_until_empty())
+            if is_collected and self._get_unsaved_spec():
+                await self._evict_inactive_models(unfinished=None)
+
+    def _get_unsaved_spec(self) -> BlobRef | None:
+        """Return the spec of the active model if it is only in memory."""
+        manifest = self._store.manifests.get(self._state.get_active())
+        return manifest.tower.spec if manifest and manifest.tower.spec in self._evicted_specs else None
+
+    async def _find_held_models(self) -> None:
+        specs = {number: manifest.tower.spec for number, manifest in self._store.manifests.items()}
+        held = {*await run_job(_list_stored_models, self._blobs, list(specs.values())), *self._recent_models}
+        self._state.handle_held_models({number for number, spec_ref in specs.items() if spec_ref in held})
 
     async def _load_previous_model(self) -> None:
         """Copy the previous model into memory, so that a rollback can restore it after its files are deleted."""
@@ -317,6 +343,8 @@ class TowerGenerationSync:
                 await self._make_records_current(number)
         if number > self._watermark_number:
             await self._write_activation(self._store.signed_manifests[number])
+        if self._state.get_active():
+            self._previous_spec = None
         self._state.handle_activation(number)
         self._context.log.emit_event(
             "generation_activated",
@@ -326,7 +354,7 @@ class TowerGenerationSync:
             gates=[gate.summarize_for_log() for gate in manifest.gates],
         )
         switch_generation()
-        self._recent_models[spec_ref], self._previous_spec = model, None
+        self._recent_models[spec_ref] = model
 
     async def _record_at_hub(self, number: int) -> None:
         activation = Activation(number, self._get_record_key())
@@ -374,8 +402,8 @@ class TowerGenerationSync:
         manifests = self._store.manifests
         oldest = max(manifests) - self._context.fleet.distribution.retained_patch_count
         specs = [manifests[number].tower.spec for number in sorted(numbers) if number in manifests]
-        release = self._state.release
-        restorable = {self._state.get_active(), *list_release_generations(release)} & numbers & manifests.keys()
+        named = {*list_release_generations(self._state.release), *self._state.list_fallback_candidates()}
+        restorable = {self._state.get_active(), *named} & numbers & manifests.keys()
         restorable_specs = {self._previous_spec, *(manifests[number].tower.spec for number in restorable)}
         if is_disk_full:
             self._evicted_specs.update(self._recent_models.keys() - specs)
@@ -395,11 +423,23 @@ class TowerGenerationSync:
 
     async def _save_active_model(self) -> None:
         """Write the active model if a rollback restored it after its files were deleted. Each collection retries."""
-        manifest = self._store.manifests.get(self._state.get_active())
-        if manifest and (spec_ref := manifest.tower.spec) in self._evicted_specs:
+        if spec_ref := self._get_unsaved_spec():
             with contextlib.suppress(OSError):
-                await run_job(save_model, self._blobs, self._recent_models[spec_ref])
-                self._evicted_specs.discard(spec_ref)
+                if await run_job(_save_model_if_it_fits, self._blobs, self._recent_models[spec_ref]):
+                    self._evicted_specs.discard(spec_ref)
+
+
+def _save_model_if_it_fits(blobs: BlobStore, model: Model) -> bool:
+    """The next collection deletes a partly written model, so each failed attempt would write the same bytes again."""
+    refs = {compute_spec_ref(model.spec), *model.spec.list_blobs()}
+    if is_fitting := sum(map(blobs.count_missing_bytes, refs)) <= max(blobs.get_free_bytes(), 0):
+        save_model(blobs, model)
+    return is_fitting
+
+
+def _list_stored_models(blobs: BlobStore, specs: list[BlobRef]) -> list[BlobRef]:
+    """Return those of `specs` whose files have the expected sizes. An activation verifies their hashes."""
+    return [spec for spec in specs if not any(map(blobs.count_missing_bytes, list_model_blobs(blobs, spec)))]
 
 
 def _delete_blobs(blobs: BlobStore, specs: list[BlobRef], unfinished: BlobRef | None, history: list[ModelRef]) -> None:

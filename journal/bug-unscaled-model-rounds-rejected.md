@@ -35,6 +35,7 @@ On daemons, the first model had 13 of 35 rounds rejected before, and none after.
 | The first limit alone | 14 of 20 rounds were rejected with a feature near 900 and 4,096 outcomes per delta |
 | A limit of 1 instead of 0.25 | 16 of 20 rounds of the first model were rejected |
 | The Frobenius norm as the estimate of the inputs' eigenvalue | With 300 independent features, the final loss was 0.977 |
+| Scale the gradient by the number of tokens instead of examples | It slowed a sequence model that reads only its last token |
 | Detect raw features at `publish` by the logits' spread on standard normal rows | It was the same for a standardized model with noisy labels |
 
 **Cost.** Shallow models on raw features, and models with many correlated features, follow a large drift more slowly, as the table shows.

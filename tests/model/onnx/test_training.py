@@ -2,10 +2,13 @@ import numpy as np
 import pytest
 
 from cellcascade.errors import InputError
+from cellcascade.model.format.files import read_model
 from cellcascade.model.format.tensors import build_model
 from cellcascade.model.onnx.graph import FEATURES_NAME
 from cellcascade.model.onnx.mlp_graph import GraphBuilder
 from cellcascade.model.onnx.training import check_trainable_tensors, list_dense_tensors, train_graph
+from cellcascade.model.spec import LabelledRows
+from tests.model.format.test_files import write_graph
 from tests.model.synthetic import HEADS, draw_rows
 from tests.model.training.test_training import assert_step_follows_gradient
 
@@ -74,3 +77,12 @@ def test_operator_without_a_rule_is_differentiated_only_after_a_narrow_layer():
     assert_step_follows_gradient(create_model(add_sine, extra_names=["Gemm0.input1"]), train_graph, draw_rows(64))
     with pytest.raises(InputError, match="no gradient for input 0 of Sin"):
         check_trainable_tensors(create_model(add_sine, 300, ["Gemm0.input1"]))
+
+
+def test_tokens_without_a_gradient_do_not_lower_the_learning_rate(tmp_path):
+    text = """(float[N,256] x) => (float[N,2] handoff)
+        <float[1,2] w = {0.1, -0.1}, int64[3] shape = {-1, 256, 1}, int64 last = {255}> {
+        tokens = Reshape(x, shape) scores = MatMul(tokens, w) handoff = Gather<axis = 1>(scores, last)}"""
+    features = np.random.default_rng(0).standard_normal((64, 256), np.float32)
+    rows = LabelledRows(np.zeros(64, np.uint8), features, np.uint8(features[:, -1] > 0))
+    assert_step_follows_gradient(read_model(write_graph(tmp_path, text), ["w"]).model, train_graph, rows)

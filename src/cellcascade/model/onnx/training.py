@@ -170,8 +170,10 @@ class _DenseNode(_Node):
         if 0 in indices:
             results.append((self.inputs[0], (yield from multiply_in_slices(gradient, weight.T)).reshape(inputs.shape)))
         if 1 in indices:
-            self.weight_rate = float(limit_learning_rate(rows, learning_rate, gradient))
-            yield from update_weight(weight, rows, gradient * self.weight_rate)
+            # `gradient` is that of the batch's mean loss. An example of a sequence model has several of `rows`.
+            gradient_moment = len(values[FEATURES_NAME]) * float(np.square(gradient, dtype=np.float64).sum())
+            self.weight_rate = float(limit_learning_rate(rows, learning_rate, gradient_moment))
+            yield from update_weight(weight, rows, gradient * np.float32(self.weight_rate))
         if 2 in indices:
             bias = values[self.inputs[2]]
             results.append((self.inputs[2], gradient.reshape(-1, bias.size).sum(axis=0).reshape(bias.shape)))

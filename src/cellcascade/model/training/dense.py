@@ -20,21 +20,19 @@ def multiply_in_slices(values: Floats, weight: Floats) -> Generator[None, None, 
     return product
 
 
-def limit_learning_rate(inputs: Floats, learning_rate: float, output_gradient: Floats | None = None) -> np.float32:
+def limit_learning_rate(inputs: Floats, learning_rate: float, gradient_moment: float = 0.0) -> np.float32:
     """Return a rate that keeps a wide layer, or one whose `inputs` are not normalized, stable.
 
     The curvature of the loss grows with the largest eigenvalue of the Gram matrix, which the Frobenius norm bounds.
-    Later layers can amplify it. With `output_gradient`, the gradient of the mean loss with respect to the layer's
-    outputs, the rate is also limited by the empirical Fisher information, which includes that amplification.
+    Later layers can amplify it. `gradient_moment`, the mean squared norm of an example's gradient at the layer's
+    outputs, includes that amplification. With it, the rate is also limited by the empirical Fisher information.
     """
     gram = inputs @ inputs.T if len(inputs) <= inputs.shape[1] else inputs.T @ inputs
-    gram_norm = float(np.linalg.norm(gram.astype(np.float64)))
-    learning_rate = min(learning_rate, _MAX_RATE_TIMES_CURVATURE / (1 + gram_norm / len(inputs)))
-    if output_gradient is not None and (trace := float(gram.trace(dtype=np.float64))) > 0:
-        eigenvalue = gram_norm * (gram_norm / trace)  # Unlike the bound, this does not grow with the rank.
-        if (fisher := eigenvalue * float(np.square(output_gradient, dtype=np.float64).sum())) > 0:
-            learning_rate = min(learning_rate, _MAX_RATE_TIMES_FISHER / fisher)
-    return np.float32(learning_rate)
+    curvature = float(np.linalg.norm(gram.astype(np.float64))) / len(inputs)
+    if gradient_moment > 0 and (mean_squared_norm := float(gram.trace(dtype=np.float64)) / len(inputs)) > 0:
+        eigenvalue = curvature * (curvature / mean_squared_norm)  # Unlike the bound, it does not grow with the rank.
+        learning_rate = min(learning_rate, _MAX_RATE_TIMES_FISHER / (eigenvalue * gradient_moment))
+    return np.float32(min(learning_rate, _MAX_RATE_TIMES_CURVATURE / (1 + curvature)))
 
 
 def update_weight(weight: Floats, inputs: Floats, output_step: Floats) -> Iterator[None]:

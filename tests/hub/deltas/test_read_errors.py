@@ -4,6 +4,8 @@ import asyncio
 
 import pytest
 
+from cellcascade.delta.records import RefusalReason
+from cellcascade.link.rpc import RetryLaterError
 from cellcascade.link.upload import UploadProgress
 from tests.hub.deltas.delta_cluster import MACHINE_IDS, PERIOD_S, build_chunk, build_content, run_on_cluster
 
@@ -107,6 +109,53 @@ async def test_unreadable_table_is_kept_while_a_rebooted_peer_may_have_an_old_di
     await assert_delta_survives(cluster, chunk)
 
 
+async def hide_table_beside_old_disk(cluster, old_files):
+    """Give a the disk `old_files`, make the table of b unreadable, and connect all nodes for 30 minutes."""
+    a, b = cluster.nodes["a"], cluster.nodes["b"]
+    b.disk.unreadable_names.add("verdicts")
+    b.restart()
+    reboot_with_files(a, old_files)
+    cluster.network.blocked_pairs.clear()
+    await asyncio.sleep(1800)
+
+
+@run_on_cluster
+async def test_folded_delta_that_only_an_unreadable_table_lists_is_not_refused(cluster):
+    chunk, (_, b, c), old_files = await save_delta_without_c(cluster)
+    cluster.network.blocked_pairs.clear()
+    await asyncio.sleep(3 * PERIOD_S)
+    assert cluster.list_folded_ids() == [chunk.header.id] and not cluster.list_holders(chunk)
+    cluster.set_head(20)
+    c.restart()
+
+    await hide_table_beside_old_disk(cluster, old_files)
+
+    with pytest.raises(RetryLaterError):
+        await cluster.send_chunk("c", chunk)
+    b.disk.unreadable_names.clear()
+    await asyncio.sleep(PERIOD_S)
+    assert await cluster.send_chunk("c", chunk) == UploadProgress()
+
+
+@run_on_cluster
+async def test_refused_delta_that_only_an_unreadable_table_lists_is_not_folded(cluster):
+    old_files, chunk = dict(cluster.nodes["a"].disk.files), build_chunk(10)
+    assert await cluster.send_header("c", chunk) == UploadProgress(0)
+    cluster.isolate_machine("c")
+    with pytest.raises(RetryLaterError):
+        await cluster.send_chunk("c", chunk)
+    assert cluster.list_holders(chunk) == ["c"]
+    cluster.set_head(20)
+    assert await cluster.send_chunk("a", chunk) == UploadProgress(result=RefusalReason.STALE)
+
+    await hide_table_beside_old_disk(cluster, old_files)
+
+    cluster.nodes["b"].disk.unreadable_names.clear()
+    await asyncio.sleep(3 * PERIOD_S)
+    assert cluster.list_folded_ids() == []
+    assert await cluster.send_chunk("c", chunk) == UploadProgress(result=RefusalReason.STALE)
+
+
 @run_on_cluster
 async def test_delta_survives_the_loss_of_a_disk_just_after_an_unreadable_table_is_replaced(cluster):
     chunk, (a, b, c), _ = await save_delta_without_c(cluster)
@@ -156,3 +205,48 @@ async def test_machines_recover_from_an_unreadable_table_while_a_peer_has_reboot
     cluster.network.blocked_pairs.clear()
     await asyncio.sleep(10 * PERIOD_S)
     assert [key for key in MACHINE_IDS if "awaiting_hub_peers" in cluster.nodes[key].context.conditions] == []
+
+
+def list_recovered_ids(cluster):
+    return [event["node"] for event in cluster.list_events("recovery_finished")]
+
+
+@pytest.mark.parametrize("is_error_known", [False, True])
+@run_on_cluster
+async def test_delta_survives_successive_disk_losses_while_its_copies_are_unreadable(cluster, is_error_known):
+    chunk, nodes = await save_unsubmitted_delta(cluster)
+    for node in nodes:
+        node.disk.unreadable_names.add(f"deltas/{chunk.header.id}")
+    await asyncio.sleep(10 * is_error_known)
+    cluster.events.clear()
+    for node in nodes:
+        node.disk.unreadable_names.clear()
+        reboot_with_files(node, {})
+        await asyncio.sleep(10)
+        if node.context.node_id not in list_recovered_ids(cluster):
+            break
+
+    for node in nodes:
+        node.disk.unreadable_names.clear()
+    await asyncio.sleep(10)
+    assert cluster.list_holders(chunk) == list(MACHINE_IDS)
+    assert list_recovered_ids(cluster) == ["a"]
+    assert not any(node.context.conditions for node in nodes)
+
+
+@run_on_cluster
+async def test_recovery_waits_for_an_unreadable_copy_until_the_operator_deletes_it(cluster):
+    chunk, (a, b, c), _ = await save_delta_without_c(cluster)
+    b.disk.unreadable_names.add(name := f"deltas/{chunk.header.id}")
+    cluster.events.clear()
+    reboot_with_files(a, {})
+    c.restart()
+    await asyncio.sleep(PERIOD_S)
+    assert "a" not in list_recovered_ids(cluster)
+    assert f"b has not supplied its copy of {chunk.header.id}" in a.context.conditions["awaiting_hub_peers"]
+    assert await cluster.send_chunk("a", build_chunk(10, sequence=1)) == UploadProgress()
+
+    b.disk.delete_file(name)
+    await asyncio.sleep(10)
+    assert "a" in list_recovered_ids(cluster)
+    assert not any(node.context.conditions for node in (a, b, c))

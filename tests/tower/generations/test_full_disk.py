@@ -119,6 +119,34 @@ async def test_active_model_that_does_not_fit_is_not_written_until_it_does(clust
     await cluster.wait_until(lambda: is_model_stored(cluster, 1), 5)
 
 
+@use_cluster
+async def test_interrupted_snapshot_of_an_ancestor_is_discarded_if_only_the_target_fits(cluster):
+    limit_disk(cluster, 2.5 * MODEL_BYTES)
+    cluster.core.publish_import()
+    await cluster.wait_until(lambda: cluster.downloaded_bytes["tower-0"] > MODEL_BYTES / 4, 60)
+    cluster.nodes["tower-0"].power_off()
+    await cluster.wait_for_towers(number := cluster.core.publish_learned(), 60, ["tower-1"])
+    cluster.restart_node("tower-0")
+    await cluster.wait_for_towers(number, 60)
+
+
+@use_cluster
+async def test_patch_is_downloaded_once_if_a_quota_refuses_its_result(cluster):
+    disk, append_file = cluster.nodes["tower-0"].disk, cluster.nodes["tower-0"].disk.append_file
+    number = cluster.core.publish_learned()
+    patch = cluster.core.chain.manifests[number].tower.patch
+
+    def append_only_patch(name, data):
+        if patch.sha256 not in name:
+            raise OSError(errno.EDQUOT, "Disk quota exceeded")
+        append_file(name, data)
+
+    disk.append_file = append_only_patch
+    await asyncio.sleep(60)
+    assert cluster.active["tower-0"] == 1
+    assert cluster.downloaded_bytes["tower-0"] < MODEL_BYTES / 5
+
+
 async def miss_rollback(cluster):
     """Cut tower-0 off with a full disk, while generation 3 restores 1 and the import 4 follows."""
     await cluster.advance_generations(1)

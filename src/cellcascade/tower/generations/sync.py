@@ -290,19 +290,20 @@ class TowerGenerationSync:
         except OSError as error:
             self._state.handle_download_failure(manifest.number)
             if error.errno in (errno.ENOSPC, errno.EDQUOT) and self._state.is_target(manifest.number):
-                await self._evict_inactive_models(unfinished=manifest)
+                await self._evict_inactive_models()
             raise
 
-    async def _evict_inactive_models(self, unfinished: Manifest | None) -> None:
+    async def _evict_inactive_models(self) -> None:
+        """This also deletes the base of the download's patches, without which a snapshot may fit."""
         if await self._download_scope.run_operation(self._load_previous_model()):
-            await self._collect_garbage(unfinished, is_disk_full=True)
+            await self._collect_garbage(unfinished=None, is_disk_full=True)
 
     async def _make_room_for_active_model(self) -> None:
         """Evict the other models if the last collection could not write the active one, which a restart needs."""
         if self._get_unsaved_spec():
             is_collected = await self._download_scope.run_operation(self._collections.wait_until_empty())
             if is_collected and self._get_unsaved_spec():
-                await self._evict_inactive_models(unfinished=None)
+                await self._evict_inactive_models()
 
     def _get_unsaved_spec(self) -> BlobRef | None:
         """Return the spec of the active model if it is only in memory."""
@@ -416,7 +417,10 @@ class TowerGenerationSync:
                 lambda number: number > oldest or number in numbers or self._state.is_target(number)
             )
             history = [manifest.tower for manifest in manifests.values()]
-            await run_job(_delete_blobs, self._blobs, specs, unfinished.tower.spec if unfinished else None, history)
+            # Under a quota, each retry would download a deleted patch again.
+            patches = [model.patch for model in history if is_disk_full and model.patch]
+            unfinished_spec = unfinished.tower.spec if unfinished else None
+            await run_job(_delete_blobs, self._blobs, specs, patches, unfinished_spec, history)
             await self._save_active_model()
 
         await self._collections.submit_operation(delete_files)
@@ -442,7 +446,9 @@ def _list_stored_models(blobs: BlobStore, specs: list[BlobRef]) -> list[BlobRef]
     return [spec for spec in specs if not any(map(blobs.count_missing_bytes, list_model_blobs(blobs, spec)))]
 
 
-def _delete_blobs(blobs: BlobStore, specs: list[BlobRef], unfinished: BlobRef | None, history: list[ModelRef]) -> None:
-    """Keep the models `specs`, and what the download of `unfinished` needs."""
-    refs = [ref for spec in specs for ref in list_model_blobs(blobs, spec)]
+def _delete_blobs(
+    blobs: BlobStore, specs: list[BlobRef], patches: list[BlobRef], unfinished: BlobRef | None, history: list[ModelRef]
+) -> None:
+    """Keep the models `specs`, `patches`, and what the download of `unfinished` needs."""
+    refs = patches + [ref for spec in specs for ref in list_model_blobs(blobs, spec)]
     blobs.collect_garbage(refs + (list_download_inputs(blobs, unfinished, history) if unfinished else []))

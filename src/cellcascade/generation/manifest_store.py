@@ -25,6 +25,8 @@ class ManifestStore(ManifestChain):
         super().__init__(keyring)
         self._disk = disk
         self.unreadable_names: list[str] = []
+        self.unsaved_numbers: set[int] = set()
+        """The manifests whose writes have failed or are in progress."""
 
     async def load_manifests(self) -> None:
         """Add the stored manifests to the chain, and delete the files that fail verification."""
@@ -50,10 +52,24 @@ class ManifestStore(ManifestChain):
     async def save_manifest(self, signed: Signed) -> Manifest:
         """Add `signed` as `add_manifest` does, and write it to disk if there is space."""
         manifest = self.add_manifest(signed)
-        data = msgspec.msgpack.encode(signed)
-        with contextlib.suppress(OSError):
-            await asyncio.to_thread(self._disk.write_file, f"manifests/{manifest.number}", data)
+        self.unsaved_numbers.add(manifest.number)
+        await self._write_manifest(manifest.number)
         return manifest
+
+    async def retry_unsaved_manifests(self) -> None:
+        for number in sorted(self.unsaved_numbers):
+            if number in self.unsaved_numbers:
+                await self._write_manifest(number)
+
+    async def _write_manifest(self, number: int) -> None:
+        data = msgspec.msgpack.encode(self.signed_manifests[number])
+        with contextlib.suppress(OSError):
+            await asyncio.to_thread(self._disk.write_file, f"manifests/{number}", data)
+            self.unsaved_numbers.discard(number)
+
+    def remove_manifest(self, number: int) -> None:
+        super().remove_manifest(number)
+        self.unsaved_numbers.discard(number)
 
     def sync_manifest(self, number: int) -> bool:
         """Make the file of generation `number` durable, and return whether that succeeded. This blocks."""

@@ -28,7 +28,7 @@ class CorePoll(msgspec.Struct, frozen=True):
     """The highest generation number that the machine has seen. A manifest can arrive before its release."""
     unix_time_s: float = 0.0
     is_release_saved: bool = True
-    """Whether `release` is durable on the machine's disk."""
+    """Whether `release` and its manifests are durable on the machine's disk."""
     revocations_version: int = 0
     """The machine's `NodeContext.revocations_version`."""
 

@@ -64,6 +64,8 @@ class ReleaseTracker:
         self._poll_requests = [context.create_fleet_event() for _ in range(PEER_COUNT)]
         self._file_lock = asyncio.Lock()
         self._saved_release: Signed | None = None
+        self._initial_release: tuple[Release, Signed] | None = None
+        """The release on the disk at the start. Without its manifests it is not adopted, but still reported."""
         self._preferred_site_id = context.random.choice(context.fleet.site_ids)
         self._pending_poll_counts: Counter[str] = Counter()
         self._core_failures = FailureLog(context.log, "core_poll_failed")
@@ -88,7 +90,8 @@ class ReleaseTracker:
         """Return the read error that hides the stored release, if any."""
         try:
             await self._store.load_manifests()
-            self._set_release(*await self._read_release_file())
+            self._initial_release = await self._read_release_file()
+            self._set_release(*self._initial_release)
         except (FileNotFoundError, InputError):
             return None
         except SYNC_ERRORS as error:
@@ -208,12 +211,13 @@ class ReleaseTracker:
         return True
 
     async def _read_site_release(self, site_id: str) -> None:
-        if self._state.signed_release != self._saved_release:  # An operator's command waits until it is durable.
+        await self._store.retry_unsaved_manifests()  # An operator's command waits until it is durable.
+        if self._state.signed_release != self._saved_release:
             await self._save_release()
-        poll_time, known_release = asyncio.get_running_loop().time(), self._state.release
+        poll_time, (known_release, signed) = asyncio.get_running_loop().time(), self._get_newest_release()
         stored, newest = max(self._state.stored, default=0), max(self._store.manifests, default=0)
         unix_time_s, version = self._context.get_unix_time_s(), self._context.revocations_version
-        is_saved = (signed := self._state.signed_release) == self._saved_release
+        is_saved = signed == self._saved_release and not self._store.unsaved_numbers
         poll = CorePoll(signed, stored, newest, unix_time_s, is_release_saved=is_saved, revocations_version=version)
         timeout_s = 8 * self._context.fleet.distribution.poll_timeout_s
         response = await self._transport.call_method(site_id, POLL_CORE, poll, timeout_s)
@@ -263,6 +267,11 @@ class ReleaseTracker:
                 self._core_poll_requested.set()  # An operator's command waits for the poll that reports its release.
         return release
 
+    def _get_newest_release(self) -> tuple[Release | None, Signed | None]:
+        if self._initial_release and self._is_newer(self._initial_release[0]):
+            return self._initial_release
+        return self._state.release, self._state.signed_release
+
     def _is_newer(self, release: Release) -> bool:
         return self._state.release is None or release.sequence > self._state.release.sequence
 
@@ -285,7 +294,9 @@ class ReleaseTracker:
 
     async def _save_release(self) -> None:
         async with self._file_lock:
-            data = msgspec.msgpack.encode(signed := self._state.signed_release)
+            if (signed := self._state.signed_release) != self._get_newest_release()[1]:
+                return  # The file holds a newer release, which may be the only copy of a command.
+            data = msgspec.msgpack.encode(signed)
             with contextlib.suppress(OSError):
                 await asyncio.to_thread(self._context.disk.write_file, RELEASE_FILE, data)
                 self._saved_release = signed

@@ -20,11 +20,17 @@ class StoredGenerations(Protocol):
     def list_offers(self) -> dict[int, int]:
         """Return the part of `get_lineages` that a core without its state may need."""
 
+    def has_unread_peer_generations(self) -> bool:
+        """Return whether a peer may store a generation that this machine lacks, but has not been able to read it."""
+
     def handle_known_generations(self, known: Iterable[int], required: Collection[int]) -> None:
         """Permit the deletion of `known` if the machine stores `required`, which the core keeps in their place."""
 
     def has_copied_peers(self) -> bool:
         """Return whether both peers answer, and store nothing that this machine still has to copy."""
+
+    def may_lack_generations(self) -> bool:
+        """Return whether the machine has yet to copy both peers' generations since it started or lost a file."""
 
 
 class GenerationView(Protocol):

@@ -65,11 +65,17 @@ class StubView:
             number: self.get_manifest(number).lineage for number in range(1, 1 + (self.stored_generation or self.head))
         }
 
+    def has_unread_peer_generations(self):
+        return False
+
     def list_offers(self):
         return {}
 
     def handle_known_generations(self, known, required):
         pass
+
+    def may_lack_generations(self):
+        return False
 
     def has_copied_peers(self):
         return True

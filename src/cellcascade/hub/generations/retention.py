@@ -24,7 +24,7 @@ READ_ERROR_TIMEOUT_S = 6 * 3600
 
 
 class GenerationRetention:
-    """Implements StoredGenerations, and writes `state.stored`.
+    """Implements StoredGenerations, and writes `state.stored` and `state.unreadable`.
 
     A generation leaves `state.stored` only when the machine stores others that contain its deltas, or when the core
     reports it as archived or expired. The newest generation of each lineage with pending deltas stays in any case.
@@ -51,6 +51,7 @@ class GenerationRetention:
         self._state = state
         self._failures = FailureLog(context.log, "generation_retention_failed")
         self._scanned_inputs: tuple[int, list[str]] | None = None
+        self._has_copied_since_scan = False
         self._unreadable_expiries_s: dict[int, float] = {}
         """For each generation with an unreadable file: when it stops being protected from garbage collection."""
         self._superseded: set[int] = set()
@@ -63,12 +64,16 @@ class GenerationRetention:
             try:
                 await self._retry_unreadable_files()
                 await self._scan_disk()
+                unreadable = await self.list_unreadable()
+                self._state.unreadable = tuple(sorted(unreadable)) if self._is_scanned() else None
                 for number in self._list_missing():
                     with contextlib.suppress(CallError):  # The release tracker reports a core that does not answer.
                         await self._complete_generation(number)
             except SYNC_ERRORS as error:
                 self._failures.record_failure(error)
             self._drop_redundant()
+            if all(peer.stored for peer in self._state.peers.values()):  # A peer lists none until its first scan.
+                self._has_copied_since_scan |= self.has_copied_peers() and not self.has_unread_peer_generations()
             await consume_event(self.update_requested, self._context.fleet.distribution.poll_interval_s)
 
     def get_lineages(self) -> dict[int, int]:
@@ -78,6 +83,11 @@ class GenerationRetention:
         redundant = self._list_redundant(self._state.stored)
         return {number: lineage for number, lineage in self.get_lineages().items() if number not in redundant}
 
+    def has_unread_peer_generations(self) -> bool:
+        covered = {*self._state.stored, *self._superseded, *self._known}
+        peers = self._state.peers.values()
+        return any(peer.unreadable is None or not covered.issuperset(peer.unreadable) for peer in peers)
+
     def handle_known_generations(self, known: Iterable[int], required: Collection[int]) -> None:
         if self.get_lineages().keys() >= set(required):
             self._known.update(known)
@@ -86,6 +96,9 @@ class GenerationRetention:
     def has_copied_peers(self) -> bool:
         has_statuses = self._is_scanned() and len(self._state.peers) == PEER_COUNT
         return has_statuses and self._list_peer_generations().keys().isdisjoint(self._list_missing())
+
+    def may_lack_generations(self) -> bool:
+        return not (self._has_copied_since_scan and self._is_scanned())
 
     def list_retained(self) -> set[int]:
         """Return the generations whose files garbage collection must keep."""
@@ -177,9 +190,10 @@ class GenerationRetention:
 
     async def _scan_disk(self) -> None:
         if not self._is_scanned():
+            self._state.unreadable = None
             inputs = self._get_scan_inputs()
             self._set_stored(await self._select_complete(list(self._store.manifests)))
-            self._scanned_inputs, self._known = inputs, set()
+            self._scanned_inputs, self._known, self._has_copied_since_scan = inputs, set(), False
 
     async def _complete_generation(self, number: int) -> None:
         holder_ids = [peer_id for peer_id, peer in self._state.peers.items() if number in peer.stored]

@@ -11,6 +11,7 @@ from types import SimpleNamespace
 
 import aiohttp
 import numpy as np
+import psutil
 import pytest
 
 from cellcascade.telemetry import sliced_reader
@@ -116,6 +117,39 @@ def test_peer_is_identified_only_while_its_socket_is_open(tmp_path):
             assert peer_access._find_user_id(*addresses) == os.getuid()
         assert not peer_access.is_peer_permitted(*addresses, tmp_path)
         assert peer_access._find_user_id(listener.getsockname(), ("127.0.0.1", 1)) is None
+
+
+@pytest.mark.parametrize("listener_host", ["127.0.0.1", "203.0.113.1"])
+def test_peer_without_a_socket_is_refused_at_every_address_of_the_machine(tmp_path, listener_host):
+    interfaces = psutil.net_if_stats()
+    hosts = [
+        item.address
+        for name, items in psutil.net_if_addrs().items()
+        for item in items
+        if item.family == socket.AF_INET and interfaces[name].isup
+    ]
+    for host in [*hosts, "127.0.0.2", "::ffff:127.0.0.2"]:
+        assert not peer_access.is_peer_permitted((host, 1), (listener_host, 8000), tmp_path), host
+
+
+@pytest.mark.parametrize(
+    ("peer_host", "listener_host", "expected"),
+    [
+        ("203.0.113.2", "203.0.113.1", True),
+        ("2001:db8::2", "2001:db8::1", True),
+        ("203.0.113.2", "127.0.0.1", False),
+        ("2001:db8::2", "::1", False),
+    ],
+)
+def test_only_a_listener_beyond_loopback_has_peers_on_other_machines(tmp_path, peer_host, listener_host, expected):
+    assert peer_access.is_peer_permitted((peer_host, 1), (listener_host, 8000), tmp_path) == expected
+
+
+def test_peer_that_is_bound_to_an_interface_is_identified():
+    with socket.create_server(("127.0.0.1", 0)) as listener, socket.socket() as client:
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, b"lo")
+        client.connect(listener.getsockname())
+        assert peer_access._find_user_id(client.getsockname(), client.getpeername()) == os.getuid()
 
 
 @pytest.mark.parametrize(("group_offset", "mode", "expected"), [(0, 0o770, True), (0, 0o755, False), (7, 0o775, False)])

@@ -22,11 +22,17 @@ from tests.waiting import wait_until
 
 HEAD = b"POST /echo HTTP/1.1\r\nHost: tower\r\nConnection: close\r\n"
 ECHO_REQUEST = HEAD + b"Content-Length: 5\r\n\r\nfirst"
+LATER_REQUEST = ECHO_REQUEST.replace(b"close", b"keep-alive").replace(b"/echo", b"/later")
 COMPRESSED = gzip.compress(bytes(2 * MAX_REQUEST_BYTES))
 
 
 async def echo_body(request):
     return web.Response(body=await read_body(request))
+
+
+async def echo_body_later(request):
+    await asyncio.sleep(0.002)
+    return await echo_body(request)
 
 
 @pytest.fixture
@@ -35,7 +41,8 @@ async def port():
     context = create_context(build_fleet(http_port=port), "tower-0-0")
     context.metrics.update({"generation": 3, "fallbacks_total:timeout": 2, 'fallbacks_total:a"\\\n': 1})
     context.conditions["disk_full"] = "no space"
-    async with run_listener(HttpEndpoints(context, [web.post("/echo", echo_body)]), port):
+    routes = [web.post("/echo", echo_body), web.post("/later", echo_body_later)]
+    async with run_listener(HttpEndpoints(context, routes), port):
         yield port
 
 
@@ -57,6 +64,28 @@ async def test_pipelined_and_chunked_requests_are_answered_in_order(port, segmen
             writer.write(stream[offset : offset + segment_bytes])
             await asyncio.sleep(0)
         assert re.findall(rb"first|second", await asyncio.wait_for(reader.read(), 20)) == [b"first", b"second"]
+
+
+@pytest.mark.parametrize(
+    ("data", "statuses"),
+    [
+        (b"", []),
+        (LATER_REQUEST[:-1], []),
+        (LATER_REQUEST, [200]),
+        (LATER_REQUEST * 100, [200] * 100),
+        (LATER_REQUEST + LATER_REQUEST[:-1], [200]),
+        (LATER_REQUEST + b"OPTIONS * HTTP/1.1\r\nHost: tower\r\n\r\n", [200, 404]),
+        (LATER_REQUEST + b"GET / HTTP/1.1\r\nHost: tower\r\nExpect: unknown\r\n\r\n", [200, 417]),
+    ],
+    ids=["nothing", "incomplete", "one", "pipelined", "incomplete_last", "asterisk", "expectation"],
+)
+async def test_half_closed_connection_gets_its_responses_and_is_then_closed(port, data, statuses):
+    reader, writer = await asyncio.open_connection("127.0.0.1", port)
+    with contextlib.closing(writer):
+        writer.write(data)
+        writer.write_eof()
+        responses = await asyncio.wait_for(reader.read(), 20)
+    assert [int(status) for status in re.findall(rb"HTTP/1.1 (\d+)", responses)] == statuses
 
 
 async def test_client_that_expects_continue_gets_it_before_the_body(port):

@@ -120,6 +120,7 @@ class HttpEndpoints:
         await runner.setup()
         assert runner.server is not None
         runner.server.request_factory = partial(_create_request, runner.server.request_factory)
+        runner.server.request_handler = partial(_handle_request, runner.server.request_handler)
         try:
             server = await loop.create_server(accept_connection, host, port, backlog=MAX_CONNECTION_COUNT)
             self._context.conditions.pop("http_listen_failed", None)
@@ -175,6 +176,15 @@ def _create_request(request_factory: Callable[..., web.BaseRequest], *arguments:
     if reader := get_reader(request):
         reader.start_request()
     return request
+
+
+async def _handle_request(
+    handler: Callable[[web.BaseRequest], Awaitable[web.StreamResponse]], request: web.BaseRequest
+) -> web.StreamResponse:
+    """aiohttp runs each well-formed request in its own task, which ends once it has written the response."""
+    if (reader := get_reader(request)) and (task := asyncio.current_task()):
+        task.add_done_callback(lambda _: reader.finish_request())
+    return await handler(request)
 
 
 async def _reject_path(request: web.Request) -> web.Response:

@@ -15,6 +15,7 @@ from cellcascade.telemetry.request_framing import RequestFraming
 _SLICE_BYTES = 4 << 10
 _TCP_INFO = struct.Struct("52xI")  # struct tcp_info, up to tcpi_last_data_recv.
 _TCP_COUNTERS = struct.Struct("44xI80xQ16xI")  # Its tcpi_last_data_sent, tcpi_bytes_received and tcpi_data_segs_in.
+_TCP_CLOSE_WAIT = 8  # In its first byte, tcpi_state.
 
 
 class ReadClock(Protocol):
@@ -68,10 +69,19 @@ class SlicedReader(asyncio.BufferedProtocol):
         """Since this time, the event loop has waited for the socket's data."""
         self._handled_request = self._last_request = _Request(0, self._burst)
         self._waiting_requests: deque[_Request] = deque()
+        self._unanswered_count = 0
+        """The complete requests minus the responses. A response may precede the end of its request."""
+        self._has_eof = False
 
     def start_request(self) -> None:
         """Make the next request of the stream the current one."""
         self._handled_request = self._waiting_requests.popleft() if self._waiting_requests else self._last_request
+
+    def finish_request(self) -> None:
+        """Record that the transport has the whole response to a request."""
+        self._unanswered_count -= 1
+        if self._has_eof and self._unanswered_count <= 0:
+            self._transport.close()
 
     def create_age_timer(self) -> Callable[[], int]:
         """Return a function that gives the age of the current request in nanoseconds, once its body has been read.
@@ -92,6 +102,11 @@ class SlicedReader(asyncio.BufferedProtocol):
         self._on_close()
         self._protocol.connection_lost(exc)
 
+    def eof_received(self) -> bool:
+        """Keep the connection open until each complete request has its response, because the client may still read."""
+        self._has_eof = True
+        return self._unanswered_count > 0
+
     def pause_writing(self) -> None:
         self._protocol.pause_writing()
 
@@ -103,6 +118,7 @@ class SlicedReader(asyncio.BufferedProtocol):
         now_ns = self._get_time_ns()  # First, so that a stall before the next line counts as age.
         info = self._read_tcp_info()
         _, received_bytes, segment_count = _TCP_COUNTERS.unpack(info)
+        received_bytes -= info[0] == _TCP_CLOSE_WAIT  # The kernel counts the FIN as a byte.
         if not self._is_in_burst:
             (age_ms,) = _TCP_INFO.unpack(info[: _TCP_INFO.size])
             latest_ns = now_ns - age_ms * 1_000_000
@@ -141,6 +157,8 @@ class SlicedReader(asyncio.BufferedProtocol):
             if is_start:
                 self._last_request = _Request(self._burst.latest_ns, self._burst)
                 self._waiting_requests.append(self._last_request)
+            else:
+                self._unanswered_count += 1
             request, burst = self._last_request, self._last_request.burst
             if offset >= burst.end_offset if is_start else offset < burst.end_offset:
                 request.arrival_ns = burst.earliest_ns

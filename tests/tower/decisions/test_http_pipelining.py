@@ -38,7 +38,7 @@ async def connection(tower, address, monkeypatch):  # noqa: F811
     with contextlib.closing(writer):
         writer.write(encode_request())
         assert await read_sources(1) == ["local"]
-        yield SimpleNamespace(write=writer.write, read_sources=read_sources)
+        yield SimpleNamespace(write=writer.write, write_eof=writer.write_eof, read_sources=read_sources)
 
 
 @pytest.mark.parametrize("size_bytes", [1000, 4096, 20_000])
@@ -57,6 +57,14 @@ async def test_request_that_starts_in_the_read_of_its_predecessor_keeps_that_tim
     tower.now_ns += 300_000_000
     connection.write(request[20:])
     assert await connection.read_sources(1) == ["local_fallback"]
+
+
+async def test_client_that_closes_its_sending_side_gets_its_decision_without_the_idle_time(tower, connection):
+    tower.now_ns += 10**9
+    connection.write(encode_request()[:100])
+    connection.write(encode_request()[100:])
+    connection.write_eof()
+    assert await connection.read_sources(1) == ["local"]
 
 
 async def test_idle_time_is_no_age_of_requests_in_one_segment(tower, connection):

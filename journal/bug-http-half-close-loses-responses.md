@@ -12,7 +12,8 @@ receive time: requests that waited for a paused tower were labelled `local_fallb
 
 **Cost.** TCP does not distinguish a closed client from a half-closed one, so the tower answers both. aiohttp never answers
 a few requests: one with a malformed chunk size after its head has been read, and one that is pipelined behind an upgrade
-offer with a body. After a FIN, such a connection now lasts until the idle timeout or its replacement, as an open one does.
+offer ([open](bug-request-behind-upgrade-offer-is-dropped.md)). After a FIN, such a connection now lasts until the idle
+timeout or its replacement, as an open one does.
 
 **Test.** `test_half_closed_connection_gets_its_responses_and_is_then_closed` and
 `test_client_that_closes_its_sending_side_gets_its_decision_without_the_idle_time`.

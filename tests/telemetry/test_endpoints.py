@@ -102,6 +102,19 @@ async def test_offer_to_upgrade_to_http2_is_ignored(port):
     assert (await exchange_bytes(port, request)).endswith(b"\r\n\r\nfirst")
 
 
+DROPPED_BY_AIOHTTP = pytest.mark.xfail(reason="aiohttp drops the rest of that read", raises=TimeoutError, strict=False)
+
+
+@pytest.mark.parametrize("is_pipelined", [False, pytest.param(True, marks=DROPPED_BY_AIOHTTP)])
+async def test_request_after_an_upgrade_offer_with_a_body_is_answered(port, is_pipelined):
+    reader, writer = await asyncio.open_connection("127.0.0.1", port)
+    with contextlib.closing(writer):
+        writer.write(ECHO_REQUEST.replace(b"close", b"Upgrade\r\nUpgrade: h2c") + ECHO_REQUEST * is_pipelined)
+        await reader.readuntil(b"first")
+        writer.write(ECHO_REQUEST * (not is_pipelined))
+        assert (await asyncio.wait_for(reader.read(), 2 if is_pipelined else 20)).endswith(b"first")
+
+
 async def test_idle_connections_do_not_lock_out_clients(port, monkeypatch):
     monkeypatch.setattr(endpoints, "MAX_CONNECTION_COUNT", 4)
     connections = [await asyncio.open_connection("127.0.0.1", port) for _ in range(10)]

@@ -8,12 +8,14 @@ generation, the second had an old disk, and the third was down. The core took th
 The third then returned the first fold, which had the only copy of other deltas. A machine that had yet to scan its disk also counted, with no offers.
 
 **Fix.** An inventory has `may_lack_generations` until the machine has copied the generations of both peers, after each start and each lost or unreadable file.
-A generation that a peer cannot read counts as not copied. The core reads its offers, but does not count it among the two.
+A generation that a peer cannot read counts as not copied for 10 minutes. After that, the error counts as a corrupt disk.
+The core reads its offers, but does not count it among the two.
 
 | Rejected option | Reason |
 | --- | --- |
 | Always wait for three machines | One dead machine in the fleet would hold the old deltas of all hubs after each recovery |
 | Trust a restarted machine whose watermark matches | The watermark covers the verdicts. It is set before the generations are copied, and shows no damaged blob |
+| Wait for an unreadable generation for the 6 hours in which its files are kept | Tried: one stale, unreadable manifest held the old deltas in 8 of 556 simulation seeds |
 | Drop the returned fold | It has the only copy of acknowledged deltas |
 
 **Cost.** An optional field. If a machine restarts or loses a file while a peer is down, and the core then recovers, the deltas from before the recovery

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from cellcascade.hub.generations.retention import GenerationRetention
+from cellcascade.hub.generations.retention import PEER_READ_ERROR_TIMEOUT_S, GenerationRetention
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from tests.core.recovery.test_core_loss import OTHER_MACHINE_IDS, disconnect_machines, restore_disks, upload_delta
 from tests.core.recovery.test_delta_survival import TWO_HUBS, get_condition, has_deltas
@@ -96,6 +96,24 @@ async def test_delta_is_held_while_the_machine_with_its_generation_cannot_read_i
     unreadable_names.clear()
 
     await check_original_fold_returns(core, delta)
+
+
+@run_on_core(run_simulated_hub, hub_ids=TWO_HUBS)
+async def test_permanent_read_error_of_one_machine_holds_deltas_only_until_its_timeout(core):
+    await asyncio.sleep(5)
+    await core.client.set_paused(True)
+    await upload_delta(core, delta := build_delta(0))
+    disk = core.nodes["m5"].disk
+    disk.write_file("manifests/2", disk.files["manifests/1"])
+    disk.unreadable_names.add("manifests/2")
+    for machine_id in OTHER_MACHINE_IDS:
+        core.nodes[machine_id].restart()
+    restore_disks(core)
+    await core.get_leader_id()
+    await core.client.set_paused(False)
+    await check_delta_is_held(core, delta)
+
+    await wait_until(lambda: delta.id in core.get_snapshot().ledger, timeout_s=PEER_READ_ERROR_TIMEOUT_S)
 
 
 @run_on_core(run_simulated_hub, hub_ids=TWO_HUBS)

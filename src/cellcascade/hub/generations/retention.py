@@ -21,6 +21,8 @@ from cellcascade.storage.blob_store import BlobStore
 
 READ_ERROR_TIMEOUT_S = 6 * 3600
 """A generation that stays unreadable for this long counts as lost."""
+PEER_READ_ERROR_TIMEOUT_S = 600
+"""How long a peer's unreadable generation keeps this machine's inventory incomplete, and so can hold deltas."""
 
 
 class GenerationRetention:
@@ -52,6 +54,7 @@ class GenerationRetention:
         self._failures = FailureLog(context.log, "generation_retention_failed")
         self._scanned_inputs: tuple[int, list[str]] | None = None
         self._has_copied_since_scan = False
+        self._peer_read_expiry_s = math.inf
         self._unreadable_expiries_s: dict[int, float] = {}
         """For each generation with an unreadable file: when it stops being protected from garbage collection."""
         self._superseded: set[int] = set()
@@ -72,8 +75,7 @@ class GenerationRetention:
             except SYNC_ERRORS as error:
                 self._failures.record_failure(error)
             self._drop_redundant()
-            if all(peer.stored for peer in self._state.peers.values()):  # A peer lists none until its first scan.
-                self._has_copied_since_scan |= self.has_copied_peers() and not self.has_unread_peer_generations()
+            self._update_copy_progress()
             await consume_event(self.update_requested, self._context.fleet.distribution.poll_interval_s)
 
     def get_lineages(self) -> dict[int, int]:
@@ -148,6 +150,13 @@ class GenerationRetention:
                 except SYNC_ERRORS as error:
                     self._failures.record_failure(error, generation=number)
 
+    def _update_copy_progress(self) -> None:
+        # A peer lists no generation until its first scan.
+        if self.has_copied_peers() and all(peer.stored for peer in self._state.peers.values()):
+            now_s = asyncio.get_running_loop().time()
+            self._peer_read_expiry_s = min(self._peer_read_expiry_s, now_s + PEER_READ_ERROR_TIMEOUT_S)
+            self._has_copied_since_scan |= now_s >= self._peer_read_expiry_s or not self.has_unread_peer_generations()
+
     def _is_scanned(self) -> bool:
         return self._scanned_inputs == self._get_scan_inputs()
 
@@ -194,6 +203,7 @@ class GenerationRetention:
             inputs = self._get_scan_inputs()
             self._set_stored(await self._select_complete(list(self._store.manifests)))
             self._scanned_inputs, self._known, self._has_copied_since_scan = inputs, set(), False
+            self._peer_read_expiry_s = math.inf
 
     async def _complete_generation(self, number: int) -> None:
         holder_ids = [peer_id for peer_id, peer in self._state.peers.items() if number in peer.stored]

@@ -13,7 +13,7 @@ from cellcascade.generation.recovery_messages import BackupIndex
 from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.model.format.rows import encode_rows
 from tests.core.store.test_disk_faults import SINGLE_SITE, publish_pair
-from tests.core.support import build_rows
+from tests.core.support import build_delta, build_rows
 from tests.core.virtual_core import run_on_core
 
 
@@ -42,3 +42,14 @@ def test_command_fails_only_for_an_incomplete_backup(tmp_path, monkeypatch, caps
     with pytest.raises(InputError, match="the core has lost generation 1"):
         recovery.back_up_core(tmp_path / "incomplete", as_json=True)
     assert json.loads(capsys.readouterr().out) == {"generations": [2], "size_bytes": 0, "missing": ["generation 1"]}
+
+
+@run_on_core(core_ids=SINGLE_SITE)
+async def test_backup_omits_lost_samples(core):
+    await core.fold_deltas(build_delta(0))
+    core.nodes["east"].disk.delete_file(f"blobs/{core.get_snapshot().state.samples.sha256}")
+
+    index = await write_backup(core.client, backup := VirtualDisk())
+
+    assert list_missing_content(index) == []
+    assert await restore_backup(core.client, backup) == [1, 2]

@@ -56,6 +56,8 @@ class BackupService:
             raise InputError("the core has no generation yet")
         refs, generations = list_state_blobs(snapshot), []
         awaited: list[BlobRef] = []
+        if (samples := snapshot.state.samples) and await blobs.list_missing([samples]):
+            refs.remove(samples)  # `restore` does not use them, and new deltas replace them.
         if (rows := snapshot.state.validation_rows) and await blobs.list_missing([rows]):
             blobs.check_readable([rows])
             awaited.append(rows)

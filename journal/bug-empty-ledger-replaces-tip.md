@@ -8,8 +8,8 @@ generation, which then returned as a branch tip. In two cases, a later fold remo
 | 256 generations later | The import's manifest expired one commit before that of its first fold, so nothing showed its empty ledger |
 | A rollback to the returned generation, then a fold in the import's lineage | The rollback was newer than the import and had its tower model, so it counted as an ancestor |
 
-**Fix.** The ancestry also ends at a lineage whose first manifest is missing. A generation counts as inherited only if its ledger is empty, or equals that of
-the descendant or of an ancestor in the traced lineages.
+**Fix.** A generation counts as inherited only if listed manifests [link its ledger](bug-unchanged-tower-model-merges-branches.md) to the descendant.
+A missing manifest ends the ancestry.
 
 **Cost.** Where manifests are missing, a generation that a hub or a backup returns can stay as an additional tip.
 

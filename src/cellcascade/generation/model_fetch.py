@@ -75,17 +75,27 @@ def list_superseded_generations(descendant: Manifest, history: Collection[Manife
 def list_inherited_generations(descendant: Manifest, history: Collection[Manifest]) -> set[int]:
     """Return the superseded generations whose deltas the ledger of `descendant` has inherited too.
 
-    An import has an empty ledger if the core did not retain the generation that it repeats. So may the first
-    generation of any lineage whose manifest `history` lacks. A later copy of earlier weights keeps the earlier ledger.
+    Equal tower models do not prove that: an import has an empty ledger if the core did not retain the generation that
+    it repeats, and a fold can leave the tower model unchanged. A copy follows its ledger, and a fold its parent.
     """
+    ledgers = {_EMPTY_LEDGER, descendant.ledger}
+    parents: set[tuple[int, BlobRef, BlobRef]] = set()
+    folds: set[ModelRef] = set()
+    copied_specs: set[BlobRef] = set()
+    for item in sorted(history, key=lambda item: item.number, reverse=True):
+        tower, hub = item.tower, item.hub
+        is_parent = (item.lineage, tower.spec, hub.spec) in parents
+        is_copied = not item.has_exact_ledger and tower.spec in copied_specs  # The copy has the core's ledger.
+        if item.ledger in ledgers or is_parent or is_copied or tower in folds:
+            ledgers.add(item.ledger)
+            if item.kind == "learned":
+                parents.add((item.lineage, tower.patch_base or tower.spec, hub.patch_base or hub.spec))
+                if tower.patch_base not in (None, tower.spec):  # A recovered core may have repeated a lost fold.
+                    folds.add(tower)
+            elif item.ledger != _EMPTY_LEDGER:
+                copied_specs.add(tower.spec)
     numbers = list_superseded_generations(descendant, history)
-    superseded = [item for item in history if item.number in numbers]
-    lineages = {descendant.lineage, *(item.lineage for item in superseded if item.kind == "learned")}
-    with_deltas = {item.number for item in history if item.ledger != _EMPTY_LEDGER}
-    start = max(lineages - with_deltas, default=0)
-    sources = [descendant, *(item for item in superseded if item.lineage in lineages and item.lineage >= start)]
-    ledgers = {_EMPTY_LEDGER, *(item.ledger for item in sources)}
-    return {item.number for item in superseded if item.ledger in ledgers}
+    return {item.number for item in history if item.number in numbers and item.ledger in ledgers}
 
 
 class ModelFetcher:

@@ -40,8 +40,10 @@ async def find_duplicate_generations(
         """A second fold can give equal weights, and missing manifests can hide that `tip` descends from `number`."""
         if state.recovered_release.released < number < state.loss_min_generation <= tip and number not in contained:
             return True
-        if any(key > number and manifests[key].tower == manifests[number].tower for key in (tip, *ancestors[tip])):
+        if _has_equal_tower(manifests, (tip, *ancestors[tip]), number):
             return manifests[number].kind == "learned"
+        if manifests[tip].tower.spec == manifests[number].tower.spec:  # Folds in between may have left it unchanged.
+            return False
         return _is_traced_past(manifests, (tip, *ancestors[tip]), number) and number not in (tip, *ancestors[tip])
 
     refolded: dict[int, int] = {}
@@ -103,6 +105,10 @@ async def drop_duplicate_branch(replica: Replica, base: Snapshot) -> Snapshot | 
                 ledgers[key]
                 for key in tips
                 if key != tip
+                and (
+                    manifests[key].tower.spec != fold.tower.spec
+                    or _has_equal_tower(manifests, ancestors[key], fold.number)
+                )
                 and _is_traced_past(manifests, ancestors[key], fold.number)
                 and _is_ledger_exact(manifests, ancestors[key], fold.number)
             ]
@@ -126,6 +132,12 @@ async def drop_duplicate_branch(replica: Replica, base: Snapshot) -> Snapshot | 
         if reduced:
             return base.replace_state(reduced)
     return None
+
+
+def _has_equal_tower(manifests: Mapping[int, Manifest], ancestors: Iterable[int], number: int) -> bool:
+    """Return whether a later one of `ancestors` repeats the tower reference of `number`, unless it changes nothing."""
+    tower = manifests[number].tower
+    return tower.patch_base != tower.spec and any(key > number and manifests[key].tower == tower for key in ancestors)
 
 
 def _is_traced_past(manifests: Mapping[int, Manifest], ancestors: Iterable[int], number: int) -> bool:

@@ -9,7 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from cellcascade.core.polling import repeat_step
-from cellcascade.core.store.branches import list_contained_tips
+from cellcascade.core.store.branches import has_same_deltas, list_contained_tips
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.ledger import Ledger, decode_ledger
 from cellcascade.core.store.replica import Replica
@@ -133,9 +133,9 @@ async def _remove_tip(context: NodeContext, replica: Replica, base: Snapshot) ->
 async def _find_removable_tip(context: NodeContext, base: Snapshot) -> tuple[int, bool] | None:
     """Return the least recently used tip that may leave, and whether this site's archive has it."""
     release, archive = base.state.release, context.archive
-    served = {base.manifests[number].tower.spec for number in (release.released, release.head) if number}
+    served = [base.manifests[number] for number in (release.released, release.head) if number]
     for number in base.state.branch_tips:
-        if base.manifests[number].tower.spec not in served:
+        if not any(has_same_deltas(base.manifests[number], other) for other in served):
             name = f"manifests/{number}.{compute_manifest_hash(base.signed_manifests[number])}"
             is_archived = archive is not None and await asyncio.to_thread(archive.get_size, name) is not None
             if is_archived or context.fleet.release.expire_branches:

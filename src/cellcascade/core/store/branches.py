@@ -42,4 +42,9 @@ def list_contained_tips(tips: Sequence[int], number: int, manifests: Mapping[int
     if (manifest := manifests[number]).ledger == EMPTY_LEDGER:
         return []
     ancestors = list_inherited_generations(manifest, manifests.values())
-    return [tip for tip in tips if tip in ancestors or manifests[tip].tower.spec == manifest.tower.spec]
+    return [tip for tip in tips if tip in ancestors or has_same_deltas(manifests[tip], manifest)]
+
+
+def has_same_deltas(tip: Manifest, other: Manifest) -> bool:
+    """A fold can leave the tower model unchanged, so an exact ledger of `tip` must be equal too."""
+    return tip.tower.spec == other.tower.spec and tip.exact_ledger in (None, other.ledger)

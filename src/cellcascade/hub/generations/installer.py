@@ -256,6 +256,8 @@ class GenerationInstaller:
             return
         oldest = state.release.head - settings.retained_patch_count
         kept = numbers.union(list_admissible_bases(state.release.head, state.release.jumps))
+        # Without its manifest, a peer's superseded generation would count as missing, and be copied again.
+        kept.update(*(peer.stored for peer in state.peers.values()))
         await self._store.prune_manifests(lambda number: number > oldest or number in kept)
         history = [manifests[number] for number in sorted(manifests)]
         refs = [ref for entry in history for ref in (entry.tower.spec, entry.tower.patch) if ref]

@@ -31,6 +31,8 @@ class CorePoll(msgspec.Struct, frozen=True):
     """Whether `release` and its manifests are durable on the machine's disk."""
     revocations_version: int = 0
     """The machine's `NodeContext.revocations_version`."""
+    stored_generations: tuple[int, ...] | None = None
+    """All complete generations on the machine's disk. None from releases up to 0.4.2."""
 
 
 class CoreRelease(msgspec.Struct, frozen=True):

@@ -23,7 +23,7 @@ class NewFleet(msgspec.Struct, frozen=True):
 class Confirmation(msgspec.Struct, frozen=True):
     request_id: str
     awaits_weights: bool = False
-    """Whether a hub must also store the generation that the request committed, or a later one."""
+    """Whether a hub must also store the generation that the request committed, or a later released one."""
     requires_hub: bool = False
     """Whether the call fails if no hub is connected."""
     requires_all_cores: bool = False

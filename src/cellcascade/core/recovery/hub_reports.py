@@ -173,7 +173,14 @@ class HubReports:
         if (head := snapshot.state.get_request_result(request.request_id)) is None:
             raise RejectedError("the core has since lost state; check the effect with `cellcascade status`")
         max_age_s = CONNECTED_POLL_COUNT * fleet.distribution.poll_interval_s
-        stored_generation, sequence = head * request.awaits_weights, snapshot.state.release.sequence
+        sequence, released = snapshot.state.release.sequence, snapshot.state.released_generations
+        sufficient_numbers = {head, *(number for number in released if number > head)}
+
+        def has_weights(poll: CorePoll) -> bool:
+            """A later generation that was not released may belong to the lineage that a rollback has abandoned."""
+            if poll.stored_generations is None:
+                return poll.stored_generation >= head
+            return not sufficient_numbers.isdisjoint(poll.stored_generations)
 
         def is_stored(reports: Mapping[str, Report]) -> bool:
             holder_ids = {
@@ -181,7 +188,7 @@ class HubReports:
                 for machine_id, report in reports.items()
                 if report.release.sequence >= sequence
                 and report.poll.is_release_saved
-                and report.poll.stored_generation >= stored_generation
+                and (not request.awaits_weights or has_weights(report.poll))
             }
             return bool(list_majority_hubs(fleet, holder_ids))
 

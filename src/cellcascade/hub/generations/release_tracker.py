@@ -218,7 +218,7 @@ class ReleaseTracker:
         stored, newest = max(self._state.stored, default=0), max(self._store.manifests, default=0)
         unix_time_s, version = self._context.get_unix_time_s(), self._context.revocations_version
         is_saved = signed == self._saved_release and not self._store.unsaved_numbers
-        poll = CorePoll(signed, stored, newest, unix_time_s, is_release_saved=is_saved, revocations_version=version)
+        poll = CorePoll(signed, stored, newest, unix_time_s, is_saved, version, tuple(self._state.stored))
         timeout_s = 8 * self._context.fleet.distribution.poll_timeout_s
         response = await self._transport.call_method(site_id, POLL_CORE, poll, timeout_s)
         if response.unconfirmed_sequence is not None:

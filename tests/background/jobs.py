@@ -9,6 +9,8 @@ from pathlib import Path
 from cellcascade.background.objects import BackgroundObject
 from cellcascade.background.shared_memory import allocate_buffers
 from cellcascade.model.spec import Floats
+from cellcascade.storage import archive_disk
+from cellcascade.storage.disk import Disk
 
 
 def get_process_state() -> tuple[int, int]:
@@ -45,3 +47,8 @@ def use_cpu_in_steps(step_count: int) -> Generator[None, None, int]:
         use_cpu(0.001)
         yield
     return 1 // (step_count % 2)
+
+
+def read_archive_file(archive: Disk | None, name: str, timeout_s: float) -> bytes:
+    archive_disk.READ_TIMEOUT_S = timeout_s
+    return archive.read_file(name)

@@ -20,6 +20,7 @@ from cellcascade.model.format.tensors import replace_spec
 from cellcascade.model.serving.mlp import create_mlp
 from cellcascade.model.serving.runtime import compute_all_logits, quantize_model
 from cellcascade.node.log import EventLog
+from cellcascade.storage.archive_disk import open_archive
 from cellcascade.storage.blob_ref import compute_blob_ref
 from cellcascade.storage.blob_store import BlobStore, MissingBlobError
 from cellcascade.storage.file_disk import FileDisk
@@ -139,3 +140,13 @@ async def test_long_job_keeps_its_share_and_lets_other_jobs_run():
             await run_job(jobs.get_process_state)
         assert not long_job.done()
         assert await long_job > 0.9
+
+
+async def test_hanging_archive_blocks_no_later_job(tmp_path):
+    os.mkfifo(tmp_path / "fifo")  # Its `open` blocks.
+    archive = open_archive(tmp_path)
+    async with start_process() as process:
+        for message in ("not answered for 1 s", "not answered an earlier call"):
+            with pytest.raises(OSError, match=message):
+                await run_job(jobs.read_archive_file, archive, "fifo", 1.0)
+        assert (await run_job(jobs.get_process_state))[0] == process.pid

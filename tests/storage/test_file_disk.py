@@ -4,7 +4,8 @@ from pathlib import Path
 
 import pytest
 
-from cellcascade.storage.file_disk import TEMPORARY_DIRECTORY, TEMPORARY_PREFIX, FileDisk, open_archive
+from cellcascade.storage.archive_disk import open_archive
+from cellcascade.storage.file_disk import TEMPORARY_DIRECTORY, TEMPORARY_PREFIX, FileDisk
 
 
 def test_write_syncs_the_data_then_the_directory_entry(tmp_path, monkeypatch):

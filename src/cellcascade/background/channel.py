@@ -16,11 +16,13 @@ import numpy as np
 
 from cellcascade.background.objects import BackgroundObject
 from cellcascade.background.shared_memory import SharedMapping, find_mapping, get_address, map_descriptor
+from cellcascade.storage.archive_disk import ArchiveDisk, get_archive
 from cellcascade.storage.blob_store import BlobStore
 from cellcascade.storage.file_disk import FileDisk
 
 _MAX_PART_BYTES = 96 << 10
 _MAX_DESCRIPTOR_COUNT = 253
+_ARCHIVE_EXT_CODE = 1
 
 Call = tuple[str, dict[str, Any]]
 """The qualified name of a function, and its arguments by name."""
@@ -75,7 +77,10 @@ class Channel:
 
     def _convert_value(self, value: Any, value_type: Any) -> Any:
         if isinstance(value, msgspec.msgpack.Ext):
-            blobs = _open_store(os.fsdecode(bytes(value.data)))
+            root = os.fsdecode(bytes(value.data))
+            if value.code == _ARCHIVE_EXT_CODE:
+                return get_archive(Path(root))
+            blobs = _open_store(root)
             return blobs if value_type is BlobStore else blobs.disk
         value_type = bytes if value_type == bytes | memoryview else value_type
         return msgspec.convert(value, value_type, dec_hook=self._decode_value)
@@ -95,7 +100,7 @@ class Channel:
             return value.id, describe_call(value.factory, value.args, value.kwargs)
         disk = value.disk if isinstance(value, BlobStore) else value
         assert isinstance(disk, FileDisk), f"a job cannot take a {type(disk).__name__}"
-        return msgspec.msgpack.Ext(0, bytes(disk.root))
+        return msgspec.msgpack.Ext(_ARCHIVE_EXT_CODE if isinstance(value, ArchiveDisk) else 0, bytes(disk.root))
 
     def _decode_value(self, value_type: Any, fields: Any) -> object:
         if typing.get_origin(value_type) is BackgroundObject:

@@ -2,7 +2,6 @@
 
 import argparse
 import asyncio
-import contextlib
 import fcntl
 import functools
 import os
@@ -36,7 +35,7 @@ from cellcascade.node.process import (
     open_watermark_directory,
 )
 from cellcascade.settings.store import SettingsStore
-from cellcascade.storage.file_disk import open_archive
+from cellcascade.storage.archive_disk import open_archive
 
 THREAD_SWITCH_INTERVAL_S = 0.0002
 """How long a background thread may keep the interpreter lock from the event loop. Python's default is 5 ms."""
@@ -105,8 +104,6 @@ def _create_node(role: Role, node_id: str, fleet_file: FleetFile, options: argpa
     disk = open_data_directory(options.data / node_id)
     context = NodeContext(node_id, fleet_file.fleet, disk, EventLog(node_id))
     if options.archive:
-        with contextlib.suppress(OSError):  # The archive's writers report the error.
-            options.archive.mkdir(mode=0o700, parents=True, exist_ok=True)  # Deltas hold clients' rows.
         context.archive = open_archive(options.archive)
     try:
         watermark = open_watermark_directory((options.watermark_directory or options.run_directory) / node_id)

@@ -145,14 +145,6 @@ class FileDisk:
         self._durable_directories.add(path)
 
 
-def open_archive(root: Path) -> FileDisk:
-    """Return the archive even if it is failing, so that the node starts. Its writers report the errors."""
-    try:
-        return FileDisk(root)
-    except OSError:
-        return FileDisk(root, is_read_only=True)  # This only omits the preparation, which each write repeats.
-
-
 def sync_path(path: Path) -> None:
     descriptor = os.open(path, os.O_RDONLY)
     try:

@@ -21,7 +21,7 @@ from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.signing import compute_manifest_hash, decode_signed
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.blob_store import BlobStore
-from cellcascade.storage.disk import Disk
+from cellcascade.storage.disk import Disk, describe_read_errors
 
 CONDITION_NAME = "branch_limit"
 
@@ -112,6 +112,8 @@ def _is_delta_archived(archive: Disk, core_ledger: Ledger, delta_id: DeltaId) ->
                 if not is_covered and delta_id in decode_ledger(blobs.read_blob(manifest.ledger), number):
                     return True
                 covered_specs.add((manifest.lineage, manifest.tower.patch_base))
+    if problem := describe_read_errors(blobs.read_errors.values(), "ledgers in the archive"):
+        raise OSError(problem)  # One of them may contain the delta.
     return False
 
 
@@ -137,7 +139,9 @@ async def _find_removable_tip(context: NodeContext, base: Snapshot) -> tuple[int
     for number in base.state.branch_tips:
         if base.manifests[number].tower.spec not in served:
             name = f"manifests/{number}.{compute_manifest_hash(base.signed_manifests[number])}"
-            is_archived = archive is not None and await asyncio.to_thread(archive.get_size, name) is not None
+            is_archived = False
+            with contextlib.suppress(OSError):  # A failing archive must not stop the rounds of other lineages.
+                is_archived = archive is not None and await asyncio.to_thread(archive.get_size, name) is not None
             if is_archived or context.fleet.release.expire_branches:
                 return number, is_archived
     return None

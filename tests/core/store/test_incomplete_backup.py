@@ -53,3 +53,16 @@ async def test_backup_omits_lost_samples(core):
 
     assert list_missing_content(index) == []
     assert await restore_backup(core.client, backup) == [1, 2]
+
+
+@pytest.mark.parametrize("field_name", ["manifests", "ledger"])
+@run_on_core(core_ids=SINGLE_SITE)
+async def test_running_site_rewrites_a_lost_state_blob_for_the_backup(core, field_name):
+    await core.fold_deltas(build_delta(0))
+    await core.client.roll_back(to=1)  # The core's ledger now differs from that of its head.
+    core.nodes["east"].disk.delete_file(f"blobs/{getattr(core.get_snapshot().state, field_name).sha256}")
+
+    index = await write_backup(core.client, backup := VirtualDisk())
+
+    assert list_missing_content(index) == []
+    assert await restore_backup(core.client, backup) == [1, 2, 3]

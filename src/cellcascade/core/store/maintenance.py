@@ -10,14 +10,14 @@ from cellcascade.core.polling import repeat_step
 from cellcascade.core.store.archiver import Archiver
 from cellcascade.core.store.interface import StoreUnavailableError
 from cellcascade.core.store.leadership import MIN_TAKEOVER_FREE_BYTES
-from cellcascade.core.store.replica import LOST_VALIDATION_ROWS, Replica
+from cellcascade.core.store.replica import LOST_VALIDATION_ROWS, Replica, encode_manifest_list
 from cellcascade.core.store.replicated_blobs import list_audit_blobs, list_essential_blobs, list_generation_blobs
 from cellcascade.core.store.state import Snapshot
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.transfer import BlobUnavailableError
 from cellcascade.link.rpc import CallError, RetryLaterError
 from cellcascade.node.context import NodeContext
-from cellcascade.storage.blob_ref import BlobRef
+from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
 from cellcascade.storage.disk import describe_read_errors
 from cellcascade.storage.watermarked_file import Freshness
 
@@ -129,6 +129,9 @@ class Maintenance:
     async def _repair_blobs(self, snapshot: Snapshot) -> None:
         """Fetch every missing blob, newest generation first."""
         missing = await self._fetch_missing(list_state_blobs(snapshot))
+        if missing:
+            for ref in await asyncio.to_thread(self._rewrite_state_blobs, snapshot, set(missing)):
+                del missing[ref]
         unavailable_refs: set[BlobRef] = set()
         for number in reversed(snapshot.state.retained):
             manifest = snapshot.manifests[number]
@@ -153,6 +156,16 @@ class Maintenance:
         if missing:
             self._context.log.emit_event("blobs_lost", "warning", blob_count=len(missing))
             await self._recover_models(snapshot)
+
+    def _rewrite_state_blobs(self, snapshot: Snapshot, missing: set[BlobRef]) -> list[BlobRef]:
+        """Write those of `missing` that equal the encoded manifests or ledger of `snapshot`, and return them."""
+        manifests = [signed for _, signed in sorted(snapshot.signed_manifests.items())]
+        written = []
+        for data in (encode_manifest_list(manifests), msgspec.msgpack.encode(snapshot.ledger)):
+            if compute_blob_ref(data) in missing:
+                with contextlib.suppress(OSError):  # The blob stays missing, and the repair of the others continues.
+                    written.append(self._blobs.local.write_blob(data))
+        return written
 
     async def _recover_models(self, snapshot: Snapshot) -> None:
         """If a model in use cannot be fetched, let recovery select the generations that the hubs do hold."""

@@ -18,6 +18,9 @@ That timeout now includes the time of a swap too.
 Shortened records are then among the four whose metrics are exported. Their summed counts showed there, and on the dashboard, as the recall
 of class 0. Only `generations` omitted them; now `summarize_scores` does.
 
+On daemons, the fleet then passed generation 72 on 2.5 Mbps with a state of 35 kB and no takeover. A core that had stopped at 130 kB needed about
+four minutes after its upgrade to commit a smaller state.
+
 **Rejected.** A larger minimum budget would stop working fleets at their upgrade. Comparing revisions instead of values would halve a swap, but a
 rebuilt cluster repeats revisions.
 

@@ -9,7 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from cellcascade.core.polling import repeat_step
-from cellcascade.core.store.branches import list_contained_tips
+from cellcascade.core.store.branches import has_same_deltas, list_contained_tips
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.ledger import Ledger, decode_ledger
 from cellcascade.core.store.replica import Replica
@@ -21,7 +21,7 @@ from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.signing import compute_manifest_hash, decode_signed
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.blob_store import BlobStore
-from cellcascade.storage.disk import Disk
+from cellcascade.storage.disk import Disk, describe_read_errors
 
 CONDITION_NAME = "branch_limit"
 
@@ -112,6 +112,8 @@ def _is_delta_archived(archive: Disk, core_ledger: Ledger, delta_id: DeltaId) ->
                 if not is_covered and delta_id in decode_ledger(blobs.read_blob(manifest.ledger), number):
                     return True
                 covered_specs.add((manifest.lineage, manifest.tower.patch_base))
+    if problem := describe_read_errors(blobs.read_errors.values(), "ledgers in the archive"):
+        raise OSError(problem)  # One of them may contain the delta.
     return False
 
 
@@ -133,11 +135,13 @@ async def _remove_tip(context: NodeContext, replica: Replica, base: Snapshot) ->
 async def _find_removable_tip(context: NodeContext, base: Snapshot) -> tuple[int, bool] | None:
     """Return the least recently used tip that may leave, and whether this site's archive has it."""
     release, archive = base.state.release, context.archive
-    served = {base.manifests[number].tower.spec for number in (release.released, release.head) if number}
+    served = [base.manifests[number] for number in (release.released, release.head) if number]
     for number in base.state.branch_tips:
-        if base.manifests[number].tower.spec not in served:
+        if not any(has_same_deltas(base.manifests[number], other) for other in served):
             name = f"manifests/{number}.{compute_manifest_hash(base.signed_manifests[number])}"
-            is_archived = archive is not None and await asyncio.to_thread(archive.get_size, name) is not None
+            is_archived = False
+            with contextlib.suppress(OSError):  # A failing archive must not stop the rounds of other lineages.
+                is_archived = archive is not None and await asyncio.to_thread(archive.get_size, name) is not None
             if is_archived or context.fleet.release.expire_branches:
                 return number, is_archived
     return None

@@ -39,6 +39,7 @@ On daemons, the first model had 13 of 35 rounds rejected before, and none after.
 | Detect raw features at `publish` by the logits' spread on standard normal rows | It was the same for a standardized model with noisy labels |
 
 **Cost.** Shallow models on raw features, and models with many correlated features, follow a large drift more slowly, as the table shows.
+So do adapters without calibration rows: one for gradient boosting reached 0.785 instead of 0.716.
 Sampling noise can still reject a round: with 20 outcomes per delta and a feature near 900, 2 of 60 were.
 
 **Test.** `tests/core/folding/test_unscaled_model.py`. Both cases fail without the fix, and the second also with the first limit alone.

@@ -25,6 +25,8 @@ from cellcascade.model.training.dense import limit_learning_rate, multiply_in_sl
 _OMITTED_INPUT = np.zeros(0, np.int64)
 _MAX_RATE_RATIO = 10
 """Of a bias or another small tensor to the slowest weight matrix, which receives the encoding error of its update."""
+_MOMENT_WINDOW_EXAMPLE_COUNT = 64
+"""The second moment of a smaller batch is averaged with earlier ones. Alone, it would shrink a rare class's steps."""
 
 
 def list_dense_tensors(graph: onnx.GraphProto, tensors: Mapping[str, Array]) -> set[str]:
@@ -155,6 +157,9 @@ class _EmbeddingNode(_Node):
 class _DenseNode(_Node):
     """A Gemm or MatMul whose second input is a weight matrix."""
 
+    _gradient_moment = 0.0
+    _example_count = 0
+
     def run_forward(self, values: dict[str, Array]) -> Generator[None, None, list[Array]]:
         inputs, weight = values[self.inputs[0]], self._get_weight(values)
         product = yield from multiply_in_slices(inputs.reshape(-1, len(weight)), weight)
@@ -171,8 +176,11 @@ class _DenseNode(_Node):
             results.append((self.inputs[0], (yield from multiply_in_slices(gradient, weight.T)).reshape(inputs.shape)))
         if 1 in indices:
             # `gradient` is that of the batch's mean loss. An example of a sequence model has several of `rows`.
-            gradient_moment = len(values[FEATURES_NAME]) * float(np.square(gradient, dtype=np.float64).sum())
-            self.weight_rate = float(limit_learning_rate(rows, learning_rate, gradient_moment))
+            batch_size = len(values[FEATURES_NAME])
+            moment = batch_size * float(np.square(gradient, dtype=np.float64).sum())
+            self._example_count = max(batch_size, min(self._example_count + batch_size, _MOMENT_WINDOW_EXAMPLE_COUNT))
+            self._gradient_moment += (moment - self._gradient_moment) * batch_size / self._example_count
+            self.weight_rate = float(limit_learning_rate(rows, learning_rate, self._gradient_moment))
             yield from update_weight(weight, rows, gradient * np.float32(self.weight_rate))
         if 2 in indices:
             bias = values[self.inputs[2]]

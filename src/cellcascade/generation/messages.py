@@ -11,6 +11,7 @@ from cellcascade.config.fleet import Role
 from cellcascade.generation.manifest import Signed
 from cellcascade.link.rpc import Method, Priority
 from cellcascade.storage.blob_ref import Sha256
+from cellcascade.storage.watermarked_file import Freshness
 
 ACTIVATION_QUORUM = 2
 """The number of hub machines that store a tower's next generation before the tower activates it."""
@@ -33,6 +34,11 @@ class CorePoll(msgspec.Struct, frozen=True):
     """The machine's `NodeContext.revocations_version`."""
     stored_generations: tuple[int, ...] | None = None
     """All complete generations on the machine's disk. None from releases up to 0.4.2."""
+    release_freshness: Freshness = Freshness.CURRENT
+    """CURRENT if the machine has read the core or both peers since its start, and from releases up to 0.4.2.
+
+    Until then, UNKNOWN if it started with a release on its disk, else OUTDATED.
+    """
 
 
 class CoreRelease(msgspec.Struct, frozen=True):

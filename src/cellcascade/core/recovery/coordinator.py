@@ -10,7 +10,13 @@ from cellcascade.core.polling import repeat_step
 from cellcascade.core.recovery.exclusions import Exclusions
 from cellcascade.core.recovery.generation_fetcher import GenerationFetcher
 from cellcascade.core.recovery.hub_recovery import HubRecovery
-from cellcascade.core.recovery.hub_reports import CONNECTED_POLL_COUNT, HubReports, Report, list_majority_hubs
+from cellcascade.core.recovery.hub_reports import (
+    CONNECTED_POLL_COUNT,
+    HubReports,
+    Report,
+    list_majority_hubs,
+    list_reported_hubs,
+)
 from cellcascade.core.recovery.numbering import skip_issued_numbers
 from cellcascade.core.store.checkpoint import CHECKPOINT_NAME
 from cellcascade.core.store.commands import has_newer_command
@@ -171,11 +177,11 @@ class RecoveryCoordinator:
         is_declared_new &= now_s > self._start_s + fleet.distribution.poll_interval_s
         is_new_fleet = is_empty and (is_declared_new or len(reported_ids) == len(fleet.hubs))
         is_complete = is_new_fleet or len(reports) == len(fleet.machines_by_id)
-        if not is_complete and (awaited_ids := self._list_awaited_hubs(reported_ids)):
+        if not is_complete and (awaited_ids := self._list_awaited_hubs(stale, reports)):
             self._incomplete_s = now_s
             reason = self._suspend_commits(
                 f"waiting for {', '.join(awaited_ids)}: each hub may hold a newer generation than the core; "
-                "connect two of its machines, or run `cellcascade exclude HUB`"
+                "connect two of its machines (all three if one has restarted), or run `cellcascade exclude HUB`"
             )
             if self._leadership.get_leader_id() not in (None, self._context.node_id):
                 await self._exclusions.copy_from_other_site(stale.record)
@@ -259,7 +265,7 @@ class RecoveryCoordinator:
             for machine_id, report in reports.items():  # It may have reached only the other site.
                 self._reports.add_report(machine_id, report.release, report.poll)
             return
-        returned_ids = list_majority_hubs(fleet, reports)
+        returned_ids = list_reported_hubs(fleet, reports, Freshness.UNKNOWN)
         releases = [report.release for key, report in reports.items() if fleet.get_hub(key).id in returned_ids]
         if any(has_newer_command(release, base.state.release) for release in releases):
             self._suspend_commits(f"repeating the operator's commands that only {', '.join(returned_ids)} had stored")
@@ -289,8 +295,16 @@ class RecoveryCoordinator:
         self._leadership.suspension = self._context.conditions[HUBS_CONDITION] = reason
         return reason
 
-    def _list_awaited_hubs(self, reported_ids: list[str]) -> list[str]:
-        known_ids = {*reported_ids, *self._list_excluded_hubs()}
+    def _list_awaited_hubs(self, stale: Snapshot, reports: Mapping[str, Report]) -> list[str]:
+        """While nothing shows that the core has lost state, a restarted machine counts unless its disk was empty.
+
+        A power loss of the whole fleet would otherwise need all three machines of every hub.
+        """
+        is_rebooted = stale.record.freshness is Freshness.UNKNOWN and all(
+            report.release.sequence <= stale.state.release.sequence for report in reports.values()
+        )
+        min_freshness = Freshness.UNKNOWN if is_rebooted else Freshness.CURRENT
+        known_ids = {*list_reported_hubs(self._context.fleet, reports, min_freshness), *self._list_excluded_hubs()}
         return [hub.id for hub in self._context.fleet.hubs if hub.id not in known_ids]
 
     def _list_excluded_hubs(self) -> set[str]:
@@ -336,4 +350,4 @@ class RecoveryCoordinator:
             await self._exclusions.add_hubs(snapshot.record, new_ids)
             self._context.log.emit_event("operator_command", operator=peer.node_id, command="exclude", hubs=new_ids)
         reports = await self._reports.collect_reports(snapshot.record.epoch)
-        return RecoveryStatus(True, self._list_awaited_hubs(list_majority_hubs(fleet, reports)))
+        return RecoveryStatus(True, self._list_awaited_hubs(snapshot, reports))

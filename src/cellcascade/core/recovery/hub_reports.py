@@ -50,6 +50,18 @@ def list_majority_hubs(fleet: Fleet, machine_ids: Container[str]) -> list[str]:
     ]
 
 
+def list_reported_hubs(fleet: Fleet, reports: Mapping[str, Report], min_freshness: Freshness) -> list[str]:
+    """Return the hubs whose `reports` include every release that two of their machines have stored.
+
+    A machine below `min_freshness` may have lost one, so it counts only if its whole hub has reported. A hub most of
+    whose machines have no release at all is new.
+    """
+    fresh_ids = {key for key, report in reports.items() if report.poll.release_freshness >= min_freshness}
+    empty_ids = {key for key, report in reports.items() if not report.release.sequence}
+    hub_ids = {*list_majority_hubs(fleet, fresh_ids), *list_majority_hubs(fleet, empty_ids)}
+    return [hub.id for hub in fleet.hubs if hub.id in hub_ids or all(node.id in reports for node in hub.machines)]
+
+
 class HubReports:
     def __init__(self, context: NodeContext, transport: Transport, router: Router, replica: Replica) -> None:
         self.operator_clock_offset_s = math.inf

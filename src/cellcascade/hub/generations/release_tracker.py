@@ -33,6 +33,7 @@ from cellcascade.node.intervals import sleep_interval
 from cellcascade.node.log import FailureLog
 from cellcascade.node.notifier import Notifier
 from cellcascade.node.site_tasks import run_for_each_site
+from cellcascade.storage.watermarked_file import Freshness
 
 RELEASE_FILE = "release"
 MAX_PENDING_POLLS_PER_SITE = 2
@@ -218,7 +219,8 @@ class ReleaseTracker:
         stored, newest = max(self._state.stored, default=0), max(self._store.manifests, default=0)
         unix_time_s, version = self._context.get_unix_time_s(), self._context.revocations_version
         is_saved = signed == self._saved_release and not self._store.unsaved_numbers
-        poll = CorePoll(signed, stored, newest, unix_time_s, is_saved, version, tuple(self._state.stored))
+        freshness = self._get_release_freshness()
+        poll = CorePoll(signed, stored, newest, unix_time_s, is_saved, version, tuple(self._state.stored), freshness)
         timeout_s = 8 * self._context.fleet.distribution.poll_timeout_s
         response = await self._transport.call_method(site_id, POLL_CORE, poll, timeout_s)
         if response.unconfirmed_sequence is not None:
@@ -271,6 +273,11 @@ class ReleaseTracker:
         if self._initial_release and self._is_newer(self._initial_release[0]):
             return self._initial_release
         return self._state.release, self._state.signed_release
+
+    def _get_release_freshness(self) -> Freshness:
+        if self._state.has_recovered_release():
+            return Freshness.CURRENT
+        return Freshness.UNKNOWN if self._initial_release else Freshness.OUTDATED
 
     def _is_newer(self, release: Release) -> bool:
         return self._state.release is None or release.sequence > self._state.release.sequence

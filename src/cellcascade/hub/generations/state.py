@@ -46,6 +46,10 @@ class HubGenerationState:
         has_read_peers = len(self._polled_peer_ids) >= PEER_COUNT and math.isfinite(self.core_contact_time)
         return self.is_confirmed() or has_read_peers
 
+    def has_recovered_release(self) -> bool:
+        """Return whether `release` is at least as new as any that this machine and a peer stored before its start."""
+        return self.is_confirmed() or len(self._polled_peer_ids) >= PEER_COUNT
+
     def handle_core_contact(self, contact_time: float) -> None:
         self.core_contact_time = max(self.core_contact_time, contact_time)
 

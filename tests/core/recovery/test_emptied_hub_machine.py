@@ -1,0 +1,96 @@
+"""A hub machine that may have lost its release does not count among the two for which a recovery waits."""
+
+import asyncio
+
+import pytest
+
+from cellcascade.lab.simulation.daemons import run_simulated_hub
+from tests.core.recovery.test_core_loss import OTHER_MACHINE_IDS, copy_disks, disconnect_machines, restore_disks
+from tests.core.recovery.test_delta_survival import TWO_HUBS, exclude_hub
+from tests.core.support import MACHINE_IDS, build_pair, wait_until
+from tests.core.virtual_core import run_on_core
+
+
+async def lose_copy_of_pause(core, is_machine_empty, is_core_empty):
+    """Confirm a pause on m0 and m2. Then stop m2, and replace the disks of m0 and of the core."""
+    await asyncio.sleep(5)
+    first, second, third = map(core.nodes.get, MACHINE_IDS)
+    core_disks, files = copy_disks(core), dict(first.disk.files)
+    second.power_off()
+    await core.client.set_paused(True)
+    for node in (first, third):
+        node.power_off()
+    first.disk.restore_files({} if is_machine_empty else files)
+    restore_disks(core, None if is_core_empty else core_disks)
+    for node in (first, second):
+        node.restart()
+
+
+@pytest.mark.parametrize(
+    ("is_machine_empty", "is_core_empty"),
+    [
+        (True, True),
+        (False, True),
+        (True, False),
+        pytest.param(
+            False,
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="without watermarks, old disks equal a power loss"
+            ),
+        ),
+    ],
+)
+@run_on_core(run_simulated_hub)
+async def test_command_returns_with_the_third_machine(core, is_machine_empty, is_core_empty):
+    await lose_copy_of_pause(core, is_machine_empty, is_core_empty)
+    await asyncio.sleep(60)
+
+    core.nodes["m2"].restart()
+
+    await asyncio.sleep(60)
+    await core.get_leader_id()
+    assert (await core.client.get_status()).paused
+
+
+@run_on_core(run_simulated_hub)
+async def test_exclusion_ends_the_wait_for_the_third_machine(core):
+    await lose_copy_of_pause(core, True, True)
+    await asyncio.sleep(60)
+    assert "waiting for hub:" in (await core.client.get_status()).suspension
+
+    await exclude_hub(core, "hub")
+
+    number = await core.client.publish_models(build_pair(1), True, True)
+    await wait_until(lambda: core.nodes["m0"].context.metrics["generation"] == number)
+
+
+@run_on_core(run_simulated_hub, hub_ids=TWO_HUBS)
+async def test_excluded_hub_returns_its_command_with_the_third_machine(core):
+    await asyncio.sleep(5)
+    disconnect_machines(core, OTHER_MACHINE_IDS)
+    await lose_copy_of_pause(core, True, True)
+    disconnect_machines(core, MACHINE_IDS)
+    await exclude_hub(core, "hub")
+    disconnect_machines(core, [])
+    await asyncio.sleep(60)
+
+    core.nodes["m2"].restart()
+
+    await wait_until(lambda: core.get_snapshot().state.paused, timeout_s=120)
+
+
+@pytest.mark.parametrize("has_release", [False, True])
+@run_on_core(run_simulated_hub)
+async def test_rebooted_core_continues_with_two_rebooted_or_new_machines(core, has_release):
+    await asyncio.sleep(5)
+    for node in map(core.nodes.get, MACHINE_IDS):
+        node.power_off()
+        node.disk.restore_files(dict(node.disk.files) if has_release else {})
+    restore_disks(core, copy_disks(core))
+    for machine_id in MACHINE_IDS[:2]:
+        core.nodes[machine_id].restart()
+
+    await core.client.set_paused(True)
+
+    assert not (await core.client.get_status()).suspension

@@ -95,7 +95,10 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
     collector_id: str | None = None
     """The only site that may commit a round."""
     failed_ancestors: dict[int, int] = {}
-    """By retained generation, the unhealthy generation or rejected import that it is, copies or descends from."""
+    """By retained generation, the unhealthy generation or rejected import that it is, copies or descends from.
+
+    The newest failed imports have an entry even without weights, a manifest or a record.
+    """
     inactive_validations: tuple[int, ...] = ()
     """The imports that were rolled back before their validation. A rollback to one of them resumes it."""
     inexact_tips: tuple[int, ...] = ()
@@ -177,8 +180,9 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
             *(self.recovered if number <= self.recovered_until else ()),
         }
         inactive = {*required, *self.inactive_validations[-RELEASED_INACTIVE_COUNT:]}
-        recorded = {*required, *self.failed_ancestors.values()}
+        recorded = {*required, *(old for key, old in self.failed_ancestors.items() if key in self.retained)}
         suspects = {key: old for key, old in self.suspect_ancestors.items() if key >= oldest_recent or key in required}
+        suspects |= self._select_suspect_imports()
         return replace(
             state._end_stage(head=number),
             retained=tuple(old for old in candidates if old in required),
@@ -229,11 +233,9 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
     def build_recovery_record(self, release: Release) -> RecoveryRecord:
         numbers = sorted(filter(None, {release.released, release.rollback_target, self.trial_baseline}))
         unvalidated = sorted(item for item in self.unvalidated_imports.items() if item[0] in self.retained)
-        suspects = {key: key for key in sorted(set(self.suspect_ancestors.values()))[-RELEASED_SUSPECT_COUNT:]}
+        suspects = self._select_suspect_imports()
         suspects |= {key: ancestor for key, ancestor in self.suspect_ancestors.items() if key in numbers}
-        ancestors = set(self.failed_ancestors.values())
-        imports = [item.generation for item in self.history if item.kind == "import" and item.generation in ancestors]
-        failed = {key: key for key in imports[::-1][:RELEASED_FAILED_COUNT]}
+        failed = self.select_failed_imports(self.failed_ancestors)
         failed |= {key: ancestor for key, ancestor in self.failed_ancestors.items() if key in numbers}
         return RecoveryRecord(
             command_sequences=tuple(commands.get_command_sequences(release).items()),
@@ -246,6 +248,18 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
             inactive_validations=self.inactive_validations[-RELEASED_INACTIVE_COUNT:],
             interrupted_baseline=self.interrupted_baseline,
         )
+
+    def select_failed_imports(self, ancestors: Mapping[int, int]) -> dict[int, int]:
+        """Return the entries of the newest imports among the values of `ancestors`.
+
+        Only an import keeps its own entry after its record has expired.
+        """
+        imports = {key for key, ancestor in ancestors.items() if key == ancestor and not self.get_record(key)}
+        imports |= {item.generation for item in self.history if item.kind == "import"} & set(ancestors.values())
+        return {key: key for key in sorted(imports, reverse=True)[:RELEASED_FAILED_COUNT]}
+
+    def _select_suspect_imports(self) -> dict[int, int]:
+        return {key: key for key in sorted(set(self.suspect_ancestors.values()))[-RELEASED_SUSPECT_COUNT:]}
 
     def set_lineage_head(self, lineage: int, generation: int) -> "CoreState":
         return replace(self, lineage_heads=self.lineage_heads | {lineage: generation})

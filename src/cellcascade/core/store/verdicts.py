@@ -63,11 +63,13 @@ def _shorten_record(record: ReleaseRecord) -> ReleaseRecord:
 
 def _extend_failed_verdicts(state: CoreState, manifests: Mapping[int, Manifest]) -> CoreState:
     ancestors = _find_failed_ancestors(state, manifests)
-    # An ancestor without a retained descendant gets no entry, so that its record can expire.
-    state = replace(state, failed_ancestors={key: value for key, value in ancestors.items() if key in state.retained})
+    retained = {key: value for key, value in ancestors.items() if key in state.retained}
+    state = replace(state, failed_ancestors=state.select_failed_imports(ancestors) | retained)
     for record in state.history:
         number, ancestor = record.generation, ancestors.get(record.generation)
-        if ancestor is not None and record.verdict == "healthy":
+        if ancestor == number and record.verdict in ("healthy", "unverified"):
+            state = state.update_record(number, verdict="unhealthy", reason="it failed after this record was saved")
+        elif ancestor is not None and record.verdict == "healthy":
             if (
                 manifests.keys() >= {ancestor, number}
                 and manifests[ancestor].content_hash == manifests[number].content_hash
@@ -89,7 +91,8 @@ def _find_failed_ancestors(state: CoreState, manifests: Mapping[int, Manifest]) 
     verdicts = {record.generation: record.verdict for record in state.history}
     ancestors, newest_by_lineage = dict(state.failed_ancestors), dict[int, int]()
     for number, manifest in sorted(manifests.items()):
-        parent = None if manifest.kind == "import" else manifest.restores or newest_by_lineage.get(manifest.lineage)
+        predecessor = newest_by_lineage.get(manifest.lineage, manifest.lineage)
+        parent = None if manifest.kind == "import" else manifest.restores or predecessor
         newest_by_lineage[manifest.lineage] = number
         if parent is not None and parent in ancestors:
             ancestors[number] = ancestors[parent]

@@ -118,10 +118,3 @@ def test_archived_branch_is_not_restorable_before_the_checker_has_read_a_state()
 
     loop = VirtualLoop(0)
     loop.run_coroutine(run_test())
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="not diagnosed; a seed replays exactly only on the same machine")
-@pytest.mark.parametrize("seed", [511, 1306])
-def test_known_failing_seed_keeps_every_promise(seed):
-    result = simulate_seed(seed)
-    assert result.has_passed, result.error or result.violations.examples

@@ -16,6 +16,7 @@ The core reads its offers, but does not count it among the two.
 | Always wait for three machines | One dead machine in the fleet would hold the old deltas of all hubs after each recovery |
 | Trust a restarted machine whose watermark matches | The watermark covers the verdicts. It is set before the generations are copied, and shows no damaged blob |
 | Wait for an unreadable generation for the 6 hours in which its files are kept | Tried: one stale, unreadable manifest held the old deltas in 8 of 556 simulation seeds |
+| Wait without a limit for a running peer that lists no generation | A model that tested this fix held deltas indefinitely with an unreadable or full disk. The same 10 minutes now apply |
 | Drop the returned fold | It has the only copy of acknowledged deltas |
 
 **Cost.** An optional field. If a machine restarts or loses a file while a peer is down, and the core then recovers, the deltas from before the recovery

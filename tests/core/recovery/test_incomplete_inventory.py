@@ -98,14 +98,19 @@ async def test_delta_is_held_while_the_machine_with_its_generation_cannot_read_i
     await check_original_fold_returns(core, delta)
 
 
+@pytest.mark.parametrize("fault", ["unreadable generation", "empty and full"])
 @run_on_core(run_simulated_hub, hub_ids=TWO_HUBS)
-async def test_permanent_read_error_of_one_machine_holds_deltas_only_until_its_timeout(core):
+async def test_faulty_disk_of_one_running_machine_holds_deltas_only_until_a_timeout(core, fault):
     await asyncio.sleep(5)
     await core.client.set_paused(True)
     await upload_delta(core, delta := build_delta(0))
     disk = core.nodes["m5"].disk
-    disk.write_file("manifests/2", disk.files["manifests/1"])
-    disk.unreadable_names.add("manifests/2")
+    if fault == "unreadable generation":
+        disk.write_file("manifests/2", disk.files["manifests/1"])
+        disk.unreadable_names.add("manifests/2")
+    else:
+        disk.restore_files({})
+        disk.is_full = True
     for machine_id in OTHER_MACHINE_IDS:
         core.nodes[machine_id].restart()
     restore_disks(core)

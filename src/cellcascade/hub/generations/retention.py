@@ -22,7 +22,7 @@ from cellcascade.storage.blob_store import BlobStore
 READ_ERROR_TIMEOUT_S = 6 * 3600
 """A generation that stays unreadable for this long counts as lost."""
 PEER_READ_ERROR_TIMEOUT_S = 600
-"""How long a peer's unreadable generation keeps this machine's inventory incomplete, and so can hold deltas."""
+"""How long a peer's empty or unreadable disk keeps this machine's inventory incomplete, and so can hold deltas."""
 
 
 class GenerationRetention:
@@ -151,11 +151,13 @@ class GenerationRetention:
                     self._failures.record_failure(error, generation=number)
 
     def _update_copy_progress(self) -> None:
-        # A peer lists no generation until its first scan.
-        if self.has_copied_peers() and all(peer.stored for peer in self._state.peers.values()):
+        if self.has_copied_peers():
+            # A peer lists no generation until its first scan.
+            is_complete = all(peer.stored for peer in self._state.peers.values())
+            is_complete &= not self.has_unread_peer_generations()
             now_s = asyncio.get_running_loop().time()
             self._peer_read_expiry_s = min(self._peer_read_expiry_s, now_s + PEER_READ_ERROR_TIMEOUT_S)
-            self._has_copied_since_scan |= now_s >= self._peer_read_expiry_s or not self.has_unread_peer_generations()
+            self._has_copied_since_scan |= is_complete or now_s >= self._peer_read_expiry_s
 
     def _is_scanned(self) -> bool:
         return self._scanned_inputs == self._get_scan_inputs()

@@ -21,4 +21,4 @@ The core reads its offers, but does not count it among the two.
 **Cost.** An optional field. If a machine restarts or loses a file while a peer is down, and the core then recovers, the deltas from before the recovery
 wait until that peer returns or is replaced. The core reports `hubs_unread`, and folds new deltas. Both the hub and the core need this release.
 
-**Test.** `tests/core/recovery/test_incomplete_inventory.py`.
+**Test.** `tests/core/recovery/test_incomplete_inventory.py`. Where the recovery itself [waits for the third machine](bug-emptied-machine-loses-command.md), the tests run `exclude` first.

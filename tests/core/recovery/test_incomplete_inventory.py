@@ -7,7 +7,7 @@ import pytest
 from cellcascade.hub.generations.retention import PEER_READ_ERROR_TIMEOUT_S, GenerationRetention
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from tests.core.recovery.test_core_loss import OTHER_MACHINE_IDS, disconnect_machines, restore_disks, upload_delta
-from tests.core.recovery.test_delta_survival import TWO_HUBS, get_condition, has_deltas
+from tests.core.recovery.test_delta_survival import TWO_HUBS, exclude_hub, get_condition, has_deltas
 from tests.core.recovery.test_duplicates import check_single_fold, fold_without_hub, list_folding_generations
 from tests.core.support import MACHINE_IDS, build_batch, build_delta, wait_until
 from tests.core.virtual_core import PERIOD_S, run_on_core
@@ -49,6 +49,13 @@ def restart_with_damage(core, old_files):
     disconnect_machines(core, [])
 
 
+async def end_wait_for_third_machine(core):
+    """The recovery waits for m5. Two machines have reported, so `exclude` leaves their hub in the fleet."""
+    await asyncio.sleep(10)
+    await exclude_hub(core, "other")
+    assert not core.get_snapshot().state.excluded_hub_ids
+
+
 @pytest.mark.parametrize("damage", ["empty", "old"])
 @run_on_core(run_simulated_hub, hub_ids=TWO_HUBS)
 async def test_delta_is_held_while_only_an_absent_machine_stores_its_generation(core, damage):
@@ -56,6 +63,7 @@ async def test_delta_is_held_while_only_an_absent_machine_stores_its_generation(
     old_files = dict(core.nodes["m4"].disk.files) if damage == "old" else {}
     delta = await fold_on_two_machines(core)
     restart_with_damage(core, old_files)
+    await end_wait_for_third_machine(core)
 
     await check_delta_is_held(core, delta)
     core.nodes["m5"].restart()
@@ -74,6 +82,7 @@ async def test_delta_is_held_while_the_machine_with_its_generation_scans_its_dis
         await scan_disk(retention)
 
     restart_with_damage(core, {})
+    await end_wait_for_third_machine(core)
     await check_delta_is_held(core, delta)
     monkeypatch.setattr(GenerationRetention, "_scan_disk", delay_scan)
     core.nodes["m5"].restart()

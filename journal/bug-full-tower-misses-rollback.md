@@ -10,13 +10,13 @@ In both, the tower stored the rollback's weights, and the next generation did no
 
 The second form also followed a prefetched learned generation.
 
-**Fix.** Before a download, the tower lists the models that it holds. Once its disk has refused a target, it activates a *fallback*: the newest
+**Fix.** Before a download, the tower lists the models that it holds. Once its disk has refused a target [despite an eviction](bug-fallback-blocks-target.md), it activates a *fallback*: the newest
 held generation that is permitted, that the hub has loaded, and that is a rollback in effect or the tower's lower bound. The activation is
 recorded like any other.
 
 Garbage collection keeps the candidates before the bound is known and before the hub has loaded them, because after a regional power loss the
-download starts first. On a full disk, a tower that runs nothing still keeps only one model there, so that it frees as much space as before; it copies
-the stored generation's model into memory. It also fetches the manifests of the hub's older generations, which a full disk cannot have stored.
+download starts first. On a full disk, a tower that runs nothing still keeps only one model there, so that it frees as much space as before: the
+[stored generation's](bug-waiting-tower-deletes-own-model.md), until the hub's records prove a higher bound. It copies the others into memory. It also fetches the manifests of the hub's older generations, which a full disk cannot have stored.
 
 Activating every missed rollback was rejected without a trial: it would add an activation on each returning tower whose disk has room.
 

@@ -269,3 +269,42 @@ def test_resumed_tower_keeps_its_previous_model_during_the_next_download(keep_wa
         await cluster.wait_for_towers(cluster.core.roll_back(1), 25, ["tower-0"])
 
     run_on_cluster(run_scenario)
+
+
+@pytest.mark.parametrize("has_failed_before", [False, True])
+def test_missed_rollback_is_skipped_if_its_successor_fits_after_an_eviction(has_failed_before):
+    async def run_scenario(cluster):
+        cluster.core.model_bytes = 2 * MODEL_BYTES
+        await cluster.wait_for_towers(large_number := cluster.core.publish_import(), 300)
+        cluster.core.model_bytes = MODEL_BYTES // 2
+        await cluster.wait_for_towers(cluster.core.publish_import(), 120)
+        await asyncio.sleep(5)
+        limit_disk(cluster, 2.9 * MODEL_BYTES)
+        if has_failed_before:
+            cluster.core.model_bytes = 3 * MODEL_BYTES
+            await cluster.wait_for_towers(cluster.core.publish_import(), 600, ["tower-1"])
+        cluster.partition_nodes(["tower-0"])
+        await cluster.wait_for_towers(cluster.core.roll_back(large_number), 300, ["tower-1"])
+        cluster.core.model_bytes = MODEL_BYTES
+        await cluster.wait_for_towers(number := cluster.core.publish_import(), 120, ["tower-1"])
+        cluster.heal_partitions()
+        await cluster.wait_for_towers(number, 120)
+
+    run_on_cluster(run_scenario)
+
+
+@use_cluster
+async def test_tower_that_awaits_its_records_keeps_the_model_of_its_stored_activation(cluster):
+    number = cluster.core.publish_learned(canary_rank_limit=1)
+    await cluster.wait_until(lambda: is_model_stored(cluster, number), 60)
+    cluster.nodes["tower-0"].power_off()
+    cluster.nodes["tower-0"].disk.is_full = True
+    cluster.core.release_generation(number)
+    await cluster.wait_for_towers(cluster.core.publish_import(), 120, ["tower-1"])
+    cluster.partition_nodes(["tower-0"], MACHINE_IDS[1:])
+    cluster.restart_node("tower-0", keep_watermark=False)
+    await asyncio.sleep(30)
+    assert is_model_stored(cluster, 1)
+    cluster.heal_partitions()
+    cluster.restart_node("tower-0", keep_watermark=False)
+    await cluster.wait_for_towers(1, 10, ["tower-0"])

@@ -20,12 +20,17 @@ class LowerBoundSearch:
         self._confirmed_target = self._confirmed_target or number
 
     def get_bound(self, machine_ids: Collection[str]) -> int | None:
-        """Return a generation that is at least as high as every one that the tower has activated, if one is known.
+        """Return a generation that is at least as high as every one that the tower has activated, if one is known."""
+        bound = self.get_recorded_bound(machine_ids)
+        return self._confirmed_target if bound is None else bound
+
+    def get_recorded_bound(self, machine_ids: Collection[str]) -> int | None:
+        """Return the bound that the hub's records prove, if they prove one.
 
         Any number of records that are not current proves nothing, because all disks may be copies of one old time.
         """
         records = [record for machine_id in machine_ids if (record := self._records.get(machine_id))]
         quorum = len(machine_ids) if self._needs_all_records else ACTIVATION_QUORUM
         if sum(record.is_current for record in records) < quorum:
-            return self._confirmed_target
+            return None
         return max(record.generation for record in records)

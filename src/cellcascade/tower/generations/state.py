@@ -19,6 +19,8 @@ class TowerGenerationState:
         self._lowest_permitted: int | None = None
         """The lowest generation that may be activated; None while the tower cannot bound what it ran before."""
         self._bound_search: LowerBoundSearch | None = LowerBoundSearch(needs_all_records=has_persistent_watermark)
+        self._recorded_bound = 0
+        """The bound that the hub's records prove. Until they do, `_lowest_permitted` may still fall."""
         self._stored_activation = 0
         """The generation that the tower ran before its restart, according to its watermark or its data disk."""
         self._is_resume_pending = False
@@ -31,7 +33,9 @@ class TowerGenerationState:
         self._held: set[int] = set()
         """The generations whose tower model was on the disk or in memory when the last download began."""
         self._has_target_failed = False
-        """Whether the disk has refused a target since the last activation."""
+        """Whether the disk has refused the last download of a target, and an eviction cannot help."""
+        self._has_evicted = False
+        """Whether a full disk has caused an eviction since the last activation."""
         self._available: tuple[int, ...] = ()
         self._ready: tuple[int, ...] = ()
 
@@ -95,6 +99,7 @@ class TowerGenerationState:
             search.handle_record(machine_id, status.activation)
             if status.core_contact_age_s <= uptime_s:
                 search.handle_confirmed_target(max(self._targets, default=1))
+            self._recorded_bound = search.get_recorded_bound(machine_ids) or 0
             if bound := search.get_bound(machine_ids):
                 # Every bound is valid, and an activation that an earlier one permitted may be in progress.
                 self._lowest_permitted = max(min(bound, self._lowest_permitted or bound), self._stored_activation)
@@ -116,6 +121,7 @@ class TowerGenerationState:
 
     def handle_download_start(self, number: int) -> None:
         if self.is_target(number):
+            self._has_target_failed = False
             if number in self._attempts:
                 self._attempts.remove(number)
             self._attempts.append(number)
@@ -126,9 +132,9 @@ class TowerGenerationState:
     def handle_download_finish(self, number: int) -> None:
         self._downloaded.add(number)
 
-    def handle_download_failure(self, number: int) -> None:
+    def handle_download_failure(self, number: int, is_disk_full: bool) -> None:
         """Give up `number` if the hub offers a newer target, which may fit on the disk."""
-        self._has_target_failed |= self.is_target(number)
+        self._has_target_failed |= self.is_target(number) and (self._has_evicted or not is_disk_full)
         if number in self._attempts and any(self.is_target(other) and other > number for other in self._available):
             self._attempts.remove(number)
 
@@ -140,7 +146,7 @@ class TowerGenerationState:
         lowest = self._lowest_permitted
         assert lowest is not None and number >= lowest, f"generation {number} is below the lowest permitted, {lowest}"
         self._lowest_permitted, self._bound_search = number + 1, None
-        self._has_target_failed = False
+        self._has_target_failed = self._has_evicted = False
         if not self._activations and 0 < self._stored_activation < number:
             self._activations.append(self._stored_activation)  # Its model is the previous one, and stays on the disk.
         self._activations.append(number)
@@ -238,8 +244,11 @@ class TowerGenerationState:
         pending = list(filter(self.is_target, self._attempts))
         current = self.get_active() or self.find_interim_generation() or self._stored_activation
         candidates = self.list_fallback_candidates()
-        # On a full disk, a candidate replaces `current` unless that is active, so that as much space is freed.
-        retained = {self.get_active() or max(candidates, default=current), self._find_fallback() or 0, *pending[-1:]}
+        # On a full disk, a candidate replaces `current` only if the stored activation can never be resumed.
+        is_superseded = not self._activations and self._recorded_bound > self._stored_activation
+        retained = {max(candidates, default=current) if is_superseded else current, *pending[-1:]}
+        retained.add(self._find_fallback() or 0)
+        self._has_evicted |= is_disk_full
         if not is_disk_full:
             retained.update([current, self.get_previous()], candidates, pending, list_release_generations(self.release))
         self._downloaded &= retained

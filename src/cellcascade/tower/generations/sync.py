@@ -288,8 +288,9 @@ class TowerGenerationSync:
             if await self._download_scope.run_operation(fetch_model()):
                 self._state.handle_download_finish(manifest.number)
         except OSError as error:
-            self._state.handle_download_failure(manifest.number)
-            if error.errno in (errno.ENOSPC, errno.EDQUOT) and self._state.is_target(manifest.number):
+            is_disk_full = error.errno in (errno.ENOSPC, errno.EDQUOT)
+            self._state.handle_download_failure(manifest.number, is_disk_full)
+            if is_disk_full and self._state.is_target(manifest.number):
                 await self._evict_inactive_models()
             raise
 
@@ -316,9 +317,12 @@ class TowerGenerationSync:
         self._state.handle_held_models({number for number, spec_ref in specs.items() if spec_ref in held})
 
     async def _load_previous_model(self) -> None:
-        """Copy the previous model into memory, so that a rollback can restore it after its files are deleted."""
+        """Copy the previous model and the fallback candidates into memory, before their files are deleted."""
+        specs = [self._store.manifests[number].tower.spec for number in self._state.list_fallback_candidates()]
         if manifest := self._store.manifests.get(self._state.get_previous()):
-            spec_ref = self._previous_spec = manifest.tower.spec
+            self._previous_spec = manifest.tower.spec
+            specs.append(self._previous_spec)
+        for spec_ref in specs:
             if spec_ref not in self._recent_models:
                 with contextlib.suppress(*SYNC_ERRORS):
                     self._recent_models[spec_ref] = await run_job(copy_model, self._blobs, spec_ref)

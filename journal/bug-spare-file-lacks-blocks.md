@@ -7,7 +7,7 @@ Suspected by a model that read the code, and reproduced on a tmpfs. The write fa
 | The directory was copied by a tool that makes files sparse | The spare's size was taken as proof of its allocation |
 | The file grew past a block boundary while the file system was full | A small file's spare had one block. After a write through the spare, the next one had only the blocks of the old version |
 
-**Fix.** The spare is allocated at each start and after each write, whatever its size, to at least 32 KiB. After a write through the spare, that takes back
+**Fix.** The spare is allocated at each start and after each write, whatever its size, to at least 32 KiB [if there is room](bug-spare-starves-first-write.md). After a write through the spare, that takes back
 the blocks that the truncation released.
 
 Reserving blocks beyond the end of the file itself was rejected without a trial: it changes the change time, by which a core node detects a restored stamp.

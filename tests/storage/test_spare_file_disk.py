@@ -79,3 +79,24 @@ def test_failed_write_of_the_spare_keeps_the_old_content_and_raises_the_first_er
     with pytest.raises(OSError, match="No space"):
         disk.write_file("activation", b"new")
     assert disk.read_file("activation") == b"old"
+
+
+def test_spares_leave_room_for_new_files_on_a_nearly_full_file_system(tmp_path, monkeypatch):
+    def get_free_bytes(disk):
+        return (32 << 10) - sum(path.stat().st_blocks * 512 for path in tmp_path.rglob("*") if path.is_file())
+
+    monkeypatch.setattr(FileDisk, "get_free_bytes", get_free_bytes)
+    disk = open_watermark_directory(tmp_path)
+    for name in ("deployment", "activation", "record-key"):
+        assert disk.get_free_bytes() > 0
+        disk.write_file(name, b"first")
+    assert get_spare_bytes(tmp_path) > 0
+
+
+def test_write_through_the_spare_allocates_the_released_blocks_again(tmp_path, monkeypatch):
+    disk = open_watermark_directory(tmp_path)
+    disk.write_file("activation", b"first")
+    fail_file_creation(monkeypatch)
+    monkeypatch.setattr(FileDisk, "get_free_bytes", lambda disk: 0)
+    disk.write_file("activation", b"second")
+    assert get_spare_bytes(tmp_path) >= 32 << 10

@@ -16,6 +16,8 @@ from cellcascade.storage.file_disk import FileDisk, sync_path
 SPARE_DIRECTORY = ".spares"
 SPARE_GROWTH_FACTOR = 2
 MIN_SPARE_BYTES = 32 << 10
+MIN_FREE_BYTES = 1 << 20
+"""With less free space, MIN_SPARE_BYTES does not apply, because files that do not exist yet need the blocks."""
 ALLOCATION_STEP_BYTES = 4 << 10
 _AT_FDCWD = -100
 _RENAME_EXCHANGE = 2
@@ -41,10 +43,12 @@ class SpareFileDisk(FileDisk):
                 self._write_through_spare(name, data)
             except OSError as spare_error:
                 raise error from spare_error
-        self._allocate_spare(name)
+            self._allocate_spare(name, is_exchanged=True)
+        else:
+            self._allocate_spare(name)
 
-    def _allocate_spare(self, name: str) -> None:
-        """Allocate in steps, to get as many blocks as are free. The next write of `name` tries again.
+    def _allocate_spare(self, name: str, is_exchanged: bool = False) -> None:
+        """Allocate in steps, to regain the blocks that an exchange released. The next write of `name` tries again.
 
         The spare's size proves nothing, because a copy from a backup may be sparse.
         """
@@ -52,6 +56,9 @@ class SpareFileDisk(FileDisk):
             size_bytes, path = self.get_size(name) or 0, self.root / SPARE_DIRECTORY / name
             self._create_directory(path.parent)
             with path.open("r+b" if path.exists() else "x+b") as file:
+                if not is_exchanged and self.get_free_bytes() < MIN_FREE_BYTES:
+                    os.posix_fallocate(file.fileno(), 0, SPARE_GROWTH_FACTOR * size_bytes)
+                    return
                 for offset in range(0, max(SPARE_GROWTH_FACTOR * size_bytes, MIN_SPARE_BYTES), ALLOCATION_STEP_BYTES):
                     os.posix_fallocate(file.fileno(), offset, ALLOCATION_STEP_BYTES)
 

@@ -81,15 +81,18 @@ def test_tower_whose_watermark_is_on_the_stalled_disk_rolls_back():
 
 
 @pytest.mark.parametrize(
-    "has_blocked_job",
+    ("has_new_generation", "has_blocked_job"),
     [
-        False,
+        (False, False),
+        (True, False),
         pytest.param(
-            True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a blocked job delays the read")
+            True,
+            True,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a blocked job delays the read"),
         ),
     ],
 )
-def test_tower_rolls_back_to_a_model_that_is_only_on_its_stalled_disk(monkeypatch, has_blocked_job):
+def test_tower_rolls_back_to_a_model_that_is_only_on_its_stalled_disk(monkeypatch, has_new_generation, has_blocked_job):
     run_job, locks = sync.run_job, defaultdict(asyncio.Lock)
 
     async def run_serial_job(function, blobs, *arguments):
@@ -105,7 +108,7 @@ def test_tower_rolls_back_to_a_model_that_is_only_on_its_stalled_disk(monkeypatc
         if has_blocked_job:  # The next collection blocks when it deletes this file.
             cluster.nodes[TOWER_ID].disk.write_file("blobs/" + "0" * 64, b"")
         with stall_disk(cluster):
-            if has_blocked_job:
+            if has_new_generation:
                 cluster.core.publish_learned()
             await asyncio.sleep(5)
             await cluster.wait_for_towers(cluster.core.roll_back(restored), 60, [TOWER_ID])

@@ -182,15 +182,16 @@ class TowerGenerationState:
         """Return the held generations that may replace a target that does not fit, newest first.
 
         These are the rollbacks that the tower missed, and whatever may yet prove to be its lower bound.
+        A record does not prove that the tower ran a generation, so none may have been rolled back.
         """
         last, lowest = max(self.get_active(), self._stored_activation), self._lowest_permitted
         numbers = {number for number in self._held & self._chain.manifests.keys() if last < number}
         bounds = [number for number in self.list_unrecorded_generations(numbers) if number <= (lowest or number)]
-        return sorted({*bounds, *filter(self._is_rollback_in_effect, numbers)}, reverse=True)
+        rollbacks = [number for number in numbers if self._chain.manifests[number].kind == "rollback"]
+        return sorted(filter(self._is_in_effect, {*bounds, *rollbacks}), reverse=True)
 
-    def _is_rollback_in_effect(self, number: int) -> bool:
-        is_released_rollback = self._chain.manifests[number].kind == "rollback" and number < self._get_released()
-        return is_released_rollback and self._is_linked(number) and not self._chain.is_rolled_back(number)
+    def _is_in_effect(self, number: int) -> bool:
+        return number < self._get_released() and self._is_linked(number) and not self._chain.is_rolled_back(number)
 
     def _find_fallback(self) -> int | None:
         """Return the newest candidate that is permitted and ready, once the disk has refused a target."""

@@ -24,6 +24,7 @@ Activating every missed rollback was rejected without a trial: it would add an a
 
 **Limit.** The hub must still have the generation loaded, or it could answer no escalation. It unloads one that no tower runs after about
 `resident_generation_limit` newer ones, and does not load it again after its own restart. The tower then behaves as before.
+An expected failure in `tests/tower/generations/test_full_disk_limits.py` shows that.
 
 **Test.** The tests with `missed` or `reboot_resumes` in their names in `tests/tower/generations/test_full_disk.py`. Both forms were repeated on
 daemons with a tmpfs of 20 MB, with and without the fix.

@@ -16,6 +16,7 @@ from cellcascade.model.schema import InputSpec
 from cellcascade.model.training.pair import train_model_pair
 from tests.core.folding.test_changed_schemas import declare_inputs
 from tests.core.recovery.test_core_loss import restore_disks
+from tests.core.recovery.test_hub_model_imports import lose_core_disks
 from tests.core.support import build_delta, build_pair, build_rows
 from tests.core.virtual_core import run_on_core
 
@@ -94,6 +95,46 @@ async def test_round_is_rejected_if_the_rows_cannot_be_converted(core):
     record, _ = await fold_round(core, lineage)
 
     assert record.verdict == "rejected" and "no default; clear or replace them" in record.reason
+
+
+class MisorderedRowsError(Exception):
+    pass
+
+
+@pytest.mark.parametrize(
+    "is_first_naming_retained",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(strict=True, raises=MisorderedRowsError, reason="nothing records the first names"),
+        ),
+    ],
+)
+@run_on_core(run_simulated_hub, core_ids=("east",), generation_period_s=4, retained_generations=2)
+async def test_rows_of_a_pinned_generation_follow_later_names_after_a_core_loss(core, is_first_naming_retained):
+    await core.client.set_validation_rows(encode_rows(ROWS, build_pair().schema))
+    await core.client.set_pinned(1, True)
+    await force_import(core, name_values(build_pair(), "abcd"))
+    if is_first_naming_retained:
+        await core.client.set_pinned(2, True)
+    pair = train_reversed_pair()
+    for _ in range(16):
+        lineage = await force_import(core, pair)
+        await asyncio.sleep(2)
+    await write_backup(core.client, backup := VirtualDisk())
+    await lose_core_disks(core)
+    await restore_backup(core.client, backup)
+    retained = core.get_snapshot().state.retained
+    assert 1 in retained and (2 in retained) == is_first_naming_retained
+
+    record, rows = await fold_round(core, lineage)
+
+    if rows is None:
+        assert record.verdict == "rejected" and "clear or replace them" in record.reason
+        assert not is_first_naming_retained
+    elif (rows.features != ROWS.features[:, ::-1]).any():
+        raise MisorderedRowsError("expected the columns d, c, b, a")
 
 
 @run_on_core(run_simulated_hub, core_ids=("east",), generation_period_s=4)

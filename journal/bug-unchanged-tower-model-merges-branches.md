@@ -13,7 +13,9 @@ compares ledgers too, so a tip with the served tower model can be archived.
 
 **Cost.** Such fleets now collect branch tips like any other. A delta whose zero update really was folded twice can stay in two retained generations.
 
-**Not covered.** A rejected round that changes neither model cannot be told from its parent, so the next fold replaces it. Those weights are kept, but no
-tip's ledger lists its deltas. Hub machines of release 0.4.2 or earlier still omit an abandoned tip with an equal tower model from their offers.
+**Second fix.** A rejected round that changed neither model passed for the parent of the next fold, which replaced it as a tip. No tip's ledger then listed its
+deltas. Only the newest generation with both base models now counts as the parent, which is the rollback after that round. Such a round counts toward the branch limit like any other.
+
+**Not covered.** Hub machines of release 0.4.2 or earlier still omit an abandoned tip with an equal tower model from their offers.
 
 **Test.** `tests/core/recovery/test_unchanged_tower_model.py`.

@@ -19,9 +19,9 @@ from tests.core.support import build_delta, build_pair
 from tests.core.virtual_core import PERIOD_S, run_on_core
 
 
-async def fold_zero_update(core, sequence, lineage=1):
+async def fold_zero_update(core, sequence, lineage=1, sample_row_count=1000):
     """Return the delta. Its samples change only the hub model and the gates."""
-    delta = build_delta(sequence, lineage, sample_row_count=1000)
+    delta = build_delta(sequence, lineage, sample_row_count=sample_row_count)
     update = encode_update(np.zeros(build_pair().tower.spec.parameter_count, np.float32))
     await core.fold_deltas(delta := replace(delta, content=replace(delta.content, update=update)))
     fold = next(item for item in reversed(core.get_snapshot().manifests.values()) if item.kind == "learned")
@@ -66,19 +66,25 @@ async def test_branch_before_a_rollback_outlasts_a_core_loss(core):
     assert all(list_containing_tips(core, delta) for delta in deltas)
 
 
-@run_on_core(core_ids=("east",))
-async def test_rejected_round_with_another_hub_model_stays_a_tip(core, monkeypatch):
+@pytest.mark.parametrize("is_hub_model_changed", [False, True])
+@run_on_core(run_simulated_hub, core_ids=("east",))
+async def test_rejected_round_stays_a_tip(core, monkeypatch, is_hub_model_changed):
     fold_batches = round_committer.fold_batches
     with monkeypatch.context() as patch:
         patch.setattr(
             round_committer, "fold_batches", lambda *items: dataclasses.replace(fold_batches(*items), rejection="worse")
         )
-        delta = await fold_zero_update(core, 0)
+        delta = await fold_zero_update(core, 0, sample_row_count=1000 if is_hub_model_changed else 0)
     await core.wait_for_head(3)
-    assert core.get_snapshot().manifests[2].hub.patch
+    manifests = core.get_snapshot().manifests
+    assert (manifests[2].hub.spec != manifests[1].hub.spec) == is_hub_model_changed
 
-    await fold_zero_update(core, 1)
+    for sequence in (1, 2):
+        await fold_zero_update(core, sequence, sample_row_count=0)
 
+    assert list_containing_tips(core, delta) == [2]
+    assert core.get_snapshot().state.branch_tips == (2, 5)
+    await lose_core_disks(core)
     assert list_containing_tips(core, delta) == [2]
 
 

@@ -11,11 +11,11 @@ pinned rollback has the same weights, so the ancestry looked complete without th
 
 **Cost.** In that case, a delta that really was folded twice stays in both branches. It is still once in each generation.
 
-**Second fix.** Two automatic rollbacks to the same 0.2 generation share a lineage, so that rule did not see a missing second one. The test reproduces this
-by committing both directly; in a fleet, the first normally replaces that generation as a target. A ledger is now no proof either if the tip's first ancestor after
-the suspected duplicate is a fold whose preceding manifest is missing.
+**Open.** Two automatic rollbacks to the same 0.2 generation share a lineage, so the rule does not see a missing second one. One case of the test commits both
+directly, and is expected to fail. In a fleet, the first rollback normally replaces that generation as a target.
 
-**Open.** A retained generation of another lineage between the second rollback and that fold hides the gap, because a manifest does not name a fold's parent.
-Counting every gap was rejected without a trial: each recovery skips numbers, so real second folds of a replaced lineage would stay. One case of the test is expected to fail.
+**Failed attempt.** A ledger was also no proof if the tip's first ancestor after the suspected duplicate was a fold whose preceding manifest was missing.
+That passed this case, but kept a real second fold in `test_old_disk_loses_its_fold_when_an_excluded_hub_returns_a_larger_one`, so it was undone.
+An exact rule needs the number of a fold's parent, which no manifest has.
 
 **Test.** `tests/core/recovery/test_expired_inexact_ledgers.py`.

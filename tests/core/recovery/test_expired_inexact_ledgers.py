@@ -28,12 +28,10 @@ class LostDeltaError(Exception):
 HIDDEN_GAP = pytest.mark.xfail(strict=True, raises=LostDeltaError, reason="a manifest does not name a fold's parent")
 
 
-@pytest.mark.parametrize(
-    ("is_automatic", "has_pinned_import"), [(False, False), (True, False), pytest.param(True, True, marks=HIDDEN_GAP)]
-)
+@pytest.mark.parametrize("is_automatic", [False, pytest.param(True, marks=HIDDEN_GAP)])
 @run_on_core(core_ids=("east",), retained_generations=2)
 async def test_ledger_proves_no_second_fold_after_the_manifest_of_its_source_has_expired(
-    core, monkeypatch, is_automatic, has_pinned_import
+    core, monkeypatch, is_automatic
 ):
     monkeypatch.setattr(replica_module, "RECENT_MANIFEST_COUNT", 4)
     replica = core.services["east"].replica
@@ -47,13 +45,11 @@ async def test_ledger_proves_no_second_fold_after_the_manifest_of_its_source_has
     await core.client.set_pinned(copy.number, True)
     await core.fold_deltas(delta := build_delta(0, copy.lineage))
     second_copy = await roll_back_to_first_generation(core, is_automatic)
-    if has_pinned_import:
-        await core.client.set_pinned(await core.client.publish_models(build_pair(14), True, True), True)
     await core.fold_deltas(build_delta(1, second_copy.lineage))
     await core.client.set_pinned(1, False)
     for seed in range(2, 14):
         await core.client.publish_models(build_pair(seed), True, True)
-    base, holder, tip = await replica.read_snapshot(), copy.number + 1, second_copy.number + 1 + has_pinned_import
+    base, holder, tip = await replica.read_snapshot(), copy.number + 1, second_copy.number + 1
     assert base.state.branch_tips == (holder, tip) and base.manifests.keys().isdisjoint({1, second_copy.number})
     assert delta.id in await replica.read_ledger(base, base.manifests[tip])
     recovered = replace(base.state, min_generation=100)

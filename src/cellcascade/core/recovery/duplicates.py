@@ -152,21 +152,16 @@ def _is_ledger_exact(manifests: Mapping[int, Manifest], ancestors: Iterable[int]
     """Return whether the ledger of the last of `ancestors` lists a delta of `number` only if its weights contain it.
 
     A successor of a generation without an exact ledger inherits the core's, which lists the deltas of all branches.
-    A fold may be such a successor if only other lineages list the weights of its parent, or if it is the first
-    of `ancestors` after `number` and the manifest before it is missing.
+    A fold may be such a successor if only other lineages list the weights of its parent.
     """
     ledger_refs: set[BlobRef | None] = {EMPTY_LEDGER}
     lineages: set[int] = set()
-    previous_number = 0
     for manifest in map(manifests.__getitem__, sorted(ancestors)):
         is_later_copy = manifest.kind != "learned" and manifest.number > number
         if not manifest.has_exact_ledger or (is_later_copy and manifest.ledger not in ledger_refs):
             return False
-        if manifest.kind == "learned" and manifest.number > number and lineages:
-            may_lack_parent = previous_number < number and manifest.number - 1 not in manifests
-            if may_lack_parent or manifest.lineage not in lineages:
-                return False
-        previous_number = manifest.number
+        if manifest.kind == "learned" and manifest.number > number and lineages and manifest.lineage not in lineages:
+            return False
         ledger_refs.add(manifest.ledger)
         lineages.add(manifest.lineage)
     return True

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 from functools import partial
 
 import msgspec
@@ -20,7 +21,7 @@ from cellcascade.lab.simulation.store import VirtualMember
 from cellcascade.link.budget.http_budget import MIN_SHARE_MBPS, compute_share_mbps
 from cellcascade.model.spec import DecisionType
 from cellcascade.model.training.scores import HeadScore
-from tests.core.support import CORE_IDS, build_fleet
+from tests.core.support import CORE_IDS, build_fleet, build_pair, wait_until
 from tests.core.virtual_core import run_on_core
 
 
@@ -101,6 +102,27 @@ async def test_leader_stays_while_its_heartbeat_waits_behind_a_swap(core, monkey
     core.nodes[event["node"]].process.kill()
     await asyncio.sleep(fleet.release.leader_timeout_s + swap_time_s + 2)
     assert len(core.list_events("leadership_acquired")) == 2
+
+
+@run_on_core()
+async def test_other_site_takes_over_after_a_resignation_on_the_least_budget(core):
+    await core.client.publish_models(build_pair(1), True, True)
+    fleet, snapshot = await commit_many_classes(core, 2.5)
+    await asyncio.sleep(5)
+    swap_time_s = compute_swap_time_s(fleet, len(snapshot.record.value))
+    assert swap_time_s > fleet.release.leader_timeout_s
+    leader_id = await core.get_leader_id()
+
+    def refuse_change():
+        raise OSError(errno.ENOSPC, "No space left on device")  # As without free inodes: the free space is unchanged.
+
+    core.nodes[leader_id].disk.before_change = refuse_change
+    rollback = asyncio.create_task(core.client.roll_back(1))
+    await wait_until(lambda: core.list_events("leadership_resigned"))
+    rollback.cancel()
+    await asyncio.sleep(fleet.release.leader_timeout_s + swap_time_s + 2)
+
+    assert core.list_events("leadership_acquired")[-1]["node"] != leader_id
 
 
 @pytest.mark.parametrize(("core_ids", "budget_mbps"), [(CORE_IDS, 1000), (("east",), 2.5)])

@@ -67,9 +67,7 @@ class Leadership:
 
     def get_leader_id(self) -> str | None:
         """Return the site whose heartbeat changed within `leader_timeout_s` and one swap, by this site's clock."""
-        fleet, age_s = self._context.fleet, asyncio.get_running_loop().time() - self._heartbeat_seen_s
-        swap_time_s = compute_swap_time_s(fleet, len(self._replica.snapshot.record.value))
-        is_current = age_s < fleet.release.leader_timeout_s + swap_time_s
+        is_current = asyncio.get_running_loop().time() - self._heartbeat_seen_s < self._compute_timeout_s()
         return self._heartbeat.node_id if is_current and self._heartbeat else None
 
     def can_commit(self) -> bool:
@@ -97,9 +95,14 @@ class Leadership:
             if len(fleet.cores) > 1 and not isinstance(error, FileNotFoundError | TimeoutError):
                 now_s = asyncio.get_running_loop().time()
                 if now_s >= self._resigned_until_s:
-                    self._resigned_until_s = now_s + 2 * fleet.release.leader_timeout_s
+                    self._resigned_until_s = now_s + 2 * self._compute_timeout_s()
                     self._context.log.emit_event("leadership_resigned", "warning", error=str(error))
             raise
+
+    def _compute_timeout_s(self) -> float:
+        """Return the age at which a heartbeat expires. It can wait behind one swap of the state."""
+        fleet = self._context.fleet
+        return fleet.release.leader_timeout_s + compute_swap_time_s(fleet, len(self._replica.snapshot.record.value))
 
     async def _update_heartbeat(self) -> None:
         self._observe_record(await self._store.read_record("leader"))

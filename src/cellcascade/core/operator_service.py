@@ -57,6 +57,7 @@ class OperatorService:
         self._releaser = releaser
         self._keyring = keyring
         self._rollback_lock = asyncio.Lock()
+        self._archive_search_lock = asyncio.Lock()
         self._rollback_errors: dict[str, list[str]] = {}
         """The errors of the slow attempts of the last request that had one, by its ID."""
         router.add_handler(messages.GET_STATUS, self._handle_status)
@@ -203,4 +204,5 @@ class OperatorService:
                 if entry.id == delta_id:
                     is_summed = index < len(receipt.entries)
                     return messages.DeltaReport("folded" if is_summed else "lost", number, entry, entry.machine_ids)
-        return messages.DeltaReport(await find_branch_state(self._context, self._replica, snapshot, delta_id))
+        state = await find_branch_state(self._context, self._replica, snapshot, delta_id, self._archive_search_lock)
+        return messages.DeltaReport(state)

@@ -6,6 +6,7 @@ import threading
 
 import pytest
 
+from cellcascade.core.store import branch_limit
 from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.link.rpc import RejectedError, UnreachableError
 from cellcascade.storage import archive_disk
@@ -104,3 +105,24 @@ async def test_branch_with_an_unreadable_ledger_is_not_reported_as_expired(core)
     with pytest.raises(UnreachableError, match="unreadable ledgers"):
         await list_delta_states(core, 1)
     assert (await core.client.look_up_delta(build_delta(1).id)).state == "archived"
+
+
+@run_on_core(core_ids=SINGLE_SITE, retained_generations=2, retained_branches=2)
+async def test_repeated_lookups_start_no_second_search_of_a_slow_archive(core, monkeypatch):
+    await submit_rejected_rounds(core, 5)
+    searches, is_responsive, to_thread = [], asyncio.Event(), asyncio.to_thread
+
+    async def delay_search(function, *arguments, **options):
+        if function is branch_limit._is_delta_archived:
+            searches.append(arguments)
+            await is_responsive.wait()
+        return await to_thread(function, *arguments, **options)
+
+    monkeypatch.setattr(asyncio, "to_thread", delay_search)
+    lookups = asyncio.gather(*(list_delta_states(core, 1) for _ in range(4)))
+    await asyncio.sleep(15)
+    search_count = len(searches)
+    is_responsive.set()
+
+    assert await lookups == [["archived"]] * 4
+    assert search_count == 1

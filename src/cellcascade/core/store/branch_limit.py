@@ -19,6 +19,7 @@ from cellcascade.delta.records import DeltaId
 from cellcascade.errors import DECODE_ERRORS, InputError
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.signing import compute_manifest_hash, decode_signed
+from cellcascade.link.rpc import RetryLaterError
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.blob_store import BlobStore
 from cellcascade.storage.disk import Disk, describe_read_errors
@@ -75,7 +76,7 @@ async def reserve_branch(context: NodeContext, replica: Replica, lineage: int) -
 
 
 async def find_branch_state(
-    context: NodeContext, replica: Replica, snapshot: Snapshot, delta_id: DeltaId
+    context: NodeContext, replica: Replica, snapshot: Snapshot, delta_id: DeltaId, search_lock: asyncio.Lock
 ) -> Literal["folded", "archived", "expired", "unknown"]:
     """Return what became of the generations that contain `delta_id`, which is in the core's ledger."""
     state, may_be_forgotten = snapshot.state, False
@@ -91,8 +92,11 @@ async def find_branch_state(
         return "unknown"
     if context.archive is None:
         return "expired"
-    if await asyncio.to_thread(_is_delta_archived, context.archive, snapshot.ledger, delta_id):
-        return "archived"
+    if search_lock.locked():  # A search outlasts its caller's timeout, so retries would use up the executor's threads.
+        raise RetryLaterError(f"{context.node_id} is still searching its archive for an earlier lookup")
+    async with search_lock:
+        if await asyncio.to_thread(_is_delta_archived, context.archive, snapshot.ledger, delta_id):
+            return "archived"
     is_only_archive = len(context.fleet.site_ids) == 1
     return "expired" if is_only_archive or state.expired_branch_count else "unknown"
 

@@ -11,7 +11,11 @@ pinned rollback has the same weights, so the ancestry looked complete without th
 
 **Cost.** In that case, a delta that really was folded twice stays in both branches. It is still once in each generation.
 
-**Not covered.** Two automatic rollbacks to the same 0.2 generation share a lineage, so the rule does not see a missing second one. That was not reproduced:
-the first rollback normally replaces that generation as a target.
+**Open.** Two automatic rollbacks to the same 0.2 generation share a lineage, so the rule does not see a missing second one. One case of the test commits both
+directly, and is expected to fail. In a fleet, the first rollback normally replaces that generation as a target.
+
+**Failed attempt.** A ledger was also no proof if the tip's first ancestor after the suspected duplicate was a fold whose preceding manifest was missing.
+That passed this case, but kept a real second fold in `test_old_disk_loses_its_fold_when_an_excluded_hub_returns_a_larger_one`, so it was undone.
+An exact rule needs the number of a fold's parent, which no manifest has.
 
 **Test.** `tests/core/recovery/test_expired_inexact_ledgers.py`.

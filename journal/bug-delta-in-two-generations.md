@@ -40,7 +40,7 @@ weights, which is not what a `pin`, a `rollback` or the towers' served generatio
 At first the held deltas counted toward `deltas.max_unfolded_per_tower`, so a full backlog stopped learning for as long as
 a hub was excluded. A model that tested this fix found it. They now have a limit of their own.
 
-The simulation reaches the second case in about one of 5,000 seeds, such as 4352 at `bd7d07e`.
+The simulation reaches the second case in about one of 3,000 seeds, such as 4352 and 6155 at `bd7d07e`.
 
 **Cost.** While a hub is excluded or such a pinned generation is lost, those deltas wait, and a hub can store twice its usual backlog. Hubs of release 0.3 do
 not hold them.

@@ -20,7 +20,12 @@ or `OUTDATED` if the disk had no release. A recovery waits for two `CURRENT` mac
 Without watermarks, old disks on the core and on that machine have the same bytes as after a power loss before the command, from which the fleet must continue.
 A persistent watermark on the core closes the first case.
 
+A model that tested this fix lost a rollback by running `exclude` while those two machines ran, as in release 0.4.2. The core then takes them for the hub.
+Keeping the hub excluded would leave a fleet with one hub without any release. Not tried: the returning machine could report its stored release to the core
+before it adopts its peers', and the core could repeat a command on that one report.
+
 **Cost.** An optional field. If a hub machine restarts while a peer is down, and the core loses state before it has answered that machine, the recovery
 waits for the peer, a replacement or `exclude`. Both the hub and the core need this release.
+An excluded hub that returns with one emptied and one dead machine gets no release, rollbacks included, until the third starts or is replaced. `hubs_unread` says so.
 
 **Test.** `tests/core/recovery/test_emptied_hub_machine.py`.

@@ -32,7 +32,10 @@ def add_release_handlers(
             raise RetryLaterError("the core is comparing its state with the hubs")
         if context.fleet.get_hub(peer.node_id).id in snapshot.state.excluded_hub_ids:
             # A newer release would overwrite what may be the only copy of a command.
-            raise RetryLaterError("the core has excluded this hub, and waits for the reports of two of its machines")
+            raise RetryLaterError(
+                "the core has excluded this hub, and waits for the reports of two of its machines "
+                "(all three if one has started with an empty disk)"
+            )
         if reports.has_missed_command(release):
             raise RetryLaterError("this machine holds a command that the core lacks, and has yet to compare")
         return CoreRelease(snapshot.signed_release)

@@ -6,7 +6,7 @@ import pytest
 
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from tests.core.recovery.test_core_loss import OTHER_MACHINE_IDS, copy_disks, disconnect_machines, restore_disks
-from tests.core.recovery.test_delta_survival import TWO_HUBS, exclude_hub
+from tests.core.recovery.test_delta_survival import TWO_HUBS, exclude_hub, get_condition
 from tests.core.support import MACHINE_IDS, build_pair, wait_until
 from tests.core.virtual_core import run_on_core
 
@@ -65,6 +65,20 @@ async def test_exclusion_ends_the_wait_for_the_third_machine(core):
     await wait_until(lambda: core.nodes["m0"].context.metrics["generation"] == number)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its peers' newer release overwrites the only copy")
+@run_on_core(run_simulated_hub)
+async def test_command_returns_after_the_exclusion_of_a_hub_with_two_running_machines(core):
+    await lose_copy_of_pause(core, True, True)
+    await asyncio.sleep(60)
+    await exclude_hub(core, "hub")
+    await asyncio.sleep(20)
+
+    core.nodes["m2"].restart()
+
+    await asyncio.sleep(60)
+    assert (await core.client.get_status()).paused
+
+
 @run_on_core(run_simulated_hub, hub_ids=TWO_HUBS)
 async def test_excluded_hub_returns_its_command_with_the_third_machine(core):
     await asyncio.sleep(5)
@@ -74,6 +88,8 @@ async def test_excluded_hub_returns_its_command_with_the_third_machine(core):
     await exclude_hub(core, "hub")
     disconnect_machines(core, [])
     await asyncio.sleep(60)
+    explanation = await get_condition(core, "hubs_unread")
+    assert "generations of hub;" in explanation and "all three machines" in explanation and "no release" in explanation
 
     core.nodes["m2"].restart()
 

@@ -87,7 +87,8 @@ class InventoryService:
         explanation = (
             f"the core has not read back the generations of {', '.join(unread_ids)}; hubs hold the deltas from before "
             f"generation {state.loss_min_generation} until each of them returns, or is removed from the fleet file; "
-            "a hub needs all three machines if one has restarted or lost a file while another was down"
+            "a hub needs all three machines if one has restarted or lost a file while another was down; "
+            "an excluded hub gets no release before its return"
         )
         if (lost_pins := state.list_unread_pins()) and not unread_ids:
             explanation = (

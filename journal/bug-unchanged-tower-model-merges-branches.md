@@ -13,8 +13,10 @@ compares ledgers too, so a tip with the served tower model can be archived.
 
 **Cost.** Such fleets now collect branch tips like any other. A delta whose zero update really was folded twice can stay in two retained generations.
 
-**Second fix.** A rejected round that changed neither model passed for the parent of the next fold, which replaced it as a tip. No tip's ledger then listed its
-deltas. Only the newest generation with both base models now counts as the parent, which is the rollback after that round. Such a round counts toward the branch limit like any other.
+**Open.** A rejected round that changed neither model passes for the parent of the next fold, which replaces it as a tip. Its weights are kept, but no tip's
+ledger lists its deltas. This was shown only with a forced rejection. A fix counted only the newest generation with both base models as the parent.
+A model that tested it found that withheld rounds then collected as tips until learning stopped: their manifests look the same, but the next fold builds on them.
+That fix was undone.
 
 **Not covered.** Hub machines of release 0.4.2 or earlier still omit an abandoned tip with an equal tower model from their offers.
 

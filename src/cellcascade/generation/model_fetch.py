@@ -84,8 +84,7 @@ def list_inherited_generations(descendant: Manifest, history: Collection[Manifes
     copied_specs: set[BlobRef] = set()
     for item in sorted(history, key=lambda item: item.number, reverse=True):
         tower, hub = item.tower, item.hub
-        is_parent = (key := (item.lineage, tower.spec, hub.spec)) in parents
-        parents.discard(key)  # An earlier generation with the parent's models may be a rejected round.
+        is_parent = (item.lineage, tower.spec, hub.spec) in parents
         is_copied = not item.has_exact_ledger and tower.spec in copied_specs  # The copy has the core's ledger.
         if item.ledger in ledgers or is_parent or is_copied or tower in folds:
             ledgers.add(item.ledger)

@@ -66,7 +66,21 @@ async def test_branch_before_a_rollback_outlasts_a_core_loss(core):
     assert all(list_containing_tips(core, delta) for delta in deltas)
 
 
-@pytest.mark.parametrize("is_hub_model_changed", [False, True])
+@run_on_core(core_ids=("east",), tower_count=25)
+async def test_withheld_rounds_that_change_neither_model_leave_one_tip(core):
+    for sequence in range(4):
+        await fold_zero_update(core, sequence, sample_row_count=0)
+        await core.wait_for_head(3 + 2 * sequence)
+
+    state = core.get_snapshot().state
+    assert {state.get_verdict(number) for number in (2, 4, 6, 8)} == {"withheld"}
+    assert state.branch_tips == (8,)
+
+
+LOOKS_WITHHELD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its manifest equals a withheld round's")
+
+
+@pytest.mark.parametrize("is_hub_model_changed", [pytest.param(False, marks=LOOKS_WITHHELD), True])
 @run_on_core(run_simulated_hub, core_ids=("east",))
 async def test_rejected_round_stays_a_tip(core, monkeypatch, is_hub_model_changed):
     fold_batches = round_committer.fold_batches

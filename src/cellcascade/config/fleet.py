@@ -1,5 +1,6 @@
 """The fleet file: the topology and the settings that every node shares."""
 
+import hashlib
 import re
 from collections import Counter
 from enum import StrEnum
@@ -23,6 +24,8 @@ from cellcascade.config.workers import WorkerSettings
 from cellcascade.errors import InputError
 
 FLEET_FORMAT_VERSION = 1
+MAX_DEFAULT_STANDBY_COUNT = 3
+"""The number of hubs over which the towers of one hub are spread by default."""
 
 NODE_ID_PATTERN = r"^[a-z0-9]([a-z0-9-]{0,38}[a-z0-9])?\Z"
 _TOWER_ENTRIES = re.compile(
@@ -65,7 +68,9 @@ class Node(Section, frozen=True, kw_only=True):
 
 class Tower(Node, frozen=True, kw_only=True):
     hub: NodeId
-    """ID of the tower's hub."""
+    """ID of the tower's home hub."""
+    standby_hub: NodeId | bool = True
+    """ID of the hub that takes over from `hub`; `true` selects one of the next three hubs in the file, `false` none."""
     http_port: OptionalPort = 8000
     """Port of the inference API and the metrics; 0 disables them."""
     budget_mbps: Positive | None = None
@@ -171,6 +176,10 @@ class Fleet(Section, frozen=True, kw_only=True, dict=True):
         for tower in self.towers:
             if tower.hub not in self.hubs_by_id:
                 raise InputError(f"tower {tower.id!r} names hub {tower.hub!r}, which is not in the fleet")
+            if tower.standby_hub == tower.hub:
+                raise InputError(f"tower {tower.id!r} names its own hub {tower.hub!r} as standby_hub")
+            if isinstance(tower.standby_hub, str) and tower.standby_hub not in self.hubs_by_id:
+                raise InputError(f"standby_hub {tower.standby_hub!r} of tower {tower.id!r} is not in the fleet")
 
     @cached_property
     def towers_by_id(self) -> dict[str, Tower]:
@@ -205,6 +214,30 @@ class Fleet(Section, frozen=True, kw_only=True, dict=True):
         return towers
 
     @cached_property
+    def standby_hub_ids(self) -> dict[str, str]:
+        """The standby hub's ID by tower ID, for the towers that have one.
+
+        The default depends on `hubs`, so a fleet with a subset of the hubs must state each tower's `standby_hub`.
+        """
+        hub_ids, standby_ids = list(self.hubs_by_id), {}
+        for index, hub_id in enumerate(hub_ids):
+            candidate_ids = (hub_ids[index + 1 :] + hub_ids[:index])[:MAX_DEFAULT_STANDBY_COUNT]
+            for tower in self.towers_by_hub_id[hub_id]:
+                if isinstance(tower.standby_hub, str):
+                    standby_ids[tower.id] = tower.standby_hub
+                elif tower.standby_hub and candidate_ids:
+                    standby_ids[tower.id] = _select_standby_id(tower.id, candidate_ids)
+        return standby_ids
+
+    @cached_property
+    def guests_by_hub_id(self) -> dict[str, list[Tower]]:
+        """The towers whose standby is each hub."""
+        guests: dict[str, list[Tower]] = {hub.id: [] for hub in self.hubs}
+        for tower_id, hub_id in self.standby_hub_ids.items():
+            guests[hub_id].append(self.towers_by_id[tower_id])
+        return guests
+
+    @cached_property
     def _hubs_by_node_id(self) -> dict[str, Hub]:
         machine_hubs = {machine.id: hub for hub in self.hubs for machine in hub.machines}
         return machine_hubs | {tower.id: self.hubs_by_id[tower.hub] for tower in self.towers}
@@ -229,6 +262,13 @@ class Fleet(Section, frozen=True, kw_only=True, dict=True):
             raise InputError(f"node {node_id!r} is neither a tower nor a hub machine in the fleet file")
         return self._hubs_by_node_id[node_id]
 
+    def get_standby_hub(self, tower_id: str) -> Hub | None:
+        hub_id = self.standby_hub_ids.get(tower_id)
+        return None if hub_id is None else self.hubs_by_id[hub_id]
+
+    def is_guest_of_hub(self, tower_id: str, hub_id: str) -> bool:
+        return self.standby_hub_ids.get(tower_id) == hub_id
+
     def is_tower_of_hub(self, tower_id: str, hub_id: str) -> bool:
         return tower_id in self.towers_by_id and self.towers_by_id[tower_id].hub == hub_id
 
@@ -246,6 +286,11 @@ class Fleet(Section, frozen=True, kw_only=True, dict=True):
         peer = self.machines_by_id.get(peer_id) or self.cores_by_id[peer_id]
         routes = {} if source_id is None else self.get_node(source_id).routes
         return routes.get(peer_id, peer.host), peer.port
+
+
+def _select_standby_id(tower_id: str, candidate_ids: list[str]) -> str:
+    """Use rendezvous hashing, so that a tower keeps its standby when other towers or candidates are removed."""
+    return max(candidate_ids, key=lambda hub_id: hashlib.sha256(f"{tower_id}:{hub_id}".encode()).digest())
 
 
 def check_node_id(value: str, name: str = "ID") -> None:

@@ -1,24 +1,89 @@
-"""A core of which one site is upgraded, and the other runs 0.3.0."""
+"""A fleet in which some nodes report the formats of release 0.4.3."""
 
+import asyncio
 from typing import Literal
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
-from cellcascade.core.store.state import CoreState
 from cellcascade.core.store.state_codec import encode_state
-from cellcascade.core.store.verdicts import derive_verdicts
+from cellcascade.generation.manifest import FLEET_FORMAT
+from cellcascade.lab.simulation.daemons import run_simulated_hub
+from cellcascade.link.rpc import RetryLaterError
+from cellcascade.telemetry import reporting
+from tests.core.support import wait_until
+from tests.core.virtual_core import run_on_core
 
 
 class ReleasedState(msgspec.Struct):
-    """The check that 0.3.0 applies to each committed state. Its site exits if the check fails."""
+    """The check that release 0.4.3 applies to each committed state."""
 
-    format_version: Literal[1, 2, 3]
+    format_version: Literal[1, 2, 3, 4]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=msgspec.ValidationError, reason="a 0.3.0 leader would drop the fields of version 4"
-)
-def test_a_site_of_the_previous_release_reads_the_commit_of_an_upgraded_one():
-    committed = derive_verdicts(CoreState(format_version=3, paused=True), {})
-    assert msgspec.msgpack.decode(encode_state(committed), type=ReleasedState).format_version == 3
+async def downgrade_nodes(core, monkeypatch, *node_ids):
+    """Store a state of release 0.4.3. Return the mutable set of the nodes that report its formats."""
+    older_ids, build_report = set(node_ids), reporting._build_report
+
+    def build_older_report(context, *arguments):
+        report = build_report(context, *arguments)
+        return replace(report, fleet_format=1) if context.node_id in older_ids else report
+
+    monkeypatch.setattr(reporting, "_build_report", build_older_report)
+    await asyncio.sleep(15)
+    replica = core.services[await core.get_leader_id()].replica
+    base = await replica.read_snapshot()
+    state = replace(base.state.update_release(fleet_format=1), format_version=4)
+    assert await replica._store.swap_record("state", base.record, encode_state(state))
+    await asyncio.sleep(30)
+    return older_ids
+
+
+def decode_as_released(core):
+    return msgspec.msgpack.decode(core.get_snapshot().record.value, type=ReleasedState)
+
+
+@pytest.mark.parametrize("older_id", ["west", "witness"])
+@run_on_core()
+async def test_no_site_commits_until_every_core_node_is_upgraded(core, monkeypatch, older_id):
+    older_ids = await downgrade_nodes(core, monkeypatch, older_id)
+    replica = core.services["east"].replica
+    base = await replica.read_snapshot()
+    with pytest.raises(RetryLaterError, match=f"until {older_id} reports"):
+        await replica.commit_state(base, base.state.update_release())
+    assert decode_as_released(core).format_version == 4
+    assert older_id in core.nodes["east"].context.conditions["upgrade_incomplete"]
+
+    older_ids.clear()
+    await wait_until(lambda: core.get_snapshot().state.release.fleet_format == FLEET_FORMAT)
+    with pytest.raises(msgspec.ValidationError):
+        decode_as_released(core)
+
+
+@pytest.mark.parametrize("older_id", ["east", "west"])
+@run_on_core()
+async def test_the_site_of_the_earlier_release_leads(core, monkeypatch, older_id):
+    await downgrade_nodes(core, monkeypatch, older_id)
+    assert await core.get_leader_id() == older_id
+
+
+@run_on_core()
+async def test_an_absent_core_node_does_not_block_the_upgrade(core, monkeypatch):
+    await downgrade_nodes(core, monkeypatch, "west")
+    core.nodes["west"].power_off()
+    await wait_until(lambda: core.get_snapshot().state.release.fleet_format == FLEET_FORMAT)
+
+
+@run_on_core(run_simulated_hub)
+async def test_an_earlier_hub_machine_delays_the_fleet_format_but_no_command(core, monkeypatch):
+    older_ids = await downgrade_nodes(core, monkeypatch, "m1")
+    await core.client.set_paused(True)
+    await asyncio.sleep(30)
+    release = await core.get_release()
+    assert (release.paused, release.fleet_format) == (True, 1)
+
+    older_ids.clear()
+    await asyncio.sleep(30)
+    assert (await core.get_release()).fleet_format == FLEET_FORMAT
+    assert "upgrade_incomplete" not in core.nodes["east"].context.conditions

@@ -6,6 +6,7 @@ from functools import partial
 from cellcascade.core.fleet_status import FleetStatus
 from cellcascade.core.folding.batch_intake import BatchIntake
 from cellcascade.core.folding.round_committer import RoundCommitter
+from cellcascade.core.format_gate import FormatGate
 from cellcascade.core.operator_service import OperatorService
 from cellcascade.core.recovery.backup import BackupService
 from cellcascade.core.recovery.coordinator import RecoveryCoordinator
@@ -39,7 +40,10 @@ class CoreService:
         self.replica = replica = Replica(context, transport, router, store, keyring)
         telemetry = CoreTelemetry(context, transport, partial(self.fleet_status.store_core_report, context.node_id))
         self._runners = [Maintenance(context, replica).run, telemetry.run]
-        leadership = Leadership(context, store, replica, self.fleet_status.count_connected_towers, keyring.can_sign)
+        gate = FormatGate(context, replica, self.fleet_status)
+        replica.check_format = gate.check_can_commit
+        count_towers = self.fleet_status.count_connected_towers
+        leadership = Leadership(context, store, replica, count_towers, lambda: keyring.can_sign() and gate.can_lead())
         intake = BatchIntake(context, site_router, replica, leadership)
         releaser = Releaser(context, replica, leadership, self.fleet_status)
         importer = Importer(context, site_router, replica, leadership, releaser)
@@ -57,6 +61,7 @@ class CoreService:
             importer.skip_numbers = coordinator.skip_first_numbers
             self._runners += [
                 leadership.run,
+                partial(gate.run, leadership),
                 importer.run,
                 PendingImports(context, replica, leadership, importer).run,
                 BranchLimit(context, replica, leadership).run,

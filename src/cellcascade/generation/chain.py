@@ -2,13 +2,10 @@
 
 import math
 
-import msgspec
-
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest, Release, Signed
 from cellcascade.generation.signing import compute_manifest_hash, verify_record
 from cellcascade.link.identity.keyring import Keyring
-from cellcascade.storage.blob_ref import compute_blob_ref
 
 
 class ManifestChain:
@@ -54,11 +51,9 @@ def list_release_generations(release: Release | None) -> list[int]:
     return [number for number in numbers if number]
 
 
-def is_parent(parent: Manifest, child: Manifest) -> bool:
-    """Return whether `child` directly follows `parent`. Only a hash links across a jump of numbers."""
-    if parent.number == child.number - 1:
-        return True
-    return child.parent_hash == compute_blob_ref(msgspec.msgpack.encode(parent)).sha256
+def is_parent(parent_number: int, signed_parent: Signed, child: Manifest) -> bool:
+    """Return whether `child` directly follows `parent_number`. Only a hash links across a jump of numbers."""
+    return parent_number == child.number - 1 or child.parent_hash == compute_manifest_hash(signed_parent)
 
 
 def _check_hash(description: str, expected: str | None, actual: str | None) -> None:

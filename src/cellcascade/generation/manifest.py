@@ -11,6 +11,9 @@ from cellcascade.storage.blob_ref import BlobRef, Sha256
 
 GenerationKind = Literal["import", "learned", "rollback"]
 
+FLEET_FORMAT = 2
+"""The newest set of formats that this release reads. Release 0.4.3 reads set 1."""
+
 
 class ModelRef(msgspec.Struct, frozen=True, array_like=True):
     """`patch`, applied to the model whose spec is `patch_base`, reproduces `spec` bit for bit."""
@@ -86,6 +89,8 @@ class Release(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     """None up to release 0.3, which ignores it."""
     jumps: tuple[tuple[int, int], ...] = ()
     """The numbers on both sides of the last jumps that skipped no generation of any hub. Release 0.4 ignores it."""
+    fleet_format: int = 1
+    """The newest FLEET_FORMAT that all connected nodes have reported. Later formats must not be written yet."""
 
     def list_required_generations(self) -> list[int]:
         """Return the generations that a hub must store before it deletes the deltas that were folded so far."""

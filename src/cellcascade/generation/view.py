@@ -55,6 +55,9 @@ class GenerationView(Protocol):
     def get_manifest(self, number: int) -> Manifest | None:
         """Return the manifest of a recent generation, or None if the machine does not hold it."""
 
+    def is_parent(self, number: int, child: Manifest) -> bool:
+        """Return whether `child` directly follows generation `number`, whose manifest the machine holds."""
+
     def is_rolled_back(self, number: int) -> bool:
         """Return whether a rollback has discarded the recent generation `number`."""
 

@@ -89,6 +89,8 @@ class NodeReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     replayed_baseline: Unsigned = 0
     """The generation with which the replay compares `generation`, or 0 if that is the tower's previous one."""
     is_baseline_loading: bool = False
+    fleet_format: Unsigned = 1
+    """The node's FLEET_FORMAT."""
 
     def sum_counters(self, names: Iterable[str]) -> int:
         return sum(self.counters[index] for name in names if (index := _COUNTER_INDICES[name]) < len(self.counters))

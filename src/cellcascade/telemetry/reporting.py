@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from cellcascade import __version__
 from cellcascade.generation.load_report import LoadReport
+from cellcascade.generation.manifest import FLEET_FORMAT
 from cellcascade.generation.waiting import consume_event
 from cellcascade.link.rpc import CallError, Empty, Peer, RejectedError, RetryLaterError, Router, Transport
 from cellcascade.model.training.scores import Scores, summarize_scores
@@ -218,6 +219,7 @@ def _build_report(context: NodeContext, boot_id: int, uptime_ms: int) -> NodeRep
         counters,
         **gauges,
         software_version=__version__,
+        fleet_format=FLEET_FORMAT,
         settings_version=context.settings_version,
         has_persistent_watermark=context.has_persistent_watermark,
         conditions={name[:MAX_NAME_LENGTH]: text[:MAX_EXPLANATION_LENGTH] for name, text in conditions},

@@ -94,6 +94,9 @@ class StubView:
             return None
         return SimpleNamespace(number=number, lineage=max(other for other in self.imports if other <= number))
 
+    def is_parent(self, number, child):
+        return number == child.number - 1
+
     def is_rolled_back(self, number):
         return number in self.rolled_back
 

@@ -51,8 +51,8 @@ def find_lost_rollback(base: Snapshot, own_released: int, released: int) -> tupl
     The samples of `base` were collected up to `own_released`. Missing manifests or an import can hide a rollback.
     """
     manifests = base.manifests
-    ancestors = trace_ancestry(manifests, released).numbers
-    common = ancestors & trace_ancestry(manifests, own_released).numbers
+    ancestors = trace_ancestry(manifests, base.signed_manifests, released).numbers
+    common = ancestors & trace_ancestry(manifests, base.signed_manifests, own_released).numbers
     missed = [key for key in (ancestors - common) & manifests.keys() if manifests[key].kind == "rollback"]
     if not own_released:  # The core has no samples, but the towers may still send those from before a rollback.
         by_operator = [key for key in missed if manifests[key].lineage == key]
@@ -115,7 +115,7 @@ def _restore_records(
         elif record.verdict == "in_trial" or is_outdated or (record.verdict == "replaced" and number in served):
             record = replace(record, verdict=verdict, reason=_LOST_REASON)
         records[number] = record
-    ancestry = trace_ancestry(manifests, released)
+    ancestry = trace_ancestry(manifests, base.signed_manifests, released)
     for number, ancestor in sorted(recovery.failed_ancestors, key=lambda item: item[0] not in named):
         if ancestor in records and records[ancestor].verdict not in ("unhealthy", "rejected"):
             reason = "it had failed before the core lost its state"

@@ -125,6 +125,7 @@ class HubRecovery:
                 released=released,
                 pinned=release.pinned,
                 recovery=release.recovery,
+                fleet_format=newest.fleet_format,
             ),
             retained=(),
             recovered=(),

@@ -98,7 +98,7 @@ async def commit_rollback(
         restores=restores,
         request_id=request_id,
     )
-    state = base.state.prepare_rollback(base.manifests, restores)
+    state = base.state.prepare_rollback(base, restores)
     return await replica.commit_generation(base.replace_state(state), successor)
 
 

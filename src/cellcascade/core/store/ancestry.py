@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from cellcascade.generation.chain import is_parent
 from cellcascade.generation.history import ReleaseRecord
-from cellcascade.generation.manifest import Manifest
+from cellcascade.generation.manifest import Manifest, Signed
 
 RELEASED_VERDICTS = ("healthy", "unverified", "unhealthy")
 
@@ -22,18 +22,18 @@ class Ancestry(NamedTuple):
     """The first generation on the way back that has no manifest. Nothing is known about those below it."""
 
 
-def trace_ancestry(manifests: Mapping[int, Manifest], restores: int) -> Ancestry:
+def trace_ancestry(manifests: Mapping[int, Manifest], signed: Mapping[int, Signed], restores: int) -> Ancestry:
     number, numbers, repeated = restores, {restores}, {restores}
     while manifest := manifests.get(number):
-        numbers.add(number := manifest.restores or _find_predecessor(manifests, manifest))
+        numbers.add(number := manifest.restores or _find_predecessor(manifests, signed, manifest))
         if manifest.restores:
             repeated.add(number)
     return Ancestry(numbers, repeated, number)
 
 
-def _find_predecessor(manifests: Mapping[int, Manifest], manifest: Manifest) -> int:
+def _find_predecessor(manifests: Mapping[int, Manifest], signed: Mapping[int, Signed], manifest: Manifest) -> int:
     """A fold follows its own lineage, and an import the one that was served. Other folds can lie in between."""
-    earlier = _list_linked_manifests(manifests, manifest)
+    earlier = _list_linked_manifests(manifests, signed, manifest)
     lineages = (
         [manifest.lineage]
         if manifest.kind == "learned"
@@ -43,11 +43,13 @@ def _find_predecessor(manifests: Mapping[int, Manifest], manifest: Manifest) -> 
     return next(numbers, (manifest, *earlier)[-1].number - 1)
 
 
-def _list_linked_manifests(manifests: Mapping[int, Manifest], manifest: Manifest) -> list[Manifest]:
+def _list_linked_manifests(
+    manifests: Mapping[int, Manifest], signed: Mapping[int, Signed], manifest: Manifest
+) -> list[Manifest]:
     """Return the manifests before `manifest`, newest first, up to a missing one."""
     linked = [manifest]
     for number in sorted((number for number in manifests if number < manifest.number), reverse=True):
-        if not is_parent(manifests[number], linked[-1]):
+        if not is_parent(number, signed[number], linked[-1]):
             break
         linked.append(manifests[number])
     return linked[1:]

@@ -40,7 +40,7 @@ class Leadership:
         store: Store,
         replica: Replica,
         count_towers: Callable[[], int],
-        can_sign: Callable[[], bool],
+        can_lead: Callable[[], bool],
     ) -> None:
         self.suspension: str | None = None
         """If set, the reason why this site must not commit."""
@@ -51,7 +51,7 @@ class Leadership:
         self._required_bytes = RESERVE_BYTES
         """The free space for an import of the released generation's size."""
         self._count_towers = count_towers
-        self._can_sign = can_sign
+        self._can_lead = can_lead
         self._record = Record()
         self._heartbeat: Heartbeat | None = None
         self._leader_preferred_s = asyncio.get_running_loop().time()
@@ -111,7 +111,7 @@ class Leadership:
         if self._heartbeat is None or not self._is_preferred(own, self._heartbeat):
             self._leader_preferred_s = now_s
         is_takeover_due = now_s - self._leader_preferred_s > 2 * self._context.fleet.release.leader_timeout_s
-        is_eligible = now_s >= self._resigned_until_s and self._can_sign()
+        is_eligible = now_s >= self._resigned_until_s and self._can_lead()
         if not is_eligible:
             return
         if leader_id not in (None, own.node_id):

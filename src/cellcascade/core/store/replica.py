@@ -105,6 +105,8 @@ class Replica:
         self.snapshot_changed = Notifier()
         self.horizons: dict[str, int] = {}
         """By hub ID: the horizon for the next ledger."""
+        self.check_format: Callable[[], None] = lambda: None
+        """Raises RetryLaterError while a core node could not decode a commit."""
         self.blobs = ReplicatedBlobs(context, transport, router)
         self._context = context
         self._store = store
@@ -174,6 +176,7 @@ class Replica:
 
     async def commit_state(self, base: Snapshot, state: CoreState) -> None:
         """Replace `base` with `state`, whose blobs are already replicated, or raise ConflictError."""
+        self.check_format()
         for number in base.expired_tips:  # Logged first, because the process may end just after the commit.
             self._context.log.emit_event("branch_expired", generation=number, kept=state.release.branch_tips)
         previous = self.snapshot.state

@@ -6,7 +6,7 @@ together with its receipt, its release and the ledger of folded deltas.
 
 import dataclasses
 from collections.abc import Iterable, Mapping, Sequence
-from typing import Any, Literal, NamedTuple
+from typing import Any, Final, Literal, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -19,11 +19,12 @@ from cellcascade.core.store.interface import Record
 from cellcascade.core.store.ledger import Ledger
 from cellcascade.errors import InputError
 from cellcascade.generation.history import ReleaseRecord, Stage, Verdict
-from cellcascade.generation.manifest import Manifest, Release, Signed
+from cellcascade.generation.manifest import FLEET_FORMAT, Manifest, Release, Signed
 from cellcascade.generation.operator_messages import PublishRequest
 from cellcascade.generation.recovery_record import RecoveryRecord
 from cellcascade.storage.blob_ref import BlobRef
 
+STATE_FORMAT_VERSION: Final = 5
 REMEMBERED_REQUEST_COUNT = 32
 RECENT_RECORD_COUNT = 64
 MAX_LINEAGE_COUNT = 9
@@ -37,7 +38,7 @@ RELEASED_FAILED_COUNT = 32
 """Likewise, the newest failed imports. An old disk or a backup may list them as healthy."""
 RESUMED_REQUEST_PREFIX = "resume-import-"
 """Marks the requests with which the core itself repeats `interrupted_import`."""
-NO_RELEASE = Release(sequence=0, head=0, released=0)
+NO_RELEASE = Release(sequence=0, head=0, released=0, fleet_format=FLEET_FORMAT)
 
 
 class Trial(NamedTuple):
@@ -58,8 +59,8 @@ class QueuedImport(msgspec.Struct, frozen=True):
 
 
 class CoreState(msgspec.Struct, frozen=True, kw_only=True):
-    format_version: Literal[1, 2, 3, 4] = 4
-    """Version 1 lacks the fields from `history` on, 2 from `recovered_release` on, and 3 from `failed_ancestors` on."""
+    format_version: Literal[1, 2, 3, 4, 5] = STATE_FORMAT_VERSION
+    """An earlier version lacks fields, which take their defaults. Release 0.4.3 writes version 4, and refuses 5."""
     release: Release = NO_RELEASE
     """Its `head` is 0 before the first generation."""
     manifests: BlobRef | None = None
@@ -194,9 +195,10 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
             inactive_validations=tuple(key for key in self.inactive_validations if key in inactive),
         )
 
-    def prepare_rollback(self, manifests: Mapping[int, Manifest], restores: int) -> "CoreState":
+    def prepare_rollback(self, base: "Snapshot", restores: int) -> "CoreState":
         """Return the state with the verdicts and validations that hold if the next generation restores `restores`."""
-        ancestry = trace_ancestry(manifests, restores)
+        manifests = base.manifests
+        ancestry = trace_ancestry(manifests, base.signed_manifests, restores)
         history, released = apply_rollback(self.history, self.released_generations, ancestry, self.next_generation)
         unvalidated = {
             key: baseline

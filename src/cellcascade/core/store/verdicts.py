@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from cellcascade.config.fleet import Fleet
 from cellcascade.core.store.etcd.tunnel import compute_transfer_time_s
-from cellcascade.core.store.state import CoreState
+from cellcascade.core.store.state import STATE_FORMAT_VERSION, CoreState
 from cellcascade.core.store.suspicion import extend_suspects
 from cellcascade.generation.history import SCORED_MODELS, ReleaseRecord
 from cellcascade.generation.manifest import Manifest
@@ -38,7 +38,8 @@ def derive_verdicts(
             state = state.update_release(rollback_target=target)
     if state.release.head and state.release.recovery != state.build_recovery_record(state.release):
         state = state.update_release()
-    return replace(state, format_version=4, history=_limit_history(state.history, max_detailed_bytes))
+    history = _limit_history(state.history, max_detailed_bytes)
+    return replace(state, format_version=STATE_FORMAT_VERSION, history=history)
 
 
 def _limit_history(history: tuple[ReleaseRecord, ...], max_detailed_bytes: int) -> tuple[ReleaseRecord, ...]:

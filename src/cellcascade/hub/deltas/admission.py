@@ -13,7 +13,6 @@ from cellcascade.delta.records import MAX_STALENESS, Delta, Refusal, RefusalReas
 from cellcascade.delta.sample import UNKNOWN_ORIGIN, decode_sample
 from cellcascade.delta.upload import LIST_INCARNATIONS, UPLOAD_DELTA, DeltaHeader, IncarnationList
 from cellcascade.errors import DECODE_ERRORS, InputError
-from cellcascade.generation.chain import is_parent
 from cellcascade.generation.jumps import count_generations, list_admissible_bases
 from cellcascade.generation.view import GenerationView
 from cellcascade.hub.deltas.replica import DeltaReplica
@@ -50,7 +49,7 @@ def count_commits(base_generation: int, head: int, view: GenerationView) -> int:
         last = child
     while first.number > last.number and (parent := view.get_manifest(first.number - 1)):
         first = parent
-    if first.number > last.number and is_parent(last, first):
+    if first.number > last.number and view.is_parent(last.number, first):
         return count_generations(base_generation, head, [(last.number, first.number)])
     return count
 

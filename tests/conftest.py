@@ -4,6 +4,9 @@ import sys
 import pytest
 from hypothesis import settings
 
+from cellcascade.node import resolver
+from tests.name_server import MockNameServer
+
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 settings.register_profile("seeded", derandomize=True, deadline=None, max_examples=60, database=None)
@@ -16,3 +19,13 @@ def close_virtual_fleets():
     open_fleets = getattr(sys.modules.get("tests.link.virtual_link"), "open_fleets", [])
     while open_fleets:
         open_fleets.pop().close()
+
+
+@pytest.fixture
+def name_server(monkeypatch):
+    server = MockNameServer()
+    monkeypatch.setattr("socket.getaddrinfo", server.get_address_info)
+    resolver._cache.clear()
+    yield server
+    server.is_responding.set()
+    resolver._cache.clear()

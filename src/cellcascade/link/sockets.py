@@ -29,7 +29,7 @@ Arrival = tuple[bytes, Any, float]
 def bind_socket(kind: socket.SocketKind, host: str, port: int) -> socket.socket:
     """Return a bound UDP socket or a listening TCP socket; raise InputError that names the address.
 
-    A host name that has addresses of both IP versions gets IPv4.
+    The lookup of a host name blocks, so daemons pass an IP address. A name with both IP versions gets IPv4.
     """
     try:
         family = min(entry[0] for entry in socket.getaddrinfo(host or "0.0.0.0", port, type=kind))

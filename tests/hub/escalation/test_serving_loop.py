@@ -13,6 +13,7 @@ from cellcascade.hub.escalation.request_server import RequestServer
 from cellcascade.hub.escalation.serving_loop import ServingLoop, WorkerHost
 from cellcascade.link.datagram.envelope import FIRST_WORKER_CHANNEL, SessionUpdate, open_response
 from cellcascade.link.datagram.key_exchange import KeyGrant
+from cellcascade.link.datagram.raw_clock import measure_raw_offset_s
 from cellcascade.link.datagram.tower_session import TowerSession
 from cellcascade.link.sockets import bind_socket
 from cellcascade.model.serving.cost import ModelCost
@@ -37,11 +38,11 @@ class WorkerUnderTest:
     def __init__(self, hub_socket, tower_socket, is_overlapped):
         now_s = time.monotonic()
         self.server = RequestServer(0, 1, now_s + 1e6)  # The advice never changes.
-        self.server.sessions.apply_update(SessionUpdate(1, "tower", b"s" * 32, now_s - 100))
+        self.server.sessions.apply_update(SessionUpdate(1, "tower", b"s" * 32, now_s + measure_raw_offset_s() - 100))
         self.server.set_models(dict.fromkeys(MODELS, ModelCost(1e-5, 1e-7)))
         self.server.controller.max_call_s = 200
         self._loop = ServingLoop(self.server, WorkerHost(hub_socket), is_overlapped)
-        self._session = TowerSession(KeyGrant(1, b"s" * 32), None, ("", 0), now_s - 100, 0)
+        self._session = TowerSession(KeyGrant(1, b"s" * 32), None, ("", 0), now_s - 100, 0, measure_raw_offset_s)
         self._hub_socket, self._socket = hub_socket, tower_socket
 
     def send_payloads(self, payloads, lifetime_s=1000):
@@ -81,6 +82,13 @@ def check_answer(answer, generation, features):
     np.testing.assert_allclose(
         decode_answer(answer), compute_expected(create_pair(generation).hub, features), atol=1e-4
     )
+
+
+def test_worker_converts_deadlines_from_the_raw_clock(worker, monkeypatch):
+    monkeypatch.setattr(time, "clock_gettime", lambda clock_id: time.monotonic() - 5000)
+    worker = WorkerUnderTest(worker._hub_socket, worker._socket, is_overlapped=False)
+    worker.send_messages(1, create_message(0, FEATURES))
+    check_answer(worker.receive_responses(1)[0].answers[0], 1, FEATURES)
 
 
 def test_requests_that_arrive_together_are_answered_by_their_own_generations(worker):

@@ -76,7 +76,7 @@ class HubUnderTest:
         self._host = socket.inet_ntoa((127 << 24 | 1 << 23 | os.getpid()).to_bytes(4))
         self._socket = udp_socket
         self._blobs = BlobStore(FileDisk(data_directory))
-        self._session = SessionUpdate(1 << 24, "tower", b"s" * 32, time.monotonic())
+        self._session = SessionUpdate(1 << 24, "tower", b"s" * 32, time.clock_gettime(time.CLOCK_MONOTONIC_RAW))
         self._counter = 0
         self.context = create_context("a", PORT, 2, self._host, self.events)
         self.context.disk = FileDisk(data_directory)

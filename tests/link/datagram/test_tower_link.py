@@ -6,7 +6,7 @@ from random import Random
 
 import pytest
 
-from cellcascade.config.fleet import Hub, HubMachine
+from cellcascade.config.fleet import Hub, HubMachine, Tower
 from cellcascade.config.links import MIN_IP_PACKET_BYTES, LinkSettings
 from cellcascade.link.budget.buckets import TrafficClass
 from cellcascade.link.budget.tower_budget import compute_handshake_bytes
@@ -195,7 +195,7 @@ async def test_worker_answers_an_escalation_with_a_published_session(network):
         assert not send_escalation(tower, "a1", b"no session", 10, 10.0)
         assert send_escalation(tower, "a0", b"features", 10, 10.0, lambda payload, *_: responses.append(payload))
         datagram, address = await asyncio.get_running_loop().sock_recvfrom(worker, 2000)
-        (request,) = table.open_requests([(datagram, address, 0.0)], time.monotonic())
+        (request,) = table.open_requests([(datagram, address, 0.0)], time.clock_gettime(time.CLOCK_MONOTONIC_RAW))
         assert request.payload == b"features"
         assert b"features" not in datagram
         for response in [request.seal_response(b"logits", 0.0)] * 2:
@@ -266,15 +266,10 @@ async def test_version_mismatch_is_named_on_the_tower(network, monkeypatch, is_h
         await key_exchange.request_key(network.create_node("t0")[1], "a0", machine.host, machine.port + 1)
 
 
-async def test_address_that_never_worked_is_replaced_by_the_next_one(network, monkeypatch):
+async def test_address_that_never_worked_is_replaced_by_the_next_one(network, name_server):
     await network.start_hub_machine()
-    machine, loop = network.fleet.machines_by_id["a0"], asyncio.get_running_loop()
-    hosts = [allocate_host(), machine.host]
-
-    async def resolve_host(host, port, **options):
-        return [(socket.AF_INET, socket.SOCK_STREAM, 0, "", (address, port)) for address in hosts]
-
-    monkeypatch.setattr(loop, "getaddrinfo", resolve_host)
+    name_server.addresses["a0.test"] = [allocate_host(), network.fleet.machines_by_id["a0"].host]
+    network.update_fleet(towers=(Tower(id="t0", hub="a", routes={"a0": "a0.test"}),))
     tower = await network.start_tower()
     assert (await tower.call_method("a0", ECHO, EchoRequest(b"x"), 20)).data == b"x"
 

@@ -48,7 +48,7 @@ class RequestServer:
             self.scheduler.costs.setdefault(model, cost)
         self._models = {model.generation: model for model in costs}
 
-    def add_datagrams(self, arrivals: list[Arrival], now_s: float) -> None:
+    def add_datagrams(self, arrivals: list[Arrival], now_s: float, raw_offset_s: float = 0.0) -> None:
         """Queue the requests that need a model call, and answer the others."""
         controller, models, towers, queue = self.controller, self._models, self._towers, self.scheduler.queue
         if controller.update_advice(towers.values(), now_s):
@@ -57,9 +57,11 @@ class RequestServer:
         # The head of a standing backlog is about to expire. Opening it only to refuse it would keep the worker behind.
         has_backlog = self.has_backlog and arrivals and arrivals[0][2] < now_s - controller.max_call_s
         sample_count = 2 if has_backlog else len(arrivals)  # Their refusals carry the advice.
-        envelopes = self.sessions.open_requests(arrivals[:sample_count], now_s - MAX_LATENESS_S)
+        envelopes = self.sessions.open_requests(arrivals[:sample_count], now_s - MAX_LATENESS_S, raw_offset_s)
         if has_backlog:
-            envelopes += self.sessions.open_requests(arrivals[sample_count:], now_s + controller.max_call_s)
+            envelopes += self.sessions.open_requests(
+                arrivals[sample_count:], now_s + controller.max_call_s, raw_offset_s
+            )
         self.rejected_request_count += len(arrivals) - len(envelopes)
         controller.totals.datagram_count += len(arrivals)
         controller.totals.dropped_datagram_count += len(arrivals) - len(envelopes) if has_backlog else 0

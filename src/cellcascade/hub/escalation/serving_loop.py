@@ -11,6 +11,7 @@ import numpy as np
 
 from cellcascade.hub.escalation.model_call import ModelCall
 from cellcascade.hub.escalation.request_server import RequestServer
+from cellcascade.link.datagram.raw_clock import measure_raw_offset_s
 from cellcascade.link.sockets import Arrival, receive_datagrams
 from cellcascade.model.spec import Floats
 
@@ -112,7 +113,7 @@ class ServingLoop:
         end_s = host.get_time_s() + server.controller.max_call_s
         while True:
             arrivals, now_s = host.receive_datagrams(), host.get_time_s()
-            server.add_datagrams(arrivals, now_s)
+            server.add_datagrams(arrivals, now_s, measure_raw_offset_s())
             if len(arrivals) < _READ_DATAGRAM_COUNT or now_s + server.scheduler.predict_response_time_s() > end_s:
                 server.has_backlog = len(arrivals) == _READ_DATAGRAM_COUNT
                 return

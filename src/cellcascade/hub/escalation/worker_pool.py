@@ -81,9 +81,9 @@ class WorkerPool:
     async def run(self) -> None:
         with contextlib.ExitStack() as stack:
             stack.callback(self._replace_generations, [])
+            host = await select_listen_host(self._context)
             sockets = [
-                stack.enter_context(bind_socket(socket.SOCK_DGRAM, select_listen_host(self._context), port))
-                for port in self._machine.udp_ports[1:]
+                stack.enter_context(bind_socket(socket.SOCK_DGRAM, host, port)) for port in self._machine.udp_ports[1:]
             ]
             async with asyncio.TaskGroup() as tasks:
                 for index, udp_socket in enumerate(sockets):

@@ -19,11 +19,13 @@ from cellcascade.lab.virtual.model_estimates import estimate_model_cost
 from cellcascade.lab.virtual.network import STREAM_PORT_OFFSET, VirtualEpoll, VirtualNetwork
 from cellcascade.link import sockets
 from cellcascade.link.datagram import key_exchange
+from cellcascade.link.datagram.raw_clock import measure_raw_offset_s
 from cellcascade.link.identity.credentials import PeerCertificate
 from cellcascade.link.rpc import Peer, RejectedError, UnreachableError
 from cellcascade.model.serving.mlp import MlpRuntime
 from cellcascade.model.serving.runtime import load_runtime
 from cellcascade.model.spec import Floats, Model
+from cellcascade.node import listen_host, resolver
 
 _PACKAGES = tuple(f"cellcascade.{name}." for name in ("tower", "hub", "link", "node", "model.serving"))
 _KEY_TIMEOUT_S = 0.5
@@ -93,7 +95,7 @@ def list_replacements(network: VirtualNetwork, scenario: Scenario) -> Replacemen
     def get_cpu_time_s() -> float:
         return clock.process.cpu_s
 
-    async def request_key(credentials: object, machine_id: str, host: str, port: int, *_: object) -> tuple[Any, ...]:
+    async def request_key(credentials: object, machine_id: str, host: str, port: int) -> tuple[Any, ...]:
         connection: Any = network.bind_socket(socket.SOCK_STREAM, "", 0)
         with connection:
             connection.sendto(b"", (host, port + STREAM_PORT_OFFSET))
@@ -103,7 +105,13 @@ def list_replacements(network: VirtualNetwork, scenario: Scenario) -> Replacemen
             except TimeoutError:
                 raise UnreachableError(f"key exchange with {machine_id} timed out") from None
             grant = msgspec.msgpack.decode(connection.recv(0), type=key_exchange.KeyGrant)
-        return grant, _create_certificate(machine_id, Role.HUB), host
+        return grant, _create_certificate(machine_id, Role.HUB)
+
+    async def resolve_host(host: str) -> tuple[str, ...]:
+        return (host,)
+
+    async def select_listen_host(context: object) -> str:
+        return ""
 
     def load_timed_runtime(model: Model, for_hub: bool = False, *_: object) -> object:
         runtime, cost = MlpRuntime(model), estimate_model_cost(scenario, for_hub)
@@ -120,6 +128,9 @@ def list_replacements(network: VirtualNetwork, scenario: Scenario) -> Replacemen
         (time, SimpleNamespace(monotonic_ns=get_time_ns, **clocks)),
         (time.monotonic, get_time_s),
         (time.monotonic_ns, get_time_ns),
+        (measure_raw_offset_s, lambda: 0.0),
+        (resolver.resolve_host, resolve_host),
+        (listen_host.select_listen_host, select_listen_host),
         (select, SimpleNamespace(epoll=lambda: VirtualEpoll(clock.process), EPOLLIN=select.EPOLLIN)),
         (sockets.bind_socket, network.bind_socket),
         (key_exchange.request_key, request_key),

@@ -6,7 +6,7 @@
 The 12-byte header is the nonce, so the tag authenticates it. The first byte of `session_id` is the format version.
 Each UDP port of a machine is a channel, with its own key for each direction.
 
-`deadline_ms` is the latest time at which a useful response can leave the hub machine, on its monotonic clock and
+`deadline_ms` is the latest time at which a useful response can leave the hub machine, on its raw clock and
 counted from the session's creation. `hold_time` is how long the request was in the machine, socket included.
 """
 
@@ -61,7 +61,7 @@ class SessionUpdate(msgspec.Struct, frozen=True, array_like=True):
     secret: bytes | None
     """None removes the session."""
     created_s: float
-    """The hub machine's `time.monotonic()`."""
+    """On the hub machine's raw clock."""
 
 
 class HubSession:
@@ -114,8 +114,13 @@ class SessionTable:
         elif update.session_id not in self._sessions:
             self._sessions[update.session_id] = HubSession(update, self._channel)
 
-    def open_requests(self, arrivals: Iterable[Arrival], min_deadline_s: float) -> list[IncomingRequest]:
-        """Return each request that is authentic and new. One with a deadline before `min_deadline_s` is not read."""
+    def open_requests(
+        self, arrivals: Iterable[Arrival], min_deadline_s: float, raw_offset_s: float = 0.0
+    ) -> list[IncomingRequest]:
+        """Return each request that is authentic and new. One with a deadline before `min_deadline_s` is not read.
+
+        `raw_offset_s` is the raw clock minus the caller's clock.
+        """
         requests = []
         sessions, unpack_header = self._sessions, HEADER.unpack
         for datagram, address, arrival_s in arrivals:
@@ -123,7 +128,7 @@ class SessionTable:
             try:
                 session_id, counter, deadline_ms = unpack_header(header)
                 session, slot = sessions[session_id], counter % REPLAY_WINDOW_SIZE
-                deadline_s = session.created_s + deadline_ms / 1000
+                deadline_s = session.created_s + deadline_ms / 1000 - raw_offset_s
                 if deadline_s >= min_deadline_s and counter > session.replay_window[slot]:
                     payload = session.decrypt(header, datagram[_CIPHERTEXT], None)
                     session.replay_window[slot] = counter

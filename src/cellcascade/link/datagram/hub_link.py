@@ -29,6 +29,7 @@ from cellcascade.link.datagram.envelope import (
 )
 from cellcascade.link.datagram.frames import HEARTBEAT_REQUEST, HEARTBEAT_RESPONSE, Demand, RequestKind
 from cellcascade.link.datagram.key_exchange import SESSION_LIFETIME_S, KeyGrant, KeyServer
+from cellcascade.link.datagram.raw_clock import measure_raw_offset_s
 from cellcascade.link.identity.credentials import Credentials, PeerCertificate
 from cellcascade.link.rpc import RejectedError, Router
 from cellcascade.link.sockets import RECEIVE_BATCH_SIZE, bind_socket, receive_datagrams, wait_until_readable
@@ -74,7 +75,7 @@ class HubLink:
 
     async def run(self) -> None:
         machine = self._context.fleet.machines_by_id[self._context.node_id]
-        host = select_listen_host(self._context)
+        host = await select_listen_host(self._context)
         with (
             bind_socket(socket.SOCK_DGRAM, host, machine.port) as self._socket,
             bind_socket(socket.SOCK_STREAM, host, machine.port + 1) as listener,
@@ -93,7 +94,7 @@ class HubLink:
         while (session_id := FORMAT_VERSION << 24 | secrets.randbits(24)) in self._sessions:
             pass
         grant = KeyGrant(session_id, secrets.token_bytes(32))
-        update = SessionUpdate(session_id, tower_id, grant.secret, time.monotonic())
+        update = SessionUpdate(session_id, tower_id, grant.secret, time.monotonic() + measure_raw_offset_s())
         calls = CallServer(self._tasks, partial(run_handler, self._router, self._context.log, certificate.peer))
         self._sessions[session_id] = _Session(update, certificate, calls)
         self._publish_update(update)
@@ -118,7 +119,7 @@ class HubLink:
         """Apply fleet file changes to live sessions, and discard old sessions and calls."""
         while True:
             await asyncio.sleep(SESSION_CHECK_INTERVAL_S)
-            fleet, now_s = self._context.fleet, time.monotonic()
+            fleet, now_s, raw_offset_s = self._context.fleet, time.monotonic(), measure_raw_offset_s()
             if fleet is not self._planned_fleet and self._hub_id in fleet.hubs_by_id:
                 self._credit.plan = plan_access_link(fleet, fleet.hubs_by_id[self._hub_id])
                 self._planned_fleet = fleet
@@ -132,7 +133,7 @@ class HubLink:
                     self._context.log.emit_event("session_closed", tower=session.update.tower_id, reason=str(error))
                     self._remove_session(session.update)
                     continue
-                if now_s > session.update.created_s + SESSION_LIFETIME_S:
+                if now_s + raw_offset_s > session.update.created_s + SESSION_LIFETIME_S:
                     self._remove_session(session.update)
 
     async def _serve_socket(self) -> None:
@@ -151,7 +152,7 @@ class HubLink:
     def _serve_datagrams(self) -> int:
         """Return the number of datagrams that were read."""
         arrivals, now_s = receive_datagrams(self._socket), time.monotonic()
-        requests = self._table.open_requests(arrivals, now_s - MAX_LATENESS_S)
+        requests = self._table.open_requests(arrivals, now_s - MAX_LATENESS_S, measure_raw_offset_s())
         for request in requests:
             session, frame = self._sessions[request.session.session_id], request.payload
             if not frame or frame[0] == RequestKind.ECHO:
@@ -174,7 +175,7 @@ class HubLink:
             self._router.sync_times[update.tower_id] = asyncio.get_running_loop().time()
             self._sessions[update.session_id].calls.syncing_s = now_s
         credit = self._credit.grant_credit(update.tower_id, demand, now_s)
-        return HEARTBEAT_RESPONSE.pack(int((now_s - update.created_s) * 1000), credit)
+        return HEARTBEAT_RESPONSE.pack(int((now_s + measure_raw_offset_s() - update.created_s) * 1000), credit)
 
     def _reset_unknown_session(self, datagram: bytes, address: Any) -> None:
         """Echo the exchange ID, which tells a tower that this machine restarted and that it needs a new key."""

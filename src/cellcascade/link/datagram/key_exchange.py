@@ -6,7 +6,7 @@ import socket
 import ssl
 from collections import Counter
 from collections.abc import Callable
-from typing import Annotated, Any
+from typing import Annotated
 
 import msgspec
 
@@ -17,6 +17,7 @@ from cellcascade.link.rpc import RejectedError, UnreachableError
 from cellcascade.link.sockets import limit_segment_size, wait_until_readable
 from cellcascade.node.context import NodeContext
 from cellcascade.node.notifier import Notifier
+from cellcascade.node.resolver import get_address_family
 
 FIRST_BYTE_TIMEOUT_S = 2.0
 HANDSHAKE_TIMEOUT_S = 5.0
@@ -47,41 +48,36 @@ def _check_version(connection: ssl.SSLObject | None, peer_id: str) -> None:
         )
 
 
-async def _connect_socket(family: socket.AddressFamily, address: tuple[Any, ...]) -> socket.socket:
+async def _connect_socket(ip_address: str, port: int) -> socket.socket:
     with contextlib.ExitStack() as ownership:
-        connection = ownership.enter_context(socket.socket(family))
+        connection = ownership.enter_context(socket.socket(get_address_family(ip_address)))
         connection.setblocking(False)
         limit_segment_size(connection)
-        await asyncio.get_running_loop().sock_connect(connection, address)
+        await asyncio.get_running_loop().sock_connect(connection, (ip_address, port))
         ownership.pop_all()
     return connection
 
 
 async def request_key(
-    credentials: Credentials, machine_id: str, host: str, port: int, address_index: int = 0
-) -> tuple[KeyGrant, PeerCertificate, str]:
-    """Return the grant, the machine's certificate and the IP address that was used, or raise CallError.
-
-    `address_index` counts cyclically through the addresses of `host`.
-    """
+    credentials: Credentials, machine_id: str, ip_address: str, port: int
+) -> tuple[KeyGrant, PeerCertificate]:
+    """Return the grant and the machine's certificate, or raise CallError."""
     try:
         async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
-            addresses = await asyncio.get_running_loop().getaddrinfo(host, port, type=socket.SOCK_STREAM)
-            family, *_, socket_address = addresses[address_index % len(addresses)]
             reader, writer = await asyncio.open_connection(
-                sock=await _connect_socket(family, socket_address),
+                sock=await _connect_socket(ip_address, port),
                 ssl=_offer_protocol(credentials.get_client_context()),
                 server_hostname=format_server_name(machine_id),
             )
             try:
-                fields, address = writer.get_extra_info("peercert"), writer.get_extra_info("peername")
+                fields = writer.get_extra_info("peercert")
                 _check_version(writer.get_extra_info("ssl_object"), machine_id)
                 message = await reader.readexactly((await reader.readexactly(1))[0])
             finally:
                 writer.transport.abort()
     except (OSError, asyncio.IncompleteReadError) as error:
-        raise UnreachableError(f"key exchange with {machine_id} at {host}:{port} failed: {error!r}") from error
-    if not fields or not address:
+        raise UnreachableError(f"key exchange with {machine_id} at {ip_address}:{port} failed: {error!r}") from error
+    if not fields:
         raise UnreachableError(f"{machine_id} closed the connection during the key exchange")
     try:
         response: KeyGrant | KeyRefusal = msgspec.msgpack.decode(message, type=KeyGrant | KeyRefusal)
@@ -89,7 +85,7 @@ async def request_key(
         raise RejectedError(f"{machine_id} sent a malformed key grant: {error}") from error
     if isinstance(response, KeyRefusal):
         raise RejectedError(f"{machine_id} refused the key exchange: {response.reason}")
-    return response, PeerCertificate.parse_fields(fields), address[0]
+    return response, PeerCertificate.parse_fields(fields)
 
 
 class KeyServer:

@@ -19,10 +19,12 @@ from cellcascade.link.datagram.frames import HEARTBEAT_REQUEST, HEARTBEAT_RESPON
 from cellcascade.link.datagram.key_exchange import HANDSHAKE_TIMEOUT_S, SESSION_LIFETIME_S, request_key
 from cellcascade.link.datagram.link_scheduler import LinkScheduler
 from cellcascade.link.datagram.path_monitor import PathMonitor
+from cellcascade.link.datagram.raw_clock import measure_raw_offset_s
 from cellcascade.link.datagram.tower_session import REKEY_MISSED_HEARTBEATS, MachineState, TowerSession
 from cellcascade.link.identity.credentials import Credentials
-from cellcascade.link.rpc import CallError, RejectedError, RetryLaterError
+from cellcascade.link.rpc import CallError, RejectedError, RetryLaterError, UnreachableError
 from cellcascade.node.context import NodeContext
+from cellcascade.node.resolver import resolve_host
 
 HEARTBEAT_INTERVAL_S = 1.0
 MAX_CLOCK_SAMPLE_INTERVAL_S = 4.0
@@ -211,14 +213,17 @@ class SessionManager:
         self._connecting.remove(machine)
 
     async def _create_session(self, machine: MachineState) -> None:
+        host, port = machine.address
+        try:  # A slow lookup must not hold the handshake budget, which the other machines share.
+            addresses = await resolve_host(host)
+        except OSError as error:
+            raise UnreachableError(f"key exchange with {machine.machine_id} failed: {error.strerror}") from error
+        ip_address = addresses[machine.address_index % len(addresses)]
         budget, size_bytes = self._scheduler.budget, compute_handshake_bytes(self._scheduler.settings)
         while not budget.reserve_bytes(TrafficClass.HANDSHAKE, size_bytes, size_bytes, time.monotonic()):
             await asyncio.sleep(HANDSHAKE_BUDGET_WAIT_S)
-        host, port = machine.address
         try:
-            grant, certificate, ip_address = await request_key(
-                self._credentials, machine.machine_id, host, port + 1, machine.address_index
-            )
+            grant, certificate = await request_key(self._credentials, machine.machine_id, ip_address, port + 1)
         finally:
             budget.release_bytes(TrafficClass.HANDSHAKE, size_bytes, size_bytes, 0, time.monotonic())
         self._context.metrics["link_bytes_total:up"] += size_bytes
@@ -234,7 +239,7 @@ class SessionManager:
             self._scheduler.require_header_bytes(IPV6_UDP_HEADER_BYTES)
         now_s = time.monotonic()
         renewal_s = now_s + SESSION_LIFETIME_S * self._context.random.uniform(0.5, 0.75)
-        machine.session = TowerSession(grant, certificate, (ip_address, port), now_s, renewal_s)
+        machine.session = TowerSession(grant, certificate, (ip_address, port), now_s, renewal_s, measure_raw_offset_s)
         machine.is_reset, machine.missed_heartbeat_count = False, 0
         self._context.log.emit_event("session_established", machine=machine.machine_id)
         self._send_heartbeat(machine, now_s)

@@ -2,6 +2,7 @@
 
 import math
 from collections import defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
@@ -20,8 +21,15 @@ MAX_DEADLINE_MS = 2**32 - 1
 
 class TowerSession:
     def __init__(
-        self, grant: KeyGrant, certificate: PeerCertificate, address: tuple[str, int], now_s: float, renewal_s: float
+        self,
+        grant: KeyGrant,
+        certificate: PeerCertificate,
+        address: tuple[str, int],
+        now_s: float,
+        renewal_s: float,
+        get_raw_offset_s: Callable[[], float] = lambda: 0.0,
     ) -> None:
+        """`get_raw_offset_s` converts the caller's times to the raw clock. A virtual clock needs no conversion."""
         self.certificate = certificate
         self.host, self.port = address
         self.created_s = now_s
@@ -31,8 +39,9 @@ class TowerSession:
         self._secret = grant.secret
         self._ciphers: dict[int, tuple[AESGCM, AESGCM]] = {}
         self._counter = 0
-        self._epoch_s = now_s
-        """When the hub created the session, on the tower's clock, plus the shortest delay from the hub."""
+        self._get_raw_offset_s = get_raw_offset_s
+        self._epoch_s = now_s + get_raw_offset_s()
+        """When the hub created the session, on the tower's raw clock, plus the shortest delay from the hub."""
         self.synchronized_s = now_s
 
     def seal_request(self, channel: int, payload: bytes, deadline_s: float) -> tuple[bytes, AESGCM]:
@@ -41,14 +50,15 @@ class TowerSession:
             self._ciphers[channel] = derive_ciphers(self._secret, channel)
         request_cipher, response_cipher = self._ciphers[channel]
         self._counter += 1
-        deadline_ms = math.floor((deadline_s - self._epoch_s) * 1000)
+        deadline_ms = math.floor((deadline_s + self._get_raw_offset_s() - self._epoch_s) * 1000)
         header = HEADER.pack(self.session_id, self._counter, min(max(0, deadline_ms), MAX_DEADLINE_MS))
         return header + request_cipher.encrypt(header, payload, None), response_cipher
 
     def synchronize_clock(self, hub_elapsed_s: float, sent_s: float, now_s: float) -> None:
         """The hub read `hub_elapsed_s` between `sent_s` and `now_s`. Keep the tightest bound, allowing for drift."""
         drifted_epoch_s = self._epoch_s + MAX_CLOCK_DRIFT * (now_s - self.synchronized_s)
-        self._epoch_s = min(max(drifted_epoch_s, sent_s - hub_elapsed_s), now_s - hub_elapsed_s)
+        shift_s = self._get_raw_offset_s() - hub_elapsed_s
+        self._epoch_s = min(max(drifted_epoch_s, sent_s + shift_s), now_s + shift_s)
         self.synchronized_s = now_s
 
 

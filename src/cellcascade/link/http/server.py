@@ -47,7 +47,7 @@ class HttpServer:
             shutdown_timeout=SHUTDOWN_TIMEOUT_S,
         )
         _, port = self._context.fleet.get_address(None, self._context.node_id)
-        listener = bind_socket(socket.SOCK_STREAM, select_listen_host(self._context), port)
+        listener = bind_socket(socket.SOCK_STREAM, await select_listen_host(self._context), port)
         with listener:
             await runner.setup()
             try:

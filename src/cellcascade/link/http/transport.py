@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from typing import Any, Self
 
 import aiohttp
+from aiohttp.abc import AbstractResolver, ResolveResult
 from aiohttp.client_proto import ResponseHandler
 from aiohttp.client_reqrep import ConnectionKey
 from aiohttp.connector import Connection
@@ -42,6 +43,7 @@ from cellcascade.link.identity.credentials import Credentials, PeerCertificate, 
 from cellcascade.link.rpc import Priority, RejectedError, Transport, UnreachableError
 from cellcascade.link.sockets import limit_segment_size
 from cellcascade.node.context import NodeContext
+from cellcascade.node.resolver import get_address_family, resolve_host
 
 OPERATOR_CHUNK_BYTES = 512 << 10
 SMALL_RESPONSE_BYTES = 8 << 10
@@ -75,11 +77,31 @@ def _get_connected_protocol(attempt: asyncio.Task[ResponseHandler]) -> ResponseH
     return attempt.result() if has_result and attempt.result().is_connected() else None
 
 
+class _SharedResolver(AbstractResolver):
+    """Lets aiohttp use the process's cache of addresses."""
+
+    async def resolve(self, host: str, port: int = 0, family: int = socket.AF_INET) -> list[ResolveResult]:
+        flags = socket.AI_NUMERICHOST | socket.AI_NUMERICSERV
+        return [
+            ResolveResult(hostname=host, host=item, port=port, family=get_address_family(item), proto=0, flags=flags)
+            for item in await resolve_host(host)
+        ]
+
+    async def close(self) -> None:
+        """The cache outlives the connector."""
+
+
 class _VerifyingConnector(aiohttp.TCPConnector):
     """Checks the server's certificate against the fleet file before each request, on reused connections too."""
 
     def __init__(self, get_fleet: Callable[[], Fleet]) -> None:
-        super().__init__(limit=0, keepalive_timeout=KEEPALIVE_TIMEOUT_S, socket_factory=self._create_socket)
+        super().__init__(
+            limit=0,
+            keepalive_timeout=KEEPALIVE_TIMEOUT_S,
+            socket_factory=self._create_socket,
+            resolver=_SharedResolver(),
+            use_dns_cache=False,
+        )
         self.connection_count = 0
         self.retransmission_counts = Counter[str | None]()
         """By server name, the segments of earlier requests that were sent again, and are not paid for yet."""
@@ -175,6 +197,12 @@ class HttpTransport(Transport):
         if len(body) > (max_bytes := MAX_OPERATOR_BODY_BYTES if self._context.node_id is None else MAX_BODY_BYTES):
             raise RejectedError(f"the {name} request has {len(body)} bytes; the limit is {max_bytes}")
         host, port = fleet.get_address(self._context.node_id, peer_id)
+        try:  # A node retries its calls. An operator's command may not, so its lookup is outside `timeout_s`.
+            async with asyncio.timeout(None if self._context.node_id is None else timeout_s):
+                await resolve_host(host)
+        except OSError as error:
+            reason = error.strerror or f"the lookup of {host} is still pending after {timeout_s} s"
+            raise UnreachableError(f"cannot reach {peer_id}: {reason}") from error
         url = f"https://{format_endpoint(host, port)}{CALL_PATH_PREFIX}{name}"
         if self._context.node_id is None or peer_id not in fleet.cores_by_id:
             response = await self._post_request(peer_id, url, body, MAX_UNBUDGETED_RESPONSE_BYTES, timeout_s)

@@ -22,6 +22,7 @@ from cellcascade.link.rpc import RejectedError
 from cellcascade.link.sockets import bind_socket, limit_segment_size
 from cellcascade.node.context import NodeContext
 from cellcascade.node.listen_host import select_listen_host
+from cellcascade.node.resolver import resolve_host
 
 BUDGET_SHARE = 0.7 * (0.5 - CORE_CALLER_SHARE)
 """Each end's etcd payload, as a share of a core-to-core budget: what calls leave, less headers and retransmissions."""
@@ -52,7 +53,7 @@ class PeerTunnel:
         self._next_send_s: defaultdict[str, float] = defaultdict(float)
 
     async def run(self) -> None:
-        node, host = self._context.fleet.cores_by_id[self._context.node_id], select_listen_host(self._context)
+        node, host = self._context.fleet.cores_by_id[self._context.node_id], await select_listen_host(self._context)
         servers: list[asyncio.Server] = []
         try:
             for peer_id in list_peer_ids(self._context):
@@ -89,19 +90,26 @@ class PeerTunnel:
         task.add_done_callback(lambda _: writer.transport.abort())
 
     async def _forward_outbound(self, peer_id: str, local: Stream) -> None:
-        host, port = self._context.fleet.get_address(self._context.node_id, peer_id)
         with contextlib.suppress(OSError, RejectedError):  # etcd reconnects.
-            async with asyncio.timeout(CONNECT_TIMEOUT_S):
-                remote = await asyncio.open_connection(
-                    host,
-                    port + 1,
-                    ssl=self._credentials.get_client_context(),
-                    server_hostname=format_server_name(peer_id),
-                )
+            remote = await self._connect_peer(peer_id)
             try:
                 await self._splice_streams(local, remote, self._authorize_peer(remote))
             finally:
                 remote[1].transport.abort()
+
+    async def _connect_peer(self, peer_id: str) -> Stream:
+        """Try each address of the peer's host in turn, or raise OSError."""
+        host, port = self._context.fleet.get_address(self._context.node_id, peer_id)
+        for address in await resolve_host(host):
+            with contextlib.suppress(OSError):
+                async with asyncio.timeout(CONNECT_TIMEOUT_S):
+                    return await asyncio.open_connection(
+                        address,
+                        port + 1,
+                        ssl=self._credentials.get_client_context(),
+                        server_hostname=format_server_name(peer_id),
+                    )
+        raise ConnectionError(f"no address of {host} accepts connections on port {port + 1}")
 
     async def _forward_inbound(self, remote: Stream) -> None:
         with contextlib.suppress(OSError, RejectedError):

@@ -25,7 +25,7 @@ ROLE_LAYERS = {
     "core": [
         {"daemon"},
         {"service", "settings_service", "dashboard"},
-        {"operator_service", "release_server", "confirmed_versions"},
+        {"operator_service", "release_server", "confirmed_versions", "format_gate"},
         {"recovery"},
         {"folding"},
         {"release"},

@@ -31,7 +31,11 @@ def check_decisions(fleet, expected, source):
 
 
 async def check_core(client, expected):
-    for actual, stored in zip(await client.list_generations(), expected["generations"], strict=True):
+    generations = await client.list_generations()
+    # A core that notices that its watermark is a copy recovers, which repeats the released generation.
+    if generations[0].manifest.restores == expected["generations"][0]["number"]:
+        assert generations.pop(0).manifest.content_hash == expected["generations"][0]["content_hash"]
+    for actual, stored in zip(generations, expected["generations"], strict=True):
         assert all(getattr(actual.manifest, key) == stored[key] for key in ("number", "kind", "content_hash"))
     await client.set_paused(False)
     async with asyncio.timeout(60):
@@ -43,7 +47,7 @@ async def check_core(client, expected):
 
 @pytest.mark.parametrize(
     ("version", "store"),
-    [("0.1.0", "sqlite"), ("0.1.0", "etcd"), *itertools.product(["0.2.0", "0.3.0"], ["single", "etcd"])],
+    [("0.1.0", "sqlite"), ("0.1.0", "etcd"), *itertools.product(["0.2.0", "0.3.0", "0.4.3"], ["single", "etcd"])],
 )
 def test_a_fleet_continues_from_the_data_of_an_earlier_release(tmp_path, version, store):
     if store == "etcd" and not shutil.which("etcd"):

@@ -5,6 +5,7 @@ from typing import Literal
 
 import msgspec
 
+from cellcascade.generation.provenance import Provenance
 from cellcascade.generation.recovery_record import RecoveryRecord
 from cellcascade.model.spec import Gate
 from cellcascade.storage.blob_ref import BlobRef, Sha256
@@ -41,6 +42,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     """The IDs of the deltas in the tower model. A generation is complete with both models and this ledger."""
     has_exact_ledger: bool = False
     """False up to release 0.2, whose ledgers list the deltas of all lineages, and whose core kept only the newest."""
+    provenance: Provenance = Provenance()
 
     @property
     def exact_ledger(self) -> BlobRef | None:

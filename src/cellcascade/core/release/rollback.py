@@ -96,6 +96,9 @@ async def commit_rollback(
         samples=samples,
         release_generation=release_generation,
         restores=restores,
+        provenance=target.manifest.provenance.add_rollback(
+            target.manifest.lineage, restores, base.state.next_generation
+        ),
         request_id=request_id,
     )
     state = base.state.prepare_rollback(base.manifests, restores)

@@ -30,6 +30,7 @@ from cellcascade.errors import InputError
 from cellcascade.generation.history import ReleaseRecord
 from cellcascade.generation.manifest import GenerationKind, Manifest, ModelRef, Release, Signed
 from cellcascade.generation.model_store import save_model
+from cellcascade.generation.provenance import Provenance
 from cellcascade.generation.signing import compute_manifest_hash, renew_signature, sign_record
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import CallError, Peer, RetryLaterError, Router, Transport
@@ -88,6 +89,8 @@ class Successor:
     hub_patch: bytes | None = None
     receipt: Receipt = field(default_factory=Receipt)
     restores: int | None = None
+    provenance: Provenance | None = None
+    """By default, that of `patch_base`."""
     request_id: str | None = None
 
 
@@ -275,6 +278,7 @@ class Replica:
             receipt=compute_blob_ref(receipt_data),
             ledger=compute_blob_ref(ledger_data),
             has_exact_ledger=True,
+            provenance=successor.provenance or (patch_base.provenance if patch_base else Provenance()),
         )
         record = ReleaseRecord(
             generation=number,

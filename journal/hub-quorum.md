@@ -1,0 +1,53 @@
+# The hubs' quorum decides what the core has committed
+
+## The problem
+
+Up to 0.4.3 the core committed alone. After a loss it inferred what it had done from clocks, watermarks, equal weights and a
+file in the deployment directory. Each inference had a counterexample: a number was issued twice, a confirmed command was lost, or a
+delta was in two retained generations. Fixing them one by one doubled `core/recovery`, while the expected failures grew from 18 to 64.
+
+## Invariants
+
+1. **Quorums intersect.** Of n hubs, a write needs ⌈n/2⌉ and a recovery ⌊n/2⌋ + 1. A hub counts with two of its three machines.
+2. **A machine that may have lost records counts in no recovery.** A volatile watermark proves that a restarted process has lost
+   none. Otherwise the machine reads both peers, or a core that holds the quorum refills it.
+3. **A recovery fences earlier cores.** It stores a higher *promise* at a recovery quorum, whose machines then refuse lower ones.
+4. **An epoch owns a block of 100,000 generation numbers,** and the release sequences from 1,000 times its first number. A recovery
+   stores the epoch at its quorum before it commits anything. A core continues an epoch only while its checkpoints match their
+   volatile watermarks.
+5. **A command is confirmed once a write quorum stores its release.** A machine keeps each release that has a command which
+   its newest one lacks.
+6. **A fold is final once a write quorum stores it.** Until then it is *pending*: it is no branch tip, no tower runs it, no hub deletes
+   its deltas, and no command or backup uses it.
+7. **The set of hubs is part of the release.** A change first names both sets, and needs a write quorum of each.
+8. **`exclude` gives up invariant 1 for the named hubs.** Their commands apply when they return. Until then, the other hubs hold
+   the deltas that those hubs may have stored in a fold.
+
+## Interfaces
+
+| Module | Job |
+| --- | --- |
+| `generation/quorum.py` | `Records`, their merge, the quorum rules and the one call, `STORE_RECORDS`. No I/O |
+| `hub/generations/register.py` | A machine's durable `Records`, and whether they can be trusted |
+| `core/quorum/client.py` | Calls the machines. `store_records` runs the two rounds |
+| `core/quorum/writer.py` | Writes each release, refills machines, changes the set of hubs, and confirms commands |
+| `core/quorum/finalizer.py` | Makes pending folds final, and starts their trials |
+| `core/recovery/coordinator.py` | The phases of a recovery: survey, fence, merge, claim |
+
+## Choices
+
+**Records form a semilattice.** A read, a fence, a write and a refill are then one call, and their order does not matter.
+
+**Blocks of numbers, not grants.** The prototype asked the quorum for each number. A rollback would then need a quorum, or a
+reserve with its own renewal. With a block, only a recovery touches numbers. 2<sup>32</sup> numbers allow 42,000 recoveries.
+Promises are separate from epochs so that failed attempts, as in a crash loop, use no numbers.
+
+**Two rounds.** A machine can acknowledge, lose its disk and copy its peers before the second machine has stored the write. So the core asks
+again, and counts only machines that have not restarted in between.
+
+**The core calls the hubs, and only on events.** A write calls every machine twice. Between writes, the core calls only machines that are absent
+or not current.
+
+**Writes count rebooted machines; recoveries do not.** A rebooted machine may be an old image. If writes did not count it either, a fleet of
+one hub with one machine down would confirm nothing after a reboot of a second. The price is that such an image can miss a fence.
+That matters only if a second core, on other nodes, runs at the same time, and reaches neither machine that remembers the fence.

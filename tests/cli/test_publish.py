@@ -6,8 +6,8 @@ from cellcascade.cli import models
 from cellcascade.config import fleet
 from cellcascade.errors import InputError
 from tests.core.support import build_fleet
-from tests.model.format.test_files import write_graph
 from tests.model.onnx.test_example_row import FEATURES
+from tests.model.onnx_files import write_graph
 
 
 class UploadStartedError(Exception):

@@ -11,7 +11,7 @@ from cellcascade.model.format.files import read_model
 from cellcascade.model.publication import MAX_TOWER_GRAPH_BYTES, calibrate_pair, prepare_model_pair
 from cellcascade.model.spec import DecisionType
 from cellcascade.model.training.evaluation import evaluate_pair
-from tests.model.format.test_files import export_classifiers, write_graph
+from tests.model.onnx_files import export_classifiers, write_graph
 from tests.model.synthetic import HEADS, draw_rows
 
 SETTINGS = LearningSettings()

@@ -10,7 +10,7 @@ from cellcascade.model.format.schema_file import SchemaFile, read_schema_file
 from cellcascade.model.publication import ensure_compatible_schema, inherit_schema, prepare_model_pair
 from cellcascade.model.schema import InputSpec, OutputSpec, Schema, create_implicit_schema
 from cellcascade.model.schema_change import list_breaking_changes
-from tests.model.format.test_files import write_graph
+from tests.model.onnx_files import write_graph
 
 RADIO = InputSpec("radio", "float32", (2,), value_names=("RSRP", "RSRQ"))
 CELL_ID = InputSpec("cell_id", "int64", ())

@@ -17,6 +17,7 @@ from cellcascade.generation import operator_messages as messages
 from cellcascade.generation.command_progress import ROLLBACK_IN_PROGRESS
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.model_store import list_model_blobs, load_model
+from cellcascade.generation.provenance import PartSource
 from cellcascade.generation.recovery_messages import CONFIRM_REQUEST, DECLARE_NEW_FLEET, Confirmation, NewFleet
 from cellcascade.generation.schema_fetch import read_schema
 from cellcascade.generation.transfer import PeerSource, download_blob
@@ -36,7 +37,7 @@ from cellcascade.link.rpc import (
 )
 from cellcascade.model.format.tensors import collect_blobs, compute_spec_ref
 from cellcascade.model.schema import Schema
-from cellcascade.model.spec import ModelPair
+from cellcascade.model.spec import Model, ModelPair
 from cellcascade.settings.messages import REVOCATIONS_UNCONFIRMED
 from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
 from cellcascade.storage.blob_store import BlobStore
@@ -154,17 +155,28 @@ class CoreClient:
         base_schema: str | None = None,
         is_directory_old: bool = False,
         before_commit: Callable[[], None] = lambda: None,
+        *,
+        label: str = "",
+        sources: tuple[PartSource, ...] = (),
     ) -> int:
         """Upload the blobs of `pair` that the core lacks, and return the number of the new generation.
 
         With `may_be_first`, an empty core creates generation 1 without waiting for the hubs, or for all but one if
-        `is_directory_old`. Without it, an empty core skips numbers. For `base_schema`, see `PublishRequest`.
-        `before_commit` runs whenever the core has all blobs, and may therefore commit without a further response.
+        `is_directory_old`. Without it, an empty core skips numbers. `PublishRequest` explains `base_schema` and
+        `sources`. `before_commit` runs whenever the core has all blobs, and may commit without a further response.
         """
         contents = collect_blobs(pair.tower) | collect_blobs(pair.hub)
         spec_refs = compute_spec_ref(pair.tower.spec), compute_spec_ref(pair.hub.spec)
         request = messages.PublishRequest(
-            secrets.token_hex(16), *spec_refs, pair.gates, skip_validation, skip_canary, base_schema, may_be_first
+            secrets.token_hex(16),
+            *spec_refs,
+            pair.gates,
+            skip_validation,
+            skip_canary,
+            base_schema,
+            may_be_first,
+            label,
+            sources,
         )
         total_bytes = sum(ref.size_bytes for ref in contents)
         timeout_s = compute_disk_timeout_s(total_bytes)
@@ -212,6 +224,10 @@ class CoreClient:
 
     async def fetch_models(self, number: int | None = None) -> ModelPair:
         """Download the verified models of generation `number`; by default, of the released generation."""
+        return await self.fetch_pair(await self.fetch_manifest(number))
+
+    async def fetch_manifest(self, number: int | None = None) -> Manifest:
+        """Return the manifest of the retained generation `number`; by default, of the released generation."""
         await self.list_generations(1)  # Unlike `get_status`, this waits for a recovering core.
         release = (await self.get_status()).release
         if release is None:
@@ -221,15 +237,20 @@ class CoreClient:
             raise InputError(f"generation {number} does not exist; the head is {release.head}")
         if (manifest := await self._find_retained_manifest(number)) is None:
             raise InputError(f"generation {number} is no longer retained; see release.retained_generations")
-        models = []
+        return manifest
+
+    async def fetch_pair(self, manifest: Manifest) -> ModelPair:
+        return ModelPair(
+            await self.fetch_model(manifest.tower.spec), await self.fetch_model(manifest.hub.spec), manifest.gates
+        )
+
+    async def fetch_model(self, spec_ref: BlobRef) -> Model:
         with tempfile.TemporaryDirectory(prefix="cellcascade-") as directory:  # Memory maps outlive their files.
             blobs = BlobStore(FileDisk(Path(directory)))
-            for spec_ref in (manifest.tower.spec, manifest.hub.spec):
-                await self._download_blob(blobs, spec_ref)
-                for ref in list_model_blobs(blobs, spec_ref):
-                    await self._download_blob(blobs, ref)
-                models.append(load_model(blobs, spec_ref))
-        return ModelPair(models[0], models[1], manifest.gates)
+            await self._download_blob(blobs, spec_ref)
+            for ref in list_model_blobs(blobs, spec_ref):
+                await self._download_blob(blobs, ref)
+            return load_model(blobs, spec_ref)
 
     async def _download_blob(self, blobs: BlobStore, ref: BlobRef) -> None:
         """Read from all sites, and resume after a restart or a failover."""
@@ -239,10 +260,13 @@ class CoreClient:
         listed = (await self.call_leader(messages.LIST_GENERATIONS, messages.GenerationQuery(number, 1))).generations
         return next((info.manifest for info in listed if info.manifest.number == number and info.retained), None)
 
-    async def fetch_schema(self) -> Schema | None:
-        """Download the schema of the released generation, if there is one."""
+    async def find_released_manifest(self) -> Manifest | None:
         release = (await self.get_status()).release
-        if not (release and release.released and (manifest := await self._find_retained_manifest(release.released))):
+        return await self._find_retained_manifest(release.released) if release and release.released else None
+
+    async def fetch_schema(self, manifest: Manifest | None = None) -> Schema | None:
+        """Download the schema of `manifest`; by default, of the released generation, if there is one."""
+        if (manifest := manifest or await self.find_released_manifest()) is None:
             return None
         with tempfile.TemporaryDirectory(prefix="cellcascade-") as directory:
             blobs = BlobStore(FileDisk(Path(directory)))

@@ -1,6 +1,7 @@
 """The hardware that a fleet needs for a pair of models, from their measured or estimated cost."""
 
 import math
+from collections.abc import Collection
 from typing import NamedTuple
 
 import msgspec
@@ -12,6 +13,7 @@ from cellcascade.model.hardware import (
     TOWER_UTILIZATION,
     Requirement,
     Selection,
+    measure_model,
     select_hardware,
 )
 from cellcascade.model.serving.cost import ModelCost
@@ -79,15 +81,26 @@ def select_pair_hardware(
     tower_precision: Precision | None = None,
     hub_precision: Precision | None = None,
     hub_device: Device | None = None,
+    kept_roles: Collection[str] = (),
 ) -> PairHardware:
-    """Select what is not given, for the busiest tower, and for an avalanche while a machine of a hub is down."""
+    """Select what is not given, for the busiest tower, and for an avalanche while a machine of a hub is down.
+
+    A model in `kept_roles` is already in service, and keeps its precision and device unless one is given.
+    """
     worker_rows_per_s = max(
         _compute_machine_demand(fleet, hub) / min(machine.worker_count for machine in hub.machines)
         for hub in fleet.hubs
     )
     tower = Requirement(_get_peak_decisions_per_s(fleet) / TOWER_UTILIZATION, tower_precision)
     hub = Requirement(worker_rows_per_s, hub_precision, hub_device)
-    return PairHardware(select_hardware(pair, False, tower, rows), select_hardware(pair, True, hub, rows))
+
+    def select_model(role: str, requirement: Requirement) -> Selection:
+        for_hub = role == "hub"
+        if role in kept_roles and not (requirement.precision or requirement.device):
+            return measure_model(pair.hub if for_hub else pair.tower, for_hub)
+        return select_hardware(pair, for_hub, requirement, rows)
+
+    return PairHardware(select_model("tower", tower), select_model("hub", hub))
 
 
 def describe_hardware(fleet: Fleet, hardware: PairHardware) -> dict[str, ServingReport]:

@@ -1,5 +1,6 @@
 """The `evaluate` command."""
 
+import functools
 from pathlib import Path
 from typing import Annotated
 
@@ -35,6 +36,7 @@ def evaluate_models(
     as_json: JsonOption = False,
 ) -> None:
     """Score a generation's tower model, hub model and cascade on labelled rows."""
+    from cellcascade.cli.released_generation import ReleasedGeneration
     from cellcascade.config.fleet import load_fleet
     from cellcascade.config.learning import LearningSettings
     from cellcascade.model.format.rows import check_rows
@@ -45,26 +47,34 @@ def evaluate_models(
     from cellcascade.model.training.evaluation import PairAnswers
     from cellcascade.model.training.scores import summarize_scores
 
+    released = ReleasedGeneration(functools.partial(call_core, fleet, credentials))
+
     def fetch_schema() -> Schema | None:
         try:
-            return call_core(fleet, credentials, lambda client: client.fetch_schema()) if fleet.exists() else None
+            return released.fetch_schema() if fleet.exists() else None
         except CallError as error:
+            if not (tower and hub):
+                raise
             typer.echo(f"warning: scoring without the fleet's class names and action costs: {error}", err=True)
             return None
 
-    if (tower or hub) and not (tower and hub and generation is None):
-        raise InputError("give either a generation, or both --tower and --hub")
+    if (tower or hub) and generation is not None:
+        raise InputError("give either a generation, or files with --tower and --hub")
     settings = load_fleet(fleet).learning if fleet.exists() or fleet != DEFAULT_FLEET_PATH else LearningSettings()
     schema_file, rows_file = read_schema_file(schema), RowsFile(rows_path)
     calibration_file = None if calibration_rows is None else RowsFile(calibration_rows)
-    if tower and hub:
-        pair, _ = load_model_pair(tower, hub, schema_file, calibration_file or rows_file, settings, fetch_schema)
+    kept_types = []
+    if tower or hub:
+        arguments = schema_file, calibration_file or rows_file, settings, fetch_schema
+        fetch_model = None if tower and hub else released.fetch_model
+        loaded = load_model_pair(tower or (), hub or (), *arguments, fetch_model=fetch_model)
+        pair, kept_types = loaded.pair, loaded.list_kept_types()
     else:
         pair = declare_schema(
             call_core(fleet, credentials, lambda client: client.fetch_models(generation)), schema_file
         )
     if calibration_file:
-        pair = calibrate_pair(pair, calibration_file.parse_rows(pair.schema), settings)
+        pair = calibrate_pair(pair, calibration_file.parse_rows(pair.schema), settings, kept_types)
     rows = rows_file.parse_rows(pair.schema)
     check_rows(rows, pair.hub.spec)
     answers = PairAnswers(pair, rows)

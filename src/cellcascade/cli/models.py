@@ -1,5 +1,6 @@
 """Commands that train, publish and export models."""
 
+import functools
 import shlex
 from enum import StrEnum
 from pathlib import Path
@@ -39,6 +40,9 @@ class FileFormat(StrEnum):
 SchemaOption = Annotated[Path | None, typer.Option(help="A TOML file with names, defaults and action costs.")]
 CalibrationRowsOption = Annotated[
     Path | None, typer.Option(help=f"Rows that verify the models and set the gates. {_ROWS_HELP}")
+]
+_ModelOption = Annotated[
+    list[str] | None, typer.Option(metavar="FILE", help=_MODEL_HELP, show_default="the released model")
 ]
 OutputOption = Annotated[Path, typer.Option("--output", help="Directory for the tower and hub model files.")]
 
@@ -97,8 +101,8 @@ def train_models(
 
 
 def publish_models(
-    tower: Annotated[list[str], typer.Option(metavar="FILE", help=_MODEL_HELP)],
-    hub: Annotated[list[str], typer.Option(metavar="FILE", help=_MODEL_HELP)],
+    tower: _ModelOption = None,
+    hub: _ModelOption = None,
     tower_trainable: Annotated[
         list[str] | None, typer.Option(metavar="NAME", help=_TRAINABLE_HELP, show_default="the dense layers")
     ] = None,
@@ -117,42 +121,57 @@ def publish_models(
         bool, typer.Option("--skip-validation", help="Commit the pair without a test on labelled rows.")
     ] = False,
     skip_canary: Annotated[bool, typer.Option("--skip-canary", help="Release to all towers at once.")] = False,
+    allow_stale_export: Annotated[
+        bool, typer.Option("--allow-stale-export", help="Publish an export that an import or a rollback has replaced.")
+    ] = False,
+    label: Annotated[str, typer.Option(help="A name or version for the models, which `generations` shows.")] = "",
     fleet: FleetOption = DEFAULT_FLEET_PATH,
     credentials: CredentialsOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Publish a tower model and a hub model as a new generation."""
+    """Publish models as a new generation. Whatever the files do not answer stays as in the released generation."""
     from cellcascade.admin.hardware import describe_hardware, select_pair_hardware
+    from cellcascade.cli.released_generation import ReleasedGeneration
     from cellcascade.config.fleet import load_fleet
+    from cellcascade.generation.provenance import MAX_LABEL_LENGTH, SCHEMA_PART
     from cellcascade.generation.schema_fetch import compute_schema_hash
     from cellcascade.model import publication
     from cellcascade.model.format.rows_csv import RowsFile
     from cellcascade.model.format.schema_file import read_schema_file
     from cellcascade.model.spec import ModelPair
 
+    if not (tower or hub or schema):
+        raise InputError("give --tower, --hub or --schema")
+    if len(label) > MAX_LABEL_LENGTH or not label.isprintable():
+        raise InputError(f"--label is {label!r}; expected at most {MAX_LABEL_LENGTH} printable characters")
     settings, schema_file = load_fleet(fleet), read_schema_file(schema)
+    released = ReleasedGeneration(functools.partial(call_core, fleet, credentials))
     with _create_progress() as progress:
         task = progress.add_task("Checking the models", total=None)
         rows_file = None if calibration_rows is None else RowsFile(calibration_rows)
-        pair, current = publication.load_model_pair(
-            tower,
-            hub,
+        loaded = publication.load_model_pair(
+            tower or (),
+            hub or (),
             schema_file,
             rows_file,
             settings.learning,
-            lambda: call_core(fleet, credentials, lambda client: client.fetch_schema()),
+            released.fetch_schema,
             tower_trainable or (),
             hub_trainable or (),
+            None if tower and hub and allow_breaking_schema else released.fetch_model,
         )
+        pair, current = loaded.pair, loaded.current
         rows = None if rows_file is None else rows_file.parse_rows(pair.schema)
         if current and not allow_breaking_schema:
             pair = publication.ensure_compatible_schema(pair, current, rows)
         if rows is not None:
-            pair = publication.calibrate_pair(pair, rows, settings.learning)
+            pair = publication.calibrate_pair(pair, rows, settings.learning, loaded.list_kept_types())
             if not skip_validation:
                 publication.check_predictive_power(pair, rows)
         progress.update(task, description="Timing the models")
-        hardware = select_pair_hardware(settings, pair, rows, tower_precision, hub_precision, hub_device)
+        kept_roles = [role for role, files in (("tower", tower), ("hub", hub)) if not files]
+        hardware = select_pair_hardware(settings, pair, rows, tower_precision, hub_precision, hub_device, kept_roles)
+        sources = released.list_part_sources(loaded, allow_stale_export=allow_stale_export)
         pair = ModelPair(hardware.tower.model, hardware.hub.model, pair.gates)
 
         def show_upload(sent_bytes: int, total_bytes: int) -> None:
@@ -166,7 +185,16 @@ def publish_models(
                 fleet,
                 credentials,
                 lambda client: client.publish_models(
-                    pair, skip_validation, skip_canary, show_upload, is_first, base_schema, is_old, remove_marker
+                    pair,
+                    skip_validation,
+                    skip_canary,
+                    show_upload,
+                    is_first,
+                    base_schema,
+                    is_old,
+                    remove_marker,
+                    label=label,
+                    sources=sources,
                 ),
             )
     thresholds = {gate.decision_type.label: round(gate.threshold, 4) for gate in pair.gates}
@@ -176,11 +204,19 @@ def publish_models(
     trial_text = (
         "" if skip_canary or not current else "\nIt is in its trial now; `cellcascade status` shows the verdict."
     )
+    kept_parts = [source.part for source in sources if source.is_kept and source.part != SCHEMA_PART]
+    kept_text = f"Kept from the released generation: {', '.join(kept_parts)}\n" if kept_parts else ""
     serving = describe_hardware(settings, hardware)
     print_result(
         as_json,
-        result | {"schema": pair.schema, "row_encoding_bits": bit_count, "serving": serving},
-        f"Published generation {generation}.\n"
+        result
+        | {
+            "schema": pair.schema,
+            "row_encoding_bits": bit_count,
+            "serving": serving,
+            "kept_parts": kept_parts,
+        },
+        f"Published generation {generation}.\n{kept_text}"
         f"Inputs: {'; '.join(map(_format_input, pair.schema.inputs))}\n"
         f"Escalated rows: {bit_count} bits per feature on a full link\n"
         f"Tower model: {serving['tower']}\nHub model: {serving['hub']}\n"
@@ -198,14 +234,20 @@ def export_models(
     as_json: JsonOption = False,
 ) -> None:
     """Write the models of a retained generation to files."""
+    from cellcascade.cli.released_generation import describe_export_source
     from cellcascade.model.format.files import get_output_paths, write_model_pair
 
     get_output_paths(output_directory, file_format)  # Fails before the download rather than after it.
     with _create_progress() as progress:
         progress.add_task("Downloading", total=None)
-        pair = call_core(fleet, credentials, lambda client: client.fetch_models(generation))
-        tower_path, hub_path = write_model_pair(pair, output_directory, file_format)
-    print_result(as_json, {"tower": str(tower_path), "hub": str(hub_path)}, f"Wrote {tower_path} and {hub_path}.")
+        manifest = call_core(fleet, credentials, lambda client: client.fetch_manifest(generation))
+        pair = call_core(fleet, credentials, lambda client: client.fetch_pair(manifest))
+        tower_path, hub_path = write_model_pair(pair, output_directory, file_format, describe_export_source(manifest))
+    print_result(
+        as_json,
+        {"tower": str(tower_path), "hub": str(hub_path), "generation": manifest.number},
+        f"Wrote generation {manifest.number} to {tower_path} and {hub_path}.",
+    )
 
 
 def _parse_widths(text: str) -> list[int]:

@@ -151,6 +151,7 @@ def _describe_generation(generation: GenerationInfo, release: Release) -> dict[s
     return {
         "number": manifest.number,
         "kind": manifest.kind,
+        "label": manifest.provenance.label or None,
         "stage": stages.get(manifest.number, "unreleased" if manifest.number > release.released else None),
         "restores": manifest.restores,
         "delta_count": generation.delta_count,
@@ -173,7 +174,7 @@ def _format_generations(rows: list[dict[str, object]]) -> str:
     generations = [
         {name: row[name] for name in columns}
         | {"retained": "pinned" if row["pinned"] else row["retained"], "content_hash": str(row["content_hash"])[:12]}
-        | {"verdict": row["verdict"], "time": row["time"]}
+        | {"verdict": row["verdict"], "time": row["time"], "label": row["label"]}
         for row in rows
     ]
     qualities = [

@@ -8,6 +8,7 @@ from cellcascade.config.fleet import Role
 from cellcascade.delta.records import DeltaId, ReceiptEntry, RefusalReason
 from cellcascade.generation.history import ReleaseRecord, TrialProgress
 from cellcascade.generation.manifest import Manifest, Release
+from cellcascade.generation.provenance import Label, PartSource
 from cellcascade.link.rpc import Empty, Method
 from cellcascade.model.spec import Gate
 from cellcascade.storage.blob_ref import BlobRef, Sha256
@@ -64,6 +65,9 @@ class PublishRequest(msgspec.Struct, frozen=True):
     """The `compute_schema_hash` from which the pair has inherited. The core refuses the pair if that has changed."""
     may_be_first: bool = True
     """False if the operator's directory may have published before. An empty core then skips generation 1."""
+    label: Label = ""
+    sources: Annotated[tuple[PartSource, ...], msgspec.Meta(max_length=64)] = ()
+    """The core refuses the pair if an import or a rollback has replaced one of these parts."""
 
 
 class PublishProgress(msgspec.Struct, frozen=True):

@@ -2,7 +2,8 @@
 
 import functools
 import itertools
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -10,7 +11,7 @@ import numpy as np
 from cellcascade.config.learning import LearningSettings
 from cellcascade.errors import InputError
 from cellcascade.model.client_schema import check_announcement_size
-from cellcascade.model.format.files import LoadedModel, read_model_pair
+from cellcascade.model.format.files import KeptModel, LoadedModel, read_model_pair
 from cellcascade.model.format.rows import check_rows
 from cellcascade.model.format.rows_csv import RowsFile
 from cellcascade.model.format.schema_file import SchemaFile
@@ -20,7 +21,7 @@ from cellcascade.model.onnx.training import check_trainable_tensors
 from cellcascade.model.schema import Schema
 from cellcascade.model.schema_change import add_missing_defaults, inherit_declarations, list_breaking_changes
 from cellcascade.model.serving.mlp import INPUT_OFFSET_NAME
-from cellcascade.model.spec import DecisionType, Gate, LabelledRows, ModelPair
+from cellcascade.model.spec import DecisionType, Gate, LabelledRows, Model, ModelPair
 from cellcascade.model.training.calibration import MIN_CALIBRATION_ROWS, calibrate_gates
 from cellcascade.model.training.class_order import check_class_order
 from cellcascade.model.training.evaluation import PairAnswers, compute_model_probabilities, is_better_than_constant
@@ -34,6 +35,18 @@ _MIN_MINORITY_ROWS = 50
 """With fewer rows outside the commonest label, even a correct model cannot show that it beats a constant."""
 
 
+class LoadedPair(NamedTuple):
+    pair: ModelPair
+    current: Schema | None
+    """The fleet's schema, from which the pair has inherited."""
+    models: dict[str, LoadedModel]
+    """By role."""
+
+    def list_kept_types(self) -> list[DecisionType]:
+        """Return the decision types for which neither model changes."""
+        return [item for item in self.models["tower"].kept_types if item in self.models["hub"].kept_types]
+
+
 def load_model_pair(
     tower_sources: Sequence[str],
     hub_sources: Sequence[str],
@@ -43,9 +56,20 @@ def load_model_pair(
     fetch_schema: Callable[[], Schema | None],
     tower_patterns: Sequence[str] = (),
     hub_patterns: Sequence[str] = (),
-) -> tuple[ModelPair, Schema | None]:
-    """Return the pair, verified also on `rows_file`, and the fleet's current schema, from which it has inherited."""
+    fetch_model: Callable[[str], tuple[Model, tuple[Gate, ...]]] | None = None,
+) -> LoadedPair:
+    """Return the pair, verified also on `rows_file`.
+
+    `fetch_model` returns the released model of a role, with the gates. It answers what the role's files do not.
+    """
     fetch_schema = functools.cache(fetch_schema)
+
+    def fetch_kept_model(role: str, file_types: Collection[DecisionType]) -> KeptModel | None:
+        if fetch_model is None or len(file_types) == len(DecisionType) or (current := fetch_schema()) is None:
+            return None
+        labels = {output.name for output in current.outputs}
+        kept_types = tuple(item for item in DecisionType if item.label in labels and item not in file_types)
+        return KeptModel(*fetch_model(role), kept_types) if kept_types else None
 
     def read_rows(schema: Schema) -> LabelledRows:
         assert rows_file is not None
@@ -54,13 +78,13 @@ def load_model_pair(
         return rows_file.parse_unlabelled_rows(schema)
 
     arguments = tower_sources, hub_sources, tower_patterns, hub_patterns, schema_file
-    models = read_model_pair(*arguments, read_rows if rows_file else None)
+    models = read_model_pair(*arguments, read_rows if rows_file else None, fetch_kept_model)
     pair = prepare_model_pair(*models, settings)
     if current := fetch_schema():
         pair = inherit_schema(pair, current, schema_file)
         for loaded in models:
             loaded.check_value_names(pair.schema)
-    return pair, current
+    return LoadedPair(pair, current, dict(zip(("tower", "hub"), models, strict=True)))
 
 
 def prepare_model_pair(tower: LoadedModel, hub: LoadedModel, settings: LearningSettings) -> ModelPair:
@@ -117,12 +141,16 @@ def ensure_compatible_schema(pair: ModelPair, current: Schema, rows: LabelledRow
     return pair
 
 
-def calibrate_pair(pair: ModelPair, rows: LabelledRows, settings: LearningSettings) -> ModelPair:
-    _check_calibration_rows(rows, pair)
+def calibrate_pair(
+    pair: ModelPair, rows: LabelledRows, settings: LearningSettings, kept_types: Collection[DecisionType] = ()
+) -> ModelPair:
+    """Fit the gates to `rows`. A decision type in `kept_types` keeps its gate if it has no rows."""
+    fixed_types = [item for item in kept_types if item not in rows.decision_types]
+    _check_calibration_rows(rows, pair, fixed_types)
     tower, hub = (fit_adapter_scaling(model, rows.features) for model in (pair.tower, pair.hub))
-    return ModelPair(
-        tower, hub, calibrate_gates(tower, hub, rows, settings.escalation_share, min_row_count=MIN_CALIBRATION_ROWS)
-    )
+    fitted = calibrate_gates(tower, hub, rows, settings.escalation_share, min_row_count=MIN_CALIBRATION_ROWS)
+    gates = (old if old.decision_type in fixed_types else new for old, new in zip(pair.gates, fitted, strict=True))
+    return ModelPair(tower, hub, tuple(gates))
 
 
 def check_predictive_power(pair: ModelPair, rows: LabelledRows) -> None:
@@ -170,13 +198,14 @@ def _get_gate(loaded: LoadedModel, decision_type: DecisionType) -> Gate:
     return next((gate for gate in loaded.gates if gate.decision_type == decision_type), default)
 
 
-def _check_calibration_rows(rows: LabelledRows, pair: ModelPair) -> None:
+def _check_calibration_rows(rows: LabelledRows, pair: ModelPair, fixed_types: Collection[DecisionType]) -> None:
     spec = pair.hub.spec
     if rows.features.shape[1] != spec.feature_count:
         raise InputError(f"the calibration rows have {rows.features.shape[1]} features; expected {spec.feature_count}")
     check_rows(rows, spec)
     for head in spec.heads:
-        if (row_count := (rows.decision_types == head.decision_type).sum()) < MIN_CALIBRATION_ROWS:
+        row_count = (rows.decision_types == head.decision_type).sum()
+        if row_count < MIN_CALIBRATION_ROWS and head.decision_type not in fixed_types:
             raise InputError(
                 f"calibration needs {MIN_CALIBRATION_ROWS} {head.decision_type.label} rows; got {row_count}"
             )

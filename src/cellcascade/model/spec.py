@@ -80,6 +80,11 @@ class ModelSpec(msgspec.Struct, frozen=True, kw_only=True):
     def size_bytes(self) -> int:
         return sum(blob.size_bytes for blob in self.list_blobs())
 
+    def list_onnx_trainable_names(self) -> list[str]:
+        """Return the tensors that learn once the model is an ONNX graph. An MLP's lookup tables do not."""
+        names = [tensor.name for tensor in self.tensors if tensor.trainable]
+        return [name for name in names if self.kind == "onnx" or name.startswith("layer")]
+
     def list_blobs(self) -> list[BlobRef]:
         return [tensor.blob for tensor in self.tensors] + [ref for ref in (self.graph, self.schema) if ref]
 

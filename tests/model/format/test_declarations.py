@@ -22,8 +22,8 @@ from cellcascade.model.publication import ensure_compatible_schema, load_model_p
 from cellcascade.model.schema import InputSpec, find_source_input
 from cellcascade.model.serving.mlp import create_mlp
 from cellcascade.model.spec import DecisionType, Gate, Head, ModelPair
-from tests.model.format.test_files import write_graph
 from tests.model.onnx.test_importer import FEATURES, compute_probabilities, draw_labels
+from tests.model.onnx_files import write_graph
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 

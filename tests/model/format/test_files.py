@@ -2,46 +2,19 @@ import numpy as np
 import onnx
 import onnxruntime
 import pytest
-from skl2onnx import to_onnx
-from sklearn.ensemble import GradientBoostingClassifier, RandomForestClassifier
-from sklearn.linear_model import LogisticRegression
-from sklearn.neural_network import MLPClassifier
-from sklearn.pipeline import make_pipeline
-from sklearn.preprocessing import StandardScaler
 
 from cellcascade.admin.training_data.radio import RadioSimulator
 from cellcascade.errors import InputError
 from cellcascade.model.format.files import read_model, write_model_pair
 from cellcascade.model.serving.heads import HeadSoftmax
 from cellcascade.model.serving.runtime import compute_all_logits
-from cellcascade.model.spec import DecisionType, ModelPair
+from cellcascade.model.spec import ModelPair
 from cellcascade.model.training.update import select_trainer
+from tests.model.onnx_files import export_classifiers, write_graph
 from tests.model.synthetic import HEADS, draw_rows, get_trained_pair
 from tests.model.training.test_training import assert_step_follows_gradient
 
 pytestmark = pytest.mark.filterwarnings("ignore::sklearn.exceptions.ConvergenceWarning", "ignore::DeprecationWarning")
-
-CLASSIFIERS = {
-    "logistic": lambda: make_pipeline(StandardScaler(), LogisticRegression()),
-    "forest": lambda: RandomForestClassifier(5, max_depth=3, random_state=0),
-    "boosting": lambda: GradientBoostingClassifier(n_estimators=5, random_state=0),
-    "mlp": lambda: MLPClassifier((12,), max_iter=20, random_state=0),
-}
-
-
-def export_classifiers(directory, names):
-    rows, classifiers, sources = draw_rows(400), [], []
-    for decision_type, name in zip(DecisionType, names, strict=True):
-        mask = rows.decision_types == decision_type
-        classifiers.append(CLASSIFIERS[name]().fit(rows.features[mask], rows.labels[mask].astype(int)))
-        onnx.save(to_onnx(classifiers[-1], rows.features[:1]), directory / f"{decision_type.label}.onnx")
-        sources.append(f"{decision_type.label}={directory / decision_type.label}.onnx")
-    return classifiers, sources
-
-
-def write_graph(directory, text):
-    onnx.save(onnx.parser.parse_model(f'<ir_version: 8, opset_import: ["": 17]> model {text}'), directory / "m.onnx")
-    return [str(directory / "m.onnx")]
 
 
 @pytest.mark.parametrize(

@@ -17,8 +17,8 @@ from cellcascade.model.publication import check_predictive_power
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.training.pair import check_model_pair, draw_probe_features
 from cellcascade.tower.decisions.model_health import ModelHealth
-from tests.model.format.test_files import write_graph
 from tests.model.onnx.test_probe import SETTINGS, create_rows, import_pair
+from tests.model.onnx_files import write_graph
 
 FEATURES = np.random.default_rng(0).normal(-95, 10, (600, 2))
 ROWS = create_rows(FEATURES, FEATURES[:, 1] > FEATURES[:, 0])

@@ -12,7 +12,7 @@ from cellcascade.model.onnx.session import OnnxSession
 from cellcascade.model.serving.runtime import load_runtime
 from cellcascade.model.spec import LabelledRows
 from cellcascade.model.training.row_filter import mark_trainable_rows, select_trainable_rows
-from tests.model.format.test_files import write_graph
+from tests.model.onnx_files import write_graph
 
 HEADER = '<ir_version: 8, opset_import: ["": 17, "local": 1, "com.microsoft": 1, "ai.onnx.ml": 1]>'
 DIVISIONS = {

@@ -16,7 +16,7 @@ from cellcascade.model.format.schema_file import read_schema_file
 from cellcascade.model.serving.heads import HeadSoftmax
 from cellcascade.model.serving.runtime import load_runtime
 from cellcascade.model.spec import ModelPair
-from tests.model.format.test_files import write_graph
+from tests.model.onnx_files import write_graph
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 

@@ -24,7 +24,6 @@ from cellcascade.model.publication import calibrate_pair, check_predictive_power
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import LabelledRows
 from cellcascade.model.training.evaluation import PairAnswers
-from tests.model.format.test_files import write_graph
 from tests.model.onnx.test_importer import (
     CLASSIFIERS,
     FEATURES,
@@ -34,6 +33,7 @@ from tests.model.onnx.test_importer import (
     save_model,
 )
 from tests.model.onnx.test_sensitivity import draw_unscaled_rows
+from tests.model.onnx_files import write_graph
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 

@@ -36,6 +36,7 @@ class PendingImports:
             request_id = f"{RESUMED_REQUEST_PREFIX}{manifest.number}-{state.min_generation}"
             # It has been validated, or was published without validation. The deferred validation checks it again.
             request = PublishRequest(request_id, manifest.tower.spec, manifest.hub.spec, manifest.gates, True, False)
+            request = replace(request, label=manifest.provenance.label)
             if self._importer.start_import(request, f"the core, which had lost the trial of {manifest.number}"):
                 return
         if (queued := state.queued_import) and queued.request.request_id != self._counted_id:

@@ -10,6 +10,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from cellcascade.config.learning import LearningSettings
+from cellcascade.core.release.part_sources import check_part_sources, derive_provenance, find_replaced_manifest
 from cellcascade.core.release.releaser import Releaser
 from cellcascade.core.release.trusted_rows import read_trusted_rows
 from cellcascade.core.store.leadership import Leadership
@@ -28,6 +29,7 @@ from cellcascade.generation.schema_fetch import compute_schema_hash, read_schema
 from cellcascade.generation.transfer_time import check_model_sizes
 from cellcascade.link.rpc import CallError, Peer, RetryLaterError, Router
 from cellcascade.model.format.tensors import compute_spec_ref, decode_spec
+from cellcascade.model.schema import Schema
 from cellcascade.model.spec import Gate, ModelPair
 from cellcascade.model.training.pair import check_model_pair
 from cellcascade.node.context import NodeContext
@@ -91,10 +93,12 @@ class Importer:
 
     async def _handle_publish(self, peer: Peer, request: PublishRequest) -> PublishProgress:
         self._leadership.check_can_commit()
-        if generation := (await self._replica.read_snapshot()).state.get_request_result(request.request_id):
+        if generation := (base := await self._replica.read_snapshot()).state.get_request_result(request.request_id):
             return PublishProgress(generation)
         job = self._job
         if job is None or job.request != request:
+            if request.skip_canary or not (base.state.release.canary or base.state.release.staged):
+                check_part_sources(request, find_replaced_manifest(base))  # This saves the upload; the commit decides.
             _check_free_queue(self._replica.snapshot.state, request)
             refs = await asyncio.to_thread(self._list_blobs, request)
             await self._replica.blobs.pin_import(request.request_id, refs)
@@ -188,7 +192,8 @@ class Importer:
             raise InputError(f"the pair cannot be validated: {error}") from error
 
     async def _commit_pair(self, base: Snapshot, pair: ModelPair, request: PublishRequest, operator_id: str) -> None:
-        blobs = self._replica.blobs
+        blobs, replaced = self._replica.blobs, find_replaced_manifest(base)
+        check_part_sources(request, replaced)
         if base.released and request.base_schema:
             schema = await read_schema(base.released, blobs.read_blob)
             if compute_schema_hash(schema) != request.base_schema and schema != pair.schema:
@@ -230,6 +235,9 @@ class Importer:
             samples=samples,
             release_generation=transition,
             request_id=request.request_id,
+            provenance=derive_provenance(
+                request, replaced, lineage, has_same_schema=await self._has_schema(replaced, pair.schema)
+            ),
         )
         state = self._releaser.close_record(base).state
         if request.skip_canary and (queued := state.queued_import):
@@ -238,6 +246,15 @@ class Importer:
             baseline = None if request.skip_canary else state.trial_baseline or state.release.released or None
             state = replace(state, unvalidated_imports=state.unvalidated_imports | {state.next_generation: baseline})
         await self._replica.commit_generation(base.replace_state(state), successor)
+
+    async def _has_schema(self, manifest: Manifest | None, schema: Schema) -> bool:
+        """Return False if no core node holds the schema of `manifest`, because an import may be what repairs that."""
+        try:
+            return manifest is not None and await read_schema(manifest, self._replica.blobs.read_blob) == schema
+        except CallError as error:
+            if not self._replica.blobs.is_loss(error):
+                raise
+            return False
 
     async def _read_inherited_ledger(self, base: Snapshot, pair: ModelPair) -> Ledger:
         """Return the ledger of a generation that `pair` repeats, or an empty one if no core node holds any."""

@@ -2,8 +2,9 @@
 
 import contextlib
 from collections.abc import Callable, Collection, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -14,6 +15,7 @@ import safetensors.numpy
 from cellcascade.errors import InputError
 from cellcascade.model.format.schema_file import SchemaFile, merge_schemas
 from cellcascade.model.format.tensors import attach_schema, build_model
+from cellcascade.model.onnx.combination import combine_heads
 from cellcascade.model.onnx.exporter import get_data_path, write_onnx_file
 from cellcascade.model.onnx.file import OnnxFile, OnnxSource, probe_onnx_source, read_onnx_source
 from cellcascade.model.onnx.importer import import_onnx_model, unpack_file_inputs
@@ -24,12 +26,29 @@ _METADATA_KEY = "cellcascade"
 _GRAPH_TENSOR_NAME = "cellcascade.graph"
 
 
+class ExportSource(msgspec.Struct, frozen=True):
+    """The generation that `export` wrote to a file, and the import that had supplied each of its parts."""
+
+    fleet_token: str
+    generation: int
+    origins: dict[str, int]
+
+
+class KeptModel(NamedTuple):
+    """A model of the released generation, which answers `decision_types` in the new one."""
+
+    model: Model
+    gates: tuple[Gate, ...]
+    decision_types: tuple[DecisionType, ...]
+
+
 class _Metadata(msgspec.Struct, frozen=True):
     """What an exported file stores as JSON under _METADATA_KEY. The spec carries the format version."""
 
     spec: ModelSpec
     gates: tuple[Gate, ...]
     schema: Schema | None = None
+    source: ExportSource | None = None
 
 
 @dataclass(frozen=True)
@@ -41,6 +60,9 @@ class LoadedModel:
     """The gates with which the model was exported, if any."""
     own_inputs: tuple[tuple[InputSpec, ...], ...] = ()
     """The inputs that each exported file states. They may be only the start of the pair's."""
+    export_sources: dict[DecisionType, ExportSource] = field(default_factory=dict)
+    kept_types: tuple[DecisionType, ...] = ()
+    """The decision types whose answers come from the released generation."""
 
     def check_value_names(self, schema: Schema) -> None:
         """Raise InputError if `schema` has other names for values that the file names."""
@@ -62,6 +84,7 @@ class _ModelSource:
         self._sources: list[OnnxSource] = []
         self._files: list[OnnxFile] = []
         self._stored_model: Model | None = None
+        self._kept: KeptModel | None = None
         self._metadata: dict[str, _Metadata] = {}
         """By the keys of `self.schemas`, for the files that `train` or `export` wrote."""
         if None in paths and paths[None].suffix.lower() == ".safetensors":
@@ -82,6 +105,23 @@ class _ModelSource:
             shapes = (f"{file.describe_inputs()} is {file.inputs[0]}" for file in self._sources)
             raise InputError(f"the files of one model must read the same features, but {' and '.join(shapes)}")
 
+    def list_decision_types(self) -> list[DecisionType]:
+        """Return the decision types that the files answer."""
+        if self._stored_model:
+            return [head.decision_type for head in self._stored_model.spec.heads]
+        return [decision_type for source in self._sources for decision_type in source.score_names]
+
+    def keep_model(self, kept: KeptModel | None) -> None:
+        """Complete a partial publication. The released defaults and action costs replace those of older exports."""
+        for description, metadata in self._metadata.items():
+            if metadata.source and metadata.schema:
+                inputs = (msgspec.structs.replace(item, defaults=()) for item in metadata.schema.inputs)
+                outputs = (msgspec.structs.replace(item, action_costs=None) for item in metadata.schema.outputs)
+                self.schemas[description] = Schema(tuple(inputs), tuple(outputs))
+        if kept:
+            self._kept, schema = kept, kept.model.resolve_schema(kept.model.spec.feature_count)
+            self.schemas = {self._describe_kept_model(): _select_outputs(schema, kept.decision_types)} | self.schemas
+
     def probe_files(self, schema_file: SchemaFile, schema: Schema, rows: LabelledRows | None) -> None:
         """Run the ONNX files, also on the `rows` of `schema`, and add their outputs to `self.schemas`."""
         for source in self._sources:
@@ -95,29 +135,51 @@ class _ModelSource:
 
     def load_model(self, schema: Schema, trainable_patterns: Sequence[str], rows: LabelledRows | None) -> LoadedModel:
         """Return the model that reads rows of `schema`, which includes the inputs of `self.schemas`."""
-        description, model = ", ".join(self.schemas), self._stored_model
-        if model is None:
-            patterns = trainable_patterns or _list_trainable_names(self._metadata.get(description))
-            model = import_onnx_model(self._files, patterns, schema, self._for_hub, rows.features if rows else None)
+        description, model, kept = ", ".join(self.schemas), self._stored_model, self._kept
+        features = rows.features if rows else None
+        if self._files:
+            metadata = self._metadata.get(self._files[0].describe_inputs()) if len(self._files) == 1 else None
+            patterns = trainable_patterns or (metadata.spec.list_onnx_trainable_names() if metadata else [])
+            model = import_onnx_model(self._files, patterns, schema, self._for_hub, features)
         elif trainable_patterns:
-            raise InputError("a safetensors file defines its trainable tensors; they can be chosen for ONNX files only")
-        else:
-            own = self.schemas[description]
-            sources = [find_source_input(schema.inputs, item, len(own.inputs)) for item in own.inputs]
-            if sources != list(schema.inputs[: len(sources)]):
-                raise InputError(
-                    f"{description} reads the start of a row, but {list(own.column_slices)} is not first in "
-                    f"{list(schema.column_slices)}; reorder the inputs of the other model, or export this one as ONNX"
-                )
-            is_prefix = all(map(InputSpec.is_prefix_of, own.inputs, schema.inputs))
-            if not is_prefix or ((self._for_hub or len(own.inputs) > 1) and own.column_slices != schema.column_slices):
-                raise InputError(f"{description} does not match the other model's, {list(schema.column_slices)}")
+            raise InputError(f"trainable tensors can be chosen for ONNX files only, not for {description}")
+        elif model:
+            self._check_stored_inputs(next(iter(self._metadata)), schema)
+        gates = [gate for metadata in self._metadata.values() for gate in metadata.gates]
+        if kept:
+            self._check_stored_inputs(self._describe_kept_model(), schema)
+            gates += (gate for gate in kept.gates if gate.decision_type in kept.decision_types)
+            models = {head: kept.model for head in kept.model.spec.heads if head.decision_type in kept.decision_types}
+            model = combine_heads(models | dict.fromkeys(model.spec.heads, model), features) if model else kept.model
+        assert model is not None
         if schema != model.resolve_schema(schema.inputs[0].value_count):
             model = attach_schema(model, schema)
-        gates = tuple(gate for metadata in self._metadata.values() for gate in metadata.gates)
-        own_inputs = tuple(metadata.schema.inputs for metadata in self._metadata.values() if metadata.schema)
-        (loaded := LoadedModel(model, description, gates, own_inputs)).check_value_names(schema)
+        loaded = LoadedModel(
+            model,
+            description,
+            tuple(gates),
+            tuple(metadata.schema.inputs for metadata in self._metadata.values() if metadata.schema),
+            {gate.decision_type: item.source for item in self._metadata.values() if item.source for gate in item.gates},
+            kept.decision_types if kept else (),
+        )
+        loaded.check_value_names(schema)
         return loaded
+
+    def _describe_kept_model(self) -> str:
+        return f"the input of the released {'hub' if self._for_hub else 'tower'} model"
+
+    def _check_stored_inputs(self, description: str, schema: Schema) -> None:
+        """Unlike an ONNX file, a stored model cannot read its inputs from other columns."""
+        own = self.schemas[description]
+        sources = [find_source_input(schema.inputs, item, len(own.inputs)) for item in own.inputs]
+        if sources != list(schema.inputs[: len(sources)]):
+            raise InputError(
+                f"{description} reads the start of a row, but {list(own.column_slices)} is not first in "
+                f"{list(schema.column_slices)}; reorder the inputs of the other model, or export this one as ONNX"
+            )
+        is_prefix = all(map(InputSpec.is_prefix_of, own.inputs, schema.inputs))
+        if not is_prefix or ((self._for_hub or len(own.inputs) > 1) and own.column_slices != schema.column_slices):
+            raise InputError(f"{description} does not match the other model's, {list(schema.column_slices)}")
 
 
 def read_model(sources: Sequence[str], trainable_patterns: Sequence[str] = ()) -> LoadedModel:
@@ -134,13 +196,21 @@ def read_model_pair(
     hub_patterns: Sequence[str] = (),
     schema_file: SchemaFile | None = None,
     read_rows: Callable[[Schema], LabelledRows] | None = None,
+    fetch_kept_model: Callable[[str, Collection[DecisionType]], KeptModel | None] = lambda *_: None,
 ) -> tuple[LoadedModel, LoadedModel]:
     """Return the tower model and the hub model, with one schema from their files and from `schema_file`.
 
     `read_rows` returns real rows for the inputs of a schema. They join the test rows; their labels are not used.
+    `fetch_kept_model` receives a role and the decision types of its files, and supplies the other types.
     """
     schema_file = schema_file or SchemaFile()
     tower, hub = _ModelSource(tower_sources, for_hub=False), _ModelSource(hub_sources, for_hub=True)
+    kept = fetch_kept_model("tower", tower.list_decision_types()), fetch_kept_model("hub", hub.list_decision_types())
+    if any(kept):
+        tower.keep_model(kept[0])
+        hub.keep_model(kept[1])
+    if not (tower.schemas and hub.schemas):
+        raise InputError("give both --tower and --hub, because there is no released generation to take one from")
     schema = merge_schemas(hub.schemas | tower.schemas)
     schema_file.check_names(schema, "the model files")
     rows = read_rows(schema_file.apply_to_inputs(schema)) if read_rows else None
@@ -160,14 +230,16 @@ def get_output_paths(directory: Path, file_format: str) -> list[Path]:
     return paths
 
 
-def write_model_pair(pair: ModelPair, directory: Path, file_format: str) -> list[Path]:
+def write_model_pair(
+    pair: ModelPair, directory: Path, file_format: str, source: ExportSource | None = None
+) -> list[Path]:
     """Write `tower.<file_format>` and `hub.<file_format>` to `directory`. `file_format` is onnx or safetensors."""
     models = dict(zip(get_output_paths(directory, file_format), (pair.tower, pair.hub), strict=True))
     write_file = {"onnx": write_onnx_file, "safetensors": _write_safetensors_file}[file_format]
     try:
         directory.mkdir(parents=True, exist_ok=True)
         for path, model in models.items():
-            metadata = _Metadata(model.spec, pair.gates, model.schema)
+            metadata = _Metadata(model.spec, pair.gates, model.schema, source)
             write_file(model, path, {_METADATA_KEY: msgspec.json.encode(metadata).decode()})
     except (OSError, safetensors.SafetensorError, onnx.checker.ValidationError) as error:
         for path in (*models, *map(get_data_path, models)):  # They would make the next attempt fail.
@@ -186,22 +258,14 @@ def _parse_source(source: str) -> tuple[DecisionType | None, Path]:
 
 def _select_decision_types(metadata: _Metadata, decision_types: Collection[DecisionType]) -> _Metadata:
     """Return the part of `metadata` that applies to a file that answers only `decision_types`."""
-    schema, labels = metadata.schema, [decision_type.label for decision_type in decision_types]
-    if schema is not None:
-        schema = Schema(schema.inputs, tuple(output for output in schema.outputs if output.name in labels))
-    return _Metadata(
-        metadata.spec, tuple(gate for gate in metadata.gates if gate.decision_type in decision_types), schema
-    )
+    gates = tuple(gate for gate in metadata.gates if gate.decision_type in decision_types)
+    schema = metadata.schema and _select_outputs(metadata.schema, decision_types)
+    return _Metadata(metadata.spec, gates, schema, metadata.source)
 
 
-def _list_trainable_names(metadata: _Metadata | None) -> list[str]:
-    """A model of several files has no `metadata` of its own, and gets the default selection."""
-    if metadata is None:
-        return []
-    names = [tensor.name for tensor in metadata.spec.tensors if tensor.trainable]
-    if metadata.spec.kind == "mlp":  # A lookup table does not learn in an ONNX graph.
-        names = [name for name in names if name.startswith("layer")]
-    return names
+def _select_outputs(schema: Schema, decision_types: Collection[DecisionType]) -> Schema:
+    labels = [decision_type.label for decision_type in decision_types]
+    return Schema(schema.inputs, tuple(output for output in schema.outputs if output.name in labels))
 
 
 def _decode_metadata(properties: dict[str, str], path: Path) -> _Metadata:

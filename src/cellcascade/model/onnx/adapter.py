@@ -39,8 +39,10 @@ def append_adapter(
 
 
 def fit_adapter_scaling(model: Model, features: Floats) -> Model:
-    """Standardize the inputs of an adapter that has not learned yet. No output changes."""
-    if _SCALE not in model.tensors or model.tensors[_WEIGHT].any():
-        return model
-    offset, scale = compute_input_scaling(features[:, : model.spec.feature_count])
-    return replace_tensors(model, {_OFFSET: offset, _SCALE: scale * (model.tensors[_SCALE] != 0)})
+    """Standardize the inputs of each adapter that has not learned yet. No output changes."""
+    for prefix in (name.removesuffix(_SCALE) for name in list(model.tensors) if name.endswith(_SCALE)):
+        if not model.tensors[prefix + _WEIGHT].any():
+            is_used = model.tensors[prefix + _SCALE] != 0
+            offset, scale = compute_input_scaling(features[:, : len(is_used)])
+            model = replace_tensors(model, {prefix + _OFFSET: offset, prefix + _SCALE: scale * is_used})
+    return model

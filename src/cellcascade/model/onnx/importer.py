@@ -22,6 +22,7 @@ from cellcascade.model.onnx.graph import (
     describe_matrix,
     get_opset_version,
     make_constant,
+    parse_graph,
     rename_values,
     select_outputs,
 )
@@ -32,7 +33,7 @@ from cellcascade.model.onnx.training import list_dense_tensors
 from cellcascade.model.onnx.verification import verify_answers
 from cellcascade.model.schema import COLUMNS_PER_VALUE, LIMB_BITS, InputSpec, Schema, find_source_input
 from cellcascade.model.serving.heads import mark_defined_rows
-from cellcascade.model.serving.runtime import load_runtime
+from cellcascade.model.serving.runtime import Runtime, load_runtime
 from cellcascade.model.spec import Floats, Head, Model
 
 _MIN_PROBABILITY = 1e-6
@@ -67,12 +68,10 @@ def import_onnx_model(
         tensors |= {scope + name: array for name, array in file.tensors.items()}
     heads = sorted((output.head for file in files for output in file.outputs), key=lambda head: head.decision_type)
     logit_count = sum(head.class_count for head in heads)
-    nodes.append(helper.make_node("Concat", [_get_logits_name(head) for head in heads], [LOGITS_NAME], axis=1))
-    graph = helper.make_graph(nodes, "imported", [describe_matrix(FEATURES_NAME, feature_count)], [])
-    needed_names = select_outputs(graph, [describe_matrix(LOGITS_NAME, logit_count)])
+    nodes.append(helper.make_node("Concat", [get_logits_name(head) for head in heads], [LOGITS_NAME], axis=1))
+    proto = create_model_proto(nodes, feature_count, heads, [file.proto for file in files], opset_version)
+    needed_names = select_outputs(proto.graph, [describe_matrix(LOGITS_NAME, logit_count)])
     tensors = {name: array for name, array in tensors.items() if name in needed_names}
-    ir_version = max(onnx.IR_VERSION_2020_5_8, *(file.proto.ir_version for file in files))
-    proto = helper.make_model(graph, opset_imports=_merge_opsets(files, opset_version), ir_version=ir_version)
     trainable_names = _match_tensors(tensors, trainable_patterns)
     is_integer_column = schema.is_integer_column[:feature_count]
     try:
@@ -86,11 +85,39 @@ def import_onnx_model(
         raise InputError(f"cannot convert {' and '.join(str(file.path) for file in files)}: {error}") from error
     for file in files:
         verify_answers(file, _pack_probe_rows(schema, file), heads, runtime)
+    return add_example_row(model, features, runtime)
+
+
+def create_model_proto(
+    nodes: Sequence[onnx.NodeProto],
+    feature_count: int,
+    heads: Sequence[Head],
+    sources: Sequence[onnx.ModelProto],
+    opset_version: int,
+) -> onnx.ModelProto:
+    """Return the graph of `nodes`, which come from `sources`, with the highest version of each other operator set.
+
+    Verification detects an operator whose meaning that version has changed.
+    """
+    opsets = sorted((opset for proto in sources for opset in proto.opset_import), key=lambda opset: opset.version)
+    others = {opset.domain: opset for opset in opsets if opset.domain not in ("", "ai.onnx")}
+    output = describe_matrix(LOGITS_NAME, sum(head.class_count for head in heads))
+    return helper.make_model(
+        helper.make_graph(nodes, "imported", [describe_matrix(FEATURES_NAME, feature_count)], [output]),
+        opset_imports=[helper.make_opsetid("", opset_version), *others.values()],
+        ir_version=max(onnx.IR_VERSION_2020_5_8, *(proto.ir_version for proto in sources)),
+    )
+
+
+def add_example_row(model: Model, features: Floats | None, runtime: Runtime | None = None) -> Model:
+    """Store one of `features` in the graph if the model is undefined on synthetic rows."""
+    runtime = runtime or load_runtime(model)
     assert isinstance(runtime, OnnxRuntime)
-    if (row := _select_example_row(runtime, model, features)) is not None:
-        store_example_row(proto, row)
-        model = build_model("onnx", feature_count, heads, tensors, trainable_names, proto.SerializeToString())
-    return model
+    if (row := _select_example_row(runtime, model, features)) is None:
+        return model
+    store_example_row(proto := parse_graph(model), row)
+    spec, graph = model.spec, proto.SerializeToString()
+    return build_model("onnx", spec.feature_count, spec.heads, model.tensors, spec.list_onnx_trainable_names(), graph)
 
 
 def _select_example_row(runtime: OnnxRuntime, model: Model, features: Floats | None) -> Floats | None:
@@ -145,7 +172,7 @@ def _pack_probe_rows(schema: Schema, file: OnnxFile) -> NDArray[np.float32]:
 
 def _convert_nodes(file: OnnxFile, scope: str, opset_version: int, schema: Schema, feature_count: int) -> NodeList:
     """Return the nodes from FEATURES_NAME to each head's logits. Tensors keep their names, prefixed with `scope`."""
-    graph = _convert_opset(file, opset_version)
+    graph = convert_opset(file.proto, file.tensors, opset_version, str(file.path))
     prefix, nodes = f"{scope}model/", NodeList(f"{scope}cellcascade", opset_version)
     rename_values(graph, lambda name: (scope if name in file.tensors else prefix) + name)
     for item, value in zip(file.inputs, graph.input, strict=False):
@@ -159,22 +186,24 @@ def _convert_nodes(file: OnnxFile, scope: str, opset_version: int, schema: Schem
         logits = _add_logits(nodes, prefix + output.name, file.probe.outputs[output.name].shape[1:], output)
         if output.has_label_tie_break:
             _add_tie_break(nodes, logits, f"{prefix}{output.label_name}", output)
-        nodes[-1].output[0] = _get_logits_name(output.head)
+        nodes[-1].output[0] = get_logits_name(output.head)
     return nodes
 
 
-def _convert_opset(file: OnnxFile, opset_version: int) -> onnx.GraphProto:
-    """Return a copy of the graph of `file` whose standard operators have `opset_version`."""
-    proto = copy.deepcopy(file.proto)
+def convert_opset(
+    proto: onnx.ModelProto, tensors: Mapping[str, NDArray[Any]], opset_version: int, description: str
+) -> onnx.GraphProto:
+    """Return a copy of the graph of `proto` whose standard operators have `opset_version`."""
+    proto = copy.deepcopy(proto)
     if get_opset_version(proto) not in (0, opset_version):
-        for name, array in file.tensors.items():
+        for name, array in tensors.items():
             data_type = helper.np_dtype_to_tensor_dtype(array.dtype)
             proto.graph.input.append(helper.make_tensor_value_info(name, data_type, array.shape))
         try:
             proto = version_converter.convert_version(proto, opset_version)
         except Exception as error:  # The converter's errors have no narrower common base.
             raise InputError(
-                f"{file.path}: export it with opset {opset_version}; conversion failed: {error}"
+                f"{description}: export it with opset {opset_version}; conversion failed: {error}"
             ) from error
         for initializer in proto.graph.initializer:
             proto.graph.node.insert(0, make_constant(initializer.name, onnx.numpy_helper.to_array(initializer)))
@@ -226,7 +255,7 @@ def _add_tie_break(nodes: NodeList, logits: str, label: str, output: OnnxOutput)
     nodes.add_node("Where", nodes.add_node("Equal", label, indices), highest, logits)
 
 
-def _get_logits_name(head: Head) -> str:
+def get_logits_name(head: Head) -> str:
     return f"cellcascade/{head.decision_type.label}"
 
 
@@ -239,10 +268,3 @@ def _match_tensors(tensors: Mapping[str, NDArray[Any]], patterns: Sequence[str])
             raise InputError(f"no float32 tensor matches {pattern!r}; the model has {', '.join(float_names) or 'none'}")
         matched_names |= names
     return matched_names
-
-
-def _merge_opsets(files: Sequence[OnnxFile], opset_version: int) -> list[onnx.OperatorSetIdProto]:
-    """Return the highest version of each other operator set. Verification detects an operator that it changed."""
-    opsets = sorted((opset for file in files for opset in file.proto.opset_import), key=lambda opset: opset.version)
-    others = {opset.domain: opset for opset in opsets if opset.domain not in ("", "ai.onnx")}
-    return [helper.make_opsetid("", opset_version), *others.values()]

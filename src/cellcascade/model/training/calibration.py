@@ -47,7 +47,7 @@ def calibrate_gates(
 
     With fewer than MIN_CALIBRATION_ROWS rows, a previous gate keeps its temperatures and selection. A decision type
     with neither rows nor a previous gate never escalates. Raise InputError if both models answer fewer than
-    `min_row_count` rows of a decision type.
+    `min_row_count` rows of a decision type that has rows.
     """
     fitters, gates = (
         _create_fitters(tower, hub, rows, np.ones(len(rows), np.float32) if weights is None else weights),
@@ -55,7 +55,9 @@ def calibrate_gates(
     )
     for gate in previous_gates or [Gate(head.decision_type, 0.0, 1.0, 1.0) for head in tower.spec.heads]:
         fitter = fitters.get(gate.decision_type)
-        if (row_count := fitter.row_count if fitter else 0) < min_row_count:
+        if (
+            row_count := fitter.row_count if fitter else 0
+        ) < min_row_count and gate.decision_type in rows.decision_types:
             raise InputError(
                 f"calibration needs {min_row_count} {gate.decision_type.label} rows, but the models answer only "
                 f"{row_count}; the others give NaN or infinite outputs, or have an unknown index or category"

@@ -1,0 +1,67 @@
+"""Refuses an import that would undo a later import or rollback, and derives its provenance. This module does no I/O."""
+
+from cellcascade.core.store.state import Snapshot
+from cellcascade.errors import InputError
+from cellcascade.generation.manifest import Manifest
+from cellcascade.generation.operator_messages import PublishRequest
+from cellcascade.generation.provenance import PARTS, SCHEMA_PART, Provenance
+
+_FLEET_TOKEN_LENGTH = 8
+
+
+def find_replaced_manifest(base: Snapshot) -> Manifest | None:
+    """Return what an import replaces if it commits now: an import that awaits its release, else the released one."""
+    release = base.state.release
+    pending = base.manifests.get(release.staged or release.canary or base.state.interrupted_import or 0)
+    return pending if pending and pending.kind == "import" else base.released
+
+
+def check_part_sources(request: PublishRequest, replaced: Manifest | None) -> None:
+    """Raise InputError if an import or a rollback has replaced a part since the generation that it derives from."""
+    if replaced is None:
+        return
+    provenance, equal_parts = replaced.provenance, _list_equal_parts(request, replaced)
+    origins = provenance.get_origins(replaced.lineage)
+    for source in request.sources:
+        if source.part in equal_parts or source.part not in origins:
+            continue
+        rollbacks = [high for low, high in provenance.discarded_ranges if low < source.generation < high]
+        if rollbacks:
+            cause = f"the rollback in generation {rollbacks[-1]} has discarded it"
+        elif origins[source.part] != source.origin:
+            cause = f"generation {origins[source.part]} has replaced it"
+        else:
+            continue
+        name = source.part if source.part == SCHEMA_PART else f"{source.part} model"
+        if source.is_kept:
+            raise InputError(
+                f"publish took the {name} from generation {source.generation}, but {cause}. "
+                "Repeat the command once no import is in trial"
+            )
+        raise InputError(
+            f"the {name} comes from an export of generation {source.generation}, but {cause}. Export the released "
+            "generation, or publish only the model or decision type that you changed. "
+            "--allow-stale-export replaces it anyway"
+        )
+
+
+def derive_provenance(
+    request: PublishRequest, replaced: Manifest | None, number: int, *, has_same_schema: bool
+) -> Provenance:
+    """Return the provenance of the import `number`. A part that it leaves unchanged keeps its origin."""
+    if replaced is None:
+        return Provenance(request.label, request.request_id[:_FLEET_TOKEN_LENGTH], (number,) * len(PARTS))
+    unchanged_parts = {source.part for source in request.sources if source.is_kept} - {SCHEMA_PART}
+    unchanged_parts |= _list_equal_parts(request, replaced) | ({SCHEMA_PART} if has_same_schema else set())
+    previous = replaced.provenance
+    origins = [
+        old if part in unchanged_parts else number for part, old in previous.get_origins(replaced.lineage).items()
+    ]
+    ranges = tuple(item for item in previous.discarded_ranges if item[1] > min(origins))
+    return Provenance(request.label, previous.fleet_token, tuple(origins), ranges)
+
+
+def _list_equal_parts(request: PublishRequest, replaced: Manifest) -> set[str]:
+    """Return the parts whose hashes show that `request` does not change them. The hub model's covers the schema."""
+    is_equal = {"tower": request.tower_spec == replaced.tower.spec, "hub": request.hub_spec == replaced.hub.spec}
+    return {part for part in PARTS if is_equal["hub" if part == SCHEMA_PART else part.split()[0]]}

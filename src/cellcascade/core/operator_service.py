@@ -13,7 +13,7 @@ from cellcascade.core.release.rollback import (
     load_archived_generation,
     select_rollback_target,
 )
-from cellcascade.core.store import commands
+from cellcascade.generation import commands
 from cellcascade.core.store.branch_limit import find_branch_state
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import ConflictError, Replica

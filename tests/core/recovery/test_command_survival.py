@@ -13,7 +13,7 @@ from cellcascade.admin.core_client import UnconfirmedError
 from cellcascade.core.recovery.numbering import MIN_SKIPPED_GENERATIONS
 from cellcascade.core.recovery.pending_imports import MAX_START_COUNT, PendingImports
 from cellcascade.core.release.importer import Importer
-from cellcascade.core.store.commands import merge_commands
+from cellcascade.generation.commands import merge_commands
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Release
 from cellcascade.generation.recovery_record import RecoveryRecord

@@ -10,7 +10,7 @@ from cellcascade.core.recovery.continuation import adopt_commands, continue_rele
 from cellcascade.core.recovery.duplicates import find_duplicate_generations
 from cellcascade.core.recovery.hub_reports import HubReports
 from cellcascade.core.recovery.numbering import skip_issued_numbers
-from cellcascade.core.store import commands
+from cellcascade.generation import commands
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.maintenance import list_state_blobs
 from cellcascade.core.store.replica import Replica, decode_manifest_list

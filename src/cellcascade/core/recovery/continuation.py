@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from cellcascade.core.recovery.adoption import build_returned_record
 from cellcascade.core.release.rollback import commit_rollback
-from cellcascade.core.store import commands
+from cellcascade.generation import commands
 from cellcascade.core.store.ancestry import trace_ancestry
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.state import CoreState, Snapshot

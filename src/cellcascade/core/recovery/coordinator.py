@@ -1,41 +1,29 @@
-"""Suspends commits while the core's state may be old, until every hub has reported or an operator has excluded it."""
+"""Decides when the core needs a new epoch, and takes it through the phases of a recovery."""
 
 import asyncio
 import contextlib
-from collections.abc import Mapping
-
-from msgspec.structs import replace
+import math
+from collections.abc import Collection, Iterable
+from dataclasses import dataclass
+from enum import Enum
 
 from cellcascade.core.polling import repeat_step
-from cellcascade.core.recovery.exclusions import Exclusions
+from cellcascade.core.quorum.client import QuorumClient
+from cellcascade.core.quorum.writer import QuorumWriter
 from cellcascade.core.recovery.generation_fetcher import GenerationFetcher
 from cellcascade.core.recovery.hub_recovery import HubRecovery
-from cellcascade.core.recovery.hub_reports import (
-    CONNECTED_POLL_COUNT,
-    HubReports,
-    Report,
-    list_majority_hubs,
-    list_reported_hubs,
-)
-from cellcascade.core.recovery.numbering import skip_issued_numbers
-from cellcascade.core.store.checkpoint import CHECKPOINT_NAME
-from cellcascade.core.store.commands import has_newer_command
+from cellcascade.core.recovery.survey import Survey
 from cellcascade.core.store.etcd.membership import GET_MEMBER_STATUS, Running
-from cellcascade.core.store.etcd.supervisor import STATUS_TIMEOUT_S
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.replicated_blobs import list_peer_ids
 from cellcascade.core.store.state import Snapshot
 from cellcascade.errors import InputError
-from cellcascade.generation.operator_messages import PUBLISH, ROLL_BACK, SET_PAUSED, SET_PINNED, SET_VALIDATION_ROWS
-from cellcascade.generation.recovery_messages import (
-    DECLARE_NEW_FLEET,
-    EXCLUDE_HUBS,
-    RESTORE_BACKUP,
-    Exclusion,
-    NewFleet,
-    RecoveryStatus,
-)
+from cellcascade.generation import epochs
+from cellcascade.generation.manifest import Release
+from cellcascade.generation.operator_messages import PUBLISH, SET_PAUSED, SET_VALIDATION_ROWS
+from cellcascade.generation.quorum import Answers, Coverage, Promise, Records, StoreRequest, list_members
+from cellcascade.generation.recovery_messages import EXCLUDE_HUBS, RESTORE_BACKUP, Exclusion, RecoveryStatus
 from cellcascade.generation.waiting import SYNC_ERRORS
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import CallError, Empty, Peer, RetryLaterError, Router, Transport
@@ -44,6 +32,32 @@ from cellcascade.settings.messages import REVOCATIONS_UNCONFIRMED
 from cellcascade.storage.watermarked_file import Freshness
 
 HUBS_CONDITION = "awaiting_hubs"
+GRACE_POLL_COUNT = 3
+"""With a quorum, the survey waits this many poll intervals for the other machines, which may hold a newer release."""
+NEW_FLEET_GRACE_S = 10.0
+MAX_RECOVERY_INTERVAL_S = 3600.0
+
+
+class Phase(Enum):
+    """Each phase ends with the stated fact. A failure returns to SURVEY."""
+
+    SURVEY = "reading the hubs' records"
+    """A recovery quorum of the newest set of hubs answers."""
+    FENCE = "fencing earlier cores"
+    """That quorum has stored a new promise. Its answers include everything that an earlier core can ever confirm."""
+    MERGE = "comparing the core's generations with those of the hubs"
+    """The core holds the models of the merged state."""
+    CLAIM = "claiming generation numbers"
+    """The quorum has stored the new epoch, and the core has committed the merged state in it."""
+
+
+@dataclass
+class _Attempt:
+    """The attempts to recover from one version of the state share a promise and an epoch, so they use one block."""
+
+    base_version: int
+    promise: Promise
+    epoch: int = 0
 
 
 class RecoveryCoordinator:
@@ -54,300 +68,204 @@ class RecoveryCoordinator:
         router: Router,
         replica: Replica,
         leadership: Leadership,
-        reports: HubReports,
+        client: QuorumClient,
+        writer: QuorumWriter,
         keyring: Keyring,
     ) -> None:
         self._context = context
         self._transport = transport
         self._replica = replica
         self._leadership = leadership
-        self._reports = reports
+        self._client = client
+        self._writer = writer
         self._keyring = keyring
-        self._exclusions = Exclusions(context, transport, router)
-        self._declaration: NewFleet | None = None
-        self._had_watermark = context.watermark.get_size(f"{CHECKPOINT_NAME}.stamp") is not None
-        """If so, an empty data directory has replaced one that was in use, and the fleet is not new."""
-        self._start_s = asyncio.get_running_loop().time()
-        self._incomplete_s = self._start_s
-        """The last time at which the epoch changed, no recovery was needed, or a hub was awaited."""
-        self._skip_blocked_s = self._start_s
-        """The last time at which no skip was pending, or the pending one lacked a report."""
-        self._epoch = 0
-        self._last_error: str | None = None
-        """Why the last attempt of the current recovery failed."""
-        self._exclude_epoch: int | None = None
-        """The store's epoch at the last `exclude`, which does not apply to a later reboot."""
+        self._attempt = _Attempt(-1, Promise())
+        self._last_error = ""
+        self._excluded_ids: set[str] = set()
+        """The hubs that an operator has excluded from the open recovery."""
+        self._required_number = 0
+        """A number of a backup, above which the core must continue."""
+        self._has_newer_hub = False
+        self._quorum_since_s = self._first_command_s = math.inf
+        self._last_recovery_s, self._recovery_interval_s = -math.inf, 0.0
+        """Two running cores would fence each other in turn, and each recovery uses a block of numbers."""
         leadership.suspension = "the site has just started"
-        router.add_handler(DECLARE_NEW_FLEET, self._declare_new_fleet)
         router.add_handler(EXCLUDE_HUBS, self._exclude_hubs)
-        for method in (PUBLISH, ROLL_BACK, SET_PAUSED, SET_PINNED, SET_VALIDATION_ROWS, RESTORE_BACKUP):
-            router.add_guard(method, self._guard_command)
+        for method in (PUBLISH, SET_PAUSED, SET_VALIDATION_ROWS, RESTORE_BACKUP):
+            router.add_guard(method, self._record_command)
 
     async def run(self) -> None:
         await repeat_step(self._context, self._check_state, "commits_suspended")
 
-    async def skip_first_numbers(self, base: Snapshot) -> None:
-        """The core and the hubs looked like a new fleet, but the operator may have published to an earlier core."""
-        context, time_s = self._context, await self._reports.read_confirmed_time_s()
-        reports = await self._reports.collect_reports(base.record.epoch)
-        releases = [report.release for report in reports.values()]
-        if self._reports.may_be_restored() or any(item.sequence > base.state.release.sequence for item in releases):
-            raise RetryLaterError(f"{context.node_id} is comparing its state with the hubs")
-        state = skip_issued_numbers(base.state, releases, time_s, context.random)
-        absent_ids = tuple(sorted(context.fleet.hubs_by_id.keys() - list_majority_hubs(context.fleet, reports)))
-        state = replace(state, excluded_hub_ids=absent_ids, unread_hub_ids=absent_ids)
-        await self._replica.commit_state(base, state.update_release())
+    def is_outdated(self) -> bool:
+        """Return whether the core has lost commits, or cannot prove that it has not."""
+        record = self._replica.snapshot.record
+        return self._has_newer_hub or not record.version or record.freshness is not Freshness.CURRENT
+
+    def require_epoch_above(self, release: Release) -> None:
+        """Raise RetryLaterError until the core's numbers and sequences are above those of `release`."""
+        state = self._replica.snapshot.state
+        if release.sequence > state.release.sequence or release.head >= state.next_generation:
+            self._required_number = max(self._required_number, epochs.find_highest_number([release]))
+            raise RetryLaterError("the core needs a recovery quorum of hubs to continue above the backup's numbers")
 
     async def _check_state(self) -> None:
-        if self._reports.needs_recovery():
-            await self._recover_if_ready()
+        is_leader = self._leadership.get_leader_id() == self._context.node_id
+        answers = dict(self._client.answers) if is_leader else {}
+        base, survey = self._replica.snapshot, self._build_survey(self._replica.snapshot, answers)
+        if self.is_outdated() or self._is_recovery_due(base, survey):
+            base = await self._replica.read_snapshot()  # It follows the answers, so a newer one proves a lost commit.
+            survey = self._build_survey(base, answers)
+        self._set_newer_hub(base, survey)
+        if not (self.is_outdated() or (is_leader and self._is_recovery_due(base, survey))):
+            self._excluded_ids, self._quorum_since_s, self._last_error = set(), math.inf, ""
+            self._suspend_commits(None)
+        elif not is_leader:
+            self._suspend_commits("waiting for the leading site to recover from the hubs")
+        elif obstacle := await self._find_obstacle(base, survey):
+            self._suspend_commits(obstacle if self.is_outdated() else None)
         else:
-            await self._exclude_hubs_with_missed_commands()
-            if self._replica.snapshot.state.excluded_hub_ids:
-                await self._readmit_hubs()
-        if not self._reports.needs_recovery():
-            self._declaration, self._incomplete_s = None, asyncio.get_running_loop().time()
-            self._leadership.suspension = self._last_error = None
-            await self._exclusions.clear_hubs(self._replica.snapshot.record)
-            await self._confirm_after_reboot()
+            try:
+                await self._recover_state(base, survey)
+            except SYNC_ERRORS as error:
+                self._last_error = f"; the last attempt failed: {error}"
+                self._enter_phase(Phase.SURVEY)
+                raise
+            finally:
+                if not self.is_outdated():
+                    self._suspend_commits(None)
 
-    @property
-    def _grace_s(self) -> float:
-        return CONNECTED_POLL_COUNT * self._context.fleet.distribution.poll_interval_s
+    def _build_survey(self, base: Snapshot, answers: Answers) -> Survey:
+        """A running core keeps the exclusions of its last recovery until those hubs have returned."""
+        excluded_ids, read_back = set(self._excluded_ids), base.state.release.read_back
+        if base.record.freshness is Freshness.CURRENT and read_back and read_back.is_forced:
+            excluded_ids.update(base.state.unread_hub_ids)
+        return Survey(self._context.fleet, self._keyring, base.state, answers, excluded_ids)
 
-    async def _confirm_after_reboot(self) -> None:
-        """A rebooted machine may be a restored image. Let the connected hubs show that before the next generation.
+    def _set_newer_hub(self, base: Snapshot, survey: Survey) -> None:
+        has_newer_hub = survey.highest.sequence > base.state.release.sequence
+        if has_newer_hub and not self._has_newer_hub:
+            heads = {"head": base.state.release.head, "hub_head": survey.highest.head}
+            self._context.log.emit_event("core_state_lost", "error", **heads)
+        self._has_newer_hub = has_newer_hub
 
-        If none reports, `exclude` skips the numbers that the core may have issued since the image.
-        """
-        context, base, now_s = self._context, self._replica.snapshot, asyncio.get_running_loop().time()
-        if not (base.state.is_skip_pending and self._leadership.can_commit()):
-            self._skip_blocked_s = now_s
-            context.conditions.pop(HUBS_CONDITION, None)
-            return
-        time_s = None
-        with contextlib.suppress(RetryLaterError):  # If no report follows, only the operator can have confirmed it.
-            if self._exclude_epoch == base.record.epoch:
-                time_s = await self._reports.read_confirmed_time_s()
-        if not (reports := await self._reports.collect_reports(base.record.epoch)) and time_s is None:
-            self._skip_blocked_s = now_s
-            context.conditions[HUBS_CONDITION] = (
-                "the core has rebooted, and no hub has reported; connect one, or run `cellcascade exclude HUB` "
-                "on a machine whose clock agrees with the core's"
+    def _is_recovery_due(self, base: Snapshot, survey: Survey) -> bool:
+        """Unless it is outdated, the core keeps running until the quorum for such a recovery is connected."""
+        state = base.state
+        return (
+            not state.promise.ballot
+            or bool(self._excluded_ids)
+            or survey.has_missed_records()
+            or state.min_generation <= self._required_number
+            or epochs.count_remaining_numbers(state.min_generation, state.next_generation) < epochs.BLOCK_SIZE // 4
+        )
+
+    async def _find_obstacle(self, base: Snapshot, survey: Survey) -> str | None:
+        """Return what the survey still waits for."""
+        context, now_s = self._context, asyncio.get_running_loop().time()
+        if context.unlisted_hub_ids:
+            return (
+                f"the core's settings lack {', '.join(sorted(context.unlisted_hub_ids))}, which may hold a newer "
+                "generation; run `cellcascade fleet push`, or copy the current fleet file to the core nodes"
             )
-            return
-        for machine_id, report in reports.items():
-            if report.release.sequence > base.state.release.sequence:  # It may have reached only the other site.
-                base = await self._replica.read_snapshot()
-                self._reports.add_report(machine_id, report.release, report.poll)
-        is_ready = len(reports) == len(context.fleet.machines_by_id) or now_s > self._skip_blocked_s + self._grace_s
-        if is_ready and base.state.is_skip_pending and not self._reports.needs_recovery():
-            state = replace(base.state, is_skip_pending=False)
-            if not reports:
-                assert time_s is not None
-                state = replace(
-                    skip_issued_numbers(state, [], time_s, context.random),
-                    earlier_min_generation=state.loss_min_generation,
-                    excluded_hub_ids=tuple(context.fleet.hubs_by_id),
-                ).update_release()
-            await self._replica.commit_state(base, state)
-            context.log.emit_event("core_state_confirmed", head=state.release.head)
-
-    async def _recover_if_ready(self) -> None:
-        stale, fleet = await self._replica.read_snapshot(), self._context.fleet
-        if not self._reports.needs_recovery():
-            return
-        await self._exclusions.renew_hubs(stale.record)
-        reports = await self._reports.collect_reports(stale.record.epoch)
-        now_s = asyncio.get_running_loop().time()
-        if stale.record.epoch != self._epoch:
-            self._epoch, self._incomplete_s, self._last_error = stale.record.epoch, now_s, None
-        is_empty = stale.head is None and not any(report.release.head for report in reports.values())
-        if hub_ids := self._context.unlisted_hub_ids:
-            self._incomplete_s = now_s
-            raise RetryLaterError(
-                self._suspend_commits(
-                    f"the core's settings lack {', '.join(sorted(hub_ids))}, which may hold a newer generation; run "
-                    "`cellcascade fleet push`, or copy the current fleet file to the core nodes"
-                )
+        if survey.is_new_fleet() and now_s > self._first_command_s + NEW_FLEET_GRACE_S:
+            self._excluded_ids.update(survey.list_awaited_hubs())
+        if not survey.is_sufficient(survey.coverage):
+            self._quorum_since_s = math.inf
+            return (
+                f"waiting for {', '.join(survey.list_awaited_hubs())}: a recovery needs more than half of the hubs, "
+                "each with two machines (all three if they have rebooted); connect them, or run "
+                "`cellcascade exclude HUB`"
             )
-        reported_ids = list_majority_hubs(fleet, reports)
-        is_declared_new = self._declaration is not None and bool(reported_ids or not self._declaration.requires_hub)
-        is_declared_new &= not self._had_watermark
-        is_declared_new &= now_s > self._start_s + fleet.distribution.poll_interval_s
-        is_new_fleet = is_empty and (is_declared_new or len(reported_ids) == len(fleet.hubs))
-        is_complete = is_new_fleet or len(reports) == len(fleet.machines_by_id)
-        if not is_complete and (awaited_ids := self._list_awaited_hubs(stale, reports)):
-            self._incomplete_s = now_s
-            reason = self._suspend_commits(
-                f"waiting for {', '.join(awaited_ids)}: each hub may hold a newer generation than the core; "
-                "connect two of its machines (all three if one has restarted), or run `cellcascade exclude HUB`"
+        if survey.revocations_version > context.revocations_version:
+            return f"waiting for settings version {survey.revocations_version}, whose revocations the hubs hold"
+        if survey.highest.min_generation > base.state.min_generation and (node_id := await self._find_absent_node(base)):
+            return (
+                f"waiting for {node_id}: hubs hold a newer epoch than the other core nodes, so it may hold newer data; "
+                "start it, or a replacement with an empty disk"
             )
-            if self._leadership.get_leader_id() not in (None, self._context.node_id):
-                await self._exclusions.copy_from_other_site(stale.record)
-            raise RetryLaterError(reason)
-        if absent_id := await self._find_awaited_node(stale, reports):
-            raise RetryLaterError(
-                self._suspend_commits(
-                    f"waiting for {absent_id}: hubs hold a newer release than the other core nodes, so it may hold "
-                    "newer data; start it, or a replacement with an empty disk"
-                )
-            )
-        failure = f"; the last attempt failed: {self._last_error}" if self._last_error else ""
-        self._suspend_commits(f"comparing the core's generations with those of the hubs{failure}")
-        if self._leadership.get_leader_id() != self._context.node_id:
-            return
-        if is_complete or now_s > self._incomplete_s + self._grace_s:
-            await self._recover_state(stale, reports, is_complete)
+        self._quorum_since_s = min(self._quorum_since_s, now_s)
+        start_s = self._quorum_since_s + GRACE_POLL_COUNT * context.fleet.distribution.poll_interval_s
+        if survey.answers.keys() >= context.fleet.machines_by_id.keys():
+            start_s = -math.inf
+        if base.record.freshness is Freshness.CURRENT:
+            start_s = max(start_s, self._last_recovery_s + self._recovery_interval_s)
+        return Phase.SURVEY.value + self._last_error if now_s < start_s else None
 
-    async def _find_awaited_node(self, stale: Snapshot, reports: Mapping[str, Report]) -> str | None:
-        """If a hub shows that other nodes may have continued without these checkpoints, return an absent core node.
-
-        Any newer release disproves checkpoints that match their watermarks. Without watermarks, only a skip of
-        numbers counts, with which every other set of core nodes starts.
-        """
-        fleet, state, freshness = self._context.fleet, stale.state, stale.record.freshness
-        newer_ids = {
-            fleet.get_hub(key).id
-            for key, item in reports.items()
-            if item.release.sequence > state.release.sequence
-            and (freshness is Freshness.CURRENT or item.release.min_generation > state.min_generation)
-        }
-        if freshness is not Freshness.OUTDATED and newer_ids.difference(state.excluded_hub_ids):
-            for peer_id in list_peer_ids(self._context):
-                try:
-                    status = (await self._transport.call_method(peer_id, GET_MEMBER_STATUS, Empty())).status
-                except CallError:
-                    return peer_id
-                if not (isinstance(status, Running) and status.has_quorum):
-                    return peer_id
+    async def _find_absent_node(self, base: Snapshot) -> str | None:
+        """Return a core node that may hold what hubs do not, such as pinned generations and the validation rows."""
+        for peer_id in list_peer_ids(self._context) if base.record.freshness is not Freshness.OUTDATED else ():
+            with contextlib.suppress(CallError):
+                status = (await self._transport.call_method(peer_id, GET_MEMBER_STATUS, Empty())).status
+                if isinstance(status, Running) and status.has_quorum:
+                    continue
+            return peer_id
         return None
 
-    async def _check_founding_nodes(self) -> None:
-        """Raise RetryLaterError unless every core node has offered its checkpoint to the running cluster.
+    async def _recover_state(self, base: Snapshot, survey: Survey) -> None:
+        context, attempt, promise = self._context, self._attempt, survey.records.promise
+        if attempt.base_version != base.record.version or attempt.promise < promise:
+            ballot = 1 + max(promise.ballot, base.state.promise.ballot)
+            attempt = self._attempt = _Attempt(base.record.version, Promise(ballot, context.random.getrandbits(63)))
 
-        An absent one may have continued as another core. Only the hubs can show that, and a skip without their reports
-        would outrank its state.
-        """
-        peer_ids = list_peer_ids(self._context)
-        absent_ids = set(peer_ids)
+        self._enter_phase(Phase.FENCE)
+        fenced = await self._client.store_records(StoreRequest(Records(attempt.promise)), survey.is_reached, {})
+        survey = self._build_survey(base, {**survey.answers, **fenced})
+        if not survey.is_sufficient(Coverage(context.fleet, fenced)):
+            raise RetryLaterError("the fence has revealed a newer set of hubs")
+        if survey.revocations_version > context.revocations_version:
+            raise RetryLaterError("the fence has revealed newer revocations")
+        highest_number = max(survey.find_highest_number(attempt.epoch), self._required_number)
+        if attempt.epoch <= highest_number:
+            is_forced = survey.is_forced()
+            epoch = epochs.draw_forced_epoch(highest_number, context.random) if is_forced else None
+            attempt.epoch = epoch or epochs.select_epoch(highest_number)
 
-        async def check_peer(peer_id: str) -> None:
-            with contextlib.suppress(CallError):
-                response = await self._transport.call_method(peer_id, GET_MEMBER_STATUS, Empty(), STATUS_TIMEOUT_S)
-                if isinstance(status := response.status, Running) and status.has_quorum:
-                    # A member without a bootstrap has joined through a quorum of the other two nodes.
-                    absent_ids.difference_update((status.bootstrap and status.bootstrap.node_ids) or peer_ids)
+        async def claim_epoch() -> None:
+            self._enter_phase(Phase.CLAIM)
+            request = StoreRequest(Records(attempt.promise, attempt.epoch, survey.records.releases))
+            incarnations = {machine_id: answer.incarnation for machine_id, answer in fenced.items()}
+            await self._client.store_records(request, survey.is_sufficient, incarnations)
 
-        await asyncio.gather(*map(check_peer, peer_ids))
-        if absent_ids:
-            raise RetryLaterError(
-                f"the core has started without {', '.join(sorted(absent_ids))}, which may hold newer data; start it, "
-                "or a replacement with an empty disk, before you exclude a hub"
-            )
+        self._enter_phase(Phase.MERGE)
+        optional_ids = context.fleet.hubs_by_id.keys() - survey.coverage.connected_ids
+        fetcher = GenerationFetcher(context, self._transport, self._replica, self._keyring, survey.answers, optional_ids)
+        recovery = HubRecovery(context, self._replica, self._keyring, fetcher, survey, claim_epoch)
+        await recovery.recover_state(base, attempt.promise, attempt.epoch)
+        self._finish_recovery(base.record.freshness is Freshness.CURRENT and not self._excluded_ids)
 
-    async def _exclude_hubs_with_missed_commands(self) -> None:
-        """Their readmission repeats those commands. The follower commits this too: a hub may reach only that site."""
-        base = self._replica.snapshot
-        hub_ids = {*base.state.excluded_hub_ids, *self._reports.list_hubs_with_missed_commands(self._grace_s)}
-        if hub_ids.difference(base.state.excluded_hub_ids):
-            await self._replica.commit_state(base, replace(base.state, excluded_hub_ids=tuple(sorted(hub_ids))))
+    def _finish_recovery(self, was_running: bool) -> None:
+        now_s = asyncio.get_running_loop().time()
+        is_repeated = was_running and now_s < self._last_recovery_s + 2 * MAX_RECOVERY_INTERVAL_S
+        self._recovery_interval_s = min(2 * self._recovery_interval_s + 1, MAX_RECOVERY_INTERVAL_S) if is_repeated else 0
+        self._last_recovery_s, self._first_command_s = now_s, math.inf
+        self._excluded_ids, self._has_newer_hub = set(), False
 
-    async def _readmit_hubs(self) -> None:
-        """Once most machines of an excluded hub have reported, apply its newer commands and end its exclusion."""
-        base, fleet = self._replica.snapshot, self._context.fleet
-        if self._leadership.get_leader_id() != self._context.node_id:
-            return
-        excluded_ids = [hub_id for hub_id in base.state.excluded_hub_ids if hub_id in fleet.hubs_by_id]
-        max_age_s = self._grace_s  # A hub can leave again.
-        reports = await self._reports.collect_reports(base.record.epoch, max_age_s, excluded_ids)
-        if any(report.release.sequence > base.state.release.sequence for report in reports.values()):
-            for machine_id, report in reports.items():  # It may have reached only the other site.
-                self._reports.add_report(machine_id, report.release, report.poll)
-            return
-        returned_ids = list_reported_hubs(fleet, reports, Freshness.UNKNOWN)
-        releases = [report.release for key, report in reports.items() if fleet.get_hub(key).id in returned_ids]
-        if any(has_newer_command(release, base.state.release) for release in releases):
-            self._suspend_commits(f"repeating the operator's commands that only {', '.join(returned_ids)} had stored")
-            await self._recover_state(base, await self._reports.collect_reports(base.record.epoch), False)
-        elif (
-            absent_ids := tuple(key for key in excluded_ids if key not in returned_ids)
-        ) != base.state.excluded_hub_ids:
-            await self._replica.commit_state(base, replace(base.state, excluded_hub_ids=absent_ids))
+    def _enter_phase(self, phase: Phase) -> None:
+        self._suspend_commits(phase.value + self._last_error)
 
-    async def _recover_state(self, stale: Snapshot, reports: Mapping[str, Report], is_complete: bool) -> None:
-        context, replica, keyring = self._context, self._replica, self._keyring
-        excluded_ids, returned_ids = self._list_excluded_hubs(), list_majority_hubs(context.fleet, reports)
-        if self._reports.needs_recovery():
-            excluded_ids.difference_update(set(returned_ids) - self._exclusions.list_hub_ids(stale.record))
-        else:  # Only the returning hubs can hold what the core lacks.
-            excluded_ids = context.fleet.hubs_by_id.keys() - excluded_ids.intersection(returned_ids)
-        fetcher = GenerationFetcher(context, self._transport, replica, keyring, reports, excluded_ids)
-        recovery = HubRecovery(context, replica, keyring, self._reports, fetcher, self._had_watermark)
-        try:
-            await recovery.recover_state(stale, reports, is_complete)
-        except SYNC_ERRORS as error:
-            self._last_error = str(error)
-            self._suspend_commits(f"cannot continue from the hubs' newest generation yet: {error}")
-            raise
+    def _suspend_commits(self, reason: str | None) -> None:
+        self._leadership.suspension = reason
+        self._context.set_condition(HUBS_CONDITION, reason)
 
-    def _suspend_commits(self, reason: str) -> str:
-        self._leadership.suspension = self._context.conditions[HUBS_CONDITION] = reason
-        return reason
-
-    def _list_awaited_hubs(self, stale: Snapshot, reports: Mapping[str, Report]) -> list[str]:
-        """While nothing shows that the core has lost state, a restarted machine counts unless its disk was empty.
-
-        A power loss of the whole fleet would otherwise need all three machines of every hub.
-        """
-        is_rebooted = stale.record.freshness is Freshness.UNKNOWN and all(
-            report.release.sequence <= stale.state.release.sequence for report in reports.values()
-        )
-        min_freshness = Freshness.UNKNOWN if is_rebooted else Freshness.CURRENT
-        known_ids = {*list_reported_hubs(self._context.fleet, reports, min_freshness), *self._list_excluded_hubs()}
-        return [hub.id for hub in self._context.fleet.hubs if hub.id not in known_ids]
-
-    def _list_excluded_hubs(self) -> set[str]:
-        """An exclusion lasts until its hub returns, or until the core loses state again."""
-        snapshot = self._replica.snapshot
-        is_current = snapshot.record.freshness is Freshness.CURRENT
-        return self._exclusions.list_hub_ids(snapshot.record).union(
-            snapshot.state.excluded_hub_ids if is_current else ()
-        )
-
-    async def _check_revocations(self) -> None:
-        """A restored core accepts a revoked operator's certificate, so that must not suffice to end its recovery."""
-        if self._context.may_lack_revocations and self._reports.may_be_restored():
-            reports = await self._reports.collect_reports(self._replica.snapshot.record.epoch)
-            if not list_majority_hubs(self._context.fleet, reports):
-                raise RetryLaterError(REVOCATIONS_UNCONFIRMED)
-
-    async def _guard_command(self) -> None:
-        """A core that has only rebooted does not suspend commits."""
-        if self._context.may_lack_revocations:
-            self._leadership.check_leader()
-            if (await self._replica.read_snapshot()).state.is_skip_pending:
-                await self._check_revocations()
-
-    async def _declare_new_fleet(self, peer: Peer, request: NewFleet) -> Empty:
-        await self._check_revocations()
-        self._declaration = request
-        return Empty()
+    async def _record_command(self) -> None:
+        self._first_command_s = min(self._first_command_s, asyncio.get_running_loop().time())
 
     async def _exclude_hubs(self, peer: Peer, exclusion: Exclusion) -> RecoveryStatus:
         self._leadership.check_leader()
-        snapshot, fleet = await self._replica.read_snapshot(), self._context.fleet
-        if unknown_ids := sorted(set(exclusion.hub_ids) - {hub.id for hub in fleet.hubs}):
+        base = await self._replica.read_snapshot()
+        survey = self._build_survey(base, self._client.answers)
+        known_ids = {*self._context.fleet.hubs_by_id, *list_members(survey.hub_sets)}
+        if unknown_ids := sorted(set(exclusion.hub_ids) - known_ids):
             raise InputError(f"the fleet has no hub {', '.join(unknown_ids)}")
-        await self._check_revocations()
-        if self._reports.may_be_restored() and self._exclude_epoch != snapshot.record.epoch:
-            await self._check_founding_nodes()
-        self._exclude_epoch = snapshot.record.epoch
-        self._reports.operator_clock_offset_s = exclusion.unix_time_s - asyncio.get_running_loop().time()
-        if not self._reports.needs_recovery():
-            return RecoveryStatus(snapshot.state.is_skip_pending, [])
-        if new_ids := sorted(set(exclusion.hub_ids) - self._exclusions.list_hub_ids(snapshot.record)):
-            await self._exclusions.add_hubs(snapshot.record, new_ids)
+        if self._context.may_lack_revocations and self.is_outdated() and not survey.coverage.connected_ids:
+            # A restored core accepts a revoked operator's certificate, so that must not suffice to end its recovery.
+            raise RetryLaterError(REVOCATIONS_UNCONFIRMED)
+        is_blocked = self._writer.describe_missing_quorum() and not survey.excluded_ids.issuperset(exclusion.hub_ids)
+        if not (self.is_outdated() or is_blocked or self._is_recovery_due(base, survey)):
+            return RecoveryStatus(False, [])
+        if new_ids := sorted(set(exclusion.hub_ids) - self._excluded_ids):
+            self._excluded_ids.update(new_ids)
             self._context.log.emit_event("operator_command", operator=peer.node_id, command="exclude", hubs=new_ids)
-        reports = await self._reports.collect_reports(snapshot.record.epoch)
-        return RecoveryStatus(True, self._list_awaited_hubs(snapshot, reports))
+        survey = self._build_survey(base, self._client.answers)
+        return RecoveryStatus(True, [] if survey.is_sufficient(survey.coverage) else survey.list_awaited_hubs())

@@ -16,7 +16,7 @@ from cellcascade.core.recovery.duplicates import find_duplicate_generations
 from cellcascade.core.recovery.generation_fetcher import GenerationFetcher
 from cellcascade.core.recovery.hub_reports import HubReports, Report, list_majority_hubs
 from cellcascade.core.recovery.numbering import skip_issued_numbers
-from cellcascade.core.store import commands
+from cellcascade.generation import commands
 from cellcascade.core.store.ledger import Ledger
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.state import CoreState, Snapshot

@@ -4,7 +4,7 @@ import asyncio
 
 from msgspec.structs import replace
 
-from cellcascade.core.store.commands import VALIDATION
+from cellcascade.generation.commands import VALIDATION
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.replicated_blobs import Proposal

@@ -12,7 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from cellcascade.config.release import ReleaseSettings
-from cellcascade.core.store import commands
+from cellcascade.generation import commands
 from cellcascade.core.store.ancestry import apply_rollback, trace_ancestry
 from cellcascade.core.store.branches import add_branch_tip
 from cellcascade.core.store.interface import Record

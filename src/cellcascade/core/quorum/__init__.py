@@ -1,0 +1,1 @@
+"""Stores what the core commits at a quorum of the hubs."""

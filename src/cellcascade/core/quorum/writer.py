@@ -1,0 +1,185 @@
+"""Writes each release of a running core to the hubs, changes their set, and tells what a write quorum stores."""
+
+import asyncio
+import math
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass, field
+
+from cellcascade.core.polling import repeat_step
+from cellcascade.core.quorum.client import QuorumClient
+from cellcascade.core.store.leadership import Leadership
+from cellcascade.core.store.replica import Replica
+from cellcascade.core.store.state import CoreState, Snapshot
+from cellcascade.generation.manifest import HubSets
+from cellcascade.generation.quorum import MAX_HOLD_S, Coverage, Promise, Records, StoreRequest, get_hub_sets, list_members
+from cellcascade.generation.recovery_messages import CONFIRM_REQUEST, Confirmation
+from cellcascade.generation.signing import sign_record
+from cellcascade.link.identity.keyring import Keyring
+from cellcascade.link.rpc import Empty, Peer, RejectedError, RetryLaterError, Router
+from cellcascade.node.context import NodeContext
+from cellcascade.node.notifier import Notifier
+
+CONDITION_NAME = "no_hub_quorum"
+CONFIRMATION_HOLD_S = 1.0
+ABSENCE_POLL_COUNT = 6
+"""After a restart or a failover, the hubs need up to this many poll intervals to answer."""
+
+
+@dataclass
+class _Progress:
+    """What a write quorum has stored under one promise."""
+
+    promise: Promise = Promise()
+    sequence: int = 0
+    generations: set[int] = field(default_factory=set)
+
+
+class QuorumWriter:
+    def __init__(
+        self,
+        context: NodeContext,
+        router: Router,
+        replica: Replica,
+        leadership: Leadership,
+        client: QuorumClient,
+        keyring: Keyring,
+    ) -> None:
+        self.progress_changed = Notifier()
+        self._context = context
+        self._replica = replica
+        self._leadership = leadership
+        self._client = client
+        self._keyring = keyring
+        self._progress = _Progress()
+        self._blocked_since_s = math.inf
+        router.add_handler(CONFIRM_REQUEST, self._confirm_request)
+
+    async def run(self) -> None:
+        """Separate loops, because a download of weights must not delay the confirmation of a command."""
+        async with asyncio.TaskGroup() as tasks:
+            for step in (self._write_release, self._await_generations, self._change_hub_set):
+                tasks.create_task(repeat_step(self._context, step, "quorum_write_failed", self._create_wait()))
+
+    def is_release_stored(self, state: CoreState) -> bool:
+        return self._progress.promise == state.promise and self._progress.sequence >= state.release.sequence
+
+    def is_generation_stored(self, state: CoreState, number: int) -> bool:
+        """Return whether a write quorum stores generation `number`, and a release that names it."""
+        return self._progress.promise == state.promise and number in self._progress.generations
+
+    def describe_missing_quorum(self) -> str | None:
+        state, coverage = self._replica.snapshot.state, self._client.get_coverage()
+        hub_sets = get_hub_sets(state.release, self._context.fleet)
+        if state.promise.ballot and coverage.can_write(hub_sets):
+            return None
+        present_ids = coverage.writable_ids if state.promise.ballot else coverage.readable_ids
+        return (
+            f"waiting for {', '.join(key for key in list_members(hub_sets) if key not in present_ids) or 'the hubs'}: "
+            "commands are confirmed, and folds released, once half of the hubs store them; "
+            "if hubs are gone for good, run `cellcascade exclude HUB`"
+        )
+
+    def _create_wait(self) -> Callable[[float], Awaitable[object]]:
+        """Return a wait that ends at once if the release has changed since the previous one ended."""
+        sequence = 0
+
+        async def wait_for_release(timeout_s: float) -> None:
+            nonlocal sequence
+            replica = self._replica
+            await replica.snapshot_changed.wait_until(
+                lambda: replica.snapshot.state.release.sequence != sequence, timeout_s
+            )
+            sequence = replica.snapshot.state.release.sequence
+
+        return wait_for_release
+
+    async def _write_release(self) -> None:
+        now_s, unfilled = asyncio.get_running_loop().time(), self._client.list_unfilled_machines()
+        is_due = self._leadership.can_commit() and not self.is_release_stored(self._replica.snapshot.state)
+        problem = self.describe_missing_quorum() if self._leadership.can_commit() else None
+        self._blocked_since_s = min(self._blocked_since_s, now_s) if problem else math.inf
+        self._context.set_condition(CONDITION_NAME, problem if self._is_blocked() else None)
+        if unfilled and self._can_write():
+            await self._store_snapshot(await self._replica.read_snapshot(), unfilled=unfilled)
+        elif is_due:
+            await self._store_snapshot(self._replica.snapshot)
+
+    async def _await_generations(self) -> None:
+        for number in self._list_awaited_generations():
+            state = self._replica.snapshot.state
+            if number in self._list_awaited_generations() and not self.is_generation_stored(state, number):
+                await self._store_snapshot(self._replica.snapshot, (number,))
+
+    def _list_awaited_generations(self) -> list[int]:
+        release = self._replica.snapshot.state.release
+        return [number for number in (release.released, *release.pending_folds) if number]
+
+    async def _change_hub_set(self) -> None:
+        """Follow the fleet file. A new hub joins once it is connected, so it raises no quorum before it can count."""
+        base, fleet = self._replica.snapshot, self._context.fleet
+        if not self._can_write() or self._context.unlisted_hub_ids:
+            return
+        hub_sets = base.state.release.hub_sets
+        candidate_ids = {*list_members(hub_sets), *self._client.get_coverage().connected_ids}
+        target = tuple(sorted(candidate_ids & fleet.hubs_by_id.keys()))
+        if hub_sets == (target,):
+            return
+        changed: HubSets = (target,)
+        if hub_sets[1:] == (target,):
+            if not await self._store_snapshot(base, tuple(base.state.release.list_required_generations())):
+                return
+        elif hub_sets[0] != target:
+            changed = (hub_sets[0], target)
+        await self._replica.commit_state(base, base.state.update_release(hub_sets=changed))
+        self._context.log.emit_event("hub_set_changed", hub_sets=changed)
+
+    def _can_write(self) -> bool:
+        return self._leadership.can_commit() and self.describe_missing_quorum() is None
+
+    def _is_blocked(self) -> bool:
+        timeout_s = ABSENCE_POLL_COUNT * self._context.fleet.distribution.poll_interval_s
+        return asyncio.get_running_loop().time() > self._blocked_since_s + timeout_s
+
+    async def _store_snapshot(
+        self, snapshot: Snapshot, generations: tuple[int, ...] = (), unfilled: dict[str, int] | None = None
+    ) -> bool:
+        """Write the release of `snapshot`, and wait for `generations`. Return False if no quorum is connected."""
+        state, release = snapshot.state, snapshot.state.release
+        if not (state.promise.ballot and self._leadership.can_commit()):
+            return False
+        signed = snapshot.signed_release or sign_record(release, self._keyring)
+        self._client.set_records(records := Records(state.promise, state.min_generation, (signed,)))
+        if not self._can_write():
+            return False
+
+        def is_quorum(coverage: Coverage) -> bool:
+            return coverage.can_write(release.hub_sets)
+
+        # Hubs download no release that has no generation.
+        request = StoreRequest(records, 0, MAX_HOLD_S, release.sequence if release.head else 0, generations)
+        await self._client.store_records(request, is_quorum, unfilled or {})
+        if state.promise == self._replica.snapshot.state.promise:
+            old = self._progress if self._progress.promise == state.promise else _Progress(state.promise)
+            numbers = old.generations.union(generations).intersection(self._list_awaited_generations())
+            self._progress = _Progress(state.promise, max(old.sequence, release.sequence), numbers)
+            self.progress_changed.notify_waiters()
+        return True
+
+    async def _confirm_request(self, peer: Peer, request: Confirmation) -> Empty:
+        def is_stored() -> bool:
+            state = self._replica.snapshot.state
+            has_weights = not request.awaits_weights or self.is_generation_stored(state, state.release.released)
+            return has_weights and self.is_release_stored(state)
+
+        self._leadership.check_can_commit()
+        await self.progress_changed.wait_until(is_stored, CONFIRMATION_HOLD_S)
+        state = (await self._replica.read_snapshot()).state
+        self._leadership.check_can_commit()
+        if state.get_request_result(request.request_id) is None:
+            raise RejectedError("the core has since lost state; check the effect with `cellcascade status`")
+        if is_stored():
+            return Empty()
+        if self._is_blocked() and (problem := self.describe_missing_quorum()):
+            raise RejectedError(problem)
+        awaited = f"generation {state.release.released}" if request.awaits_weights else "its release"
+        raise RetryLaterError(f"fewer than half of the hubs have stored {awaited}")

@@ -25,9 +25,10 @@ def initialize_device(device: str) -> bool:
     """Return whether `device` exists. Loading the CUDA libraries later would stall a worker that is serving."""
     if device == "cpu":
         return True
-    if (torch.device(device).index or 0) >= torch.cuda.device_count() or not torch.cuda.is_available():
+    if not torch.cuda.is_available():
         return False
-    torch.backends.cudnn.allow_tf32 = False  # Convolutions would otherwise have a reduced precision.
+    # TF32 is the default for convolutions, and TORCH_ALLOW_TF32_CUBLAS_OVERRIDE makes it that for products.
+    torch.backends.cudnn.allow_tf32 = torch.backends.cuda.matmul.allow_tf32 = False
     _initialize_cublas(device)
     return True
 

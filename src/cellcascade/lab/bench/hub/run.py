@@ -100,8 +100,10 @@ class HubResult(msgspec.Struct):
 
 
 def measure_hub(case: Case, step_duration_s: float, gpu_device: str) -> HubResult:
-    if case.model.hub_precision == "float16" and open_gpu_device(gpu_device) is None:
-        raise InputError(f"this benchmark needs the `gpu` extra and the device {gpu_device}")
+    if case.model.hub_precision == "float16":
+        if (opened_device := open_gpu_device(gpu_device)) is None:
+            raise InputError(f"this benchmark needs the `gpu` extra and the device {gpu_device}")
+        gpu_device = opened_device  # The child processes inherit the selection.
     peers = [system for system in case.initial_rates if system != "cellcascade"]
     if not all(map(importlib.util.find_spec, peers)):
         print('The peers are not installed, so there is no ratio. Run: pip install ".[peers]"', file=sys.stderr)

@@ -30,6 +30,7 @@ from cellcascade.errors import InputError
 from cellcascade.generation.history import ReleaseRecord
 from cellcascade.generation.manifest import GenerationKind, Manifest, ModelRef, Release, Signed
 from cellcascade.generation.model_store import save_model
+from cellcascade.generation.provenance import Provenance
 from cellcascade.generation.signing import compute_manifest_hash, renew_signature, sign_record
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import CallError, Peer, RetryLaterError, Router, Transport
@@ -88,6 +89,8 @@ class Successor:
     hub_patch: bytes | None = None
     receipt: Receipt = field(default_factory=Receipt)
     restores: int | None = None
+    provenance: Provenance | None = None
+    """By default, that of `patch_base`."""
     request_id: str | None = None
 
 
@@ -105,6 +108,8 @@ class Replica:
         self.snapshot_changed = Notifier()
         self.horizons: dict[str, int] = {}
         """By hub ID: the horizon for the next ledger."""
+        self.check_format: Callable[[], None] = lambda: None
+        """Raises RetryLaterError while a core node could not decode a commit."""
         self.blobs = ReplicatedBlobs(context, transport, router)
         self._context = context
         self._store = store
@@ -174,6 +179,7 @@ class Replica:
 
     async def commit_state(self, base: Snapshot, state: CoreState) -> None:
         """Replace `base` with `state`, whose blobs are already replicated, or raise ConflictError."""
+        self.check_format()
         for number in base.expired_tips:  # Logged first, because the process may end just after the commit.
             self._context.log.emit_event("branch_expired", generation=number, kept=state.release.branch_tips)
         previous = self.snapshot.state
@@ -275,6 +281,7 @@ class Replica:
             receipt=compute_blob_ref(receipt_data),
             ledger=compute_blob_ref(ledger_data),
             has_exact_ledger=True,
+            provenance=successor.provenance or (patch_base.provenance if patch_base else Provenance()),
         )
         record = ReleaseRecord(
             generation=number,

@@ -47,7 +47,7 @@ def remove_catch_up(monkeypatch):
         return {}
 
     monkeypatch.setattr(DeltaReplica, "_read_both_peers", read_no_peer)
-    favor_fault(monkeypatch, FaultInjector._leave_outdated_majority)
+    favor_fault(monkeypatch, site_faults.leave_outdated_majority)
 
 
 def remove_generation_pin(monkeypatch):
@@ -74,13 +74,13 @@ def remove_core_watermark(monkeypatch):
         return record
 
     monkeypatch.setattr(WatermarkedFile, "read_record", trust_record)
-    favor_fault(monkeypatch, FaultInjector._restore_core)
+    favor_fault(monkeypatch, site_faults.restore_core)
 
 
 def remove_branch_retention(monkeypatch):
     """A hub offers the core only its newest generation."""
     monkeypatch.setattr(GenerationRetention, "list_offers", lambda self: dict(sorted(self.get_lineages().items())[-1:]))
-    favor_fault(monkeypatch, FaultInjector._restore_core)
+    favor_fault(monkeypatch, site_faults.restore_core)
 
 
 def remove_ledger_transfer(monkeypatch):
@@ -88,7 +88,7 @@ def remove_ledger_transfer(monkeypatch):
     monkeypatch.setattr("cellcascade.core.store.replica.Replica.read_ledger", read_core_ledger)
     retain = adoption._retain_generations
     monkeypatch.setattr(adoption, "_retain_generations", lambda *arguments: retain(*arguments[:-1], Ledger()))
-    favor_fault(monkeypatch, FaultInjector._restore_core)
+    favor_fault(monkeypatch, site_faults.restore_core)
 
 
 async def read_core_ledger(replica, base, manifest):

@@ -15,6 +15,8 @@ Promise = Literal[
     "convergence",
     "link_budget",
 ]
+SimulatedPromise = Literal["command_durability"]
+"""Only the simulation checks it, so a lab report has no count for it."""
 MAX_EXAMPLES = 12
 
 
@@ -22,10 +24,10 @@ class Violations(msgspec.Struct):
     counts: dict[str, int] = msgspec.field(default_factory=lambda: dict.fromkeys(get_args(Promise), 0))
     examples: dict[str, list[str]] = {}
 
-    def add_violation(self, promise: Promise, message: str, count: int = 1) -> None:
+    def add_violation(self, promise: Promise | SimulatedPromise, message: str, count: int = 1) -> None:
         self.merge_violations(Violations({promise: count}, {promise: [message]}))
 
     def merge_violations(self, other: "Violations") -> None:
         for promise, messages in other.examples.items():
-            self.counts[promise] += other.counts[promise]
+            self.counts[promise] = self.counts.get(promise, 0) + other.counts[promise]
             self.examples[promise] = (self.examples.get(promise, []) + messages)[:MAX_EXAMPLES]

@@ -8,6 +8,7 @@ import numpy as np
 
 from cellcascade.lab.checker.deltas import DeltaChecker
 from cellcascade.lab.checker.generations import GenerationChecker
+from cellcascade.lab.simulation.command_checker import CommandChecker
 from cellcascade.lab.simulation.history import SimulatedHistory
 from cellcascade.lab.simulation.network import VirtualNetwork
 from cellcascade.model.serving.gate import ConfidenceGate
@@ -25,10 +26,18 @@ class SimulationChecker:
         self.saved_ids: set[str] = set()
         """The deltas that a hub has acknowledged, even if their tower has not received that response."""
         self.folded_ids: set[str] = set()
+        self.lost_ids: set[str] = set()
+        """The deltas whose hub site was destroyed, and whose tower lost files before another hub had saved them."""
+        self.commands = CommandChecker(self.archive.get_lineage)
         self.decisions: list[tuple[str, LabelledRows, Records]] = []
         self.served_generations: dict[str, int] = {}
         """The newest generation that each tower's or hub machine's current process serves."""
-        self._loop = network.loop
+        self._loop, self._nodes = network.loop, network.nodes
+        self._base_generations: dict[str, int] = {}
+        self._intact_ids: defaultdict[str, set[str]] = defaultdict(set)
+        """By tower, the deltas that it has sealed since it last lost files."""
+        self._destroyed_ids: set[str] = set()
+        """The deltas that a destroyed hub site held, and that no hub has saved since."""
         self._add_violation = self.violations.add_violation
         self._decision_generations: defaultdict[str, int] = defaultdict(int)
         self._served_hashes: dict[int, str] = {}
@@ -64,6 +73,16 @@ class SimulationChecker:
                 self.acknowledged_ids.add(event["delta_id"])
             case "delta_saved":
                 self.saved_ids.add(event["delta_id"])
+                self._destroyed_ids.discard(event["delta_id"])
+            case "delta_sealed":
+                self._intact_ids[node_id].add(event["delta_id"])
+            case "delta_admitted":
+                self._base_generations[event["delta_id"]] = event["base_generation"]
+            case "disk_damaged":
+                self.lost_ids |= self._intact_ids.pop(node_id, set()) & self._destroyed_ids
+            case "machine_destroyed":
+                self._destroyed_ids.update(self._nodes[node_id].disk.list_files("deltas"))
+                self.lost_ids |= self._destroyed_ids.difference(*self._intact_ids.values())
             case "delta_refused":
                 self.refused_ids.add(event["delta_id"])
 
@@ -91,13 +110,21 @@ class SimulationChecker:
     def list_decided_ids(self) -> set[str]:
         return self.acknowledged_ids | self.saved_ids | self.refused_ids | self.folded_ids
 
+    def list_unfolded_ids(self) -> set[str]:
+        return self.acknowledged_ids - self.folded_ids - self.lost_ids
+
+    def count_unfolded_lineages(self) -> int:
+        """Return the number of lineages with an admitted delta that has yet to be folded."""
+        delta_ids = self._base_generations.keys() - self.folded_ids - self.refused_ids
+        return len({self.archive.get_lineage(self._base_generations[delta_id]) for delta_id in delta_ids})
+
     def count_archived_deltas(self) -> int:
         """Return the number of deltas that are only in archived branches beyond `release.retained_branches`."""
         return len(self.folded_ids - self._list_delta_ids(self.archive.list_ancestors(self.archive.state.retained)))
 
     def check_final_state(self) -> None:
         self.read_head()
-        self._history.build_index()
+        self._history.build_index(self.lost_ids - self.folded_ids)
         deltas, generations = DeltaChecker(self._history), GenerationChecker(self._history)
         deltas.check_durability()
         deltas.check_staleness()

@@ -1,12 +1,12 @@
 """Records a simulated run in the form that the lab's checkers read."""
 
 import contextlib
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 from typing import Any
 
 import msgspec
 
-from cellcascade.config.fleet import Fleet
+from cellcascade.config.fleet import Fleet, Role
 from cellcascade.core.store.checkpoint import CheckpointFile
 from cellcascade.core.store.replica import decode_manifest_list
 from cellcascade.core.store.state import CoreState
@@ -71,6 +71,10 @@ class SimulatedArchive(Archive):
         self.state = state
         return state.release.head
 
+    def get_lineage(self, number: int) -> int:
+        """Return the lineage of the last proposal of generation `number`, or 0 if there is none."""
+        return next((item.lineage for item in reversed(self._proposals.values()) if item.number == number), 0)
+
     def _read_file(self, name: str, sha256: str) -> memoryview:
         sources = (self._blobs, *(node.archive.files for node in self._nodes.values()))
         return memoryview(next(files[name] for files in sources if name in files))
@@ -106,9 +110,14 @@ class SimulatedHistory(History):
             if data is None or compute_blob_ref(data).sha256 != event.sha256:
                 self._unsynced_indices.add(event.monotonic_ns)
 
-    def build_index(self) -> None:
+    def build_index(self, lost_ids: Container[str]) -> None:
+        """Omit the acknowledgements of `lost_ids`. Add the hubs that the fleet had only later to `fleet`."""
+        machines = [node.context for node in self._nodes.values() if node.identity.role is Role.HUB]
+        hubs = {hub.id: hub for hub in (context.fleet.get_hub(context.node_id) for context in machines)}
+        self.fleet = msgspec.structs.replace(self.fleet, hubs=tuple(hubs.values()))
+        events = (item for item in self.events if item.event != "delta_acknowledged" or item.delta_id not in lost_ids)
         permanent_fault = FaultRow("partition", list(self._nodes), 0, self.events[-1].time_s, "")
-        self.index = EventIndex(self.events, [permanent_fault])
+        self.index = EventIndex(events, [permanent_fault])
 
     def list_restorable_generations(self) -> set[int]:
         """Return the generations whose models and ledger are intact: on the core's disks, or as an archived tip."""

@@ -32,6 +32,8 @@ class VirtualNetwork:
         """Probability, for each message, of loss, of duplication and of a delay of up to MAX_DELAY_S."""
         self.has_core_archive = True
         """Whether core nodes start with `--archive`. Towers always do, because the checker reads their deltas there."""
+        self.persistent_watermark_share = 0.0
+        """The probability that a new node has a persistent watermark."""
 
     def add_node(self, node_id: str, run_daemon: Callable[["VirtualNode"], Coroutine[Any, Any, None]]) -> "VirtualNode":
         """Add a node with empty disks, and start it."""
@@ -66,17 +68,39 @@ class VirtualNode(Transport):
         self.identity = Peer(node_id, network.fleet.get_role(node_id) or Role.OPERATOR)
         self.disk = VirtualDisk()
         self.watermark = VirtualDisk()
-        self.has_persistent_watermark = False
+        share = network.persistent_watermark_share
+        self.has_persistent_watermark = share > 0 and network.loop.random.random() < share
         self.archive = VirtualDisk()
         self.clock_error_s = 0.0
         self.boot_count = 0
+        self.open_handler_count = 0
+        """The number of this node's requests that peers are handling."""
+        self.last_served_s = network.loop.time()
+        """When this node last sent a request, or a peer last finished one."""
+        self._is_decommissioned = False
         self._run_daemon = run_daemon
         self._start_process()
 
     def restart(self) -> None:
         """Replace the process, which need not be alive, with a new one."""
         self.process.kill()
+        if not self._is_decommissioned:
+            self._start_process()
+
+    def decommission(self) -> None:
+        """Stop the node and erase its disks. No restart has an effect until `install_replacement`."""
+        self.power_off()
+        self._is_decommissioned = True
+        self.disk, self.watermark = VirtualDisk(), VirtualDisk()
+
+    def install_replacement(self) -> None:
+        self.decommission()
+        self._is_decommissioned = False
         self._start_process()
+
+    def reload_fleet(self) -> None:
+        if self.context.fleet is not (fleet := self._select_fleet()):
+            self.context.set_fleet(fleet)
 
     def get_unix_time_s(self) -> float:
         return EPOCH_ORIGIN_UNIX_S + self.network.loop.time() + self.clock_error_s
@@ -103,12 +127,17 @@ class VirtualNode(Transport):
                 response.set_result(outcome)
 
         async def serve_request(router: Router) -> None:
+            self.open_handler_count += 1
             try:
-                if self.identity.role is Role.CORE and node_id not in network.nodes[peer_id].context.fleet.cores_by_id:
+                is_listed = network.nodes[peer_id].context.fleet.get_role(node_id) is not None
+                if self.identity.role in (Role.CORE, Role.HUB) and not is_listed:
                     raise RetryLaterError(UNLISTED_NODE_ERROR.format(node_id))
                 outcome: bytes | CallError = await router.dispatch_request(self.identity, name, body)
             except CallError as error:
                 outcome = type(error)(str(error))
+            finally:
+                self.open_handler_count -= 1
+                self.last_served_s = network.loop.time()
             network.send_message(peer_id, node_id, lambda: deliver_response(outcome))
 
         def deliver_request() -> None:
@@ -116,6 +145,7 @@ class VirtualNode(Transport):
             if peer.process.is_alive:
                 peer.process.spawn_task(serve_request(peer.router))
 
+        self.last_served_s = network.loop.time()
         network.send_message(node_id, peer_id, deliver_request)
         timer = network.loop.call_later(timeout_s, lambda: deliver_response(UnreachableError(f"{peer_id} timed out")))
         try:
@@ -126,12 +156,18 @@ class VirtualNode(Transport):
             raise outcome
         return outcome
 
+    def _select_fleet(self) -> Fleet:
+        """A removed hub machine keeps its last fleet file."""
+        fleet = self.network.fleet
+        is_removed = self.identity.role is Role.HUB and self.identity.node_id not in fleet.machines_by_id
+        return self.context.fleet if is_removed else fleet
+
     def _start_process(self) -> None:
         node_id, loop = self.identity.node_id, self.network.loop
         log, random = EventLog(node_id, self._emit_event), Random(loop.random.getrandbits(64))
         has_archive = self.network.has_core_archive or node_id not in self.network.fleet.cores_by_id
         archive = self.archive if has_archive else None
-        self.context = NodeContext(node_id, self.network.fleet, self.disk, log, random, archive)
+        self.context = NodeContext(node_id, self._select_fleet(), self.disk, log, random, archive)
         self.context.watermark, self.context.has_persistent_watermark = self.watermark, self.has_persistent_watermark
         self.context.get_unix_time_s = self.get_unix_time_s
         self.router = Router()

@@ -14,6 +14,8 @@ LONG_SEED_INTERVAL = 100
 """Each seed that ends in 99 runs for days at the production period. The others run for minutes at a short period."""
 LONG_DURATION_S = 2 * 86_400
 SHORT_PERIOD_COUNT = 16
+MAX_HUB_COUNT = 5
+FIRST_EXTENDED_SEED = 100
 HOST = "virtual"
 
 
@@ -24,6 +26,9 @@ class Plan:
     """The length of the phase with faults and new deltas."""
     has_core_archive: bool
     """If not, as by default, the core sites get an archive only if they report `branch_limit` after the faults."""
+    persistent_watermark_share: float
+    is_extended: bool
+    """Whether the run has the faults and checks that known bugs fail. The test suite needs seeds without them."""
 
     @property
     def period_s(self) -> float:
@@ -34,6 +39,10 @@ class Plan:
         return self.fleet.distribution.poll_interval_s
 
 
+def build_hub(index: int) -> Hub:
+    return Hub(f"hub-{index}", tuple(HubMachine(id=f"hub-{index}-{letter}", host=HOST) for letter in "abc"))
+
+
 def draw_plan(seed: int) -> Plan:
     random = Random(f"plan {seed}")
     is_long = seed % LONG_SEED_INTERVAL == LONG_SEED_INTERVAL - 1
@@ -41,10 +50,9 @@ def draw_plan(seed: int) -> Plan:
     cores = [
         CoreNode(id=core_id, host=HOST, witness=core_id == "witness") for core_id in ("core-a", "core-b", "witness")
     ]
-    hubs = [
-        Hub(f"hub-{index}", tuple(HubMachine(id=f"hub-{index}-{letter}", host=HOST) for letter in "abc"))
-        for index in range(random.choice((1, 1, 2)))
-    ]
+    is_extended = seed >= FIRST_EXTENDED_SEED
+    hub_counts = (1, 1, 1, 2, 2, 2, 3, 3, 3, 4, MAX_HUB_COUNT) if is_extended else (1, 1, 2)
+    hubs = [build_hub(index) for index in range(random.choice(hub_counts))]
     towers = [Tower(id=f"tower-{index}", hub=hubs[index % len(hubs)].id) for index in range(random.randint(2, 5))]
     fleet = Fleet(
         format_version=FLEET_FORMAT_VERSION,
@@ -80,4 +88,5 @@ def draw_plan(seed: int) -> Plan:
         ),
         telemetry=TelemetrySettings(report_interval_s=4 * poll_s),
     )
-    return Plan(fleet, LONG_DURATION_S if is_long else SHORT_PERIOD_COUNT * period_s, random.random() < 0.5)
+    duration_s = LONG_DURATION_S if is_long else SHORT_PERIOD_COUNT * period_s
+    return Plan(fleet, duration_s, random.random() < 0.5, random.choice((0, 0, 0.5, 1)), is_extended)

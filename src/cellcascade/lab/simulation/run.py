@@ -9,19 +9,25 @@ from typing import Any
 
 from cellcascade.admin.core_client import CoreClient
 from cellcascade.core.store.branch_limit import CONDITION_NAME as BRANCH_LIMIT_CONDITION
+from cellcascade.generation.manifest import Release
 from cellcascade.lab.checker.violations import Violations
 from cellcascade.lab.simulation.checker import SimulationChecker
 from cellcascade.lab.simulation.daemons import SimulatedTower, run_simulated_core, run_simulated_hub
-from cellcascade.lab.simulation.faults import FaultInjector, delete_unreadable_deltas, delete_unreadable_verdicts
+from cellcascade.lab.simulation.fault_model import FaultModel
+from cellcascade.lab.simulation.faults import FaultInjector
 from cellcascade.lab.simulation.loop import VirtualLoop
 from cellcascade.lab.simulation.network import MAX_DELAY_S, VirtualNetwork
+from cellcascade.lab.simulation.operator import OPERATOR_ID, SimulatedOperator
 from cellcascade.lab.simulation.plan import draw_plan
+from cellcascade.lab.simulation.runbook import delete_unreadable_deltas, delete_unreadable_verdicts
 from cellcascade.lab.simulation.store import Clusters
 from cellcascade.lab.simulation.workload import create_model_pair
 from cellcascade.node.log import LogSink
 from cellcascade.protocol.client import Source
 
 CONVERGENCE_LIMIT_S = 30 * 60
+MAX_COMMAND_RETURN_POLLS = 120
+"""After the faults, the number of poll intervals in which the core must get back the commands of excluded hubs."""
 
 
 @dataclass(frozen=True)
@@ -47,13 +53,13 @@ class Simulation:
         self._loop = VirtualLoop(seed)
         self._network = VirtualNetwork(self._loop, self._plan.fleet, self._handle_event)
         self._network.has_core_archive = self._plan.has_core_archive
+        self._network.persistent_watermark_share = self._plan.persistent_watermark_share
         self._checker = SimulationChecker(self._network)
         self._convergence_s = 0.0
         self._recovery_count = 0
         self._add_nodes()
-        operator_node = self._network.add_node("operator", lambda node: asyncio.sleep(0))
-        self._operator = CoreClient(self._plan.fleet, operator_node, timeout_s=1)
-        self._faults = FaultInjector(self._plan, self._network, self._operator)
+        self._operator = SimulatedOperator(self._network, self._checker.commands)
+        self._faults = FaultInjector(FaultModel(self._plan, self._network, self._operator))
 
     def run(self) -> SeedResult:
         checker, error = self._checker, None
@@ -68,6 +74,8 @@ class Simulation:
             "deltas_acknowledged": len(checker.acknowledged_ids),
             "deltas_folded": len(checker.folded_ids),
             "deltas_archived": checker.count_archived_deltas(),
+            "deltas_lost": len((checker.lost_ids & checker.acknowledged_ids) - checker.folded_ids),
+            "commands_confirmed": checker.commands.count_confirmed_commands(),
             "core_recoveries": self._recovery_count,
             "deltas_refused": len(checker.refused_ids),
             "decisions": sum(len(records) for *_, records in checker.decisions),
@@ -93,12 +101,13 @@ class Simulation:
         self._faults.handle_event(event)
 
     async def _run_phases(self) -> None:
-        first_operator = CoreClient(self._plan.fleet, self._network.nodes["operator"], CONVERGENCE_LIMIT_S)
+        first_operator = CoreClient(self._plan.fleet, self._network.nodes[OPERATOR_ID], CONVERGENCE_LIMIT_S)
         await first_operator.publish_models(create_model_pair(hidden_width=24))
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout_at(self._plan.fault_duration_s):
+            async with asyncio.timeout_at(self._plan.fault_duration_s), asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._monitor_commands())
                 await self._faults.run()
-        self._handle_event({"event": "faults_ended", "node": "operator"})
+        self._handle_event({"event": "faults_ended", "node": OPERATOR_ID})
         await asyncio.sleep(MAX_DELAY_S)  # A delayed message may still commit a generation.
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(CONVERGENCE_LIMIT_S):
@@ -106,6 +115,9 @@ class Simulation:
                     await asyncio.sleep(self._plan.poll_interval_s)
         if self._checker.read_head() == 0:  # The core lost its disks, and every hub with a generation was excluded.
             await first_operator.publish_models(create_model_pair(hidden_width=24), may_be_first=False)
+        if release := await self._check_final_commands():
+            for number in release.pinned:  # Hubs hold their deltas while the core lacks a pinned generation.
+                await first_operator.set_pinned(number, False)
         first_operator.requires_hub = False  # The convergence check covers hubs that do not connect.
         await first_operator.set_paused(False)
         remaining_s = self._plan.fault_duration_s + CONVERGENCE_LIMIT_S - self._loop.time()
@@ -114,11 +126,34 @@ class Simulation:
             archive_task = asyncio.create_task(self._add_archive_at_branch_limit())
             table_deletion = self._loop.call_later(CONVERGENCE_LIMIT_S / 6, delete_unreadable_verdicts, self._network)
             deletion = asyncio.create_task(self._delete_unreadable_deltas())
-            await self._wait_until_empty(self._list_unfinished_work, CONVERGENCE_LIMIT_S + 3 * self._plan.period_s)
+            period_count = 3 + self._checker.count_unfolded_lineages()  # A period folds one replaced lineage.
+            timeout_s = CONVERGENCE_LIMIT_S + period_count * self._plan.period_s
+            await self._wait_until_empty(self._list_unfinished_work, timeout_s)
             archive_task.cancel()
             table_deletion.cancel()
             deletion.cancel()
         self._checker.check_final_state()
+
+    async def _monitor_commands(self) -> None:
+        while self._plan.is_extended:
+            await asyncio.sleep(self._loop.random.uniform(0, self._plan.period_s / 2))
+            start_s = self._loop.time()
+            if release := await self._operator.read_release():
+                for problem in self._checker.commands.list_lost_commands(release, start_s):
+                    self._checker.violations.add_violation("command_durability", f"at {start_s:.3f} s, {problem}")
+
+    async def _check_final_commands(self) -> Release | None:
+        """Return the core's release once it has every confirmed command; None if the core accepts no command."""
+        problems, release = [], None
+        for _ in range(MAX_COMMAND_RETURN_POLLS):
+            if release := await self._operator.read_release():
+                problems = self._checker.commands.list_lost_commands(release, self._loop.time(), are_hubs_back=True)
+                if not problems or not self._plan.is_extended:
+                    return release
+            await asyncio.sleep(self._plan.poll_interval_s)
+        for problem in problems:
+            self._checker.violations.add_violation("command_durability", f"after the faults, {problem}")
+        return release
 
     async def _add_archive_at_branch_limit(self) -> None:
         """Restart the core nodes with an archive once one of them reports the condition that asks for it."""
@@ -152,7 +187,8 @@ class Simulation:
         """With `allows_trial`, a tower outside the head's trial serves the released generation instead of the head."""
         if not (head := self._checker.read_head()):
             return ["the core has no current generation"]
-        fleet, served, release = self._plan.fleet, self._checker.served_generations, self._checker.archive.state.release
+        fleet, served = self._network.fleet, self._checker.served_generations
+        release = self._checker.archive.state.release
         expected = dict.fromkeys((*fleet.machines_by_id, *fleet.towers_by_id), head)
         if allows_trial and release.canary:
             expected |= {tower_id: release.get_target(tower_id) for tower_id in fleet.towers_by_id}
@@ -164,13 +200,13 @@ class Simulation:
 
     def _list_unfinished_work(self) -> list[str]:
         problems = self._list_outdated_nodes(allows_trial=False)
-        unfolded_ids = self._checker.acknowledged_ids - self._checker.folded_ids
+        unfolded_ids = self._checker.list_unfolded_ids()
         problems += [f"{delta_id} is in no generation that can be restored" for delta_id in sorted(unfolded_ids)[:1]]
         return problems + [
             f"{node_id} still stores {directory}/{name}"
-            for node_id, node in self._network.nodes.items()
+            for node_id in self._network.fleet.node_ids
             for directory in ("outbox", "deltas")
-            for name in node.disk.list_files(directory)[:1]
+            for name in self._network.nodes[node_id].disk.list_files(directory)[:1]
         ]
 
 

@@ -1,0 +1,73 @@
+"""Checks that no confirmed command is lost, from what the operator sends and gets back."""
+
+import math
+from collections import defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from cellcascade.generation.manifest import Release
+from cellcascade.lab.simulation.network import MAX_DELAY_S, VirtualNode
+
+MODELS = "models"
+PAUSE = "pause"
+EXCLUSION = "exclusion"
+
+
+def format_pin_subject(generation: int) -> str:
+    return f"pin {generation}"
+
+
+@dataclass
+class Command:
+    value: int
+    """For MODELS, the generation that the command has created. For the pause and a pin, whether it sets that."""
+    client: VirtualNode
+    """The operator's process, which runs only this command."""
+    start_s: float
+    confirmed_s: float = math.inf
+
+    def may_follow(self, time_s: float) -> bool:
+        """Return whether the command can have taken effect after `time_s`. A timeout does not stop its handlers."""
+        if self.confirmed_s < math.inf:
+            return self.confirmed_s >= time_s
+        return self.client.open_handler_count > 0 or self.client.last_served_s + MAX_DELAY_S >= time_s
+
+
+class CommandChecker:
+    """Each subject is a linearizable register. Of the models, only a lower bound is checked: they also change alone."""
+
+    def __init__(self, get_lineage: Callable[[int], int]) -> None:
+        self.commands: defaultdict[str, list[Command]] = defaultdict(list)
+        self._get_lineage = get_lineage
+        self._waived_until_s = -math.inf
+
+    def count_confirmed_commands(self) -> int:
+        return sum(item.confirmed_s < math.inf for commands in self.commands.values() for item in commands)
+
+    def waive_excluded_commands(self) -> None:
+        """An excluded hub is gone, and with it possibly the commands from before the last exclusion."""
+        self._waived_until_s = self.commands[EXCLUSION][-1].client.last_served_s
+
+    def list_lost_commands(self, release: Release, read_start_s: float, *, are_hubs_back: bool = False) -> list[str]:
+        """`release` is what a core that accepts commands has returned for a query sent at `read_start_s`.
+
+        A command from before an exclusion may be missing until `are_hubs_back`.
+        """
+        problems = []
+        for subject, commands in self.commands.items():
+            confirmed = [item for item in commands if self._waived_until_s < item.start_s <= item.confirmed_s]
+            confirmed = [item for item in confirmed if item.confirmed_s < read_start_s]
+            if not confirmed or subject == EXCLUSION:
+                continue
+            last = max(confirmed, key=lambda item: item.value if subject == MODELS else item.start_s)
+            if not are_hubs_back and any(item.may_follow(last.start_s) for item in self.commands.get(EXCLUSION, [])):
+                continue
+            if subject == MODELS:
+                actual = self._get_lineage(release.released)
+                is_lost = actual < last.value
+            else:
+                actual = release.paused if subject == PAUSE else subject in map(format_pin_subject, release.pinned)
+                is_lost = not any(item.value == actual and item.may_follow(last.start_s) for item in commands)
+            if is_lost:
+                problems.append(f"{subject} is {actual}; {last.value} was confirmed at {last.confirmed_s:.3f} s")
+        return problems

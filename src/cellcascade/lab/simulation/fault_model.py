@@ -1,0 +1,149 @@
+"""The limits on simultaneous disk losses, and the steps of which the faults consist."""
+
+import asyncio
+import contextlib
+import itertools
+import math
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+from cellcascade.config.fleet import Hub, Role
+from cellcascade.lab.simulation.network import VirtualNetwork, VirtualNode
+from cellcascade.lab.simulation.operator import SimulatedOperator
+from cellcascade.lab.simulation.plan import Plan
+
+MIN_REDUNDANT_HUB_COUNT = 3
+"""From this number of hubs on, two of them store each record of the core, so one may be lost together with it."""
+
+
+class FaultModel:
+    """While a hub machine's disk is being recovered, neither that hub nor the core loses one, and the reverse.
+
+    The core and the towers may lose any number of disks. One hub site at a time may be destroyed: in a fleet of fewer
+    than MIN_REDUNDANT_HUB_COUNT hubs, only while the core has its disks.
+    """
+
+    def __init__(self, plan: Plan, network: VirtualNetwork, operator: SimulatedOperator) -> None:
+        self.plan = plan
+        self.network = network
+        self.operator = operator
+        self.random = network.loop.random
+        self._old_disks: dict[VirtualNode, list[dict[str, bytes]]] = {}
+        self._damaged_nodes: set[VirtualNode] = set()
+        self._destroyed_nodes: set[VirtualNode] = set()
+        """The machines of a destroyed site whose replacements have yet to recover and load a generation."""
+        self._committed_hub_count = len(plan.fleet.hubs)
+        """The size of the set of hubs that the core used for its last commit."""
+
+    def list_nodes(self, role: Role | None = None) -> list[VirtualNode]:
+        """Return the nodes in the current fleet file, or those with `role`."""
+        nodes = map(self.network.nodes.__getitem__, self.network.fleet.node_ids)
+        return [node for node in nodes if role in (None, node.identity.role)]
+
+    def list_machines(self, hubs: Iterable[Hub]) -> list[VirtualNode]:
+        return [self.network.nodes[machine.id] for hub in hubs for machine in hub.machines]
+
+    def list_group(self, node: VirtualNode) -> list[VirtualNode]:
+        """Return the core nodes, or the machines of the node's hub."""
+        if node.identity.role is Role.CORE:
+            return self.list_nodes(Role.CORE)
+        return self.list_machines([node.context.fleet.get_hub(node.context.node_id)])
+
+    def handle_event(self, event: dict[str, Any]) -> None:
+        node = self.network.nodes[event["node"]]
+        if event["event"] == "generation_committed":
+            self._damaged_nodes -= set(self.list_group(node))
+            self._committed_hub_count = len(node.context.fleet.hubs)
+            self._destroyed_nodes = {
+                other for other in self._destroyed_nodes if other.context.node_id in node.context.fleet.machines_by_id
+            }
+        elif event["event"] == "recovery_finished" and node.identity.role is Role.HUB:
+            self._damaged_nodes.discard(node)
+        elif event["event"] == "generation_loaded" and node not in self._damaged_nodes:
+            self._destroyed_nodes.discard(node)
+
+    def emit_event(self, name: str, node: VirtualNode, **fields: Any) -> None:
+        self.network.log_sink({"event": name, "node": node.context.node_id, **fields})
+
+    def copy_disks(self) -> None:
+        """Keep the present files of each node, for later restores."""
+        for node in self.list_nodes():
+            self._old_disks[node] = [*self._old_disks.get(node, [{}])[-15:], dict(node.disk.files)]
+
+    async def wait_random_duration(self) -> None:
+        """Wait for a log-uniform time: usually up to 6 periods, and sometimes up to most of the run."""
+        max_s = 6 * self.plan.period_s if self.random.random() < 0.9 else self.plan.fault_duration_s
+        await asyncio.sleep(math.exp(self.random.uniform(math.log(self.plan.poll_interval_s / 50), math.log(max_s))))
+
+    async def wait_periods(self, min_count: float, max_count: float) -> None:
+        await asyncio.sleep(self.plan.period_s * self.random.uniform(min_count, max_count))
+
+    @contextlib.contextmanager
+    def power_off(self, nodes: Iterable[VirtualNode]) -> Iterator[None]:
+        running_nodes = [node for node in nodes if node.process.is_alive]
+        for node in running_nodes:
+            node.power_off()
+        try:
+            yield
+        finally:
+            for node in running_nodes:
+                node.restart()
+
+    @contextlib.contextmanager
+    def block_traffic(self, inside: list[VirtualNode], outside: list[VirtualNode]) -> Iterator[None]:
+        """Block one direction or both."""
+        outbound = [
+            (a.context.node_id, b.context.node_id) for a, b in itertools.product(inside, outside) if b not in inside
+        ]
+        inbound = [(destination_id, source_id) for source_id, destination_id in outbound]
+        pairs = self.random.choice((outbound, inbound, outbound + inbound))
+        self.network.blocked_pairs.update(pairs)
+        try:
+            yield
+        finally:
+            self.network.blocked_pairs.subtract(pairs)
+
+    def admit_damage(self, node: VirtualNode) -> bool:
+        """Return whether the fault model permits `node` to lose files now. If so, it counts as damaged."""
+        if node.identity.role is Role.CORE:
+            sources = set(self.list_nodes(Role.HUB)) - self._destroyed_nodes
+            if sources & self._damaged_nodes or (self._destroyed_nodes and not self._has_redundant_hubs()):
+                return False
+        elif node.identity.role is Role.HUB:
+            sources = {*self.list_group(node), *self.list_nodes(Role.CORE)} - {node}
+            if sources & self._damaged_nodes:
+                return False
+        self._damaged_nodes.add(node)
+        self.emit_event("disk_damaged", node)
+        return True
+
+    def admit_destruction(self, hub: Hub) -> bool:
+        """Like `admit_damage`, for all machines of `hub`. No copy of their disks survives."""
+        is_core_damaged = not self._damaged_nodes.isdisjoint(self.list_nodes(Role.CORE))
+        if self._destroyed_nodes or (is_core_damaged and not self._has_redundant_hubs()):
+            return False
+        for node in self.list_machines([hub]):
+            self._damaged_nodes.add(node)
+            self._destroyed_nodes.add(node)
+            self._old_disks.pop(node, None)
+            self.emit_event("machine_destroyed", node)
+        return True
+
+    def replace_files(self, node: VirtualNode) -> None:
+        """Leave the stopped `node` with an empty, old or corrupt disk, if the fault model permits it."""
+        if not self.admit_damage(node):
+            return
+        damage = self.random.choice(("empty", "old", "old", "image", "corrupt"))
+        self.emit_event("files_replaced", node, damage=damage)
+        if damage == "corrupt":
+            probability = self.random.random()
+            for name in sorted(node.disk.files):
+                if self.random.random() < probability:
+                    node.disk.corrupt_file(name, self.random)
+        else:
+            node.disk.restore_files({} if damage == "empty" else self.random.choice(self._old_disks.get(node, [{}])))
+        if damage == "image":  # The operator empties the watermark of a restored machine image.
+            node.watermark.restore_files({})
+
+    def _has_redundant_hubs(self) -> bool:
+        return min(len(self.network.fleet.hubs), self._committed_hub_count) >= MIN_REDUNDANT_HUB_COUNT

@@ -1,0 +1,118 @@
+"""The operator's commands during the faults. The operator interrupts each after two periods, and ignores its errors."""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+from cellcascade.admin.backup import restore_backup, write_backup
+from cellcascade.admin.core_client import DEFAULT_TIMEOUT_S, CoreClient
+from cellcascade.errors import InputError
+from cellcascade.generation.manifest import Release
+from cellcascade.generation.recovery_messages import EXCLUDE_HUBS, Exclusion
+from cellcascade.lab.simulation import command_checker as subjects
+from cellcascade.lab.simulation.command_checker import Command, CommandChecker
+from cellcascade.lab.simulation.disk import VirtualDisk
+from cellcascade.lab.simulation.network import VirtualNetwork, VirtualNode
+from cellcascade.lab.simulation.workload import create_model_pair
+from cellcascade.link.rpc import CallError
+
+OPERATOR_ID = "operator"
+ResultT = TypeVar("ResultT")
+
+
+class SimulatedOperator:
+    def __init__(self, network: VirtualNetwork, checker: CommandChecker) -> None:
+        self._network = network
+        self._checker = checker
+        self._random = network.loop.random
+        self._node = network.add_node(OPERATOR_ID, lambda node: asyncio.sleep(0))
+        self._client = CoreClient(network.fleet, self._node, timeout_s=1)
+        self._backups: list[VirtualDisk] = []
+        self._excluded_hub_ids: set[str] = set()
+
+    async def read_release(self) -> Release | None:
+        """Return the release of a core that accepts commands, or None."""
+        status = await self._call_core(self._client.get_status())
+        return status.release if status and not status.suspension else None
+
+    async def can_push(self) -> bool:
+        return await self.read_release() is not None
+
+    async def run_random_command(self) -> None:
+        commands = (self._roll_back, self._publish_models, self._toggle_pin, self._toggle_pause)
+        await self._random.choices(commands, (5, 2, 2, 1))[0]()
+
+    async def set_paused(self, is_paused: bool) -> None:
+        await self._run_command(subjects.PAUSE, is_paused, lambda client: client.set_paused(is_paused))
+
+    async def exclude_hubs(self, hub_ids: list[str]) -> None:
+        self._excluded_hub_ids.update(hub_ids)
+        exclusion = Exclusion(hub_ids, self._node.get_unix_time_s())
+
+        async def send_exclusion(client: CoreClient) -> None:
+            await client.call_leader(EXCLUDE_HUBS, exclusion)
+
+        await self._run_command(subjects.EXCLUSION, True, send_exclusion)
+
+    def handle_hub_loss(self, hub_id: str) -> None:
+        if hub_id in self._excluded_hub_ids:
+            self._checker.waive_excluded_commands()
+
+    async def back_up_core(self) -> None:
+        with contextlib.suppress(CallError):
+            await write_backup(self._client, disk := VirtualDisk())
+            self._backups.append(disk)
+
+    async def restore_backup(self) -> None:
+        """Restore one of the last backups, and perhaps release one of its generations."""
+        if self._backups:
+            numbers = await self._call_core(restore_backup(self._client, self._random.choice(self._backups[-3:])))
+            if numbers and self._random.random() < 0.5:
+                await self._roll_back(self._random.choice(numbers))
+
+    async def _roll_back(self, to: int | None = None) -> None:
+        await self._run_command(subjects.MODELS, 0, lambda client: client.roll_back(to))
+
+    async def _publish_models(self) -> None:
+        """Import a pair of another shape. Its trial may undo it, so only an import without one must stay released."""
+        pair, skip_canary = create_model_pair(hidden_width=self._random.randint(8, 40)), self._random.random() < 0.5
+
+        async def publish_pair(client: CoreClient) -> int:
+            number = await client.publish_models(
+                pair, skip_validation=True, skip_canary=skip_canary, may_be_first=False
+            )
+            return number if skip_canary else 0
+
+        await self._run_command(subjects.MODELS, 0, publish_pair)
+
+    async def _toggle_pin(self) -> None:
+        if release := await self.read_release():
+            number = self._random.choice((release.released, *release.pinned))
+            is_pinned, subject = number not in release.pinned, subjects.format_pin_subject(number)
+            await self._run_command(subject, is_pinned, lambda client: client.set_pinned(number, is_pinned))
+
+    async def _toggle_pause(self) -> None:
+        if release := await self.read_release():
+            await self.set_paused(not release.paused)
+
+    async def _run_command(self, subject: str, value: int, run: Callable[[CoreClient], Awaitable[int | None]]) -> None:
+        """Record the command for the checker. A generation that `run` returns replaces `value`."""
+        loop, node = self._network.loop, VirtualNode(self._network, OPERATOR_ID, lambda node: asyncio.sleep(0))
+        timeout_s = min(self._get_period_s(), DEFAULT_TIMEOUT_S)
+        self._checker.commands[subject].append(command := Command(value, node, loop.time()))
+
+        async def run_until_confirmed() -> None:
+            command.value = await run(CoreClient(self._network.fleet, node, timeout_s=timeout_s)) or value
+            command.confirmed_s = loop.time()
+
+        await self._call_core(run_until_confirmed())
+
+    async def _call_core(self, call: Awaitable[ResultT]) -> ResultT | None:
+        with contextlib.suppress(CallError, InputError, TimeoutError):
+            async with asyncio.timeout(2 * self._get_period_s()):
+                return await call
+        return None
+
+    def _get_period_s(self) -> float:
+        return self._network.fleet.release.generation_period_s

@@ -5,11 +5,15 @@ from typing import Literal
 
 import msgspec
 
+from cellcascade.generation.provenance import Provenance
 from cellcascade.generation.recovery_record import RecoveryRecord
 from cellcascade.model.spec import Gate
 from cellcascade.storage.blob_ref import BlobRef, Sha256
 
 GenerationKind = Literal["import", "learned", "rollback"]
+
+FLEET_FORMAT = 2
+"""The newest set of formats that this release reads. Release 0.4.3 reads set 1."""
 
 
 class ModelRef(msgspec.Struct, frozen=True, array_like=True):
@@ -41,6 +45,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     """The IDs of the deltas in the tower model. A generation is complete with both models and this ledger."""
     has_exact_ledger: bool = False
     """False up to release 0.2, whose ledgers list the deltas of all lineages, and whose core kept only the newest."""
+    provenance: Provenance = Provenance()
 
     @property
     def exact_ledger(self) -> BlobRef | None:
@@ -86,6 +91,8 @@ class Release(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     """None up to release 0.3, which ignores it."""
     jumps: tuple[tuple[int, int], ...] = ()
     """The numbers on both sides of the last jumps that skipped no generation of any hub. Release 0.4 ignores it."""
+    fleet_format: int = 1
+    """The newest FLEET_FORMAT that all connected nodes have reported. Later formats must not be written yet."""
 
     def list_required_generations(self) -> list[int]:
         """Return the generations that a hub must store before it deletes the deltas that were folded so far."""

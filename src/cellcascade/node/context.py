@@ -25,6 +25,8 @@ class NodeContext:
     """Audit archive. If set, a tower copies each sealed delta there, and a core each committed generation."""
     watermark: Disk = field(init=False, repr=False)
     """A few small files that a restore of `disk` does not rewind. They may be lost, but are never old."""
+    volatile: Disk = field(init=False, repr=False)
+    """A few small files that outlive a restart of the process, but neither a reboot nor a restored machine image."""
     has_persistent_watermark: bool = False
     """Whether `watermark` outlives a reboot. If not, it outlives only a restart of the process."""
     get_unix_time_s: Callable[[], float] = time.time

@@ -8,16 +8,14 @@ from cellcascade.hub.deltas.replica import DeltaReplica
 from cellcascade.hub.deltas.store import COPY_DIRECTORY, DeltaStore
 from cellcascade.hub.escalation.request_server import RequestServer
 from cellcascade.hub.generations.retention import GenerationRetention
-from cellcascade.lab.simulation.faults import FaultInjector
+from cellcascade.lab.simulation import faults, site_faults
 from cellcascade.storage.watermarked_file import Freshness, WatermarkedFile
 
 
-def favor_fault(monkeypatch, apply_fault):
-    """Replace other kinds of fault with the one that exposes a mutation, so that few seeds are needed."""
-    for name in ("_kill_process", "_pause_process", "_slow_process", "_leave_outdated_majority", "_restore_core"):
-        monkeypatch.setattr(FaultInjector, name, apply_fault)
-    for name in ("_interrupt_reads", "_damage_sectors"):
-        monkeypatch.setattr(FaultInjector, name, apply_fault)
+def favor_fault(monkeypatch, *kinds):
+    """Give the `kinds` of fault that expose a mutation a third of all faults, so that few seeds are needed."""
+    repeat_count = len(faults.FAULT_KINDS) // 2 // len(kinds)
+    monkeypatch.setattr(faults, "FAULT_KINDS", faults.FAULT_KINDS + kinds * repeat_count)
 
 
 def remove_deduplication(monkeypatch):

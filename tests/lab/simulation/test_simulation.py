@@ -9,11 +9,11 @@ from unittest import mock
 import pytest
 
 from cellcascade.lab.simulation.checker import SimulationChecker
-from cellcascade.lab.simulation.faults import delete_unreadable_deltas, delete_unreadable_verdicts
 from cellcascade.lab.simulation.loop import VirtualLoop
 from cellcascade.lab.simulation.network import VirtualNetwork
 from cellcascade.lab.simulation.plan import draw_plan
 from cellcascade.lab.simulation.run import simulate_seed
+from cellcascade.lab.simulation.runbook import delete_unreadable_deltas, delete_unreadable_verdicts
 from cellcascade.storage.disk import describe_read_errors
 from tests.lab.simulation.mutations import VIOLATED_PROMISES
 
@@ -29,7 +29,7 @@ def test_seed_keeps_every_promise(seed):
 def test_mutation_is_caught(apply_mutation, monkeypatch):
     apply_mutation(monkeypatch)
     promise = VIOLATED_PROMISES[apply_mutation]
-    assert any(simulate_seed(seed).violations.counts[promise] for seed in range(99))
+    assert any(simulate_seed(seed).violations.counts.get(promise) for seed in range(99))
 
 
 def test_command_replays_a_seed_exactly_under_any_hash_seed():

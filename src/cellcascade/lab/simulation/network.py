@@ -68,6 +68,7 @@ class VirtualNode(Transport):
         self.identity = Peer(node_id, network.fleet.get_role(node_id) or Role.OPERATOR)
         self.disk = VirtualDisk()
         self.watermark = VirtualDisk()
+        self.volatile = VirtualDisk()
         share = network.persistent_watermark_share
         self.has_persistent_watermark = share > 0 and network.loop.random.random() < share
         self.archive = VirtualDisk()
@@ -109,6 +110,7 @@ class VirtualNode(Transport):
         """Like `lose_power`, but the boot ID changes, and a watermark on tmpfs is lost."""
         self.lose_power()
         self.boot_count += 1
+        self.volatile.restore_files({})
         if not self.has_persistent_watermark:
             self.watermark.restore_files({})
 
@@ -169,6 +171,7 @@ class VirtualNode(Transport):
         archive = self.archive if has_archive else None
         self.context = NodeContext(node_id, self._select_fleet(), self.disk, log, random, archive)
         self.context.watermark, self.context.has_persistent_watermark = self.watermark, self.has_persistent_watermark
+        self.context.volatile = self.volatile
         self.context.get_unix_time_s = self.get_unix_time_s
         self.router = Router()
         self.process = loop.create_process()

@@ -96,14 +96,20 @@ async def test_other_towers_refute_a_suspicion(core):
     assert core.get_snapshot().state.release.rollback_target == 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="wrong labels of that tower would look the same")
+@pytest.mark.parametrize("is_model_wrong", [True, False], ids=["wrong_model", "false_labels"])
 @run_on_core()
-async def test_hub_model_that_fails_on_the_only_tower_with_outcomes_is_rolled_back(core):
-    await publish_unvalidated(core, scale_hub_logits(-1))
+async def test_outcomes_of_one_tower_report_a_hub_model_and_leave_the_rollback_to_the_operator(core, is_model_wrong):
+    pair = scale_hub_logits(-1) if is_model_wrong else build_pair(1)
+    rows = build_rows(500, seed=9) if is_model_wrong else select_contradicting_rows(pair)
+    await publish_unvalidated(core, pair)
 
-    await fold_samples(core, build_delta(0, 2, 500, "t0"))
+    await fold_samples(core, build_delta(0, 2, tower_id="t0", rows=rows))
 
-    assert core.get_snapshot().released.lineage == 1
+    assert core.get_snapshot().released.lineage == 2
+    assert await list_verdicts(core) == ["healthy", "unverified", "unverified"]
+    assert "generation 2: the hub model is wrong" in await get_suspicion(core)
+    await core.client.roll_back()
+    assert core.get_snapshot().released.restores == 1
 
 
 def select_contradicting_rows(pair):

@@ -159,19 +159,34 @@ def test_group_membership_gives_write_access(group_offset, mode, expected):
     assert peer_access.has_write_access(user.pw_uid, status) == expected
 
 
-@pytest.mark.xfail(reason="a server cannot read its clock and write in one step", raises=AssertionError, strict=True)
-async def test_stall_just_before_the_write_makes_the_answer_a_fallback(tower, post_rows, monkeypatch):
+@pytest.mark.parametrize(("stall_ms", "source"), [(15, "local"), (21, "local_fallback")])
+async def test_label_is_true_at_the_write_and_a_later_stall_changes_no_answer(
+    tower, post_rows, monkeypatch, stall_ms, source
+):
+    """The tower first stalls while it encodes the response, and then in the system call that sends it."""
+    encode_message = inference_api.ImmediateResponse.encode_message
     send_message = inference_api.ImmediateResponse.send_message
 
-    def send_after_stall(response, message):
+    def encode_with_stall(response, *arguments):
+        tower.now_ns = start_ns + stall_ms * 10**6
+        return encode_message(response, *arguments)
+
+    def send_with_stall(response, message):
+        write_ages_ns.append(tower.now_ns - start_ns)
         tower.now_ns += 30_000_000
         send_message(response, message)
 
     await tower.activate_generation(1, threshold=0)
     monkeypatch.setattr(sliced_reader, "_TCP_INFO", SimpleNamespace(size=56, unpack=lambda _: (0,)))
-    monkeypatch.setattr(inference_api.ImmediateResponse, "send_message", send_after_stall)
-    _, outputs = await post_rows(draw_features(1))
-    assert outputs["source"] == ["local_fallback"]
+    _, expected = await post_rows(features := draw_features(1))
+    monkeypatch.setattr(inference_api.ImmediateResponse, "encode_message", encode_with_stall)
+    monkeypatch.setattr(inference_api.ImmediateResponse, "send_message", send_with_stall)
+    start_ns, write_ages_ns = tower.now_ns, []
+
+    _, outputs = await post_rows(features)
+
+    assert (outputs["source"], write_ages_ns) == ([source], [stall_ms * 10**6])
+    assert outputs["probabilities"] == outputs["local_probabilities"] == expected["probabilities"]
 
 
 async def test_pipelined_request_does_not_hide_the_age_of_its_predecessor(tower, address, monkeypatch):  # noqa: F811

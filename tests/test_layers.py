@@ -27,6 +27,7 @@ ROLE_LAYERS = {
         {"service", "settings_service", "dashboard"},
         {"operator_service", "release_server", "confirmed_versions", "format_gate"},
         {"recovery"},
+        {"quorum"},
         {"folding"},
         {"release"},
         {"store", "validation"},

@@ -10,7 +10,7 @@ from cellcascade.lab.simulation.loop import VirtualLoop
 from tests.core.recovery.test_core_loss import restore_disks
 from tests.core.recovery.test_delta_survival import exclude_hub
 from tests.core.support import build_delta, build_fleet, build_pair
-from tests.core.virtual_core import PERIOD_S, VirtualCore, run_idle_node
+from tests.core.virtual_core import PERIOD_S, VirtualCore, run_stub_hub
 
 
 def test_restore_that_omits_every_generation_fails(tmp_path, monkeypatch, capsys):
@@ -18,7 +18,7 @@ def test_restore_that_omits_every_generation_fails(tmp_path, monkeypatch, capsys
 
     async def restore_after_second_fold(operation):
         fleet = build_fleet(("east",), generation_period_s=PERIOD_S, retained_generations=2)
-        core = VirtualCore(loop, fleet, run_idle_node)
+        core = VirtualCore(loop, fleet, run_stub_hub)
         await core.client.publish_models(build_pair())
         for sequence in range(4):
             await core.fold_deltas(build_delta(sequence))

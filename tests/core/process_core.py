@@ -45,8 +45,7 @@ async def run_process_core(directory, core_ids):
         core = ProcessCore(directory, build_fleet(core_ids, address_prefix=f"127.{address_block}.0"))
         try:
             core.start_nodes(*core_ids)
-            async with connect_core(core.fleet, core.load_credentials(), 60) as core.client:
-                core.client.requires_hub = False
+            async with core.run_stub_hubs(), connect_core(core.fleet, core.load_credentials(), 60) as core.client:
                 await core.wait_for_recovery()
                 yield core
         finally:

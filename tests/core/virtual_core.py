@@ -15,6 +15,7 @@ from cellcascade.lab.simulation.daemons import KEYRING
 from cellcascade.lab.simulation.loop import VirtualLoop
 from cellcascade.lab.simulation.network import VirtualNetwork
 from cellcascade.lab.simulation.store import start_virtual_store
+from cellcascade.lab.stub_hub import create_stub_register
 from cellcascade.link.upload import UploadChunk, upload_payload
 from cellcascade.storage.blob_ref import compute_blob_ref
 from tests.core.support import build_batch, build_fleet, build_pair, wait_until
@@ -24,6 +25,11 @@ PERIOD_S = 20
 
 async def run_idle_node(node):
     await asyncio.Event().wait()
+
+
+async def run_stub_hub(node):
+    await create_stub_register(node.context, node, node.router).run()
+    await run_idle_node(node)
 
 
 class VirtualCore:
@@ -36,7 +42,6 @@ class VirtualCore:
         for machine_id in fleet.machines_by_id:
             self.network.add_node(machine_id, run_hub)
         self.client = CoreClient(fleet, self.network.add_node("admin", run_idle_node))
-        self.client.requires_hub = run_hub is not run_idle_node
 
     @property
     def registers(self):
@@ -72,7 +77,13 @@ class VirtualCore:
         await self.wait_for_head(head + 1)
 
     async def wait_for_head(self, number):
-        await wait_until(lambda: self.get_snapshot().state.release.head >= number)
+        """Wait until generation `number` is committed and, if it is a fold, final."""
+
+        def has_head():
+            release = self.get_snapshot().state.release
+            return release.head >= number and not release.pending_folds
+
+        await wait_until(has_head)
 
     def get_snapshot(self):
         return max((service.replica.snapshot for service in self.services.values()), key=lambda item: item.record)
@@ -102,7 +113,7 @@ class VirtualCore:
         await service.run()
 
 
-def run_on_core(run_hub=run_idle_node, is_published=True, **fleet_options):
+def run_on_core(run_hub=run_stub_hub, is_published=True, **fleet_options):
     """Run a coroutine test in virtual time. Its first argument is a VirtualCore, by default with generation 1."""
     fleet = build_fleet(**{"generation_period_s": PERIOD_S, **fleet_options})
 

@@ -18,7 +18,7 @@ from cellcascade.generation.command_progress import ROLLBACK_IN_PROGRESS
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.model_store import list_model_blobs, load_model
 from cellcascade.generation.provenance import PartSource
-from cellcascade.generation.recovery_messages import CONFIRM_REQUEST, DECLARE_NEW_FLEET, Confirmation, NewFleet
+from cellcascade.generation.recovery_messages import CONFIRM_REQUEST, Confirmation
 from cellcascade.generation.schema_fetch import read_schema
 from cellcascade.generation.transfer import PeerSource, download_blob
 from cellcascade.generation.upload import compute_disk_timeout_s, upload_blob
@@ -64,8 +64,6 @@ class CoreClient:
 
     def __init__(self, fleet: Fleet, transport: Transport, timeout_s: float = DEFAULT_TIMEOUT_S) -> None:
         self.transport = transport
-        self.requires_hub = True
-        """Whether a command raises UnconfirmedError if no hub is connected; `publish`, only without a core node."""
         self.send_revocations: Callable[[], Awaitable[None]] | None = None
         """Runs before a call is repeated that a site has refused with REVOCATIONS_UNCONFIRMED."""
         self._timeout_s = timeout_s
@@ -151,19 +149,14 @@ class CoreClient:
         skip_validation: bool = False,
         skip_canary: bool = False,
         progress: ProgressCallback | None = None,
-        may_be_first: bool = True,
         base_schema: str | None = None,
-        is_directory_old: bool = False,
-        before_commit: Callable[[], None] = lambda: None,
         *,
         label: str = "",
         sources: tuple[PartSource, ...] = (),
     ) -> int:
         """Upload the blobs of `pair` that the core lacks, and return the number of the new generation.
 
-        With `may_be_first`, an empty core creates generation 1 without waiting for the hubs, or for all but one if
-        `is_directory_old`. Without it, an empty core skips numbers. `PublishRequest` explains `base_schema` and
-        `sources`. `before_commit` runs whenever the core has all blobs, and may commit without a further response.
+        `PublishRequest` explains `base_schema` and `sources`.
         """
         contents = collect_blobs(pair.tower) | collect_blobs(pair.hub)
         spec_refs = compute_spec_ref(pair.tower.spec), compute_spec_ref(pair.hub.spec)
@@ -174,7 +167,6 @@ class CoreClient:
             skip_validation,
             skip_canary,
             base_schema,
-            may_be_first,
             label,
             sources,
         )
@@ -183,8 +175,7 @@ class CoreClient:
 
         async def advance_import(site_id: str) -> int | None:
             # The short timeout of this call detects a dead site quickly.
-            if not (await self.transport.call_method(site_id, messages.GET_STATUS, Empty())).release and may_be_first:
-                await self.transport.call_method(site_id, DECLARE_NEW_FLEET, NewFleet(is_directory_old))
+            await self.transport.call_method(site_id, messages.GET_STATUS, Empty())
             response = await self.transport.call_method(site_id, messages.PUBLISH, request, timeout_s)
             remaining_bytes = sum(ref.size_bytes for ref in response.missing)
             has_specs = not set(spec_refs) & set(response.missing)  # Until then, the core cannot list the tensors.
@@ -196,13 +187,11 @@ class CoreClient:
             for ref in response.missing:
                 await upload_blob(self.transport, site_id, ref, contents[ref], report_offset)
                 remaining_bytes -= ref.size_bytes
-            if has_specs:
-                before_commit()
             return response.generation
 
         while (generation := await self.run_on_leader(advance_import)) is None:
             pass
-        await self._confirm_command(Confirmation(request.request_id, requires_all_cores=self.requires_hub))
+        await self._confirm_command(Confirmation(request.request_id))
         if progress:
             progress(total_bytes, total_bytes)
         return generation
@@ -220,7 +209,7 @@ class CoreClient:
         await self.get_status()  # This selects the leading site.
         while not await self.run_on_leader(advance_upload):
             pass
-        await self._confirm_command(Confirmation(request.request_id, False, self.requires_hub))
+        await self._confirm_command(Confirmation(request.request_id))
 
     async def fetch_models(self, number: int | None = None) -> ModelPair:
         """Download the verified models of generation `number`; by default, of the released generation."""
@@ -282,28 +271,19 @@ class CoreClient:
     ) -> ResponseT:
         response = await self.call_leader(method, request, timeout_s)
         is_rollback = isinstance(request, messages.RollbackRequest)
-        await self._confirm_command(Confirmation(request.request_id, is_rollback, self.requires_hub))
+        await self._confirm_command(Confirmation(request.request_id, is_rollback))
         return response
 
     async def _confirm_command(self, confirmation: Confirmation) -> None:
-        async def poll_site(site_id: str) -> Empty:
-            """Hubs need a poll interval to store the release. A call to the other site may cost a whole timeout."""
-            loop = asyncio.get_running_loop()
-            deadline_s = loop.time() + CALL_TIMEOUT_S
-            while True:
-                try:
-                    return await self.transport.call_method(site_id, CONFIRM_REQUEST, confirmation, CALL_TIMEOUT_S)
-                except RetryLaterError:
-                    if loop.time() >= deadline_s:
-                        raise
-                await asyncio.sleep(RETRY_INTERVAL_S)
-
         try:
-            await self.run_on_leader(poll_site, COPY_TIMEOUT_S if confirmation.awaits_weights else None)
+            await self.run_on_leader(
+                lambda site_id: self.transport.call_method(site_id, CONFIRM_REQUEST, confirmation, CALL_TIMEOUT_S),
+                COPY_TIMEOUT_S if confirmation.awaits_weights else None,
+            )
         except CallError as error:
             raise UnconfirmedError(
-                f"the command is committed, not yet stored by a hub: {error}. It would not survive the loss of the "
-                "core's disks; see `cellcascade status` before you repeat it"
+                f"the command is committed, not yet stored by a quorum of hubs: {error}. It may not survive the "
+                "loss of the core's disks; see `cellcascade status` before you repeat it"
             ) from error
 
     async def run_on_leader(

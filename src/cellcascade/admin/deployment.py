@@ -30,7 +30,6 @@ from cellcascade.admin.authority import (
     generate_serial,
     read_json_file,
 )
-from cellcascade.admin.first_publish import write_marker
 from cellcascade.admin.fleet_text import delete_tower_table, parse_document
 from cellcascade.admin.inventory import DEFAULT_WATERMARK_DIRECTORY, check_addresses
 from cellcascade.admin.monitoring import CONFIGURATION_FILE, is_generated_configuration, render_prometheus_files
@@ -55,8 +54,6 @@ from cellcascade.storage.file_disk import FileDisk
 
 FLEET_FILE = "fleet.toml"
 HUBS_DIRECTORY = "hubs"
-UNPUBLISHED_FILE = "unpublished"
-"""Exists until the first `publish` or `pull`. It permits a generation 1 without asking the hubs."""
 ISSUED_FILE = f"{AUTHORITY_DIRECTORY}/issued.v1.json"
 HUB_FILE_HEADER = b"# Generated. Edit the deployment's fleet.toml, and run `cellcascade fleet split`.\n"
 
@@ -74,7 +71,6 @@ def create_deployment(directory: Path, fleet: Fleet) -> None:
             (directory / subdirectory / name).write_text(text)
     create_authority(directory / AUTHORITY_DIRECTORY)
     (directory / ISSUED_FILE).write_text("[]")
-    write_marker(directory / UNPUBLISHED_FILE)
     (directory / FLEET_FILE).write_text(tomlkit.dumps(_convert_to_tables(fleet)))
     with open_deployment(directory / FLEET_FILE) as deployment:
         deployment.renew_credentials(fleet.node_ids)

@@ -9,7 +9,7 @@ from cryptography import x509
 from msgspec.structs import replace
 
 from cellcascade.admin.core_calls import call_majority, call_nodes, format_errors
-from cellcascade.admin.deployment import UNPUBLISHED_FILE, Deployment
+from cellcascade.admin.deployment import Deployment
 from cellcascade.admin.push_state import STATE_FILE, PushState
 from cellcascade.config.fleet import CoreNode, Fleet, HubMachine
 from cellcascade.errors import InputError
@@ -40,7 +40,6 @@ async def pull_settings(deployment: Deployment, transport: Transport) -> PullRes
     authority, state = deployment.authority, deployment.read_state(STATE_FILE, PushState)
     running, packages = await _read_packages(deployment, transport)
     # Another copy may have published, and an empty core does not prove otherwise, even if there is nothing to pull.
-    deployment.fleet_path.with_name(UNPUBLISHED_FILE).unlink(missing_ok=True)
     all_settings = sorted((settings for settings, _ in packages.values()), key=lambda settings: settings.version)
     own_version = deployment.fleet.settings_version
     newest = all_settings[-1] if all_settings else None

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from cellcascade.admin.core_calls import call_majority, call_nodes, format_errors
 from cellcascade.admin.core_client import CoreClient
-from cellcascade.admin.deployment import UNPUBLISHED_FILE, Deployment
+from cellcascade.admin.deployment import Deployment
 from cellcascade.admin.packages import build_packages
 from cellcascade.admin.pull import read_pushed_certificates, verify_core_package
 from cellcascade.admin.push_state import STATE_FILE, OpenPush, PushState, check_directory
@@ -131,12 +131,12 @@ class Push:
                 "Wait for them, or pass --force and copy their credentials to them"
             )
         release = await self._read_current_release("no key was retired")
-        if release is None and not (deployment.fleet_path.parent / UNPUBLISHED_FILE).exists():
+        if release is None:
             raise InputError(
                 "no key was retired, because the core has no generation, and backups may need the old signing key. "
                 "Run `cellcascade restore` or `cellcascade publish` first"
             )
-        deployment.retire_old_keys(*((release.head, release.sequence) if release else (0, 0)))
+        deployment.retire_old_keys(release.head, release.sequence)
         lost_ids = await self._distribute_fleet(deployment.fleet, deployment.fleet)
         return self._summarize(() if force else lost_ids)
 

@@ -107,6 +107,8 @@ def _create_node(role: Role, node_id: str, fleet_file: FleetFile, options: argpa
         context.archive = open_archive(options.archive)
     try:
         watermark = open_watermark_directory((options.watermark_directory or options.run_directory) / node_id)
+        if role is not Role.TOWER:
+            context.volatile = open_watermark_directory(options.run_directory / node_id)
     except OSError as error:
         raise InputError(
             f"cannot create the watermark: {error}; set --run-directory or --watermark-directory"

@@ -8,8 +8,6 @@ from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
-from cellcascade.admin.deployment import UNPUBLISHED_FILE
-from cellcascade.admin.first_publish import guard_marker, is_marker_old
 from cellcascade.cli.options import (
     DEFAULT_FLEET_PATH,
     CredentialsOption,
@@ -177,26 +175,14 @@ def publish_models(
         def show_upload(sent_bytes: int, total_bytes: int) -> None:
             progress.update(task, description="Uploading", completed=sent_bytes, total=total_bytes)
 
-        marker = fleet.with_name(UNPUBLISHED_FILE)
-        is_first, base_schema = marker.exists(), compute_schema_hash(current)
-        is_old = is_first and is_marker_old(marker)
-        with guard_marker(marker) as remove_marker:
-            generation = call_core(
-                fleet,
-                credentials,
-                lambda client: client.publish_models(
-                    pair,
-                    skip_validation,
-                    skip_canary,
-                    show_upload,
-                    is_first,
-                    base_schema,
-                    is_old,
-                    remove_marker,
-                    label=label,
-                    sources=sources,
-                ),
-            )
+        base_schema = compute_schema_hash(current)
+        generation = call_core(
+            fleet,
+            credentials,
+            lambda client: client.publish_models(
+                pair, skip_validation, skip_canary, show_upload, base_schema, label=label, sources=sources
+            ),
+        )
     thresholds = {gate.decision_type.label: round(gate.threshold, 4) for gate in pair.gates}
     counts = {"tower": pair.tower.spec.parameter_count, "hub": pair.hub.spec.parameter_count}
     bit_count = max((gate.row_encoding.bit_count for gate in pair.gates if gate.row_encoding), default=32)

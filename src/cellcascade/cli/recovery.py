@@ -1,7 +1,6 @@
 """The commands that protect the core against the loss of its disks: `backup`, `restore` and `exclude`."""
 
 import asyncio
-import time
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -90,16 +89,16 @@ def exclude_hubs(
     credentials: CredentialsOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Let a recovering core continue without these hubs. It reads their generations when they return."""
+    """Let a core that has no quorum of hubs continue without these. It reads their records when they return."""
 
     async def wait_for_recovery(client: "CoreClient") -> RecoveryStatus:
-        if not (status := await client.call_leader(EXCLUDE_HUBS, Exclusion(hubs, time.time()))).is_recovering:
+        if not (status := await client.call_leader(EXCLUDE_HUBS, Exclusion(hubs))).is_recovering:
             raise InputError("the core is not waiting for any hub; nothing was excluded")
         for _ in range(RECOVERY_POLL_COUNT):
             if status.awaited_hub_ids or not status.is_recovering:
                 break
             await asyncio.sleep(RECOVERY_POLL_INTERVAL_S)
-            status = await client.call_leader(EXCLUDE_HUBS, Exclusion(hubs, time.time()))
+            status = await client.call_leader(EXCLUDE_HUBS, Exclusion([]))
         return status
 
     status = call_core(fleet, credentials, wait_for_recovery)
@@ -108,7 +107,10 @@ def exclude_hubs(
     elif status.is_recovering:
         text = "The core is still reading a generation back from the other hubs; see `cellcascade status`."
     else:
-        text = "The core has recovered, and skipped every generation number that it may have issued."
+        text = (
+            f"The core has recovered without {_format_list(hubs)}. Commands and generations that only those hubs "
+            "store are missing until they return, and the other hubs hold their older deltas until then."
+        )
     print_result(as_json, status, text)
 
 

@@ -37,8 +37,8 @@ async def run_core(
     """Run until cancelled. `data_directory` is the root of `context.disk`."""
     if credentials.keyring.signing_key is None and context.node_id in context.fleet.site_ids:
         raise InputError(f"the credentials of core node {context.node_id} lack {SIGNING_KEY_FILE}")
-    if isinstance(context.watermark, FileDisk):
-        context.watermark = watermark = WatermarkDisk(context.watermark.root)
+    if isinstance(context.volatile, FileDisk):
+        context.volatile = watermark = WatermarkDisk(context.volatile.root)
         if watermark.clear_restored_stamp():
             context.log.emit_event("watermark_restored", "warning", directory=str(watermark.root))
     router = Router()

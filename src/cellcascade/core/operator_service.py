@@ -13,13 +13,13 @@ from cellcascade.core.release.rollback import (
     load_archived_generation,
     select_rollback_target,
 )
-from cellcascade.generation import commands
 from cellcascade.core.store.branch_limit import find_branch_state
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import ConflictError, Replica
 from cellcascade.core.store.state import Snapshot
 from cellcascade.delta.records import DeltaId, Receipt
 from cellcascade.errors import InputError
+from cellcascade.generation import commands
 from cellcascade.generation import operator_messages as messages
 from cellcascade.generation.command_progress import ROLLBACK_IN_PROGRESS
 from cellcascade.generation.manifest import Manifest
@@ -138,6 +138,7 @@ class OperatorService:
         generation = base.state.get_request_result(request.request_id)
         if generation is None:
             number = select_rollback_target(base, request.to)
+            base.state.check_final(number)
             target: int | StoredGeneration = number
             if number not in base.state.retained:
                 target = await load_archived_generation(self._context, self._keyring, base, number)
@@ -166,6 +167,7 @@ class OperatorService:
             pinned = set(base.state.release.pinned)
             if not request.pinned and number not in pinned:
                 raise InputError(f"generation {number} is not pinned; the pinned generations are {sorted(pinned)}")
+            base.state.check_final(number)
             if request.pinned and number not in base.state.retained:
                 raise InputError(f"generation {number} is not retained; the core holds {list(base.state.retained)}")
             if request.pinned and len(pinned | {number}) > MAX_PINNED_COUNT:
@@ -183,6 +185,8 @@ class OperatorService:
         self._leadership.check_can_commit()  # A suspended core may have an old state.
         if delta_id not in snapshot.ledger:
             return self._intake.report_unfolded_delta(delta_id)
+        if await self._intake.select_pending_deltas(snapshot, [delta_id]):
+            return messages.DeltaReport("queued")
         encoded_id = msgspec.msgpack.encode(delta_id)
         for number in reversed(snapshot.state.retained):
             ref = snapshot.manifests[number].receipt

@@ -8,9 +8,11 @@ from cellcascade.core.folding.batch_intake import BatchIntake
 from cellcascade.core.folding.round_committer import RoundCommitter
 from cellcascade.core.format_gate import FormatGate
 from cellcascade.core.operator_service import OperatorService
+from cellcascade.core.quorum.client import QuorumClient
+from cellcascade.core.quorum.finalizer import FoldFinalizer
+from cellcascade.core.quorum.writer import QuorumWriter
 from cellcascade.core.recovery.backup import BackupService
 from cellcascade.core.recovery.coordinator import RecoveryCoordinator
-from cellcascade.core.recovery.hub_reports import HubReports
 from cellcascade.core.recovery.inventory_service import InventoryService
 from cellcascade.core.recovery.pending_imports import PendingImports
 from cellcascade.core.relay import add_relay_handlers
@@ -53,13 +55,16 @@ class CoreService:
         ValidationSetService(context, site_router, replica, leadership)
         add_watch_handler(site_router, replica)
         if not is_witness:
-            reports = HubReports(context, transport, router, replica)
-            add_release_handlers(context, router, replica, reports, keyring)
+            client = QuorumClient(context, transport, router, leadership.is_leader)
+            writer = QuorumWriter(context, router, replica, leadership, client, keyring)
+            coordinator = RecoveryCoordinator(context, transport, router, replica, leadership, client, writer, keyring)
+            add_release_handlers(context, router, replica, client, keyring, coordinator.is_outdated)
             add_relay_handlers(context, transport, router)
-            BackupService(context, router, replica, leadership, reports, keyring)
-            coordinator = RecoveryCoordinator(context, transport, router, replica, leadership, reports, keyring)
-            importer.skip_numbers = coordinator.skip_first_numbers
+            BackupService(context, router, replica, leadership, coordinator, keyring)
             self._runners += [
+                client.run,
+                writer.run,
+                FoldFinalizer(context, replica, leadership, writer, releaser).run,
                 leadership.run,
                 partial(gate.run, leadership),
                 importer.run,

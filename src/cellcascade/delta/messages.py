@@ -32,9 +32,9 @@ class Overlap(msgspec.Struct, frozen=True):
     """The IDs, among those offered or submitted, that the core already has."""
 
     folded: list[DeltaId] = []
-    """Listed by the receipt of a committed generation. Copies are deleted once two machines store `required`."""
+    """After an offer, those whose fold is final. Copies are deleted once two machines store `required`."""
     queued: list[DeltaId] = []
-    """In a batch of a round that is not committed yet. The hub keeps its copies and offers them again."""
+    """In an open round or a pending fold. The hub keeps its copies and offers them again."""
     required: list[int] = []
     """In the response to an offer: see `Release.list_required_generations`."""
 

@@ -58,6 +58,27 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
         return hashlib.sha256(msgspec.msgpack.encode((self.tower.spec, self.hub.spec, gates))).hexdigest()
 
 
+HubSets = tuple[tuple[str, ...], ...]
+"""The IDs of the hubs that form quorums. During a change, the old set and the new one."""
+
+
+class ReadBack(msgspec.Struct, frozen=True, array_like=True):
+    """The generations that a recovered core has yet to read from the hubs."""
+
+    end_number: int
+    """They are all below this. Until they are read, hubs hold the deltas with a lower base generation."""
+    first_number: int = 0
+    """No recovery has voided a generation from this one on. It is 0 after `exclude`: every hub must then be read."""
+    tips: tuple[int, ...] = ()
+    """Those that are final, or that a hub is known to store."""
+    pending_folds: tuple[int, ...] = ()
+    """Those that are void if a recovery quorum lacks them."""
+
+    @property
+    def is_forced(self) -> bool:
+        return not self.first_number
+
+
 class Release(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     """Which generations towers should run. The release with the highest `sequence` is current."""
 
@@ -84,7 +105,7 @@ class Release(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     """The generations that an operator keeps restorable."""
     validation_rows: BlobRef | None = None
     min_generation: int = 1
-    """The first generation after the core last lost state."""
+    """The epoch: the first number of the block that the core's last recovery has claimed."""
     branch_tips: tuple[int, ...] = ()
     """The generations whose deltas no other one contains, least recently used first. Every hub stores them."""
     recovery: RecoveryRecord | None = None
@@ -93,10 +114,14 @@ class Release(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     """The numbers on both sides of the last jumps that skipped no generation of any hub. Release 0.4 ignores it."""
     fleet_format: int = 1
     """The newest FLEET_FORMAT that all connected nodes have reported. Later formats must not be written yet."""
+    hub_sets: HubSets = ()
+    pending_folds: tuple[int, ...] = ()
+    """The committed folds that no write quorum of hubs stores yet. Every hub downloads them."""
+    read_back: ReadBack | None = None
 
     def list_required_generations(self) -> list[int]:
         """Return the generations that a hub must store before it deletes the deltas that were folded so far."""
-        return [number for number in (self.released, *reversed(self.branch_tips)) if number]
+        return [number for number in (self.released, *self.pending_folds, *reversed(self.branch_tips)) if number]
 
     def get_target(self, tower_id: str) -> int:
         """Return the generation that `tower_id` should run."""

@@ -63,8 +63,6 @@ class PublishRequest(msgspec.Struct, frozen=True):
     skip_canary: bool
     base_schema: Sha256 | None = None
     """The `compute_schema_hash` from which the pair has inherited. The core refuses the pair if that has changed."""
-    may_be_first: bool = True
-    """False if the operator's directory may have published before. An empty core then skips generation 1."""
     label: Label = ""
     sources: Annotated[tuple[PartSource, ...], msgspec.Meta(max_length=64)] = ()
     """The core refuses the pair if an import or a rollback has replaced one of these parts."""

@@ -105,7 +105,9 @@ class Coverage:
     """The hubs that count in a set of answers."""
 
     def __init__(self, fleet: Fleet, answers: Answers) -> None:
-        hubs = {hub.id: [answers[node.id].freshness for node in hub.machines if node.id in answers] for hub in fleet.hubs}
+        hubs = {
+            hub.id: [answers[node.id].freshness for node in hub.machines if node.id in answers] for hub in fleet.hubs
+        }
         self.connected_ids = {hub_id for hub_id, machines in hubs.items() if len(machines) >= 2}
         self.writable_ids = {hub_id for hub_id, machines in hubs.items() if is_writable(machines)}
         self.readable_ids = {hub_id for hub_id, machines in hubs.items() if is_readable(machines)}

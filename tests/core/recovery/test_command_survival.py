@@ -10,11 +10,11 @@ from msgspec.structs import replace
 
 from cellcascade.admin.backup import restore_backup, write_backup
 from cellcascade.admin.core_client import UnconfirmedError
-from cellcascade.core.recovery.numbering import MIN_SKIPPED_GENERATIONS
 from cellcascade.core.recovery.pending_imports import MAX_START_COUNT, PendingImports
 from cellcascade.core.release.importer import Importer
-from cellcascade.generation.commands import merge_commands
 from cellcascade.errors import InputError
+from cellcascade.generation.commands import merge_commands
+from cellcascade.generation.epochs import BLOCK_SIZE
 from cellcascade.generation.manifest import Release
 from cellcascade.generation.recovery_record import RecoveryRecord
 from cellcascade.lab.simulation.daemons import run_simulated_hub
@@ -339,7 +339,7 @@ async def test_stage_of_a_lost_import_ends_with_the_next_learned_release(core, h
     expected = core.get_snapshot().released.tower.spec
     await asyncio.sleep(5)
     core.triggers["head_learned"] = lambda node: restore_disks(core)
-    command = asyncio.create_task(core.client.publish_models(build_pair(2), True, True, may_be_first=False))
+    command = asyncio.create_task(core.client.publish_models(build_pair(2), True, True))
     await wait_until(lambda: "head_learned" not in core.triggers)
     command.cancel()
     assert "the import of generation 3 is lost" in await get_condition(core, "commands_lost")
@@ -365,7 +365,7 @@ async def test_recovery_does_not_release_a_withheld_canary_in_place_of_a_lost_im
     await wait_until(lambda: core.nodes["m0"].context.metrics["generation"] == 2)
     await asyncio.sleep(5)
     core.triggers["head_learned"] = lambda node: restore_disks(core)
-    command = asyncio.create_task(core.client.publish_models(build_pair(2), True, True, may_be_first=False))
+    command = asyncio.create_task(core.client.publish_models(build_pair(2), True, True))
     await wait_until(lambda: "head_learned" not in core.triggers)
     command.cancel()
 
@@ -395,7 +395,7 @@ async def test_number_that_no_hub_has_seen_is_not_issued_again(core):
     restore_disks(core, disks)
     disconnect_machines(core, [])
 
-    assert await core.client.publish_models(build_pair(2), True, True) > MIN_SKIPPED_GENERATIONS
+    assert await core.client.publish_models(build_pair(2), True, True) > BLOCK_SIZE
 
 
 @run_on_core(run_simulated_hub, core_ids=("east",))
@@ -539,7 +539,7 @@ async def test_rollback_is_undone_across_a_jump_of_numbers(core):
     await asyncio.sleep(5)
     restore_disks(core, copy_disks(core))
     number = await core.client.publish_models(build_pair(2), True, True)
-    assert number > MIN_SKIPPED_GENERATIONS
+    assert number > BLOCK_SIZE
     for target in (1, number, None):
         await core.client.roll_back(target)
     await assert_served(core, build_pair(1))

@@ -6,10 +6,10 @@ import msgspec
 import pytest
 
 from cellcascade.admin.backup import restore_backup, write_backup
-from cellcascade.core.recovery.numbering import MIN_SKIPPED_GENERATIONS
 from cellcascade.delta.messages import Overlap
 from cellcascade.delta.upload import UPLOAD_DELTA, DeltaHeader
 from cellcascade.errors import InputError
+from cellcascade.generation.epochs import BLOCK_SIZE
 from cellcascade.generation.recovery_messages import EXCLUDE_HUBS, Exclusion
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.lab.simulation.disk import VirtualDisk
@@ -17,7 +17,7 @@ from cellcascade.link.rpc import UnreachableError
 from cellcascade.link.upload import UploadChunk, UploadProgress
 from cellcascade.storage.blob_ref import compute_blob_ref
 from tests.core.support import CORE_IDS, MACHINE_IDS, build_batch, build_delta, build_pair, wait_until
-from tests.core.virtual_core import run_idle_node, run_on_core
+from tests.core.virtual_core import run_idle_node, run_on_core, run_stub_hub
 
 OTHER_MACHINE_IDS = ("m3", "m4", "m5")
 TOPOLOGIES = pytest.mark.parametrize("core_ids", [("east",), CORE_IDS])
@@ -65,14 +65,14 @@ def test_restored_core_waits_for_the_most_advanced_hub_or_its_exclusion(core_ids
             await core.client.publish_models(build_pair(1))
         assert "cellcascade exclude" in core.nodes["east"].context.conditions["awaiting_hubs"]
         if is_excluded:
-            await core.client.call_leader(EXCLUDE_HUBS, Exclusion(["hub"], core.nodes["admin"].get_unix_time_s()))
+            await core.client.call_leader(EXCLUDE_HUBS, Exclusion(["hub"]))
             await core.get_leader_id()
         disconnect_machines(core, [])
         await wait_until(lambda: build_delta(1).id in core.get_snapshot().ledger)
 
         snapshot = core.get_snapshot()
         recovered = snapshot.manifests[snapshot.state.min_generation]
-        assert recovered.number > MIN_SKIPPED_GENERATIONS and build_delta(0).id in snapshot.ledger
+        assert recovered.number > BLOCK_SIZE and build_delta(0).id in snapshot.ledger
         assert (recovered.content_hash == lost.content_hash) != is_excluded
         assert (await core.client.fetch_models(lost.number)).gates == lost.gates
         assert (snapshot.state.get_verdict(lost.number) == "replaced") == is_excluded
@@ -86,7 +86,7 @@ async def test_repeated_restores_and_exclusions_issue_different_numbers(core):
     disconnect_machines(core, MACHINE_IDS)
     for _ in range(2):
         restore_disks(core, disks)
-        await core.client.call_leader(EXCLUDE_HUBS, Exclusion(["hub"], core.nodes["admin"].get_unix_time_s()))
+        await core.client.call_leader(EXCLUDE_HUBS, Exclusion(["hub"]))
         await core.get_leader_id()
         numbers += [(await core.get_release()).head, await core.client.publish_models(build_pair(1))]
     assert numbers == sorted(set(numbers))
@@ -99,9 +99,9 @@ def test_empty_core_creates_no_second_generation_1(core_ids):
         disconnect_machines(core, MACHINE_IDS)
         restore_disks(core)
         with pytest.raises(UnreachableError, match="waiting for hub:"):
-            await core.client.publish_models(build_pair(1), may_be_first=False)
-        await core.client.call_leader(EXCLUDE_HUBS, Exclusion(["hub"], core.nodes["admin"].get_unix_time_s()))
-        assert await core.client.publish_models(build_pair(1), may_be_first=False) > MIN_SKIPPED_GENERATIONS
+            await core.client.publish_models(build_pair(1))
+        await core.client.call_leader(EXCLUDE_HUBS, Exclusion(["hub"]))
+        assert await core.client.publish_models(build_pair(1)) > BLOCK_SIZE
 
     run_test()
 
@@ -168,7 +168,7 @@ async def test_second_recovery_keeps_a_skipped_generation_with_its_ledger_and_do
         disconnect_machines(core, [])
         await asyncio.sleep(60)
     first, second = (event["recovered_head"] for event in core.list_events("core_state_recovered"))
-    assert first == 1 and second > MIN_SKIPPED_GENERATIONS
+    assert first == 1 and second > BLOCK_SIZE
     snapshot = core.get_snapshot()
     assert build_delta(0).id in snapshot.ledger and 2 in snapshot.state.release.branch_tips
     assert snapshot.released.tower.spec == snapshot.manifests[1].tower.spec
@@ -196,7 +196,7 @@ async def test_hub_that_reaches_only_the_follower_site_has_its_deltas_folded(cor
 
 
 @TOPOLOGIES
-@pytest.mark.parametrize("run_hub", [run_idle_node, run_simulated_hub])
+@pytest.mark.parametrize("run_hub", [run_stub_hub, run_simulated_hub])
 def test_generations_of_a_backup_can_be_released_after_its_restore(core_ids, run_hub):
     @run_on_core(run_hub, core_ids=core_ids, retained_generations=3)
     async def run_test(core):
@@ -207,15 +207,15 @@ def test_generations_of_a_backup_can_be_released_after_its_restore(core_ids, run
             await core.client.publish_models(build_pair(2), True, True)
         await asyncio.sleep(5)
         restore_disks(core)
-        if run_hub is run_idle_node:
-            await core.client.call_leader(EXCLUDE_HUBS, Exclusion(["hub"], core.nodes["admin"].get_unix_time_s()))
+        if run_hub is run_stub_hub:
+            await core.client.call_leader(EXCLUDE_HUBS, Exclusion(["hub"]))
 
         assert await restore_backup(core.client, disk) == await restore_backup(core.client, disk) == [1, 2, 3]
-        expected = build_pair(1 if run_hub is run_idle_node else 2)
+        expected = build_pair(1 if run_hub is run_stub_hub else 2)
         assert (await core.client.fetch_models()).tower.spec == expected.tower.spec
         assert await core.submit_batch(build_batch(build_delta(0))) == Overlap(folded=[build_delta(0).id])
         for number in (2, 1):
-            assert await core.client.roll_back(number) > MIN_SKIPPED_GENERATIONS
+            assert await core.client.roll_back(number) > BLOCK_SIZE
         assert (await core.client.fetch_models()).tower.spec == build_pair().tower.spec
 
     run_test()
@@ -235,8 +235,8 @@ async def test_damaged_backup_is_named_and_left_unchanged(core):
 async def test_restore_finishes_while_commits_outpace_its_transfer(core):
     await write_backup(core.client, disk := VirtualDisk())
     restore_disks(core)
-    await core.client.call_leader(EXCLUDE_HUBS, Exclusion(["hub"], core.nodes["admin"].get_unix_time_s()))
-    await core.client.publish_models(build_pair(2), may_be_first=False)
+    await core.client.call_leader(EXCLUDE_HUBS, Exclusion(["hub"]))
+    await core.client.publish_models(build_pair(2))
     for core_id in CORE_IDS:
         core.nodes[core_id].chunk_bytes = 8
 

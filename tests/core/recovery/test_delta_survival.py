@@ -42,14 +42,14 @@ async def find_generation(core, delta):
 
 
 async def exclude_hub(core, hub_id):
-    await core.client.call_leader(EXCLUDE_HUBS, Exclusion([hub_id], core.nodes["admin"].get_unix_time_s()))
+    await core.client.call_leader(EXCLUDE_HUBS, Exclusion([hub_id]))
     await core.get_leader_id()
 
 
 async def set_clock_after_refusal(core, excluded_hub_id):
     """Assert that the core commits nothing while no two clocks agree. Then correct its own and the operator's."""
     commit_count = len(core.list_events("commit_started"))
-    await core.client.call_leader(EXCLUDE_HUBS, Exclusion([excluded_hub_id], core.nodes["admin"].get_unix_time_s()))
+    await core.client.call_leader(EXCLUDE_HUBS, Exclusion([excluded_hub_id]))
     with pytest.raises(UnreachableError, match="needs a second clock: set the clocks"):
         await core.client.publish_models(build_pair(9), True, True)
     assert len(core.list_events("commit_started")) == commit_count

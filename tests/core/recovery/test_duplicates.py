@@ -7,7 +7,6 @@ import pytest
 from msgspec.structs import replace
 
 from cellcascade.admin.backup import restore_backup, write_backup
-from cellcascade.core.recovery.duplicates import drop_duplicate_branch, find_duplicate_generations
 from cellcascade.core.store.ledger import decode_ledger
 from cellcascade.generation.signing import sign_record
 from cellcascade.lab.simulation.daemons import KEYRING, run_simulated_hub

@@ -3,7 +3,6 @@
 import pytest
 from msgspec.structs import replace
 
-from cellcascade.core.recovery.duplicates import drop_duplicate_branch, find_duplicate_generations
 from cellcascade.core.release.rollback import commit_rollback
 from cellcascade.core.store import replica as replica_module
 from cellcascade.generation.signing import sign_record

@@ -7,9 +7,9 @@ from random import Random
 import msgspec
 import pytest
 
-from cellcascade.core.recovery.numbering import MIN_SKIPPED_GENERATIONS, skip_issued_numbers
 from cellcascade.core.store.checkpoint import CHECKPOINT_NAME, EPOCH_ORIGIN_UNIX_S, Checkpoint, CheckpointFile
 from cellcascade.core.store.state import CoreState
+from cellcascade.generation.epochs import BLOCK_SIZE
 from cellcascade.generation.recovery_messages import EXCLUDE_HUBS, Exclusion
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.link.rpc import UnreachableError
@@ -166,7 +166,7 @@ async def test_core_with_a_wrong_clock_skips_by_the_clocks_of_the_hub(core, cloc
 
     number = await core.client.publish_models(build_pair(1), True, True)
 
-    assert 0 < number - MIN_SKIPPED_GENERATIONS < asyncio.get_running_loop().time() + 5
+    assert 0 < number - BLOCK_SIZE < asyncio.get_running_loop().time() + 5
 
 
 @run_on_core(run_simulated_hub, core_ids=("east",))
@@ -174,13 +174,13 @@ async def test_core_without_a_hub_skips_only_when_its_clock_agrees_with_the_oper
     disconnect_machines(core, MACHINE_IDS)
     core.nodes["east"].clock_error_s = YEAR_S
     restore_disks(core)
-    await core.client.call_leader(EXCLUDE_HUBS, Exclusion(["hub"], core.nodes["admin"].get_unix_time_s()))
+    await core.client.call_leader(EXCLUDE_HUBS, Exclusion(["hub"]))
     with pytest.raises(UnreachableError, match="needs a second clock"):
-        await core.client.publish_models(build_pair(1), may_be_first=False)
+        await core.client.publish_models(build_pair(1))
 
     core.nodes["east"].clock_error_s = 0
 
-    assert await core.client.publish_models(build_pair(1), may_be_first=False) > MIN_SKIPPED_GENERATIONS
+    assert await core.client.publish_models(build_pair(1)) > BLOCK_SIZE
 
 
 @run_on_core(run_simulated_hub, core_ids=("east",))
@@ -298,9 +298,9 @@ def test_generation_1_that_no_hub_holds_is_not_issued_again(core_ids, is_hub_abs
                 core.nodes[core_id].restart()
             await asyncio.sleep(10)
 
-        number = await core.client.publish_models(build_pair(1), may_be_first=False)
+        number = await core.client.publish_models(build_pair(1))
 
-        assert number > MIN_SKIPPED_GENERATIONS
+        assert number > BLOCK_SIZE
         assert core.get_snapshot().state.excluded_hub_ids == ("other",) * is_hub_absent
         disconnect_machines(core, [])
         await wait_until(lambda: all(node.context.metrics["generation"] == number for node in nodes))

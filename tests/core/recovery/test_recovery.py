@@ -3,9 +3,9 @@ from unittest import mock
 
 import pytest
 
-from cellcascade.core.recovery.numbering import MIN_SKIPPED_GENERATIONS
 from cellcascade.core.store.interface import StoreUnavailableError
 from cellcascade.delta.messages import Overlap
+from cellcascade.generation.epochs import BLOCK_SIZE
 from cellcascade.generation.messages import POLL_CORE, READ_MANIFESTS, CorePoll, ManifestRequest
 from cellcascade.generation.signing import compute_manifest_hash
 from cellcascade.lab.simulation.daemons import run_simulated_hub
@@ -213,12 +213,12 @@ async def test_single_site_recovers_from_the_hubs(core, damage):
     site.restart()
 
     with pytest.raises(UnreachableError, match="may hold a newer generation"):
-        await core.client.publish_models(build_pair(1), may_be_first=False)
+        await core.client.publish_models(build_pair(1))
     core.network.blocked_pairs.clear()
     await core.wait_for_head(3)
 
     head = (await core.client.list_generations())[0].manifest
-    assert head.number > MIN_SKIPPED_GENERATIONS and head.content_hash == lost.head.content_hash
+    assert head.number > BLOCK_SIZE and head.content_hash == lost.head.content_hash
     assert head.parent_hash == compute_manifest_hash(lost.signed_manifests[2])
     assert await core.submit_batch(build_batch(build_delta(0))) == Overlap(folded=[build_delta(0).id])
     await core.fold_deltas(build_delta(1))

@@ -101,7 +101,7 @@ async def test_exclude_lets_no_returning_nodes_outrank_the_single_site(core, has
     pinned = await start_former_nodes(core, is_reboot=True)
     await asyncio.sleep(30)
     with pytest.raises(UnreachableError, match="started without east"):
-        await core.client.call_leader(EXCLUDE_HUBS, Exclusion(["hub"], core.nodes["admin"].get_unix_time_s()))
+        await core.client.call_leader(EXCLUDE_HUBS, Exclusion(["hub"]))
 
     core.nodes["east"].restart()
     await asyncio.sleep(30)

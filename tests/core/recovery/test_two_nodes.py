@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from cellcascade.core.recovery.numbering import MIN_SKIPPED_GENERATIONS
+from cellcascade.generation.epochs import BLOCK_SIZE
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.link.rpc import UnreachableError
 from tests.core.support import CORE_IDS, MACHINE_IDS, build_pair
@@ -22,7 +22,7 @@ async def test_rollback_succeeds_within_15_s_of_a_restart(core, lost_id, restart
         node.restart()
     async with asyncio.timeout(15):
         number = await core.client.roll_back()
-    assert number > MIN_SKIPPED_GENERATIONS if is_reboot else number == 3
+    assert number > BLOCK_SIZE if is_reboot else number == 3
     assert core.get_snapshot().released.restores == 1
 
 

@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from cellcascade.admin.backup import restore_backup, write_backup
 from cellcascade.core.folding import round_committer
-from cellcascade.core.recovery.duplicates import drop_duplicate_branch
 from cellcascade.core.store.branches import list_contained_tips
 from cellcascade.delta.codec import encode_update
 from cellcascade.lab.simulation.daemons import run_simulated_hub

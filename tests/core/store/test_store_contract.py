@@ -25,7 +25,7 @@ from tests.core.support import build_fleet
 
 def create_context(directory):
     context = NodeContext("east", build_fleet(), FileDisk(directory), EventLog("east"))
-    context.watermark = FileDisk(directory / "watermark")
+    context.volatile = FileDisk(directory / "watermark")
     return context
 
 

@@ -1,8 +1,8 @@
 """Delays rounds that would add a rejected branch tip, or make the towers' deltas stale. This module does no I/O."""
 
 from cellcascade.config.fleet import Fleet
-from cellcascade.generation.commands import get_command_sequences
 from cellcascade.core.store.state import CoreState
+from cellcascade.generation.commands import get_command_sequences
 
 UNDELAYED_REJECTION_COUNT = 8
 MAX_PERIOD_COUNT = 32

@@ -3,16 +3,17 @@
 import asyncio
 import contextlib
 from collections import OrderedDict
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Iterable, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
 
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
+from cellcascade.core.store.state import Snapshot
 from cellcascade.delta.merge import BatchSum
 from cellcascade.delta.messages import OFFER_BATCH, SUBMIT_BATCH, BatchHeader, BatchOffer, Overlap
-from cellcascade.delta.records import Batch, DeltaId, ReceiptEntry
+from cellcascade.delta.records import Batch, DeltaId, Receipt, ReceiptEntry
 from cellcascade.errors import InputError
 from cellcascade.generation.operator_messages import DeltaReport
 from cellcascade.link.rpc import Peer, RetryLaterError, Router
@@ -68,6 +69,8 @@ class BatchIntake:
         self._uploads: dict[str, _Upload] = {}
         self._hub_reports: OrderedDict[DeltaId, DeltaReport] = OrderedDict()
         """What hubs reported about unfolded deltas, for `delta show`. Overflow drops the oldest."""
+        self._pending_ids: dict[BlobRef, set[DeltaId]] = {}
+        """By receipt, the deltas of the pending folds."""
         router.add_handler(OFFER_BATCH, self._handle_offer)
         router.add_handler(SUBMIT_BATCH, self._handle_chunk)
 
@@ -82,6 +85,21 @@ class BatchIntake:
             if entry := round_.entries.get(delta_id):
                 return DeltaReport("queued", entry=entry, machine_ids=entry.machine_ids)
         return self._hub_reports.get(delta_id, DeltaReport("unknown"))
+
+    async def select_pending_deltas(self, snapshot: Snapshot, folded_ids: Iterable[DeltaId]) -> set[DeltaId]:
+        """Return those of `folded_ids` whose fold may not be final. A fold that was read back has unknown ancestors."""
+        numbers = snapshot.state.release.pending_folds
+        if any(number < snapshot.state.min_generation for number in numbers):
+            return set(folded_ids)
+        pending_ids = {}
+        for ref in (snapshot.manifests[number].receipt for number in numbers):
+            if (delta_ids := self._pending_ids.get(ref)) is None:
+                data = await self._replica.blobs.read_blob(ref)
+                receipt = await asyncio.to_thread(msgspec.msgpack.Decoder(Receipt).decode, data)
+                delta_ids = {entry.id for entry in receipt.entries}
+            pending_ids[ref] = delta_ids
+        self._pending_ids = pending_ids
+        return {key for key in folded_ids if any(key in delta_ids for delta_ids in pending_ids.values())}
 
     def list_lineages(self) -> list[int]:
         return list(self._open_rounds)
@@ -146,8 +164,11 @@ class BatchIntake:
             self._hub_reports[refusal.id] = DeltaReport("refused", reason=refusal.reason)
         while len(self._hub_reports) > MAX_REPORTED_DELTA_COUNT:
             self._hub_reports.popitem(last=False)
-        release = self._replica.snapshot.state.release
-        return msgspec.structs.replace(overlap, required=release.list_required_generations())
+        snapshot = self._replica.snapshot
+        pending_ids = await self.select_pending_deltas(snapshot, overlap.folded)
+        folded_ids = [delta_id for delta_id in overlap.folded if delta_id not in pending_ids]
+        queued_ids = overlap.queued + [delta_id for delta_id in overlap.folded if delta_id in pending_ids]
+        return Overlap(folded_ids, queued_ids, snapshot.state.release.list_required_generations())
 
     async def _handle_chunk(self, peer: Peer, chunk: UploadChunk[BatchHeader]) -> UploadProgress[Overlap]:
         self._leadership.check_can_commit()

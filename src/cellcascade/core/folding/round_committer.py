@@ -66,7 +66,8 @@ class RoundCommitter:
         with self._leadership.resign_on_disk_error():
             await self._release_newer_number()
             await self._validator.validate_imports()
-            if is_due and not self._is_held(state) and not self._importer.is_importing():
+            is_held = self._is_held(state) or state.release.pending_folds or self._importer.is_importing()
+            if is_due and not is_held:
                 for lineage in self._select_lineages():
                     if not await reserve_branch(self._context, self._replica, lineage):
                         continue
@@ -87,7 +88,8 @@ class RoundCommitter:
         """Follow an unreleased head with a rollback, or the towers' base generation would become stale."""
         base = self._replica.snapshot
         release = base.state.release
-        if release.head > release.released and not (release.staged or release.canary):
+        # The trial of a pending fold has yet to start.
+        if release.head > release.released and base.state.get_verdict(release.head) != "in_trial":
             cause = f"generation {release.head} was {base.state.get_verdict(release.head)}"
             await commit_rollback(self._replica, base, release.released, cause)
 
@@ -140,14 +142,13 @@ class RoundCommitter:
         rejection = rejection or candidate.rejection
         if candidate.hub_error is not None:
             self._context.log.emit_event("hub_training_failed", "warning", error=candidate.hub_error)
-        start_trial = self._releaser.plan_trial(lineage, has_new_hub_model=False)
 
         def release_generation(state: CoreState) -> CoreState:
             number = state.release.head
             if rejection:
                 return state.update_record(number, verdict="rejected", reason=rejection)
             if is_served:
-                return start_trial(state)
+                return state
             reason = f"the towers serve lineage {released.lineage}"
             return state.update_record(number, verdict="withheld", reason=reason).set_lineage_head(lineage, number)
 

@@ -22,7 +22,6 @@ from cellcascade.generation.quorum import (
 from cellcascade.link.rpc import CallError, Empty, Method, Peer, RetryLaterError, Router, Transport
 from cellcascade.node.context import NodeContext
 from cellcascade.node.intervals import sleep_interval
-from cellcascade.node.notifier import Notifier
 from cellcascade.storage.watermarked_file import Freshness
 
 CALL_TIMEOUT_S = 2.0
@@ -45,7 +44,6 @@ class QuorumClient:
     ) -> None:
         self.answers: dict[str, Answer] = {}
         """The last answer of each machine whose last call succeeded."""
-        self.answers_changed = Notifier()
         self._context = context
         self._transport = transport
         self._is_leader = is_leader
@@ -55,6 +53,8 @@ class QuorumClient:
         self._pending_counts: Counter[str] = Counter()
         self._forwarded_ids: set[str] = set()
         """The machines whose last answer came through the other site."""
+        self._changed_ids: set[str] = set()
+        """The machines whose last answer is known to be out of date."""
         self._tasks = asyncio.TaskGroup()
         router.add_handler(FORWARD_REQUEST, self._forward_request)
         router.add_handler(REQUEST_REFILL, self._handle_refill_request)
@@ -69,9 +69,13 @@ class QuorumClient:
                     continue
                 for machine_id in self._context.fleet.machines_by_id:
                     is_current = machine_id in self.answers and self.answers[machine_id].freshness is Freshness.CURRENT
-                    if not (is_current or self._pending_counts[machine_id]):
+                    if (not is_current or machine_id in self._changed_ids) and not self._pending_counts[machine_id]:
+                        self._changed_ids.discard(machine_id)
                         self._start_call(machine_id, StoreRequest(self._records))
                 await sleep_interval(lambda: self._context.fleet.distribution.poll_interval_s)
+
+    def refresh_answer(self, machine_id: str) -> None:
+        self._changed_ids.add(machine_id)
 
     def get_coverage(self) -> Coverage:
         return Coverage(self._context.fleet, self.answers)
@@ -162,7 +166,6 @@ class QuorumClient:
             self.answers[machine_id] = answer
         else:
             self.answers.pop(machine_id, None)
-        self.answers_changed.notify_waiters()
         return answer
 
     async def _forward_request(self, peer: Peer, forwarded: ForwardedRequest) -> Answer:
@@ -172,6 +175,5 @@ class QuorumClient:
         )
 
     async def _handle_refill_request(self, peer: Peer, request: Empty) -> Empty:
-        if (answer := self.answers.get(peer.node_id)) and answer.freshness is Freshness.CURRENT:
-            del self.answers[peer.node_id]  # It is from an earlier process.
+        self.refresh_answer(peer.node_id)
         return Empty()

@@ -11,7 +11,15 @@ from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.state import CoreState, Snapshot
 from cellcascade.generation.manifest import HubSets
-from cellcascade.generation.quorum import MAX_HOLD_S, Coverage, Promise, Records, StoreRequest, get_hub_sets, list_members
+from cellcascade.generation.quorum import (
+    MAX_HOLD_S,
+    Coverage,
+    Promise,
+    Records,
+    StoreRequest,
+    get_hub_sets,
+    list_members,
+)
 from cellcascade.generation.recovery_messages import CONFIRM_REQUEST, Confirmation
 from cellcascade.generation.signing import sign_record
 from cellcascade.link.identity.keyring import Keyring
@@ -29,7 +37,7 @@ ABSENCE_POLL_COUNT = 6
 class _Progress:
     """What a write quorum has stored under one promise."""
 
-    promise: Promise = Promise()
+    promise: Promise
     sequence: int = 0
     generations: set[int] = field(default_factory=set)
 
@@ -50,7 +58,7 @@ class QuorumWriter:
         self._leadership = leadership
         self._client = client
         self._keyring = keyring
-        self._progress = _Progress()
+        self._progress = _Progress(Promise())
         self._blocked_since_s = math.inf
         router.add_handler(CONFIRM_REQUEST, self._confirm_request)
 

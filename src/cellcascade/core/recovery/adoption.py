@@ -47,7 +47,8 @@ async def adopt_state(
     """Like `adopt_generations`, for those generations of the earlier state `other` that are still complete."""
     tips = other.state.branch_tips
     numbers = [*(number for number in numbers if number not in tips), *(tip for tip in tips if tip in numbers)]
-    if {other.state.release.head, *tips} <= set(numbers):  # Its ledger then also covers those without an exact one.
+    # Its ledger then also covers those without an exact one.
+    if {other.state.release.head, *tips, *other.state.release.pending_folds} <= set(numbers):
         return await asyncio.to_thread(_retain_generations, context, base, numbers, other.ledger)
     exact = [number for number in numbers if other.manifests[number].has_exact_ledger]
     return await adopt_generations(context, replica, base, exact)
@@ -66,7 +67,7 @@ def adopt_records(state: CoreState, other: CoreState, chain: ManifestChain, numb
         elif record.verdict in ("in_trial", "healthy", "unverified"):
             verdict: Verdict = "healthy" if record.verdict == "healthy" else "unverified"
             is_unreleased = number > other.release.released and not (own and own.verdict != "replaced")
-            if is_unreleased or 0 < state.recovered_release.released < number < state.loss_min_generation:
+            if is_unreleased or 0 < state.recovered_release.released < number < state.min_generation:
                 reason = f"the core had continued with generation {state.min_generation}"
                 record = replace(record, verdict="replaced", reason=reason)
             elif (own and own.verdict == "rolled_back") or chain.is_rolled_back(number):
@@ -91,7 +92,7 @@ def adopt_records(state: CoreState, other: CoreState, chain: ManifestChain, numb
 def _omit_ended_suspicions(state: CoreState, other: CoreState, chain: ManifestChain) -> dict[int, int]:
     """Return the suspects of `other`, except those of an import that `state` has kept and has finished validating."""
     suspects = extend_suspects(other.suspect_ancestors, chain.manifests)
-    kept = (key for key in state.retained if key >= state.loss_min_generation or key in state.released_generations)
+    kept = (key for key in state.retained if key >= state.min_generation or key in state.released_generations)
     undecided = {*state.suspect_ancestors.values(), *state.unvalidated_imports, *state.inactive_validations}
     ended = set(map(suspects.get, kept)) - undecided
     return {key: ancestor for key, ancestor in suspects.items() if ancestor not in ended}

@@ -7,16 +7,14 @@ from msgspec.structs import replace
 
 from cellcascade.core.recovery.adoption import adopt_records, adopt_state, extend_chain
 from cellcascade.core.recovery.continuation import adopt_commands, continue_release
-from cellcascade.core.recovery.duplicates import find_duplicate_generations
-from cellcascade.core.recovery.hub_reports import HubReports
-from cellcascade.core.recovery.numbering import skip_issued_numbers
-from cellcascade.generation import commands
+from cellcascade.core.recovery.coordinator import RecoveryCoordinator
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.maintenance import list_state_blobs
 from cellcascade.core.store.replica import Replica, decode_manifest_list
 from cellcascade.core.store.replicated_blobs import Proposal, list_audit_blobs, list_essential_blobs
 from cellcascade.core.store.state import CoreState, Snapshot
 from cellcascade.errors import InputError
+from cellcascade.generation import commands
 from cellcascade.generation.chain import ManifestChain
 from cellcascade.generation.manifest import Manifest, Release
 from cellcascade.generation.recovery_messages import READ_BACKUP_INDEX, RESTORE_BACKUP, BackupIndex, RestoreProgress
@@ -38,13 +36,13 @@ class BackupService:
         router: Router,
         replica: Replica,
         leadership: Leadership,
-        reports: HubReports,
+        coordinator: RecoveryCoordinator,
         keyring: Keyring,
     ) -> None:
         self._context = context
         self._replica = replica
         self._leadership = leadership
-        self._reports = reports
+        self._coordinator = coordinator
         self._keyring = keyring
         router.add_handler(READ_BACKUP_INDEX, self._read_index)
         router.add_handler(RESTORE_BACKUP, self._restore_backup)
@@ -62,7 +60,8 @@ class BackupService:
             blobs.check_readable([rows])
             awaited.append(rows)
             refs.remove(rows)
-        for manifest in map(snapshot.manifests.__getitem__, snapshot.state.retained):
+        pending = snapshot.state.release.pending_folds
+        for manifest in (snapshot.manifests[number] for number in snapshot.state.retained if number not in pending):
             pair_refs = await asyncio.to_thread(list_essential_blobs, blobs.local, manifest)
             missing = await blobs.list_missing(all_refs := pair_refs + list_audit_blobs(manifest))
             blobs.check_readable(missing)
@@ -102,6 +101,7 @@ class BackupService:
         if missing := await blobs.list_missing(index.blobs):
             return RestoreProgress(missing=missing)
         self._leadership.check_can_commit()
+        self._coordinator.require_epoch_above(state.release)
         try:
             async with asyncio.timeout(REPLICATION_STEP_S):
                 last_version = self._replica.snapshot.record.version + PINNED_VERSION_COUNT
@@ -131,15 +131,7 @@ class BackupService:
         release = replace(backup.state.update_release().release, sequence=backup.state.release.sequence)
         own = commands.protect_recent_commands(state.release, [release])
         is_released = release.released in numbers and _has_newer_models(release, own, state)
-        if release.sequence > state.release.sequence or release.head >= state.next_generation:
-            state = replace(state, recovered_release=state.release)
-            state = skip_issued_numbers(state, [release], await self._reports.read_confirmed_time_s(), context.random)
         base = base.add_manifests(chain.signed_manifests.values()).replace_state(adopt_commands(state, own, [release]))
-        holder_ids = context.fleet.hubs_by_id.keys() - state.unread_hub_ids
-        candidates = set(numbers) - {release.released * is_released, *base.state.release.pinned}
-        for number, tip in (await find_duplicate_generations(replica, base, candidates, holder_ids)).items():
-            omitted[number] = f"its deltas were folded again, and generation {tip} contains them"
-        numbers = [number for number in numbers if number not in omitted]
         base = base.replace_state(adopt_records(base.state, backup.state, chain, numbers))
         base = await adopt_state(context, replica, base, backup, numbers)
         omitted |= {key: "the backup lacks its ledger" for key in numbers if key not in base.state.retained}

@@ -6,11 +6,11 @@ from msgspec.structs import replace
 
 from cellcascade.core.recovery.adoption import build_returned_record
 from cellcascade.core.release.rollback import commit_rollback
-from cellcascade.generation import commands
 from cellcascade.core.store.ancestry import trace_ancestry
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.state import CoreState, Snapshot
 from cellcascade.core.store.suspicion import list_unknown_validations, merge_suspects
+from cellcascade.generation import commands
 from cellcascade.generation.history import Verdict
 from cellcascade.generation.manifest import Manifest, Release
 from cellcascade.generation.model_fetch import list_superseded_generations

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import math
-from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 from enum import Enum
 
@@ -99,8 +98,7 @@ class RecoveryCoordinator:
 
     def is_outdated(self) -> bool:
         """Return whether the core has lost commits, or cannot prove that it has not."""
-        record = self._replica.snapshot.record
-        return self._has_newer_hub or not record.version or record.freshness is not Freshness.CURRENT
+        return self._has_newer_hub or not self._replica.snapshot.is_current
 
     def require_epoch_above(self, release: Release) -> None:
         """Raise RetryLaterError until the core's numbers and sequences are above those of `release`."""
@@ -110,7 +108,7 @@ class RecoveryCoordinator:
             raise RetryLaterError("the core needs a recovery quorum of hubs to continue above the backup's numbers")
 
     async def _check_state(self) -> None:
-        is_leader = self._leadership.get_leader_id() == self._context.node_id
+        is_leader = self._leadership.is_leader()
         answers = dict(self._client.answers) if is_leader else {}
         base, survey = self._replica.snapshot, self._build_survey(self._replica.snapshot, answers)
         if self.is_outdated() or self._is_recovery_due(base, survey):
@@ -136,9 +134,10 @@ class RecoveryCoordinator:
                     self._suspend_commits(None)
 
     def _build_survey(self, base: Snapshot, answers: Answers) -> Survey:
-        """A running core keeps the exclusions of its last recovery until those hubs have returned."""
+        """A restore repeats the exclusions of the last recovery, whose hubs may be gone for good."""
         excluded_ids, read_back = set(self._excluded_ids), base.state.release.read_back
-        if base.record.freshness is Freshness.CURRENT and read_back and read_back.is_forced:
+        is_restoring = base.record.freshness is Freshness.CURRENT and base.state.min_generation <= self._required_number
+        if is_restoring and read_back and read_back.is_forced:
             excluded_ids.update(base.state.unread_hub_ids)
         return Survey(self._context.fleet, self._keyring, base.state, answers, excluded_ids)
 
@@ -179,7 +178,9 @@ class RecoveryCoordinator:
             )
         if survey.revocations_version > context.revocations_version:
             return f"waiting for settings version {survey.revocations_version}, whose revocations the hubs hold"
-        if survey.highest.min_generation > base.state.min_generation and (node_id := await self._find_absent_node(base)):
+        if survey.highest.min_generation > base.state.min_generation and (
+            node_id := await self._find_absent_node(base)
+        ):
             return (
                 f"waiting for {node_id}: hubs hold a newer epoch than the other core nodes, so it may hold newer data; "
                 "start it, or a replacement with an empty disk"
@@ -225,11 +226,10 @@ class RecoveryCoordinator:
             self._enter_phase(Phase.CLAIM)
             request = StoreRequest(Records(attempt.promise, attempt.epoch, survey.records.releases))
             incarnations = {machine_id: answer.incarnation for machine_id, answer in fenced.items()}
-            await self._client.store_records(request, survey.is_sufficient, incarnations)
+            await self._client.store_records(request, survey.is_reached, incarnations)
 
         self._enter_phase(Phase.MERGE)
-        optional_ids = context.fleet.hubs_by_id.keys() - survey.coverage.connected_ids
-        fetcher = GenerationFetcher(context, self._transport, self._replica, self._keyring, survey.answers, optional_ids)
+        fetcher = GenerationFetcher(context, self._transport, self._replica, self._keyring, survey.answers)
         recovery = HubRecovery(context, self._replica, self._keyring, fetcher, survey, claim_epoch)
         await recovery.recover_state(base, attempt.promise, attempt.epoch)
         self._finish_recovery(base.record.freshness is Freshness.CURRENT and not self._excluded_ids)
@@ -237,7 +237,9 @@ class RecoveryCoordinator:
     def _finish_recovery(self, was_running: bool) -> None:
         now_s = asyncio.get_running_loop().time()
         is_repeated = was_running and now_s < self._last_recovery_s + 2 * MAX_RECOVERY_INTERVAL_S
-        self._recovery_interval_s = min(2 * self._recovery_interval_s + 1, MAX_RECOVERY_INTERVAL_S) if is_repeated else 0
+        self._recovery_interval_s = (
+            min(2 * self._recovery_interval_s + 1, MAX_RECOVERY_INTERVAL_S) if is_repeated else 0
+        )
         self._last_recovery_s, self._first_command_s = now_s, math.inf
         self._excluded_ids, self._has_newer_hub = set(), False
 
@@ -261,7 +263,7 @@ class RecoveryCoordinator:
         if self._context.may_lack_revocations and self.is_outdated() and not survey.coverage.connected_ids:
             # A restored core accepts a revoked operator's certificate, so that must not suffice to end its recovery.
             raise RetryLaterError(REVOCATIONS_UNCONFIRMED)
-        is_blocked = self._writer.describe_missing_quorum() and not survey.excluded_ids.issuperset(exclusion.hub_ids)
+        is_blocked = exclusion.hub_ids and self._writer.describe_missing_quorum()
         if not (self.is_outdated() or is_blocked or self._is_recovery_due(base, survey)):
             return RecoveryStatus(False, [])
         if new_ids := sorted(set(exclusion.hub_ids) - self._excluded_ids):

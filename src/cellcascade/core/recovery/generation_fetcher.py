@@ -6,7 +6,6 @@ from collections.abc import Collection, Iterable
 
 import msgspec
 
-from cellcascade.core.recovery.hub_reports import list_majority_hubs
 from cellcascade.core.store.hub_source import MAX_CONCURRENT_HUBS, HubSource, compute_read_rate, interleave_hubs
 from cellcascade.core.store.ledger import EMPTY_LEDGER, Ledger
 from cellcascade.core.store.replica import Replica
@@ -35,14 +34,12 @@ class GenerationFetcher:
         replica: Replica,
         keyring: Keyring,
         machine_ids: Collection[str],
-        excluded_hub_ids: Collection[str],
     ) -> None:
         self._context = context
         self._transport = transport
         self._blobs = replica.blobs
         self._keyring = keyring
         self._machine_ids = machine_ids
-        self._excluded_ids = excluded_hub_ids
         self._pinned_refs: set[BlobRef] = set()
         self._fetched_refs: set[BlobRef] = set()
         self._failed_ids: set[str] = set()
@@ -152,8 +149,8 @@ class GenerationFetcher:
         return answers
 
     def _check_majorities(self, answered_ids: Collection[str]) -> None:
-        """Something counts as lost only if most machines of every hub that is not excluded lack it."""
-        fleet = self._context.fleet
-        sufficient_ids = {*self._excluded_ids, *list_majority_hubs(fleet, answered_ids)}
-        if awaited_ids := [hub.id for hub in fleet.hubs if hub.id not in sufficient_ids]:
-            raise RetryLaterError(f"waiting for {', '.join(awaited_ids)} to answer")
+        """Something counts as lost only if two of the connected machines of each hub, or its only one, lack it."""
+        for hub in self._context.fleet.hubs:
+            connected_ids = {machine.id for machine in hub.machines if machine.id in self._machine_ids}
+            if len(connected_ids.intersection(answered_ids)) < min(2, len(connected_ids)):
+                raise RetryLaterError(f"waiting for {hub.id} to answer")

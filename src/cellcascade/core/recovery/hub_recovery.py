@@ -1,7 +1,7 @@
 """Makes a state that may be old current again, from what the hubs have reported and still store."""
 
 import dataclasses
-from collections.abc import Iterable, Mapping
+from collections.abc import Awaitable, Callable, Iterable
 
 from msgspec.structs import replace
 
@@ -12,17 +12,16 @@ from cellcascade.core.recovery.continuation import (
     find_interrupted_import,
     list_served_generations,
 )
-from cellcascade.core.recovery.duplicates import find_duplicate_generations
 from cellcascade.core.recovery.generation_fetcher import GenerationFetcher
-from cellcascade.core.recovery.hub_reports import HubReports, Report, list_majority_hubs
-from cellcascade.core.recovery.numbering import skip_issued_numbers
-from cellcascade.generation import commands
+from cellcascade.core.recovery.survey import Survey
 from cellcascade.core.store.ledger import Ledger
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.state import CoreState, Snapshot
+from cellcascade.generation import commands
 from cellcascade.generation.chain import ManifestChain
 from cellcascade.generation.jumps import add_jump
-from cellcascade.generation.manifest import Release
+from cellcascade.generation.manifest import ReadBack, Release
+from cellcascade.generation.quorum import Promise
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.watermarked_file import Freshness
@@ -38,73 +37,75 @@ class HubRecovery:
         context: NodeContext,
         replica: Replica,
         keyring: Keyring,
-        reports: HubReports,
         fetcher: GenerationFetcher,
-        has_lost_state: bool,
+        survey: Survey,
+        claim_epoch: Callable[[], Awaitable[None]],
     ) -> None:
-        """`has_lost_state` tells that an empty core is not new."""
-        self._has_lost_state = has_lost_state
+        """`claim_epoch` runs just before the commit, so that an attempt which fails earlier uses no numbers."""
         self._context = context
         self._replica = replica
-        self._reports = reports
         self._fetcher = fetcher
+        self._survey = survey
+        self._claim_epoch = claim_epoch
         self._chain = ManifestChain(keyring)
 
-    async def recover_state(self, stale: Snapshot, reports: Mapping[str, Report], has_all_reports: bool) -> None:
-        """Confirm `stale` if nothing suggests a lost commit. Otherwise continue from the newest release."""
-        state, freshness = stale.state, stale.record.freshness
+    async def recover_state(self, stale: Snapshot, promise: Promise, epoch: int) -> None:
+        """Continue `stale` in `epoch` if it has the newest models. Otherwise continue from the release that has."""
+        state, survey, log = stale.state, self._survey, self._context.log
         base = dataclasses.replace(stale, record=replace(stale.record, freshness=Freshness.CURRENT))
         own = replace(state.update_release().release, sequence=state.release.sequence)
-        others = [report.release for report in reports.values()]
-        if is_current := freshness is Freshness.CURRENT:
+        others = list(survey.releases.values())
+        if stale.is_current:
             own = commands.protect_recent_commands(own, others)
 
         def compute_rank(release: Release) -> tuple[int, bool, int]:
             # A hub that the last recovery excluded can return with the higher numbers of an earlier one.
-            is_own = is_current and 1 < state.min_generation == release.min_generation
+            is_own = stale.is_current and 1 < state.min_generation == release.min_generation
             return commands.get_command_sequence(release, commands.MODELS), is_own, release.sequence
 
         newest = max((own, *others), key=compute_rank)
-        is_intact = has_all_reports and all(
-            report.release.sequence <= state.release.sequence
-            and report.poll.newest_manifest < state.next_generation
-            and not commands.has_newer_command(report.release, own)
-            for report in reports.values()
-        )
-        for number in stale.list_used_generations():
-            is_intact = is_intact and freshness is Freshness.UNKNOWN and await self._is_complete(stale, number)
+        is_intact = newest is own and survey.highest.sequence == own.sequence and await self._is_intact(stale)
+        state = adopt_commands(self._enter_epoch(state, promise, epoch, is_intact), own, others)
         if is_intact:
-            last, known = state.release.head, [report.poll.newest_manifest for report in reports.values()]
-            is_last = last > 0 and all(number <= last for number in (*known, *(item.head for item in others)))
-            if stale.head or self._has_lost_state:  # A commit that no hub has seen may have used the next number.
-                state = await self._skip_numbers(state, [own, *others])
-                if state.list_unread_pins() or (stale.head is None and state.recovered_release.head):
-                    # An earlier loss still awaits `restore`.
-                    state = replace(state, earlier_min_generation=stale.state.loss_min_generation)
-                else:  # A head that is not released yet is not on a lost branch.
-                    state = replace(state, recovered_release=replace(stale.state.release, released=state.release.head))
-                jumps = state.release.jumps
-                state = state.update_release(jumps=add_jump(jumps, last, state.min_generation) if is_last else jumps)
-            await self._replica.commit_state(base, state)
-            if is_last:
-                self._context.log.emit_event("jump_confirmed", base_generation=last, generation=state.min_generation)
-            self._context.log.emit_event("core_state_confirmed", head=newest.head)
+            if stale.head:  # A head that is not released yet is not on a lost branch.
+                state = replace(state, recovered_release=replace(own, released=own.head))
+                state = state.update_release(jumps=add_jump(own.jumps, own.head, epoch))
+            await self._claim_epoch()
+            await self._replica.commit_state(base, state.update_release())
+            if stale.head:
+                log.emit_event("jump_confirmed", base_generation=own.head, generation=epoch)
+            log.emit_event("core_state_confirmed", head=own.head, epoch=epoch)
         else:
-            await self._fetch_manifests(reports)
-            state = adopt_commands(await self._skip_numbers(state, [own, *others]), own, others)
-            fleet = self._context.fleet
-            absent_ids = fleet.hubs_by_id.keys() - list_majority_hubs(fleet, reports)
-            if is_current and max(release.sequence for release in (own, *others)) == own.sequence:
-                absent_ids &= set(state.excluded_hub_ids)  # The core has lost nothing that the other hubs hold.
-            state = replace(state, excluded_hub_ids=tuple(sorted(absent_ids)), unread_hub_ids=tuple(fleet.hubs_by_id))
+            await self._fetch_manifests()
             if newest is not own:  # A lost commit may have published or overridden it.
                 state = replace(state, queued_import=None)
             head = await self._rebuild_state(base, state, newest, others)
-            self._context.log.emit_event("core_state_recovered", "warning", recovered_head=head, hub_head=newest.head)
+            log.emit_event("core_state_recovered", "warning", recovered_head=head, hub_head=newest.head, epoch=epoch)
         self._fetcher.unpin_blobs()
 
-    async def _skip_numbers(self, state: CoreState, releases: list[Release]) -> CoreState:
-        return skip_issued_numbers(state, releases, await self._reports.read_confirmed_time_s(), self._context.random)
+    def _enter_epoch(self, state: CoreState, promise: Promise, epoch: int, is_intact: bool) -> CoreState:
+        survey, read_back, unread_ids = self._survey, state.get_read_back(), state.unread_hub_ids
+        if survey.is_forced() or not is_intact:
+            read_back, unread_ids = _plan_read_back(survey, epoch), tuple(self._context.fleet.hubs_by_id)
+        if state.recovered_until >= state.next_generation:  # It counts commits.
+            state = replace(state, recovered_until=state.recovered_until + epoch - state.next_generation)
+        release = replace(
+            commands.migrate_release(state.release),
+            sequence=epoch * commands.MAX_RELEASES_PER_GENERATION,
+            hub_sets=survey.select_hub_sets(),
+            read_back=read_back,
+        )
+        return replace(state, release=release, promise=promise, min_generation=epoch, unread_hub_ids=unread_ids)
+
+    async def _is_intact(self, stale: Snapshot) -> bool:
+        """A restored node can hold a commit that the others never used, and whose number they have issued again."""
+        for signed, release in self._survey.releases.items():
+            if release != stale.state.release and (own := stale.signed_manifests.get(release.head)):
+                holder_ids = [key for key, item in self._survey.answers.items() if signed in item.records.releases]
+                fetched = await self._fetcher.fetch_manifests(holder_ids, release.head, 1)
+                if any(manifest.body != own.body for manifest in fetched):
+                    return False
+        return all([await self._is_complete(stale, number) for number in stale.list_used_generations()])
 
     async def _is_complete(self, stale: Snapshot, number: int) -> bool:
         return await self._fetcher.fetch_generation(stale.manifests[number], is_retained=True)
@@ -112,7 +113,8 @@ class HubRecovery:
     async def _rebuild_state(self, stale: Snapshot, state: CoreState, newest: Release, releases: list[Release]) -> int:
         """Commit `state` with the released models of `newest`. Return their generation, or 0 if it is lost."""
         context, replica, manifests = self._context, self._replica, self._chain.manifests
-        kept = [number for number in extend_chain(self._chain, stale) if await self._is_complete(stale, number)]
+        final = [key for key in extend_chain(self._chain, stale) if key not in stale.state.release.pending_folds]
+        kept = [number for number in final if await self._is_complete(stale, number)]
         released = await self._fetch_released(
             newest, [*state.released_generations, *(item.released for item in releases)]
         )
@@ -125,6 +127,8 @@ class HubRecovery:
                 released=released,
                 pinned=release.pinned,
                 recovery=release.recovery,
+                hub_sets=release.hub_sets,
+                read_back=release.read_back,
                 fleet_format=newest.fleet_format,
             ),
             retained=(),
@@ -142,26 +146,23 @@ class HubRecovery:
         candidates = sorted(manifests.keys() & {*named, released} - set(kept))
         fetched = [number for number in candidates if await self._fetcher.fetch_generation(manifests[number])]
         await self._fetcher.replicate_blobs(stale.record.version)
-        if newest.min_generation != stale.state.min_generation:  # An earlier recovery continued without this disk.
-            other = await adopt_generations(context, replica, base, {*fetched, released} - {0})
-            holder_ids = context.fleet.hubs_by_id.keys() - state.excluded_hub_ids
-            duplicates = await find_duplicate_generations(replica, other, set(kept) - named, holder_ids)
-            kept = [number for number in kept if number not in duplicates]
         base = await adopt_state(context, replica, base, stale, kept)
         base = await adopt_generations(context, replica, base, sorted({*fetched, released} - {0, *base.state.retained}))
         cause = "the core recovered from the hubs"
         own = stale.state.release
+        await self._claim_epoch()
         await continue_release(context, replica, base, newest, released, own.head, own.released, cause)
         return released
 
-    async def _fetch_manifests(self, reports: Mapping[str, Report]) -> None:
-        """Add the manifests around each generation that a report names to the chain."""
+    async def _fetch_manifests(self) -> None:
+        """Add the manifests around each generation that a machine names to the chain."""
         holder_ids: dict[int, list[str]] = {}
-        for machine_id, report in reports.items():
-            release = report.release
-            in_trial = release.recovery.list_generations() if release.recovery else []
-            numbers = {release.head, release.released, release.rollback_target or 0, report.poll.stored_generation}
-            for number in numbers.union(in_trial):
+        for machine_id, answer in self._survey.answers.items():
+            numbers = {max(answer.generations, default=0)}
+            for release in map(self._survey.releases.__getitem__, answer.records.releases):
+                numbers.update((release.head, release.released, release.rollback_target or 0))
+                numbers.update(release.recovery.list_generations() if release.recovery else ())
+            for number in numbers:
                 holder_ids.setdefault(number, []).append(machine_id)
         for number in sorted(holder_ids.keys() - {0}):
             for signed in await self._fetcher.fetch_manifests(holder_ids[number], number, _MANIFESTS_PER_REQUEST):
@@ -182,3 +183,15 @@ class HubRecovery:
                 if manifest.kind == "rollback" and manifest.lineage == number:
                     break
         return 0
+
+
+def _plan_read_back(survey: Survey, epoch: int) -> ReadBack:
+    """Only a quorum's newest release names every final fold. Release 0.4.3 made no fold final."""
+    highest = survey.highest
+    earlier = highest.read_back or ReadBack(epoch, highest.min_generation)
+    if survey.is_forced() or earlier.is_forced or not highest.hub_sets:
+        return ReadBack(epoch)
+    stored = {number for answer in survey.answers.values() for number in answer.generations}
+    pending = {*earlier.pending_folds, *highest.pending_folds}
+    tips = {*earlier.tips, *highest.branch_tips, *(pending & stored)}
+    return ReadBack(epoch, earlier.first_number, tuple(sorted(tips)), tuple(sorted(pending - tips)))

@@ -14,7 +14,6 @@ from cellcascade.generation.quorum import (
     Coverage,
     Records,
     get_hub_sets,
-    has_recovery_quorum,
     list_members,
     merge_records,
 )
@@ -55,16 +54,16 @@ class Survey:
     def is_reached(self, coverage: Coverage) -> bool:
         """Return whether `coverage` is sufficient, and includes each hub that this survey has reached."""
         reached = self.coverage
-        has_same_hubs = coverage.connected_ids >= reached.connected_ids and coverage.readable_ids >= reached.readable_ids
-        return has_same_hubs and self.is_sufficient(coverage) and (self.is_forced() or coverage.can_recover(self.hub_sets))
+        has_same_hubs = (
+            coverage.connected_ids >= reached.connected_ids and coverage.readable_ids >= reached.readable_ids
+        )
+        return (
+            has_same_hubs and self.is_sufficient(coverage) and (self.is_forced() or coverage.can_recover(self.hub_sets))
+        )
 
     def is_forced(self) -> bool:
         """Return whether hubs that have not answered may hold something that an earlier core has confirmed."""
         return not self.coverage.can_recover(self.hub_sets)
-
-    def has_quorum(self) -> bool:
-        """Return whether the answers include every confirmed write. They may not if hubs have lost their records."""
-        return all(has_recovery_quorum(hub_ids, self.coverage.readable_ids) for hub_ids in self.hub_sets)
 
     def is_new_fleet(self) -> bool:
         """Return whether two machines of every hub have answered, and nothing shows that the fleet has been in use."""

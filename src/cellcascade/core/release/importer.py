@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import dataclasses
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -53,8 +53,6 @@ class Importer:
     def __init__(
         self, context: NodeContext, router: Router, replica: Replica, leadership: Leadership, releaser: Releaser
     ) -> None:
-        self.skip_numbers: Callable[[Snapshot], Awaitable[None]]
-        """Set by the service on a site: commits a skip of numbers to an empty state."""
         self._context = context
         self._replica = replica
         self._leadership = leadership
@@ -141,10 +139,7 @@ class Importer:
             if request.request_id.startswith(RESUMED_REQUEST_PREFIX) and base.state.interrupted_import is None:
                 raise InputError("a later `rollback` or `publish` has ended the import that the core was repeating")
             canary = base.state.release.canary
-            if base.state.next_generation == 1 and not request.may_be_first:
-                with contextlib.suppress(ConflictError):
-                    await self.skip_numbers(base)
-            elif not (canary or base.state.release.staged) or request.skip_canary:
+            if not (canary or base.state.release.staged) or request.skip_canary:
                 with contextlib.suppress(ConflictError):
                     await self._commit_pair(base, pair, request, operator_id)
             elif (queued := base.state.queued_import) is None:  # Only a queued import can be superseded.
@@ -301,7 +296,8 @@ def _list_repeated_generations(base: Snapshot, pair: ModelPair) -> list[Manifest
     A fold into the import replaces every branch tip with that model, so the tips come first.
     """
     tower_spec, tips = compute_spec_ref(pair.tower.spec), base.state.branch_tips
-    candidates = [base.manifests[key] for key in base.state.retained if base.manifests[key].tower.spec == tower_spec]
+    final = [key for key in base.state.retained if key not in base.state.release.pending_folds]
+    candidates = [base.manifests[key] for key in final if base.manifests[key].tower.spec == tower_spec]
     return sorted(
         candidates, key=lambda item: (item.number in tips, item.ledger != EMPTY_LEDGER, item.number), reverse=True
     )

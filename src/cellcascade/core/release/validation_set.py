@@ -4,13 +4,13 @@ import asyncio
 
 from msgspec.structs import replace
 
-from cellcascade.generation.commands import VALIDATION
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.replicated_blobs import Proposal
 from cellcascade.core.store.state import Snapshot
 from cellcascade.core.validation.model_checks import check_trusted_rows
 from cellcascade.errors import InputError
+from cellcascade.generation.commands import VALIDATION
 from cellcascade.generation.operator_messages import SET_VALIDATION_ROWS, PublishProgress, ValidationRowsRequest
 from cellcascade.link.rpc import Peer, Router
 from cellcascade.node.context import NodeContext

@@ -12,7 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from cellcascade.core.store.interface import VERSIONS_PER_EPOCH, CorruptStoreError, Record, decode_record
-from cellcascade.core.store.state_codec import decode_outline, decode_state, mark_skip_pending
+from cellcascade.core.store.state_codec import decode_epoch
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.record_file import read_record
 from cellcascade.storage.watermarked_file import Freshness, WatermarkedFile
@@ -32,28 +32,7 @@ class Checkpoint(msgspec.Struct, frozen=True):
     """A checkpoint proves nothing about the commits of another set of nodes."""
     format_version: Literal[1] = 1
     boot_id: str = ""
-    """The boot of the machine in which this was written. Releases up to 0.4 wrote none."""
-    has_rebooted: bool = False
-    """Whether `state` is from an earlier boot. A restored machine image, watermark included, looks the same."""
-    is_foreign: bool = False
-    """Whether `state` was committed by another set of nodes, which a quorum of this set may never have seen."""
-
-    def get_foreign_sequence(self) -> int:
-        """Return the release sequence of a foreign state, else 0. Unlike versions, sequences order different stores."""
-        return decode_state(self.state.value).release.sequence if self.is_foreign else 0
-
-    def get_current_sequence(self) -> int:
-        """Return the release sequence of a state that matches its watermark, else 0."""
-        return decode_outline(self.state.value).release.sequence if self.state.freshness is Freshness.CURRENT else 0
-
-
-def is_restored_state(value: bytes, current_sequence: int) -> bool:
-    """Return whether rebooted nodes that started from `value` may be images from before another node's checkpoint.
-
-    Their epoch is then the higher one, so only `current_sequence`, that of the checkpoint, shows it.
-    """
-    state = decode_outline(value)
-    return state.is_skip_pending and current_sequence > state.release.sequence
+    """The boot of the machine in which this was written. It voids a watermark that is not really volatile."""
 
 
 def select_first_state(checkpoints: Sequence[Checkpoint], quorum_size: int, unix_time_s: float) -> Record:
@@ -67,22 +46,16 @@ def select_first_state(checkpoints: Sequence[Checkpoint], quorum_size: int, unix
     # Under a wrong clock, a restored checkpoint can have a higher epoch than the current ones.
     states = [item.state for item in checkpoints if freshness < Freshness.CURRENT or item.state.freshness is freshness]
     value = max(states).value
-    current = max(checkpoints, key=Checkpoint.get_current_sequence)
-    if is_restored_state(value, current.get_current_sequence()):
-        value, freshness = current.state.value, min(freshness, Freshness.UNKNOWN)
-    foreign = max(checkpoints, key=Checkpoint.get_foreign_sequence)
-    if foreign.is_foreign and foreign.get_foreign_sequence() > decode_state(value).release.sequence:
-        value, freshness = foreign.state.value, min(freshness, Freshness.UNKNOWN)
-    same_boot_count = sum(item.state.freshness is Freshness.CURRENT and not item.has_rebooted for item in checkpoints)
-    if value and freshness is Freshness.CURRENT and same_boot_count < quorum_size:
-        value = mark_skip_pending(value)
+    newest = max((item.state for item in checkpoints), key=lambda state: (decode_epoch(state.value), state))
+    if decode_epoch(newest.value) > decode_epoch(value):  # Other nodes have recovered from the hubs since.
+        value, freshness = newest.value, min(freshness, Freshness.UNKNOWN)
     return Record(epoch * VERSIONS_PER_EPOCH, value, freshness)
 
 
 class CheckpointFile:
     def __init__(self, context: NodeContext, boot_id: str = "") -> None:
         self._boot_id = boot_id
-        self._file = WatermarkedFile(context.disk, context.watermark, CHECKPOINT_NAME, Checkpoint, context.random)
+        self._file = WatermarkedFile(context.disk, context.volatile, CHECKPOINT_NAME, Checkpoint, context.random)
         self._context = context
         self.checkpoint = Checkpoint(Record(freshness=Freshness.OUTDATED), 0, tuple(sorted(context.fleet.cores_by_id)))
         self.is_unreadable = True
@@ -111,14 +84,9 @@ class CheckpointFile:
         core_ids = self.checkpoint.core_ids
         stored = self._file.read_record() or self.checkpoint
         freshness = min(self._file.freshness, stored.state.freshness)
-        if stored.core_ids != core_ids:
+        if stored.core_ids != core_ids or stored.boot_id not in ("", self._boot_id):
             freshness = min(freshness, Freshness.UNKNOWN)
-        has_rebooted = stored.has_rebooted or stored.boot_id not in ("", self._boot_id)
-        state = replace(stored.state, freshness=freshness)
-        is_foreign = stored.is_foreign or stored.core_ids != core_ids
-        self.checkpoint = replace(
-            stored, state=state, core_ids=core_ids, has_rebooted=has_rebooted, is_foreign=is_foreign
-        )
+        self.checkpoint = replace(stored, state=replace(stored.state, freshness=freshness), core_ids=core_ids)
         self.is_unreadable = False
 
     async def save_checkpoint(self, state: Record | None = None, promised_epoch: int = 0) -> None:
@@ -133,7 +101,7 @@ class CheckpointFile:
                     old = self.checkpoint
                     new = replace(old, promised_epoch=max(promised_epoch, old.promised_epoch), boot_id=self._boot_id)
                     if state is not None:
-                        new = replace(new, state=state, has_rebooted=False, is_foreign=False)
+                        new = replace(new, state=state)
                     self._file.write_record(new, new.state.freshness is Freshness.CURRENT)
                     self.checkpoint, self.is_unreadable = new, False
 

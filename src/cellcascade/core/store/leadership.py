@@ -70,8 +70,11 @@ class Leadership:
         is_current = asyncio.get_running_loop().time() - self._heartbeat_seen_s < self._compute_timeout_s()
         return self._heartbeat.node_id if is_current and self._heartbeat else None
 
+    def is_leader(self) -> bool:
+        return self.get_leader_id() == self._context.node_id
+
     def can_commit(self) -> bool:
-        return self.suspension is None and self.get_leader_id() == self._context.node_id
+        return self.suspension is None and self.is_leader()
 
     def check_leader(self) -> None:
         if (leader_id := self.get_leader_id()) != self._context.node_id:

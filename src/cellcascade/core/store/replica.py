@@ -27,6 +27,7 @@ from cellcascade.core.store.state_codec import decode_state, encode_state
 from cellcascade.core.store.verdicts import compute_max_detailed_bytes, derive_verdicts
 from cellcascade.delta.records import Receipt
 from cellcascade.errors import InputError
+from cellcascade.generation.epochs import count_remaining_numbers
 from cellcascade.generation.history import ReleaseRecord
 from cellcascade.generation.manifest import GenerationKind, Manifest, ModelRef, Release, Signed
 from cellcascade.generation.model_store import save_model
@@ -194,8 +195,9 @@ class Replica:
 
     async def commit_generation(self, base: Snapshot, successor: Successor) -> Manifest:
         """Make `successor` durable in two locations, then commit and release it as the successor of `base`'s head."""
-        if base.state.is_skip_pending:
-            raise RetryLaterError("the core has rebooted, and needs a hub's report or `cellcascade exclude HUB` first")
+        state = base.state
+        if state.promise.ballot and count_remaining_numbers(state.min_generation, state.next_generation) <= 0:
+            raise RetryLaterError(f"epoch {state.min_generation} has used its numbers, and awaits a recovery quorum")
         manifest, snapshot, contents = await asyncio.to_thread(self._build_successor, base, successor)
         state = await self._replicate_blobs(snapshot, contents, (successor.pair.tower, successor.pair.hub))
         self._log_generation("commit_started", manifest, base)
@@ -290,7 +292,12 @@ class Replica:
             cause=successor.cause,
             restores=successor.restores,
         )
-        base = base.add_manifests([sign_record(manifest, self._keyring)]).retain_branch(number)
+        base = base.add_manifests([sign_record(manifest, self._keyring)])
+        if successor.kind == "learned":  # It becomes a branch tip when it is final.
+            release = replace(base.state.release, pending_folds=(*base.state.release.pending_folds, number))
+            base = base.replace_state(replace(base.state, release=release))
+        else:
+            base = base.retain_branch(number)
         state = replace(base.state, lineage_heads=base.state.lineage_heads or base.find_lineage_heads())
         state = successor.release_generation(state.add_generation(manifest, record, fleet.release))
         if successor.request_id is not None:

@@ -12,17 +12,20 @@ import msgspec
 from msgspec.structs import replace
 
 from cellcascade.config.release import ReleaseSettings
-from cellcascade.generation import commands
 from cellcascade.core.store.ancestry import apply_rollback, trace_ancestry
 from cellcascade.core.store.branches import add_branch_tip
 from cellcascade.core.store.interface import Record
 from cellcascade.core.store.ledger import Ledger
 from cellcascade.errors import InputError
+from cellcascade.generation import commands
 from cellcascade.generation.history import ReleaseRecord, Stage, Verdict
-from cellcascade.generation.manifest import FLEET_FORMAT, Manifest, Release, Signed
+from cellcascade.generation.manifest import FLEET_FORMAT, Manifest, ReadBack, Release, Signed
 from cellcascade.generation.operator_messages import PublishRequest
+from cellcascade.generation.quorum import Promise
 from cellcascade.generation.recovery_record import RecoveryRecord
+from cellcascade.link.rpc import RetryLaterError
 from cellcascade.storage.blob_ref import BlobRef
+from cellcascade.storage.watermarked_file import Freshness
 
 STATE_FORMAT_VERSION: Final = 5
 REMEMBERED_REQUEST_COUNT = 32
@@ -85,7 +88,7 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
     validation_rows: BlobRef | None = None
     """The operator's trusted labelled rows, on which each import and learned generation is validated."""
     min_generation: int = 1
-    """Lower numbers may have been issued by commits that the core has lost."""
+    """The epoch. Lower numbers may have been issued by commits that the core has lost."""
     recovered: tuple[int, ...] = ()
     """The generations below `min_generation` that the core has got back. They stay up to the head `recovered_until`."""
     recovered_until: int = 0
@@ -105,45 +108,35 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
     inexact_tips: tuple[int, ...] = ()
     """Branch tips of releases up to 0.2. Only the core keeps them, because no hub can obtain their ledgers."""
     expired_branch_count: int = 0
-    excluded_hub_ids: tuple[str, ...] = ()
-    """The hubs that the last recovery did not hear. They get no release until the core has compared its commands."""
     unread_hub_ids: tuple[str, ...] = ()
-    """The hubs that may store generations which the core has lost and has yet to read back."""
+    """The hubs that may store generations of `release.read_back`. Without one, those of release 0.4.3."""
     interrupted_import: int | None = None
     """An import that the core had not released to all towers when it lost state. Its trial starts again."""
     queued_import: QueuedImport | None = None
     """An import that waits for the trial of another generation."""
     superseded_request_id: str = ""
     """The last queued import that a later one has removed. Its command may still be running."""
-    earlier_min_generation: int = 0
-    """If no loss was found at the last skip, the `min_generation` that belongs to `recovered_release`; else 0."""
-    skip_offset: int = 0
-    """How far the numbers are ahead of the clock since a random skip. Later skips add it, instead of a random count."""
-    is_skip_pending: bool = False
-    """The store started from rebooted machines. They may be restored images, so it needs a hub's report or a skip."""
     suspect_ancestors: dict[int, int] = {}
     """By generation, the import that it is, copies or descends from, and that the outcomes of one tower would fail."""
     interrupted_baseline: int | None = None
     """What a recovery released in place of `interrupted_import`. The import's stage ends with the next release."""
+    promise: Promise = Promise()
+    """That of the recovery which began this epoch. A state of release 0.4.3 has none."""
 
     @property
     def next_generation(self) -> int:
         return max(self.release.head + 1, self.min_generation)
 
-    @property
-    def loss_min_generation(self) -> int:
-        """The first number after the last loss of state. A skip after a reboot does not change it."""
-        return self.earlier_min_generation or self.min_generation
-
-    def list_unread_pins(self) -> list[int]:
-        """Return the lost pinned generations that may contain deltas which hubs hold. `restore` must keep them."""
-        recovered = self.recovered_release
-        lost = (number for number in self.release.pinned if number not in self.retained)
-        return [number for number in lost if number > recovered.released or number in recovered.branch_tips]
+    def get_read_back(self) -> ReadBack | None:
+        return self.release.read_back or (ReadBack(self.min_generation) if self.unread_hub_ids else None)
 
     @property
     def branch_tips(self) -> tuple[int, ...]:
         return *self.inexact_tips, *self.release.branch_tips
+
+    def check_final(self, generation: int) -> None:
+        if generation in self.release.pending_folds:
+            raise RetryLaterError(f"generation {generation} is not final: fewer than half of the hubs store it")
 
     def has_retained(self, generation: int) -> bool:
         """Return whether the core has held `generation` since it last lost state, so that its ledger covers it."""
@@ -178,6 +171,7 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
             *(key for key, baseline in unvalidated.items() if baseline),
             *unvalidated.values(),
             *release.pinned,
+            *release.pending_folds,
             *(self.recovered if number <= self.recovered_until else ()),
         }
         inactive = {*required, *self.inactive_validations[-RELEASED_INACTIVE_COUNT:]}
@@ -354,6 +348,11 @@ class Snapshot:
     ledger: Ledger
     expired_tips: tuple[int, ...] = ()
     """In a base that is not committed yet: the branch tips that it drops."""
+
+    @property
+    def is_current(self) -> bool:
+        """False before the first read, and while the store may have lost commits."""
+        return bool(self.record.version) and self.record.freshness is Freshness.CURRENT
 
     @property
     def head(self) -> Manifest | None:

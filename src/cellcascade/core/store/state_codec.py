@@ -4,20 +4,16 @@ from typing import Any
 
 import msgspec
 
-from cellcascade.core.store.state import NO_RELEASE, CoreState
+from cellcascade.core.store.state import CoreState
 from cellcascade.errors import InputError
 from cellcascade.generation.history import ReleaseRecord
-from cellcascade.generation.manifest import Release
 
 MAX_STATE_BYTES = 700_000
 """A swap carries the old and the new state, and etcd refuses a request above 1.5 MiB."""
 
 
-class StateOutline(msgspec.Struct, frozen=True):
-    """The fields of a CoreState that order the checkpoints of restored nodes."""
-
-    release: Release = NO_RELEASE
-    is_skip_pending: bool = False
+class _StateOutline(msgspec.Struct, frozen=True):
+    min_generation: int = 1
 
 
 def encode_state(state: CoreState) -> bytes:
@@ -54,17 +50,12 @@ def decode_state(data: bytes) -> CoreState:
     return msgspec.msgpack.decode(msgspec.msgpack.encode(fields), type=CoreState)
 
 
-def decode_outline(data: bytes) -> StateOutline:
-    """Return the defaults if `data` is empty or has another format. The store must start with any value."""
+def decode_epoch(data: bytes) -> int:
+    """Return the `min_generation` of an encoded state, or 0. The store must start with any value."""
     try:
-        return msgspec.msgpack.decode(data, type=StateOutline)
+        return msgspec.msgpack.decode(data, type=_StateOutline).min_generation
     except msgspec.DecodeError:
-        return StateOutline()
-
-
-def mark_skip_pending(data: bytes) -> bytes:
-    """Set `is_skip_pending` in an encoded state. The other fields keep the format of the release that wrote them."""
-    return msgspec.msgpack.encode(msgspec.msgpack.decode(data) | {"is_skip_pending": True})
+        return 0
 
 
 def _remove_scores(record: dict[str, Any]) -> int:

@@ -24,6 +24,7 @@ from cellcascade.generation.messages import (
 )
 from cellcascade.generation.signing import decode_signed, verify_record
 from cellcascade.generation.waiting import SYNC_ERRORS, consume_event
+from cellcascade.hub.generations.register import Holdings
 from cellcascade.hub.generations.state import PEER_COUNT, HubGenerationState
 from cellcascade.hub.topology import check_hub_member, list_peer_ids
 from cellcascade.link.identity.keyring import Keyring
@@ -65,6 +66,7 @@ class ReleaseTracker:
         self._poll_requests = [context.create_fleet_event() for _ in range(PEER_COUNT)]
         self._file_lock = asyncio.Lock()
         self._saved_release: Signed | None = None
+        self._saved_sequence = 0
         self._initial_release: tuple[Release, Signed] | None = None
         """The release on the disk at the start. Without its manifests it is not adopted, but still reported."""
         self._preferred_site_id = context.random.choice(context.fleet.site_ids)
@@ -146,6 +148,12 @@ class ReleaseTracker:
             tasks.create_task(run_for_each_site(self._context, self._watch_site))
             for peer_index in range(PEER_COUNT):
                 tasks.create_task(self._poll_peer(peer_index))
+
+    def get_holdings(self) -> Holdings:
+        release, signed = self._get_newest_release()
+        if release and signed == self._saved_release and not self._store.unsaved_numbers:
+            self._saved_sequence = release.sequence
+        return Holdings(signed, self._saved_sequence, tuple(self._state.stored))
 
     def notify_peers(self) -> None:
         """Make the peers read this machine's status now instead of at their next interval."""
@@ -266,7 +274,7 @@ class ReleaseTracker:
             await self._store.fetch_manifests(self._transport, source_id, numbers)
             if self._set_release(release, signed):
                 await self._save_release()
-                self._core_poll_requested.set()  # An operator's command waits for the poll that reports its release.
+                self._core_poll_requested.set()  # A core of 0.4.3 confirms commands by the polls.
         return release
 
     def _get_newest_release(self) -> tuple[Release | None, Signed | None]:

@@ -82,7 +82,8 @@ class GenerationRetention:
         return self._state.stored if self._is_scanned() else {}
 
     def list_offers(self) -> dict[int, int]:
-        redundant = self._list_redundant(self._state.stored)
+        # A fold that supersedes one of the release's generations may be void.
+        redundant = self._list_redundant(self._state.stored).difference(self._list_release_generations())
         return {number: lineage for number, lineage in self.get_lineages().items() if number not in redundant}
 
     def has_unread_peer_generations(self) -> bool:
@@ -173,7 +174,10 @@ class GenerationRetention:
         if release is None:
             return []
         in_trial = release.recovery.list_generations() if release.recovery else []
-        return list_release_generations(release) + release.list_required_generations() + in_trial
+        unread = release.read_back.tips if release.read_back else ()
+        unmerged = [key for older in self._state.list_unmerged_releases() for key in list_release_generations(older)]
+        awaited = [number for number in (*unread, *unmerged) if number in self._state.stored]  # The core reads them.
+        return list_release_generations(release) + release.list_required_generations() + in_trial + awaited
 
     def _list_redundant(self, lineages: dict[int, int]) -> set[int]:
         """Return the generations in `lineages` that are needed neither for their deltas nor as the base of a fold."""

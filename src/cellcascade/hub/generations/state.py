@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from cellcascade.generation.chain import ManifestChain, list_release_generations
 from cellcascade.generation.manifest import Release, Signed
@@ -18,6 +18,8 @@ class HubGenerationState:
         self.start_time = math.inf
         self.release: Release | None = None
         self.signed_release: Signed | None = None
+        self.list_unmerged_releases: Callable[[], list[Release]] = list
+        """See `HubRegister`."""
         self.core_contact_time = -math.inf
         """At this time or later, the core had no release newer than `release`."""
         self.has_core_link = False

@@ -15,6 +15,7 @@ from cellcascade.generation.transfer import add_manifest_handler, download_blob
 from cellcascade.hub.generations.activation_register import ActivationRegister
 from cellcascade.hub.generations.chunk_relay import ChunkRelay
 from cellcascade.hub.generations.installer import GenerationInstaller, SetGenerations
+from cellcascade.hub.generations.register import HubRegister
 from cellcascade.hub.generations.release_tracker import ReleaseTracker
 from cellcascade.hub.generations.retention import GenerationRetention
 from cellcascade.hub.generations.state import HubGenerationState
@@ -52,12 +53,15 @@ class HubGenerationSync:
             context, self._relay, blobs, store, state, self.stored, set_generations, self._handle_installation
         )
         self._register = ActivationRegister(context, transport, router, state)
+        self._quorum_register = HubRegister(context, transport, router, self._tracker.get_holdings)
+        state.list_unmerged_releases = self._quorum_register.list_unmerged_releases
         add_manifest_handler(router, store.signed_manifests.get)
         router.add_handler(POLL_HUB, self._handle_tower_poll)
 
     async def run(self) -> None:
-        await self._tracker.restore_release()
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._quorum_register.run())
+            await self._tracker.restore_release()
             tasks.create_task(self._tracker.run())
             tasks.create_task(self._register.run())
             tasks.create_task(self._installer.run())

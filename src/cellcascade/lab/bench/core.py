@@ -122,8 +122,7 @@ async def _measure_rounds(
     core: CoreProcesses, pair: ModelPair, templates: list[Batch], round_count: int, report: Callable[[str], None]
 ) -> CoreResult:
     hubs, rounds = core.fleet.hubs, []
-    async with connect_core(core.fleet, core.load_credentials()) as client:
-        client.requires_hub = False  # The benchmark runs none.
+    async with core.run_stub_hubs(), connect_core(core.fleet, core.load_credentials()) as client:
         await client.publish_models(pair)
         leader_id = str((await client.get_status()).leader_id)
         for sequence in range(round_count):

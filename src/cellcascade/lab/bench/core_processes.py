@@ -1,10 +1,12 @@
-"""The core daemons of a fleet as local processes, without hubs or towers."""
+"""The core daemons of a fleet as local processes, with stub hubs and no towers."""
 
+import asyncio
 import contextlib
 import os
 import signal
 import subprocess
 import sys
+from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import Any
 
@@ -13,7 +15,12 @@ import msgspec
 from cellcascade.admin.authority import create_authority
 from cellcascade.config.fleet import Fleet, Role
 from cellcascade.errors import InputError
+from cellcascade.generation.waiting import cancel_tasks
+from cellcascade.lab.simulation.disk import VirtualDisk
+from cellcascade.lab.stub_hub import serve_stub_register
 from cellcascade.link.identity.credentials import Credentials, load_credentials
+from cellcascade.node.context import NodeContext
+from cellcascade.node.log import EventLog
 
 OPERATOR_ID = "admin"
 
@@ -30,6 +37,19 @@ class CoreProcesses:
 
     def load_credentials(self, node_id: str = OPERATOR_ID) -> Credentials:
         return load_credentials(self.directory / "credentials" / node_id)
+
+    @contextlib.asynccontextmanager
+    async def run_stub_hubs(self) -> AsyncIterator[None]:
+        """Serve the register of each hub machine in this process."""
+        tasks = []
+        for machine_id in self.fleet.machines_by_id:
+            context = NodeContext(machine_id, self.fleet, VirtualDisk(), EventLog(machine_id, lambda event: None))
+            context.volatile = VirtualDisk()
+            tasks.append(asyncio.create_task(serve_stub_register(context, self.load_credentials(machine_id))))
+        try:
+            yield
+        finally:
+            await cancel_tasks(tasks)
 
     def start_nodes(self, *core_ids: str) -> None:
         for core_id in core_ids:

@@ -5,9 +5,9 @@ from pathlib import Path
 
 import msgspec
 
-from cellcascade.core.recovery.numbering import MIN_SKIPPED_GENERATIONS
 from cellcascade.delta.records import MAX_STALENESS, Delta, Receipt, ReceiptEntry
 from cellcascade.errors import InputError
+from cellcascade.generation.epochs import BLOCK_SIZE
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.signing import compute_manifest_hash, decode_signed
 from cellcascade.lab.checker.observer import has_hash
@@ -89,7 +89,7 @@ class Archive:
             if (
                 parent
                 and (is_skip or manifest.kind == "rollback")
-                and manifest.number > max(next_number, MIN_SKIPPED_GENERATIONS)
+                and manifest.number > max(next_number, BLOCK_SIZE)
             ):
                 self.lost_numbers |= {number for number in manifests if next_number <= number < manifest.number}
             elif manifest.number != next_number:

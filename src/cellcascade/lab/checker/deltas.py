@@ -7,13 +7,13 @@ from itertools import combinations, pairwise
 
 import msgspec
 
-from cellcascade.core.recovery.numbering import MIN_SKIPPED_GENERATIONS
 from cellcascade.delta.codec import parse_update
 from cellcascade.delta.fixed_point import compute_block_units
 from cellcascade.delta.fold import recompute_tower_patch
 from cellcascade.delta.patch import apply_patch
 from cellcascade.delta.records import Delta, Receipt, ReceiptEntry
 from cellcascade.errors import InputError
+from cellcascade.generation.epochs import BLOCK_SIZE
 from cellcascade.generation.manifest import Manifest
 from cellcascade.lab.checker.events import DELAYING_FAULTS, Event
 from cellcascade.lab.checker.history import History, get_clock_tolerance_s
@@ -160,7 +160,7 @@ class DeltaChecker:
         return {
             first: last
             for last, first in pairwise(sorted(numbers))
-            if first - last > PROMISED_MAX_STALENESS and first > MIN_SKIPPED_GENERATIONS
+            if first - last > PROMISED_MAX_STALENESS and first > BLOCK_SIZE
         }
 
     def _is_justified(self, refusal: Event) -> bool:

@@ -67,7 +67,8 @@ class FaultEffects:
                     is_disk_lost = isinstance(fault, specs.DiskLoss) and node_id in fault.targets
                     self._host.tracker.handle_stop(node_id, is_disk_lost)
                     if isinstance(fault, specs.Reboot) or (isinstance(fault, specs.DiskLoss) and fault.reboot):
-                        shutil.rmtree(self._host.paths.watermarks / node_id, ignore_errors=True)
+                        for directory in (self._host.paths.watermarks, self._host.paths.sockets):
+                            shutil.rmtree(directory / node_id, ignore_errors=True)
                     if is_disk_lost:
                         details += await asyncio.to_thread(self._damage_disk, fault_index, fault, node_id)
                 await sleep_until(end_s)

@@ -48,7 +48,7 @@ class SimulatedOperator:
 
     async def exclude_hubs(self, hub_ids: list[str]) -> None:
         self._excluded_hub_ids.update(hub_ids)
-        exclusion = Exclusion(hub_ids, self._node.get_unix_time_s())
+        exclusion = Exclusion(hub_ids)
 
         async def send_exclusion(client: CoreClient) -> None:
             await client.call_leader(EXCLUDE_HUBS, exclusion)
@@ -79,9 +79,7 @@ class SimulatedOperator:
         pair, skip_canary = create_model_pair(hidden_width=self._random.randint(8, 40)), self._random.random() < 0.5
 
         async def publish_pair(client: CoreClient) -> int:
-            number = await client.publish_models(
-                pair, skip_validation=True, skip_canary=skip_canary, may_be_first=False
-            )
+            number = await client.publish_models(pair, skip_validation=True, skip_canary=skip_canary)
             return number if skip_canary else 0
 
         await self._run_command(subjects.MODELS, 0, publish_pair)

@@ -114,11 +114,8 @@ class Simulation:
                 while self._checker.read_head() is None:
                     await asyncio.sleep(self._plan.poll_interval_s)
         if self._checker.read_head() == 0:  # The core lost its disks, and every hub with a generation was excluded.
-            await first_operator.publish_models(create_model_pair(hidden_width=24), may_be_first=False)
-        if release := await self._check_final_commands():
-            for number in release.pinned:  # Hubs hold their deltas while the core lacks a pinned generation.
-                await first_operator.set_pinned(number, False)
-        first_operator.requires_hub = False  # The convergence check covers hubs that do not connect.
+            await first_operator.publish_models(create_model_pair(hidden_width=24))
+        await self._check_final_commands()
         await first_operator.set_paused(False)
         remaining_s = self._plan.fault_duration_s + CONVERGENCE_LIMIT_S - self._loop.time()
         if await self._wait_until_empty(self._list_outdated_nodes, remaining_s):

@@ -76,9 +76,8 @@ class StatusResponse(msgspec.Struct, frozen=True):
 
 
 class JoinRequest(msgspec.Struct, frozen=True):
-    foreign_sequence: int = 0
-    current_sequence: int = 0
-    """Those of the caller's checkpoint."""
+    min_generation: int = 0
+    """That of the caller's checkpoint."""
 
 
 Statuses = Mapping[str, Stopped | Running]

@@ -5,7 +5,7 @@ import contextlib
 import math
 from collections.abc import Callable
 
-from cellcascade.core.store.checkpoint import CheckpointFile, is_restored_state
+from cellcascade.core.store.checkpoint import CheckpointFile
 from cellcascade.core.store.etcd.membership import (
     GET_MEMBER_STATUS,
     MEMBER_COUNT,
@@ -28,7 +28,7 @@ from cellcascade.core.store.etcd.membership import (
 from cellcascade.core.store.etcd.store import EtcdStore
 from cellcascade.core.store.interface import CorruptStoreError, StoreUnavailableError
 from cellcascade.core.store.replicated_blobs import list_peer_ids
-from cellcascade.core.store.state_codec import decode_state
+from cellcascade.core.store.state_codec import decode_epoch
 from cellcascade.link.rpc import CallError, Empty, Peer, RetryLaterError, Router, Transport
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.watermarked_file import Freshness
@@ -153,8 +153,7 @@ class EtcdSupervisor:
         """Return whether a live quorum has added a member for this node."""
         for peer_id in list_quorum_nodes(statuses):
             with contextlib.suppress(CallError):
-                checkpoint = self._file.checkpoint
-                request = JoinRequest(checkpoint.get_foreign_sequence(), checkpoint.get_current_sequence())
+                request = JoinRequest(decode_epoch(self._file.checkpoint.state.value))
                 await self._transport.call_method(peer_id, REPLACE_MEMBER, request, 4 * self._peer_timeout_s)
                 return True
         return False
@@ -257,11 +256,7 @@ class EtcdSupervisor:
 
     async def _replace_member(self, peer: Peer, request: JoinRequest) -> Empty:
         record = await self.store.checkpoint_state()
-        is_outdated = (
-            request.foreign_sequence and request.foreign_sequence > decode_state(record.value).release.sequence
-        )
-        is_restored = is_restored_state(record.value, request.current_sequence)
-        if is_outdated or is_restored or record.freshness is not Freshness.CURRENT:
+        if request.min_generation > decode_epoch(record.value) or record.freshness is not Freshness.CURRENT:
             status = await self._poll_peer(peer.node_id)
             if isinstance(status, Stopped) and status.checkpoint is None:
                 raise RetryLaterError(f"{peer.node_id} has no checkpoint to offer, and must wait for the recovery")

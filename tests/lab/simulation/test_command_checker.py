@@ -4,7 +4,7 @@ from types import SimpleNamespace
 import pytest
 
 from cellcascade.generation.manifest import Release
-from cellcascade.lab.simulation.command_checker import EXCLUSION, MODELS, PAUSE, Command, CommandChecker
+from cellcascade.lab.simulation.command_checker import EXCLUSION, MODELS, PAUSE, Command, CommandChecker, Observation
 from cellcascade.lab.simulation.network import MAX_DELAY_S
 
 RESUMED = Release(sequence=9, head=9, released=9)
@@ -15,8 +15,8 @@ def build_command(value, start_s, confirmed_s=math.inf, last_served_s=None, open
     return Command(value, client, start_s, confirmed_s)
 
 
-def build_checker(subject, *commands, lineage=1):
-    checker = CommandChecker(lambda number: lineage)
+def build_checker(subject, *commands):
+    checker = CommandChecker()
     checker.commands[subject] += commands
     return checker
 
@@ -34,27 +34,27 @@ def build_checker(subject, *commands, lineage=1):
 )
 def test_only_a_concurrent_or_later_command_may_replace_a_confirmed_one(resume, is_lost):
     checker = build_checker(PAUSE, resume, build_command(True, 20, 21))
-    assert bool(checker.list_lost_commands(RESUMED, 40)) == is_lost
+    assert bool(checker.list_lost_commands(Observation(40, RESUMED, 1))) == is_lost
 
 
 @pytest.mark.parametrize(("read_start_s", "is_lost"), [(20.5, False), (22, True)])
 def test_query_must_show_the_pins_that_were_confirmed_before_it(read_start_s, is_lost):
     checker = build_checker("pin 4", build_command(True, 20, 21))
-    assert bool(checker.list_lost_commands(RESUMED, read_start_s)) == is_lost
+    assert bool(checker.list_lost_commands(Observation(read_start_s, RESUMED, 1))) == is_lost
 
 
 @pytest.mark.parametrize(("lineage", "is_lost"), [(4, True), (5, False), (8, False)])
 def test_released_weights_descend_from_the_confirmed_rollback_or_a_later_command(lineage, is_lost):
-    checker = build_checker(MODELS, build_command(5, 20, 21), build_command(0, 30), lineage=lineage)
-    assert bool(checker.list_lost_commands(RESUMED, 40)) == is_lost
+    checker = build_checker(MODELS, build_command(5, 20, 21), build_command(0, 30))
+    assert bool(checker.list_lost_commands(Observation(40, RESUMED, lineage))) == is_lost
 
 
 def test_command_from_before_an_exclusion_must_return_with_its_hub():
     checker = build_checker(PAUSE, build_command(True, 20, 21))
     checker.commands[EXCLUSION].append(build_command(True, 30, 31))
-    assert not checker.list_lost_commands(RESUMED, 40)
-    assert checker.list_lost_commands(RESUMED, 40, are_hubs_back=True)
+    assert not checker.list_lost_commands(Observation(40, RESUMED, 1))
+    assert checker.list_lost_commands(Observation(40, RESUMED, 1), are_hubs_back=True)
     checker.waive_excluded_commands()
-    assert not checker.list_lost_commands(RESUMED, 40, are_hubs_back=True)
+    assert not checker.list_lost_commands(Observation(40, RESUMED, 1), are_hubs_back=True)
     checker.commands[PAUSE].append(build_command(True, 50, 51))
-    assert checker.list_lost_commands(RESUMED, 60)
+    assert checker.list_lost_commands(Observation(60, RESUMED, 1))

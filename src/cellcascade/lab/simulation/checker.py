@@ -28,7 +28,7 @@ class SimulationChecker:
         self.folded_ids: set[str] = set()
         self.lost_ids: set[str] = set()
         """The deltas whose hub site was destroyed, and whose tower lost files before another hub had saved them."""
-        self.commands = CommandChecker(self.archive.get_lineage)
+        self.commands = CommandChecker()
         self.decisions: list[tuple[str, LabelledRows, Records]] = []
         self.served_generations: dict[str, int] = {}
         """The newest generation that each tower's or hub machine's current process serves."""

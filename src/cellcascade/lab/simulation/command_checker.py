@@ -2,7 +2,6 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Callable
 from dataclasses import dataclass
 
 from cellcascade.generation.manifest import Release
@@ -33,12 +32,21 @@ class Command:
         return self.client.open_handler_count > 0 or self.client.last_served_s + MAX_DELAY_S >= time_s
 
 
+@dataclass(frozen=True)
+class Observation:
+    """What a core that accepts commands has returned for a query sent at `start_s`."""
+
+    start_s: float
+    release: Release
+    lineage: int
+    """That of the released generation."""
+
+
 class CommandChecker:
     """Each subject is a linearizable register. Of the models, only a lower bound is checked: they also change alone."""
 
-    def __init__(self, get_lineage: Callable[[int], int]) -> None:
+    def __init__(self) -> None:
         self.commands: defaultdict[str, list[Command]] = defaultdict(list)
-        self._get_lineage = get_lineage
         self._waived_until_s = -math.inf
 
     def count_confirmed_commands(self) -> int:
@@ -48,22 +56,19 @@ class CommandChecker:
         """An excluded hub is gone, and with it possibly the commands from before the last exclusion."""
         self._waived_until_s = self.commands[EXCLUSION][-1].client.last_served_s
 
-    def list_lost_commands(self, release: Release, read_start_s: float, *, are_hubs_back: bool = False) -> list[str]:
-        """`release` is what a core that accepts commands has returned for a query sent at `read_start_s`.
-
-        A command from before an exclusion may be missing until `are_hubs_back`.
-        """
-        problems = []
+    def list_lost_commands(self, observation: Observation, *, are_hubs_back: bool = False) -> list[str]:
+        """A command from before an exclusion may be missing until `are_hubs_back`."""
+        problems, release = [], observation.release
         for subject, commands in self.commands.items():
             confirmed = [item for item in commands if self._waived_until_s < item.start_s <= item.confirmed_s]
-            confirmed = [item for item in confirmed if item.confirmed_s < read_start_s]
+            confirmed = [item for item in confirmed if item.confirmed_s < observation.start_s]
             if not confirmed or subject == EXCLUSION:
                 continue
             last = max(confirmed, key=lambda item: item.value if subject == MODELS else item.start_s)
             if not are_hubs_back and any(item.may_follow(last.start_s) for item in self.commands.get(EXCLUSION, [])):
                 continue
             if subject == MODELS:
-                actual = self._get_lineage(release.released)
+                actual = observation.lineage
                 is_lost = actual < last.value
             else:
                 actual = release.paused if subject == PAUSE else subject in map(format_pin_subject, release.pinned)

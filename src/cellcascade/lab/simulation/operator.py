@@ -9,9 +9,10 @@ from cellcascade.admin.backup import restore_backup, write_backup
 from cellcascade.admin.core_client import DEFAULT_TIMEOUT_S, CoreClient
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Release
+from cellcascade.generation.operator_messages import LIST_GENERATIONS, GenerationQuery
 from cellcascade.generation.recovery_messages import EXCLUDE_HUBS, Exclusion
 from cellcascade.lab.simulation import command_checker as subjects
-from cellcascade.lab.simulation.command_checker import Command, CommandChecker
+from cellcascade.lab.simulation.command_checker import Command, CommandChecker, Observation
 from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.lab.simulation.network import VirtualNetwork, VirtualNode
 from cellcascade.lab.simulation.workload import create_model_pair
@@ -35,6 +36,20 @@ class SimulatedOperator:
         """Return the release of a core that accepts commands, or None."""
         status = await self._call_core(self._client.get_status())
         return status.release if status and not status.suspension else None
+
+    async def observe_core(self) -> Observation | None:
+        start_s = self._network.loop.time()
+        if (release := await self.read_release()) is None:
+            return None
+        if not release.released:
+            return Observation(start_s, release, 0)
+        listing = await self._call_core(
+            self._client.call_leader(LIST_GENERATIONS, GenerationQuery(release.released, 1))
+        )
+        manifests = [item.manifest for item in listing.generations] if listing else []
+        return next(
+            (Observation(start_s, release, item.lineage) for item in manifests if item.number == release.released), None
+        )
 
     async def can_push(self) -> bool:
         return await self.read_release() is not None

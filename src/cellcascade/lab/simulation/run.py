@@ -137,17 +137,18 @@ class Simulation:
     async def _monitor_commands(self) -> None:
         while self._plan.is_extended:
             await asyncio.sleep(self._loop.random.uniform(0, self._plan.period_s / 2))
-            start_s = self._loop.time()
-            if release := await self._operator.read_release():
-                for problem in self._checker.commands.list_lost_commands(release, start_s):
-                    self._checker.violations.add_violation("command_durability", f"at {start_s:.3f} s, {problem}")
+            if observation := await self._operator.observe_core():
+                for problem in self._checker.commands.list_lost_commands(observation):
+                    message = f"at {observation.start_s:.3f} s, {problem}"
+                    self._checker.violations.add_violation("command_durability", message)
 
     async def _check_final_commands(self) -> Release | None:
         """Return the core's release once it has every confirmed command; None if the core accepts no command."""
         problems, release = [], None
         for _ in range(MAX_COMMAND_RETURN_POLLS):
-            if release := await self._operator.read_release():
-                problems = self._checker.commands.list_lost_commands(release, self._loop.time(), are_hubs_back=True)
+            if observation := await self._operator.observe_core():
+                release = observation.release
+                problems = self._checker.commands.list_lost_commands(observation, are_hubs_back=True)
                 if not problems or not self._plan.is_extended:
                     return release
             await asyncio.sleep(self._plan.poll_interval_s)

@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import Callable, Coroutine
 from typing import Any
 
-from cellcascade.lab.simulation import fleet_changes, node_faults, site_faults
+from cellcascade.lab.simulation import failover_faults, fleet_changes, node_faults, site_faults
 from cellcascade.lab.simulation.fault_model import FaultModel
 from cellcascade.lab.simulation.network import VirtualNode
 
@@ -71,6 +71,8 @@ EXTENDED_FAULT_KINDS: tuple[Fault, ...] = (
     site_faults.destroy_hub_site,
     fleet_changes.add_hub,
     fleet_changes.remove_hub,
+    failover_faults.flap_home_hub,
+    failover_faults.restore_tower_after_failover,
 )
 
 

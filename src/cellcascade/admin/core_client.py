@@ -3,12 +3,12 @@
 import asyncio
 import contextlib
 import secrets
-import tempfile
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 from typing import TypeVar
 
+from cellcascade.admin.model_download import download_archived_models, download_models, open_temporary_store
 from cellcascade.admin.revocation_statement import send_revocations
 from cellcascade.config.fleet import Fleet
 from cellcascade.delta.records import DeltaId
@@ -16,10 +16,9 @@ from cellcascade.errors import InputError
 from cellcascade.generation import operator_messages as messages
 from cellcascade.generation.command_progress import ROLLBACK_IN_PROGRESS
 from cellcascade.generation.manifest import Manifest
-from cellcascade.generation.model_store import list_model_blobs, load_model
 from cellcascade.generation.recovery_messages import CONFIRM_REQUEST, DECLARE_NEW_FLEET, Confirmation, NewFleet
 from cellcascade.generation.schema_fetch import read_schema
-from cellcascade.generation.transfer import PeerSource, download_blob
+from cellcascade.generation.transfer import BlobUnavailableError, HashMismatchError, PeerSource, download_blob
 from cellcascade.generation.upload import compute_disk_timeout_s, upload_blob
 from cellcascade.generation.waiting import cancel_tasks
 from cellcascade.link.http.transport import HttpTransport
@@ -28,6 +27,7 @@ from cellcascade.link.rpc import (
     CallError,
     Empty,
     Method,
+    RejectedError,
     RequestT,
     ResponseT,
     RetryLaterError,
@@ -40,7 +40,6 @@ from cellcascade.model.spec import ModelPair
 from cellcascade.settings.messages import REVOCATIONS_UNCONFIRMED
 from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
 from cellcascade.storage.blob_store import BlobStore
-from cellcascade.storage.file_disk import FileDisk
 
 DEFAULT_TIMEOUT_S = 30.0
 CALL_TIMEOUT_S = 3.0
@@ -219,17 +218,25 @@ class CoreClient:
         number = release.released if number is None else number
         if not 1 <= number <= release.head:
             raise InputError(f"generation {number} does not exist; the head is {release.head}")
-        if (manifest := await self._find_retained_manifest(number)) is None:
-            raise InputError(f"generation {number} is no longer retained; see release.retained_generations")
-        models = []
-        with tempfile.TemporaryDirectory(prefix="cellcascade-") as directory:  # Memory maps outlive their files.
-            blobs = BlobStore(FileDisk(Path(directory)))
-            for spec_ref in (manifest.tower.spec, manifest.hub.spec):
-                await self._download_blob(blobs, spec_ref)
-                for ref in list_model_blobs(blobs, spec_ref):
-                    await self._download_blob(blobs, ref)
-                models.append(load_model(blobs, spec_ref))
-        return ModelPair(models[0], models[1], manifest.gates)
+        with open_temporary_store() as blobs:
+            if manifest := await self._find_retained_manifest(number):
+                return await download_models(blobs, manifest, lambda ref: self._download_blob(blobs, ref))
+            return await self._fetch_archived_models(blobs, number)
+
+    async def _fetch_archived_models(self, blobs: BlobStore, number: int) -> ModelPair:
+        """Each site has its own archive, so only a refusal by all of them is final."""
+        refusals: dict[str, str] = {}
+
+        async def read_archive(site_id: str) -> ModelPair:
+            try:
+                return await download_archived_models(blobs, self.transport, site_id, number)
+            except (RejectedError, BlobUnavailableError, HashMismatchError) as error:
+                refusals[site_id] = f"the archive of {site_id} cannot supply it: {error}"
+            if len(refusals) < len(self._site_ids):
+                raise RetryLaterError(refusals[site_id])
+            raise InputError(f"generation {number} is no longer retained; {'; '.join(refusals.values())}")
+
+        return await self.run_on_leader(read_archive)
 
     async def _download_blob(self, blobs: BlobStore, ref: BlobRef) -> None:
         """Read from all sites, and resume after a restart or a failover."""
@@ -244,8 +251,7 @@ class CoreClient:
         release = (await self.get_status()).release
         if not (release and release.released and (manifest := await self._find_retained_manifest(release.released))):
             return None
-        with tempfile.TemporaryDirectory(prefix="cellcascade-") as directory:
-            blobs = BlobStore(FileDisk(Path(directory)))
+        with open_temporary_store() as blobs:
 
             async def read_blob(ref: BlobRef) -> bytes:
                 await self._download_blob(blobs, ref)

@@ -3,6 +3,7 @@
 from cellcascade.config.fleet import Fleet, Role
 
 CORE_CPU_COUNT = 4
+ARCHIVE_DIRECTORY = "/var/lib/cellcascade-archive"
 
 UNIT_TEMPLATE = """\
 [Unit]
@@ -14,7 +15,7 @@ StartLimitIntervalSec=0
 [Service]
 User=cellcascade
 ExecStart=/opt/cellcascade/bin/cellcascade {role} --id %i --fleet /etc/cellcascade/fleet.toml \\
-    --credentials /etc/cellcascade/credentials --data /var/lib/cellcascade $WATERMARK_OPTION
+    --credentials /etc/cellcascade/credentials --data /var/lib/cellcascade $WATERMARK_OPTION{archive_option}
 Restart=always
 RestartSec=1
 # Only the main process receives SIGTERM. It drains, and then stops its children.
@@ -39,9 +40,16 @@ ProtectHome=yes
 ProtectSystem=strict
 # Pushed settings, certificates and keys are stored with the credentials.
 ReadWritePaths=/etc/cellcascade/credentials/%i
-
+{archive_settings}
 [Install]
 WantedBy=multi-user.target
+"""
+
+ARCHIVE_SETTINGS = f"""\
+# Without an archive, learning waits at release.retained_branches. It is outside the data directory, so that it
+# outlives a reset of the node. A witness writes nothing to it.
+StateDirectory={ARCHIVE_DIRECTORY.removeprefix("/var/lib/")}
+Environment=ARCHIVE_OPTION=--archive={ARCHIVE_DIRECTORY}/%i
 """
 
 WATERMARK_TEMPLATE = """\
@@ -60,7 +68,12 @@ def render_units(fleet: Fleet) -> dict[str, str]:
     worker_count = max((machine.worker_count for machine in fleet.machines_by_id.values()), default=1)
     cpu_counts = {Role.TOWER: 1, Role.HUB: worker_count + 1, Role.CORE: CORE_CPU_COUNT}
     return {
-        f"cellcascade-{role}@.service": UNIT_TEMPLATE.format(role=role, cpu_percent=100 * cpu_count)
+        f"cellcascade-{role}@.service": UNIT_TEMPLATE.format(
+            role=role,
+            cpu_percent=100 * cpu_count,
+            archive_option=" $ARCHIVE_OPTION" if role is Role.CORE else "",
+            archive_settings=ARCHIVE_SETTINGS if role is Role.CORE else "",
+        )
         for role, cpu_count in cpu_counts.items()
     }
 

@@ -21,6 +21,7 @@ from cellcascade.admin.deployment import (
 )
 from cellcascade.admin.inventory import DEFAULT_WATERMARK_DIRECTORY, EXAMPLE_INVENTORY_PATH, read_inventory
 from cellcascade.admin.push_state import is_push_unfinished
+from cellcascade.admin.systemd import ARCHIVE_DIRECTORY
 from cellcascade.cli.options import DEFAULT_FLEET_PATH, CredentialsOption, FleetOption, JsonOption, print_result
 from cellcascade.cli.push import pull_fleet, push_fleet, retire_keys, rotate_key, run_push
 from cellcascade.config.fleet import load_fleet
@@ -29,7 +30,9 @@ LOCAL_INSTRUCTIONS = """\
 Start the fleet on this machine, and publish a first model pair:
 
   cd {directory}
-  for node in core:core-1 hub:hub-1-a hub:hub-1-b hub:hub-1-c tower:tower-1 tower:tower-2; do
+  cellcascade core --id core-1 --fleet fleet.toml --credentials credentials \\
+    --data data --run-directory run --archive archive 2>>log.jsonl &
+  for node in hub:hub-1-a hub:hub-1-b hub:hub-1-c tower:tower-1 tower:tower-2; do
     cellcascade ${{node%:*}} --id ${{node#*:}} --fleet fleet.toml --credentials credentials \\
       --data data --run-directory run 2>>log.jsonl &
   done
@@ -56,6 +59,8 @@ Core nodes and hub machines keep a watermark in their watermark_directory, by de
 it from backups, and empty it before you start a machine that was restored from an image. A tower without a
 watermark_directory answers nothing after a reboot until it reaches its hub. It can return to an older generation if its
 disk and two of its hub's are restored while the core is unreachable.
+
+Each core site archives every generation in {archive_directory}. Give that directory its own volume.
 
 Keep authority/ private, and back it up. docs/deployment.md has the details."""
 
@@ -92,7 +97,9 @@ def initialize_deployment(
     instructions = SITE_INSTRUCTIONS if inventory_path else LOCAL_INSTRUCTIONS
     summary = f"Wrote {output} ({', '.join(f'{name}: {count:,}' for name, count in counts.items())})."
     instructions = instructions.format(
-        directory=shlex.quote(str(output)), watermark_directory=DEFAULT_WATERMARK_DIRECTORY
+        directory=shlex.quote(str(output)),
+        watermark_directory=DEFAULT_WATERMARK_DIRECTORY,
+        archive_directory=ARCHIVE_DIRECTORY,
     )
     text = f"{summary}\n\n{instructions}"
     print_result(as_json, {"fleet": str(output / FLEET_FILE), **counts}, text)

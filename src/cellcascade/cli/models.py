@@ -197,7 +197,7 @@ def export_models(
     credentials: CredentialsOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Write the models of a retained generation to files."""
+    """Write the models of a retained or archived generation to files."""
     from cellcascade.model.format.files import get_output_paths, write_model_pair
 
     get_output_paths(output_directory, file_format)  # Fails before the download rather than after it.

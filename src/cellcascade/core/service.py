@@ -18,6 +18,7 @@ from cellcascade.core.release.releaser import Releaser
 from cellcascade.core.release.validation_set import ValidationSetService
 from cellcascade.core.release.watch import add_watch_handler
 from cellcascade.core.release_server import add_release_handlers
+from cellcascade.core.store.archive_reader import add_archive_handlers
 from cellcascade.core.store.branch_limit import BranchLimit
 from cellcascade.core.store.interface import Store
 from cellcascade.core.store.leadership import Leadership
@@ -51,6 +52,7 @@ class CoreService:
         if not is_witness:
             reports = HubReports(context, transport, router, replica)
             add_release_handlers(context, router, replica, reports, keyring)
+            add_archive_handlers(context, router, replica, keyring)
             add_relay_handlers(context, transport, router)
             BackupService(context, router, replica, leadership, reports, keyring)
             coordinator = RecoveryCoordinator(context, transport, router, replica, leadership, reports, keyring)

@@ -8,6 +8,7 @@ from cellcascade.config.fleet import Role
 from cellcascade.delta.records import DeltaId, ReceiptEntry, RefusalReason
 from cellcascade.generation.history import ReleaseRecord, TrialProgress
 from cellcascade.generation.manifest import Manifest, Release
+from cellcascade.generation.messages import BlobChunk, BlobRequest
 from cellcascade.link.rpc import Empty, Method
 from cellcascade.model.spec import Gate
 from cellcascade.storage.blob_ref import BlobRef, Sha256
@@ -42,7 +43,7 @@ class GenerationQuery(msgspec.Struct, frozen=True):
 class GenerationInfo(msgspec.Struct, frozen=True):
     manifest: Manifest
     retained: bool
-    """Whether the core still holds the weights, so that the generation can be exported or restored."""
+    """Whether the core still holds the weights, so that an export or a rollback needs no archive."""
     delta_count: int | None
     """The number of deltas that the generation folded; None if it is not retained."""
     record: ReleaseRecord | None = None
@@ -122,4 +123,7 @@ ROLL_BACK = Method("operator.rollback.v1", RollbackRequest, RollbackResult, _OPE
 SET_PAUSED = Method("operator.pause.v1", PauseRequest, Empty, _OPERATOR)
 SET_PINNED = Method("operator.pin.v1", PinRequest, Empty, _OPERATOR)
 SET_VALIDATION_ROWS = Method("operator.validation.v1", ValidationRowsRequest, PublishProgress, _OPERATOR)
+READ_ARCHIVED_MANIFEST = Method("operator.archived_manifest.v1", int, Manifest, _OPERATOR)
+READ_ARCHIVED_BLOB = Method("operator.archived_blob.v1", BlobRequest, BlobChunk, _OPERATOR)
+"""Every site serves these two from its own archive."""
 LOOK_UP_DELTA = Method("operator.delta.v2", DeltaId, DeltaReport, _OPERATOR)

@@ -47,6 +47,9 @@ class ArchiveDisk(FileDisk):
     def get_size(self, name: str) -> int | None:
         return self._run_call(functools.partial(super().get_size, name), READ_TIMEOUT_S)
 
+    def get_free_bytes(self) -> int:
+        return self._run_call(super().get_free_bytes, READ_TIMEOUT_S)
+
     def list_files(self, directory: str) -> list[str]:
         return self._run_call(functools.partial(super().list_files, directory), READ_TIMEOUT_S)
 

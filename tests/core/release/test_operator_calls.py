@@ -38,7 +38,8 @@ async def test_repeated_rollbacks_walk_back_through_the_released_generations(cor
 async def test_generation_that_is_unknown_or_not_retained_is_refused(core):
     for sequence in range(3):
         await core.fold_deltas(build_delta(sequence))
-    core.nodes[await core.get_leader_id()].context.archive = None
+    for node in core.nodes.values():
+        node.context.archive = None
 
     for to, message in ((1, "no longer retained"), (4, "the head is 4"), (9, "the head is 4")):
         with pytest.raises(RejectedError, match=message):

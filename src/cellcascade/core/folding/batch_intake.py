@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
+from cellcascade.core.folding.refused_batches import RefusedBatches
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
 from cellcascade.delta.merge import BatchSum
@@ -65,6 +66,7 @@ class BatchIntake:
         self._closed_round: Round | None = None
         self._round_lock = asyncio.Lock()
         self._memory_slots = asyncio.Semaphore(MAX_BATCHES_IN_MEMORY)
+        self._refused_batches = RefusedBatches(context)
         self._uploads: dict[str, _Upload] = {}
         self._hub_reports: OrderedDict[DeltaId, DeltaReport] = OrderedDict()
         """What hubs reported about unfolded deltas, for `delta show`. Overflow drops the oldest."""
@@ -90,6 +92,7 @@ class BatchIntake:
         return lineage in self._open_rounds and len(self._open_rounds[lineage].entries) >= MAX_ROUND_DELTA_COUNT
 
     async def discard_rounds(self) -> None:
+        self._refused_batches.clear_refusals()
         async with self._change_rounds():
             self._open_rounds.clear()
 
@@ -151,6 +154,13 @@ class BatchIntake:
 
     async def _handle_chunk(self, peer: Peer, chunk: UploadChunk[BatchHeader]) -> UploadProgress[Overlap]:
         self._leadership.check_can_commit()
+        with self._refused_batches.count_refusals(hub_id := self._context.fleet.get_hub(peer.node_id).id):
+            progress = await self._store_chunk(peer, chunk)
+        if progress.result is not None:
+            self._refused_batches.clear_refusals(hub_id)
+        return progress
+
+    async def _store_chunk(self, peer: Peer, chunk: UploadChunk[BatchHeader]) -> UploadProgress[Overlap]:
         disk, name = self._context.disk, f"batches/{peer.node_id}"
         upload = self._uploads.setdefault(peer.node_id, _Upload())
         async with upload.lock:

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from cellcascade.core.store.archive_reader import read_archived_manifest
 from cellcascade.core.store.ledger import Ledger, decode_ledger
 from cellcascade.core.store.replica import Replica, Successor
 from cellcascade.core.store.state import CoreState, Snapshot
@@ -12,7 +13,6 @@ from cellcascade.core.validation.recent_rows import roll_back_samples
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.model_store import load_model
-from cellcascade.generation.signing import compute_manifest_hash, decode_signed, verify_record
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.model.spec import ModelPair
 from cellcascade.node.context import NodeContext
@@ -112,17 +112,7 @@ async def load_archived_generation(
         raise InputError(f"{problem}, and {context.node_id} runs without --archive; {retained}")
 
     def read_generation() -> StoredGeneration:
-        known = base.signed_manifests.get(number)
-        prefix = f"{number}.{compute_manifest_hash(known) if known else ''}"
-        names = [name for name in archive.list_files("manifests") if name.startswith(prefix)]
-        if len(names) != 1:
-            raise InputError(f"it has {len(names)} manifests with that number; expected 1")
-        signed = decode_signed(archive.read_file(f"manifests/{names[0]}"))
-        if names[0] != f"{number}.{compute_manifest_hash(signed)}":
-            raise InputError(f"manifests/{names[0]} does not have the hash in its name")
-        manifest, blobs = verify_record(known or signed, Manifest, keyring), BlobStore(archive, is_archive=True)
-        if manifest.number != number:
-            raise InputError(f"manifests/{names[0]} describes generation {manifest.number}")
+        manifest, blobs = read_archived_manifest(archive, keyring, base, number), BlobStore(archive, is_archive=True)
         tower, hub = load_model(blobs, manifest.tower.spec), load_model(blobs, manifest.hub.spec)
         ledger = decode_ledger(blobs.read_blob(manifest.exact_ledger), number) if manifest.exact_ledger else base.ledger
         return StoredGeneration(manifest, ModelPair(tower, hub, manifest.gates), ledger)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from functools import partial
 
 import msgspec
@@ -20,6 +21,9 @@ from cellcascade.storage.record_file import read_record, write_record
 
 QUEUE_DIRECTORY = "unarchived"
 """The manifests that the archive has refused. After a restart, the state may no longer list them."""
+MIN_FREE_BYTES = 1 << 30
+MIN_FREE_DAY_COUNT = 30
+DAY_S = 86400.0
 
 
 class Archiver:
@@ -41,6 +45,11 @@ class Archiver:
         """By the file name of the manifest in the archive."""
         self._listed_names: set[str] = set()
         self._retained_numbers: set[int] = set()
+        self._written_bytes = 0
+        """Since `_checked_s`."""
+        self._checked_s = -math.inf
+        self._bytes_per_day = 0.0
+        """The bytes written, with an exponential decay of one day."""
 
     async def run(self) -> None:
         if self._archive:
@@ -93,6 +102,20 @@ class Archiver:
                 await asyncio.to_thread(self._write_queue, dict(self._pending))
                 raise
         self._context.set_condition("archive_failed", describe_read_errors(read_errors, "queued manifests"))
+        await self._check_free_space(archive)
+
+    async def _check_free_space(self, archive: BlobStore) -> None:
+        now_s = asyncio.get_running_loop().time()
+        self._bytes_per_day = self._bytes_per_day * math.exp((self._checked_s - now_s) / DAY_S) + self._written_bytes
+        self._checked_s, self._written_bytes = now_s, 0
+        with contextlib.suppress(FileNotFoundError):  # The first write creates the directory.
+            free_bytes = await asyncio.to_thread(archive.get_free_bytes)
+            is_low = free_bytes < MIN_FREE_BYTES + MIN_FREE_DAY_COUNT * self._bytes_per_day
+            explanation = (
+                f"the archive's disk has {free_bytes / 1e6:,.0f} MB free, and the archive grows by about "
+                f"{self._bytes_per_day / 1e6:,.0f} MB a day; enlarge the disk or move the archive"
+            )
+            self._context.set_condition("archive_space_low", explanation if is_low else None)
 
     def _write_queue(self, pending: dict[str, Signed]) -> None:
         disk = self._context.disk
@@ -130,3 +153,4 @@ class Archiver:
                 if not local.verify_blob(ref.sha256):
                     raise MissingBlobError(f"blob {ref.sha256} of generation {manifest.number} is damaged")
                 archive.write_blob(local.map_blob(ref))
+                self._written_bytes += ref.size_bytes

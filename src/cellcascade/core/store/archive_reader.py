@@ -1,0 +1,56 @@
+"""Reads generations from a site's archive, for rollbacks and for an operator's downloads."""
+
+import asyncio
+
+from cellcascade.core.store.replica import Replica
+from cellcascade.core.store.state import Snapshot
+from cellcascade.errors import InputError
+from cellcascade.generation.manifest import Manifest
+from cellcascade.generation.messages import BlobChunk, BlobPart, BlobRequest
+from cellcascade.generation.operator_messages import READ_ARCHIVED_BLOB, READ_ARCHIVED_MANIFEST
+from cellcascade.generation.signing import compute_manifest_hash, decode_signed, verify_record
+from cellcascade.link.identity.keyring import Keyring
+from cellcascade.link.rpc import Peer, Router
+from cellcascade.node.context import NodeContext
+from cellcascade.storage.disk import Disk
+
+
+def read_archived_manifest(archive: Disk, keyring: Keyring, snapshot: Snapshot, number: int) -> Manifest:
+    """Return the manifest of generation `number`, verified by its signature; raise InputError or OSError."""
+    known = snapshot.signed_manifests.get(number)
+    prefix = f"{number}.{compute_manifest_hash(known) if known else ''}"
+    names = [name for name in archive.list_files("manifests") if name.startswith(prefix)]
+    if len(names) != 1:
+        raise InputError(f"it has {len(names)} manifests with that number; expected 1")
+    signed = decode_signed(archive.read_file(f"manifests/{names[0]}"))
+    if names[0] != f"{number}.{compute_manifest_hash(signed)}":
+        raise InputError(f"manifests/{names[0]} does not have the hash in its name")
+    manifest = verify_record(known or signed, Manifest, keyring)
+    if manifest.number != number:
+        raise InputError(f"manifests/{names[0]} describes generation {manifest.number}")
+    return manifest
+
+
+def add_archive_handlers(context: NodeContext, router: Router, replica: Replica, keyring: Keyring) -> None:
+    """Each site serves its own archive, whether it leads or not. The operator verifies the hash of each blob."""
+
+    def get_archive() -> Disk:
+        if context.archive is None:
+            raise InputError("it runs without --archive")
+        return context.archive
+
+    async def read_manifest(peer: Peer, number: int) -> Manifest:
+        archive, snapshot = get_archive(), await replica.read_snapshot()
+        return await asyncio.to_thread(read_archived_manifest, archive, keyring, snapshot, number)
+
+    async def read_chunk(peer: Peer, request: BlobRequest) -> BlobChunk:
+        if request.part is not BlobPart.DATA:
+            return BlobChunk(None)
+        name = f"blobs/{request.sha256}"
+        try:
+            return BlobChunk(await asyncio.to_thread(get_archive().read_file, name, request.offset, request.length))
+        except FileNotFoundError:
+            return BlobChunk(None)
+
+    router.add_handler(READ_ARCHIVED_MANIFEST, read_manifest)
+    router.add_handler(READ_ARCHIVED_BLOB, read_chunk)

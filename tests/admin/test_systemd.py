@@ -1,9 +1,14 @@
 import json
+import re
 import shlex
+import subprocess
+from functools import partial
 
 from typer.testing import CliRunner
 
+from cellcascade.admin.systemd import render_units
 from cellcascade.cli.deployment import fleet_app, initialize_deployment
+from tests.telemetry.support import build_fleet
 
 
 def test_migrate_gives_the_core_unit_a_writable_archive_outside_its_data(tmp_path, capsys):
@@ -21,3 +26,14 @@ def test_migrate_gives_the_core_unit_a_writable_archive_outside_its_data(tmp_pat
     assert ["Environment", "ARCHIVE_OPTION=--archive=/var/lib/cellcascade-archive/%i"] in settings
     assert ["StateDirectory", "cellcascade-archive"] in settings
     assert "archive" not in (directory / "systemd/cellcascade-tower@.service").read_text().lower()
+
+
+def test_hub_unit_creates_the_gpu_device_files_as_root_only_where_the_driver_is_installed(tmp_path):
+    unit = render_units(build_fleet())["cellcascade-hub@.service"].replace("\\\n", "")
+    (command,) = re.findall(r"^ExecStartPre=-\+(.*)", unit, re.MULTILINE)
+    run_command = partial(subprocess.run, shlex.split(command), env={"PATH": tmp_path}, capture_output=True, text=True)
+    assert (result := run_command()).returncode == 0 and not result.stdout + result.stderr
+    for name in ("nvidia-modprobe", "nvidia-smi"):
+        (tmp_path / name).write_text(f'#!/bin/sh\necho {name} "$@"')
+        (tmp_path / name).chmod(0o755)
+    assert run_command().stdout.splitlines()[1:] == ["nvidia-modprobe -u -c 0", "nvidia-smi -L"]

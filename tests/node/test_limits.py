@@ -32,3 +32,14 @@ def test_cached_files_count_as_available_below_a_memory_limit(tmp_path):
         }.items():
             (directory / f"memory.{name}").write_text(text)
     assert measure_available_bytes(tmp_path / "cgroup", tmp_path) == 123
+
+
+def test_throttling_limit_counts_as_a_memory_limit(tmp_path):
+    (tmp_path / "cgroup").write_text("0::/\n")
+    for name, text in {"max": "2000\n", "high": "1000\n", "current": "900\n", "stat": ""}.items():
+        (tmp_path / f"memory.{name}").write_text(text)
+    assert measure_available_bytes(tmp_path / "cgroup", tmp_path) == 100
+
+
+def test_kernel_without_cgroups_has_no_quota(tmp_path):
+    assert count_cores(tmp_path / "missing", tmp_path) == len(os.sched_getaffinity(0))

@@ -40,7 +40,7 @@ ProtectHome=yes
 ProtectSystem=strict
 # Pushed settings, certificates and keys are stored with the credentials.
 ReadWritePaths=/etc/cellcascade/credentials/%i
-{archive_settings}
+{role_settings}
 [Install]
 WantedBy=multi-user.target
 """
@@ -50,6 +50,13 @@ ARCHIVE_SETTINGS = f"""\
 # outlives a reset of the node. A witness writes nothing to it.
 StateDirectory={ARCHIVE_DIRECTORY.removeprefix("/var/lib/")}
 Environment=ARCHIVE_OPTION=--archive={ARCHIVE_DIRECTORY}/%i
+"""
+
+GPU_SETTINGS = """\
+# CUDA creates its device files through the setuid program nvidia-modprobe, which NoNewPrivileges blocks.
+# These commands create them as root. A missing or hanging driver does not prevent the start.
+ExecStartPre=-+/usr/bin/timeout --signal=KILL 20 /bin/sh -c \\
+    "if command -v nvidia-modprobe; then nvidia-modprobe -u -c 0; nvidia-smi -L; fi"
 """
 
 WATERMARK_TEMPLATE = """\
@@ -72,7 +79,7 @@ def render_units(fleet: Fleet) -> dict[str, str]:
             role=role,
             cpu_percent=100 * cpu_count,
             archive_option=" $ARCHIVE_OPTION" if role is Role.CORE else "",
-            archive_settings=ARCHIVE_SETTINGS if role is Role.CORE else "",
+            role_settings={Role.CORE: ARCHIVE_SETTINGS, Role.HUB: GPU_SETTINGS}.get(role, ""),
         )
         for role, cpu_count in cpu_counts.items()
     }

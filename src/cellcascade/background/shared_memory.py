@@ -14,6 +14,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from cellcascade.node.memory_file import create_memory_file
+
 _MIN_SHARED_BYTES = 80 << 10
 _ALIGNMENT_BYTES = 64
 
@@ -49,7 +51,7 @@ def allocate_buffers(sizes_bytes: Sequence[int]) -> list[NDArray[np.uint8]]:
     *offsets, total_bytes = itertools.accumulate((size + -size % _ALIGNMENT_BYTES for size in sizes_bytes), initial=0)
     if is_sharing_enabled.get() and total_bytes >= _MIN_SHARED_BYTES:
         # This fails at the process's limit of descriptors or of file sizes.
-        with contextlib.suppress(OSError), open(os.memfd_create("cellcascade"), "wb", buffering=0) as file:
+        with contextlib.suppress(OSError), open(create_memory_file("cellcascade"), "wb", buffering=0) as file:
             file.truncate(total_bytes)
             mapping = map_descriptor(os.dup(file.fileno()), mmap.ACCESS_WRITE)
             return [np.frombuffer(mapping, np.uint8, *extent) for extent in zip(sizes_bytes, offsets, strict=True)]

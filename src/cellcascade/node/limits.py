@@ -21,10 +21,11 @@ def measure_available_bytes(membership_path: Path = _MEMBERSHIP_PATH, cgroup_roo
     """Return the least memory that is free or holds cached files, on the machine and in each cgroup with a limit."""
     sizes_bytes = [1024 * _sum_fields("MemAvailable:", Path("/proc/meminfo").read_text())]
     version_1_names = ["memory.limit_in_bytes", "memory.usage_in_bytes", "memory.stat"]
-    version_2_names = ["memory.max", "memory.current", "memory.stat"]
-    for limit, usage, fields in _read_cgroups(membership_path, cgroup_root, version_1_names, version_2_names):
-        cached_bytes = _sum_fields("total_(?:in)?active_file", fields) or _sum_fields("(?:in)?active_file", fields)
-        sizes_bytes += [int(limit) - int(usage) + cached_bytes] if limit.isdigit() else []
+    for limit_name in ("memory.max", "memory.high"):  # Above `memory.high`, the kernel stalls every allocation.
+        version_2_names = [limit_name, "memory.current", "memory.stat"]
+        for limit, usage, fields in _read_cgroups(membership_path, cgroup_root, version_1_names, version_2_names):
+            cached_bytes = _sum_fields("total_(?:in)?active_file", fields) or _sum_fields("(?:in)?active_file", fields)
+            sizes_bytes += [int(limit) - int(usage) + cached_bytes] if limit.isdigit() else []
     return min(sizes_bytes)
 
 
@@ -36,6 +37,8 @@ def _read_cgroups(
     membership_path: Path, cgroup_root: Path, version_1_names: list[str], version_2_names: list[str]
 ) -> Iterator[list[str]]:
     """Yield the contents of the named files, from each cgroup above this process that has them."""
+    if not membership_path.exists():  # The kernel has no cgroups.
+        return
     for line in membership_path.read_text().splitlines():
         _, controllers, group_path = line.split(":", 2)  # Only a cgroup v1 hierarchy names controllers.
         group, names = Path(group_path.lstrip("/")), version_1_names if controllers else version_2_names

@@ -1,3 +1,4 @@
+import sys
 from dataclasses import replace
 from unittest.mock import Mock
 
@@ -12,6 +13,7 @@ from cellcascade.hub.escalation.model_loader import ModelLoader
 from cellcascade.model.format.tensors import build_model, replace_spec
 from cellcascade.model.onnx.graph import FEATURES_NAME
 from cellcascade.model.onnx.mlp_graph import GraphBuilder
+from cellcascade.model.serving.runtime import RuntimeOptions, load_runtime
 from cellcascade.storage.blob_store import BlobStore, MissingBlobError
 from cellcascade.storage.file_disk import FileDisk
 from tests.cascade import FEATURE_COUNT, HEADS, create_manifest, create_pair, draw_features
@@ -38,6 +40,15 @@ def test_damaged_file_changes_no_answer_and_is_not_loaded_again(tmp_path, is_tru
     np.testing.assert_array_equal(model.compute_logits(features), table[features[:, 0].astype(int)])
     with pytest.raises(MissingBlobError):
         ModelLoader(tmp_path, 1, 1, None).load_model(manifest)
+
+
+def test_pytorch_that_cannot_be_imported_is_an_input_error(tmp_path, monkeypatch):
+    (tmp_path / "torch.py").write_text("raise OSError('libcudnn.so.9 is missing')")
+    monkeypatch.syspath_prepend(tmp_path)
+    for name in [name for name in sys.modules if name == "torch" or name.startswith("cellcascade.model.gpu.")]:
+        monkeypatch.delitem(sys.modules, name)
+    with pytest.raises(InputError, match=r"PyTorch, which cannot be imported: .*libcudnn"):
+        load_runtime(replace_spec(create_pair(1).hub, device="gpu"), True, RuntimeOptions(gpu_device="cpu"))
 
 
 def test_model_for_a_gpu_is_refused_without_one(tmp_path):

@@ -17,6 +17,7 @@ import pytest
 from cellcascade.generation.model_store import load_spec, save_model
 from cellcascade.hub.escalation.worker_pool import WorkerPool
 from cellcascade.link.datagram.envelope import FIRST_WORKER_CHANNEL, HEADER, SessionUpdate, derive_ciphers
+from cellcascade.model.format.tensors import replace_spec
 from cellcascade.model.serving.mlp import create_mlp
 from cellcascade.protocol.client import FallbackReason
 from cellcascade.protocol.escalation import Request, decode_response, encode_payload
@@ -64,6 +65,19 @@ def compute_faulty_probabilities(self):
         os.kill(os.getpid(), signal.SIGKILL)
     return compute_probabilities(self)
 
+def open_faulty_gpu(device):
+    fault = open(os.environ["GPU_FAULT_PATH"]).read()
+    if fault == "exception":
+        raise RuntimeError("CUDA error: out of memory")
+    if fault == "crash":
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+        os.abort()
+    return "cpu"
+
+if "GPU_FAULT_PATH" in os.environ:
+    from cellcascade.model.serving import runtime
+    worker.open_gpu_device = open_faulty_gpu
+    runtime._load_gpu_runtime = lambda model, device: runtime.load_runtime(model, True)
 worker.ModelLoader.load_model = load_faulty_model
 worker.ModelCall.compute_probabilities = compute_faulty_probabilities
 worker.main()
@@ -152,6 +166,32 @@ async def test_workers_serve_exactly_the_generations_that_they_could_load(hub):
     assert reports[2].error is None and "missing or corrupt" in reports[3].error
     assert reports[15].error == "MemoryError"
     assert [await hub.is_serving(1, generation) for generation in (1, 2, 3)] == [False, True, False]
+
+
+@pytest.fixture
+def gpu_fault_path(tmp_path, monkeypatch, request):
+    (path := tmp_path / "gpu-fault").write_text(request.param)
+    monkeypatch.setenv("GPU_FAULT_PATH", str(path))
+    return path
+
+
+@pytest.mark.parametrize(
+    ("gpu_fault_path", "cause"), [("exception", "CUDA error"), ("crash", "signal 6")], indirect=["gpu_fault_path"]
+)
+async def test_broken_gpu_disables_only_gpu_models_until_it_works(gpu_fault_path, hub, cause):
+    on_cpu, on_gpu = hub.save_generation(1), hub.save_generation(2, replace_spec(create_pair(2).hub, device="gpu"))
+    assert (await hub.pool.set_generations([on_cpu]))[1].error is None
+    assert await hub.is_serving(0, 1) and await hub.is_serving(1, 1)
+    assert cause in hub.context.conditions["gpu_unavailable"]
+    assert not [event for event in hub.events if event["event"] == "generation_load_failed"]
+
+    pids = hub.list_worker_pids()
+    assert cause in (await hub.pool.set_generations([on_cpu, on_gpu]))[2].error
+    assert hub.list_worker_pids() == pids and await hub.is_serving(0, 1)
+
+    gpu_fault_path.write_text("")
+    await wait_until(lambda: not hub.context.conditions, 120)
+    assert all([await hub.is_serving(index, generation) for index in (0, 1) for generation in (1, 2)])
 
 
 async def test_killed_worker_is_restarted_with_its_sessions_and_generations(hub):

@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import errno
 import json
 import os
 import pwd
 import re
 import socket
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import aiohttp
 import numpy as np
@@ -108,6 +110,21 @@ async def test_local_user_needs_access_to_the_client_socket_to_post_outcomes(tow
     monkeypatch.setattr(peer_access, "_find_user_id", lambda *_: os.getuid() + 54321)
     assert (await post_rows(draw_features(1), "outcomes"))[0] == 403
     assert (await post_rows(draw_features(1)))[0] == 200 and len(tower.outcomes) == 1
+
+
+@pytest.mark.parametrize("error", [OSError(errno.EPROTONOSUPPORT, "Protocol not supported"), None])
+async def test_local_outcomes_are_refused_with_the_cause_without_socket_diagnostics(
+    tower, post_rows, monkeypatch, error
+):
+    """Without netlink diagnostics, the socket call fails. Without only tcp_diag, no socket is found."""
+    with monkeypatch.context() as patch:
+        patch.setattr(peer_access, "_find_user_id", Mock(side_effect=error, return_value=None))
+        assert (await post_rows(draw_features(1), "outcomes"))[0] == 503 and not tower.outcomes
+        assert "tcp_diag" in tower.context.conditions["socket_diagnostics_unavailable"]
+        assert (await post_rows(draw_features(1)))[0] == 200
+        assert peer_access.is_peer_permitted(("203.0.113.2", 1), ("203.0.113.1", 8000), tower.socket_path)
+    assert (await post_rows(draw_features(1), "outcomes"))[0] == 200
+    assert "socket_diagnostics_unavailable" not in tower.context.conditions
 
 
 def test_peer_is_identified_only_while_its_socket_is_open(tmp_path):

@@ -19,6 +19,7 @@ from typing import Any, BinaryIO, TypeVar, cast
 from cellcascade.errors import InputError
 from cellcascade.model.format.tensors import assemble_model
 from cellcascade.model.spec import Model, ModelSpec
+from cellcascade.node.memory_file import create_memory_file
 from cellcascade.storage.blob_ref import BlobRef
 from cellcascade.storage.blob_store import BlobStore, MissingBlobError
 from cellcascade.storage.file_disk import FileDisk
@@ -46,7 +47,7 @@ def run_in_child(blobs: BlobStore, function: Callable[..., ResultT], *arguments:
         return _load_stored_model, (disk.root, model.spec)
 
     while crash_count < _MAX_CRASH_COUNT:
-        with open(os.memfd_create("evaluation"), "w+b", 0) as file:
+        with open(create_memory_file("evaluation"), "w+b", 0) as file:
             _replace_content(file, (function, arguments), {Model: reduce_model})
             code = subprocess.run([sys.executable, "-P", "-m", __name__], stdin=file, env=environment).returncode
             if not code:

@@ -67,11 +67,19 @@ class _MeasuredRuntime:
 class ModelLoader:
     """Hashes each blob after copying it into private memory, so no damage to a file can change an answer."""
 
-    def __init__(self, data_directory: Path, worker_count: int, core_count: float, gpu_device: str | None) -> None:
+    def __init__(
+        self,
+        data_directory: Path,
+        worker_count: int,
+        core_count: float,
+        gpu_device: str | None,
+        gpu_error: str | None = None,
+    ) -> None:
         self._blobs = BlobStore(FileDisk(data_directory))
         self._worker_count = worker_count
         self._core_count = core_count
         self._gpu_device = gpu_device
+        self._gpu_error = gpu_error or "this machine lacks one of them"
         self._copies: WeakValueDictionary[BlobRef, NDArray[np.uint8]] = WeakValueDictionary()
         """Generations share the tensors that their runtimes read in place."""
         self._runtimes: WeakValueDictionary[BlobRef, _MeasuredRuntime] = WeakValueDictionary()
@@ -88,7 +96,7 @@ class ModelLoader:
 
     def _load_runtime(self, spec: ModelSpec) -> _MeasuredRuntime:
         if spec.device == "gpu" and self._gpu_device is None:
-            raise InputError("the hub model needs a CUDA GPU and the `gpu` extra, and this machine lacks one of them")
+            raise InputError(f"the hub model needs a CUDA GPU and the `gpu` extra; {self._gpu_error}")
         model = assemble_model(spec, {ref: self._copy_blob(ref) for ref in spec.list_blobs()})
         structure = get_structure(spec)
         loaded = self._measure_model(model, self._thread_counts.get(structure, 1))

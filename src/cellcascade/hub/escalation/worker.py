@@ -27,10 +27,12 @@ from cellcascade.hub.escalation.request_server import RequestServer
 from cellcascade.hub.escalation.serving_loop import ServingLoop, WorkerHost
 from cellcascade.hub.escalation.worker_messages import (
     CALL_RECORD,
+    OPENING_GPU,
     SIZE_PREFIX,
     AnnounceStop,
     Command,
     Counters,
+    GpuState,
     LoadGeneration,
     LoadResult,
     Reply,
@@ -73,7 +75,7 @@ class Worker:
     """
 
     def __init__(self, arguments: WorkerArguments) -> None:
-        gpu_device = open_gpu_device(arguments.gpu_device)
+        _send_reply(gpu := _open_gpu(arguments))
         # The socket of a trial process is not bound, so it receives nothing.
         descriptor = arguments.socket_descriptor
         udp_socket = socket.socket(type=socket.SOCK_DGRAM) if descriptor is None else socket.socket(fileno=descriptor)
@@ -82,8 +84,10 @@ class Worker:
         self._server = RequestServer(arguments.index, min(core_count / arguments.worker_count, 1), time.monotonic())
         has_spare_core = core_count >= 2 * arguments.worker_count
         host = _RecordingHost(udp_socket, arguments.call_descriptor)
-        self.loop = ServingLoop(self._server, host, has_spare_core or gpu_device is not None)
-        self._loader = ModelLoader(Path(arguments.data_directory), arguments.worker_count, core_count, gpu_device)
+        self.loop = ServingLoop(self._server, host, has_spare_core or gpu.device is not None)
+        self._loader = ModelLoader(
+            Path(arguments.data_directory), arguments.worker_count, core_count, gpu.device, gpu.error
+        )
         self._loader_tasks = SimpleQueue[Callable[[], None]]()
         self._models: dict[int, LoadedModel] = {}
         self.has_sessions = threading.Event()
@@ -143,6 +147,19 @@ class Worker:
 
     def _serve_models(self) -> None:
         self._server.set_models({loaded.model: loaded.cost for loaded in self._models.values()})
+
+
+def _open_gpu(arguments: WorkerArguments) -> GpuState:
+    """A broken PyTorch or GPU disables only the models that need it."""
+    if arguments.gpu_device is None:
+        return GpuState(error=arguments.gpu_error)
+    os.pwrite(arguments.call_descriptor, CALL_RECORD.pack(OPENING_GPU), 0)
+    try:
+        return GpuState(open_gpu_device(arguments.gpu_device))
+    except Exception as error:  # The errors of imports and of CUDA have no narrower common base.
+        return GpuState(error=f"cannot open {arguments.gpu_device}: {error!r}")
+    finally:
+        os.pwrite(arguments.call_descriptor, CALL_RECORD.pack(0), 0)
 
 
 def _send_reply(reply: Reply) -> None:

@@ -11,6 +11,8 @@ from cellcascade.link.datagram.envelope import SessionUpdate
 SIZE_PREFIX = struct.Struct("<I")
 CALL_RECORD = struct.Struct("<Q")
 """The generation of a worker's model call in progress, or 0. It is in shared memory, so it outlasts a crash."""
+OPENING_GPU = 2**64 - 1
+"""The value of CALL_RECORD while the worker imports PyTorch and initializes its GPU."""
 
 
 class WorkerArguments(msgspec.Struct):
@@ -21,7 +23,10 @@ class WorkerArguments(msgspec.Struct):
     """None starts a trial process, which loads models but serves nothing."""
     worker_count: int
     data_directory: str
-    gpu_device: str
+    gpu_device: str | None
+    """With None, the process does not import PyTorch."""
+    gpu_error: str | None = None
+    """Why `gpu_device` is None, if the GPU has failed."""
     call_descriptor: int = -1
     """The file that holds the CALL_RECORD. `start_worker` sets it."""
 
@@ -52,6 +57,13 @@ class LoadResult(msgspec.Struct, tag=True):
     report: LoadReport
 
 
+class GpuState(msgspec.Struct, tag=True):
+    """A worker's first message. A machine without a GPU has neither a `device` nor an `error`."""
+
+    device: str | None = None
+    error: str | None = None
+
+
 class Counters(msgspec.Struct, tag=True):
     """Totals since the worker started, by metric name."""
 
@@ -59,7 +71,7 @@ class Counters(msgspec.Struct, tag=True):
 
 
 Command = UpdateSessions | LoadGeneration | UnloadGeneration | AnnounceStop | ReportCounters
-Reply = LoadResult | Counters
+Reply = GpuState | LoadResult | Counters
 
 
 def encode_message(message: Command | Reply) -> bytes:

@@ -31,6 +31,8 @@ _RESOURCE_RETRY_DELAY_S = 1.0
 _MAX_RETRY_DELAY_S = 900
 _CRASH_FAILURE_COUNT = 4
 """Added to the number of crashes in a generation's calls, so that the second one suspends it for 64 s."""
+_MAX_GPU_EXIT_COUNT = 2
+"""After this many consecutive exits during the GPU's initialization, a worker starts without the GPU."""
 _MIN_LOAD_TIMEOUT_S = 60.0
 _MIN_LOAD_BYTES_PER_S = 10e6
 
@@ -163,14 +165,26 @@ class WorkerPool:
         structures = {other.structure for other in self._generations.values() if other.is_admitted}
         if not generation.failure_count and (not structures or generation.structure in structures):
             return True
-        async with self._start_worker(0, None) as trial_process:
-            return await self._load_generation(trial_process, generation)
+        async with self._start_worker(0, None, uses_gpu=spec.device == "gpu") as trial_process:
+            is_loaded = await self._load_generation(trial_process, generation)
+        if is_loaded and spec.device == "gpu":
+            await self._restart_workers_without_gpu()
+        return is_loaded
+
+    async def _restart_workers_without_gpu(self) -> None:
+        """A worker opens the GPU only at its start, so it must restart once a trial has shown that the GPU works."""
+        for worker in list(self._workers.values()):
+            if worker.gpu and not worker.gpu.device:
+                worker.kill_process()
+                await asyncio.wait([worker.exit_code])
 
     async def _load_generation(self, worker: WorkerProcess, generation: _Generation) -> bool:
         failure_count = generation.failure_count
         report = await self._load_within_limits(worker, generation)
         if report and not report.error:
             return True
+        if worker.has_ended_opening_gpu and worker in self._workers.values():  # No evidence against the model.
+            return False
         if generation.failure_count == failure_count:  # Workers that fail together count once.
             # The first exit may have another cause, so it is no evidence against the model.
             exit_error = f"loading the hub model ends the process ({worker.describe_exit()})" if not report else None
@@ -239,10 +253,10 @@ class WorkerPool:
             self._notify_change()
 
     async def _supervise_worker(self, index: int, udp_socket: socket.socket) -> None:
-        log = self._context.log
+        log, gpu_exit_count, gpu_error = self._context.log, 0, None
         while True:
             try:
-                async with self._start_worker(index, udp_socket.fileno()) as worker:
+                async with self._start_worker(index, udp_socket.fileno(), gpu_error=gpu_error) as worker:
                     log.emit_event("worker_started", worker_index=index, pid=worker.pid)
                     worker.send_command(UpdateSessions(self._hub_link.list_sessions()))
                     worker.exit_code.add_done_callback(lambda _: self._notify_change())
@@ -251,6 +265,9 @@ class WorkerPool:
                 log.emit_event("worker_exited", "error", worker_index=index, exit_code=worker.exit_code.result())
                 self._worker_problems[index] = f"ended ({worker.describe_exit()}) and is being replaced"
                 self._record_crash(worker)
+                gpu_exit_count, gpu_error = gpu_exit_count + 1 if worker.has_ended_opening_gpu else 0, None
+                if gpu_exit_count >= _MAX_GPU_EXIT_COUNT:
+                    gpu_error = f"opening the GPU ends or blocks the process ({worker.describe_exit()})"
             except OSError as error:
                 log.emit_event("worker_start_failed", "error", worker_index=index, error=str(error))
                 self._worker_problems[index] = f"cannot start: {error}"
@@ -275,13 +292,16 @@ class WorkerPool:
                 generation.admission = asyncio.create_task(self._admit_generation(generation))
             self._notify_change()
 
-    def _start_worker(self, index: int, socket_descriptor: int | None) -> AbstractAsyncContextManager[WorkerProcess]:
+    def _start_worker(
+        self, index: int, socket_descriptor: int | None, uses_gpu: bool = True, gpu_error: str | None = None
+    ) -> AbstractAsyncContextManager[WorkerProcess]:
         arguments = WorkerArguments(
             index,
             socket_descriptor,
             self._machine.worker_count,
             str(self._data_directory),
-            self._context.fleet.workers.gpu_device,
+            self._context.fleet.workers.gpu_device if uses_gpu and not gpu_error else None,
+            gpu_error,
         )
         return start_worker(arguments, self._context.metrics)
 
@@ -310,6 +330,9 @@ class WorkerPool:
             elif worker.reports:
                 self._worker_problems.setdefault(index, "does not respond")
         problems = {
+            "gpu_unavailable": sorted(
+                {gpu.error for item in self._workers.values() if (gpu := item.gpu) and gpu.error}
+            ),
             "worker_unavailable": [f"worker {index} {cause}" for index, cause in sorted(self._worker_problems.items())],
             "generation_load_failed": [
                 f"generation {number}: {item.error}" for number, item in self._generations.items() if item.error

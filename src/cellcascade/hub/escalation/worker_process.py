@@ -15,8 +15,10 @@ from cellcascade.generation.load_report import LoadReport
 from cellcascade.generation.manifest import Manifest
 from cellcascade.hub.escalation.worker_messages import (
     CALL_RECORD,
+    OPENING_GPU,
     SIZE_PREFIX,
     Command,
+    GpuState,
     LoadGeneration,
     LoadResult,
     Reply,
@@ -25,6 +27,7 @@ from cellcascade.hub.escalation.worker_messages import (
     WorkerArguments,
     encode_message,
 )
+from cellcascade.node.memory_file import create_memory_file
 from cellcascade.storage.blob_ref import BlobRef
 
 HEARTBEAT_INTERVAL_S = 0.5
@@ -55,6 +58,9 @@ class WorkerProcess:
         """The hub model of each of those generations."""
         self.crashed_generation = 0
         """The generation whose model call has ended the process, or 0."""
+        self.gpu: GpuState | None = None
+        """None until the process has reported it."""
+        self.has_ended_opening_gpu = False
         self._call_descriptor = call_descriptor
         self._is_loading = False
         self._process = process
@@ -124,6 +130,9 @@ class WorkerProcess:
             while True:
                 (size_bytes,) = SIZE_PREFIX.unpack(await reader.readexactly(SIZE_PREFIX.size))
                 reply = decoder.decode(await reader.readexactly(size_bytes))
+                if isinstance(reply, GpuState):
+                    self.gpu = reply
+                    continue
                 if isinstance(reply, LoadResult):
                     self._is_loading = False
                     self._load_reports.put_nowait(reply.report)
@@ -133,8 +142,11 @@ class WorkerProcess:
                 self._busy_samples.append((time.monotonic(), reply.totals["busy_seconds_total"]))
                 previous_totals, self._missed_heartbeat_count = reply.totals, 0
         exit_code = await self._process.wait()
-        if exit_code in _CRASH_EXIT_CODES and not self._is_loading:
-            (self.crashed_generation,) = CALL_RECORD.unpack(os.pread(self._call_descriptor, CALL_RECORD.size, 0))
+        (record,) = CALL_RECORD.unpack(os.pread(self._call_descriptor, CALL_RECORD.size, 0))
+        if record == OPENING_GPU:
+            self.has_ended_opening_gpu = True
+        elif exit_code in _CRASH_EXIT_CODES and not self._is_loading:
+            self.crashed_generation = record
         self._load_reports.put_nowait(None)
         return exit_code
 
@@ -142,7 +154,7 @@ class WorkerProcess:
 @contextlib.asynccontextmanager
 async def start_worker(arguments: WorkerArguments, metrics: defaultdict[str, float]) -> AsyncIterator[WorkerProcess]:
     """Yield a new process whose counters are added to `metrics`, and kill it on exit."""
-    with open(os.memfd_create("call-record"), "r+b") as call_file:
+    with open(create_memory_file("call-record"), "r+b") as call_file:
         call_file.truncate(CALL_RECORD.size)
         arguments = msgspec.structs.replace(arguments, call_descriptor=call_file.fileno())
         process = await asyncio.create_subprocess_exec(

@@ -78,8 +78,10 @@ def build_graph(model: Model, for_large_batches: bool = False) -> tuple[onnx.Mod
 def _load_gpu_runtime(model: Model, device: str) -> Runtime:
     if importlib.util.find_spec("torch") is None:
         raise InputError("a model for GPU hubs needs PyTorch: install cellcascade with the `gpu` extra")
-    from cellcascade.model.gpu.runtime import GpuRuntime
-
+    try:
+        from cellcascade.model.gpu.runtime import GpuRuntime
+    except Exception as error:  # PyTorch raises ImportError, OSError or others, depending on the broken library.
+        raise InputError(f"a model for GPU hubs needs PyTorch, which cannot be imported: {error!r}") from error
     return GpuRuntime(model.spec, *build_graph(model), device)
 
 

@@ -16,6 +16,7 @@ from cellcascade.model.client_schema import FLAT_ROW_NAME, ClientSchema, count_r
 from cellcascade.model.schema import IMPLICIT_INPUT_NAME, Schema
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import DecisionType
+from cellcascade.node.context import NodeContext
 from cellcascade.protocol.client import DELIVERY_MARGIN_NS, DecisionFlag, ErrorCode, FallbackReason, Source
 from cellcascade.protocol.labelling import unpack_record
 from cellcascade.telemetry.endpoints import HttpError, build_json_response, get_reader, read_body
@@ -26,7 +27,7 @@ from cellcascade.tower.api.inference_metadata import (
     describe_model,
 )
 from cellcascade.tower.api.inference_tensors import InferenceRequest, decode_request, encode_response
-from cellcascade.tower.api.peer_access import is_peer_permitted
+from cellcascade.tower.api.peer_access import PeerLookupError, is_peer_permitted
 from cellcascade.tower.api.service import DecisionService
 
 DECISION_TYPES = {decision_type.label: decision_type for decision_type in DecisionType}
@@ -35,7 +36,8 @@ REASON_NAMES = {reason.value: reason.name.lower() if reason else "" for reason i
 
 
 class InferenceApi:
-    def __init__(self, service: DecisionService) -> None:
+    def __init__(self, context: NodeContext, service: DecisionService) -> None:
+        self._context = context
         self._service = service
         self._permitted_connections: WeakSet[asyncio.BaseProtocol] = WeakSet()
 
@@ -137,7 +139,14 @@ class InferenceApi:
         if (connection := transport.get_protocol()) in self._permitted_connections:
             return
         peer, local = transport.get_extra_info("peername"), transport.get_extra_info("sockname")
-        if not await asyncio.to_thread(is_peer_permitted, peer, local, self._service.socket_path):
+        try:
+            is_permitted = await asyncio.to_thread(is_peer_permitted, peer, local, self._service.socket_path)
+        except PeerLookupError as error:
+            self._context.set_condition("socket_diagnostics_unavailable", str(error))
+            self._service.count_errors(ErrorCode.INVALID_OUTCOME)
+            raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, f"{error}; use the client socket instead") from error
+        self._context.set_condition("socket_diagnostics_unavailable", None)
+        if not is_permitted:
             self._service.count_errors(ErrorCode.INVALID_OUTCOME)
             raise HttpError(
                 HTTPStatus.FORBIDDEN, f"a local user needs write access to {self._service.socket_path} to post outcomes"

@@ -25,14 +25,42 @@ _ROUTE_RESPONSE = struct.Struct("=4xH10x 7xB")  # The type in nlmsghdr, and the 
 _FAMILIES = {4: socket.AF_INET, 6: socket.AF_INET6}
 
 
+class PeerLookupError(Exception):
+    """The kernel or the process's sandbox lacks socket diagnostics."""
+
+
 def is_peer_permitted(peer: SocketAddress | None, local: SocketAddress | None, socket_path: Path) -> bool:
-    """Return whether the user at `peer` may connect to `socket_path`. A peer on another machine has no user to test."""
+    """Return whether the user at `peer` may connect to `socket_path`. A peer on another machine has no user to test.
+
+    Raise PeerLookupError if the kernel cannot answer that.
+    """
     if peer is None or local is None:
         return False
-    if (user_id := _find_user_id(peer, local)) is not None:
+    user_id, problem = None, None
+    try:
+        user_id = _find_user_id(peer, local)
+    except OSError as error:
+        problem = str(error)
+    if user_id is not None:
         return has_write_access(user_id, socket_path.stat())
-    # A closed socket has no user either, so only the addresses can show that the peer is on another machine.
-    return not (_parse_host(local).is_loopback or _parse_host(peer) == _parse_host(local) or _is_local_address(peer))
+    try:
+        # A closed socket has no user either, so only the addresses can show that the peer is on another machine.
+        if not (_parse_host(local).is_loopback or _parse_host(peer) == _parse_host(local) or _is_local_address(peer)):
+            return True
+        if problem is None and _can_find_own_socket():
+            return False
+    except OSError as error:
+        problem = str(error)
+    raise PeerLookupError(
+        "the tower cannot identify local users, which needs netlink sockets and the kernel module tcp_diag: "
+        + (problem or "the kernel does not report the tower's own socket")
+    )
+
+
+def _can_find_own_socket() -> bool:
+    """A kernel without tcp_diag returns ENOENT, as it does for a connection that does not exist."""
+    with socket.create_server(("127.0.0.1", 0)) as listener, socket.create_connection(listener.getsockname()) as client:
+        return _find_user_id(client.getsockname(), client.getpeername()) is not None
 
 
 def has_write_access(user_id: int, status: os.stat_result) -> bool:

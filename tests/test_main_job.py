@@ -61,7 +61,7 @@ def test_fleet_decides_escalates_learns_and_exports(tmp_path, monkeypatch):
             for item in json.loads(request_page("/v2/models/handoff"))["inputs"]
         ]
         assert json.loads(request_page("/v2/models/handoff/infer", {"inputs": inputs}))["outputs"]
-        assert "cellcascade_decisions_total" in request_page("/metrics")
+        assert "cellcascade_tower_decisions_total" in request_page("/metrics")
         subprocess.run([*COMMAND, "status"], cwd=fleet.directory, capture_output=True, check=True)
         assert not [result for result in fleet.results["tower"] if isinstance(result, Exception)]
         assert not fleet.read_events("node_failed") and not fleet.read_events("worker_exited")

@@ -3,12 +3,13 @@
 import asyncio
 import contextlib
 import secrets
+import tempfile
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 from typing import TypeVar
 
-from cellcascade.admin.model_download import download_archived_models, download_models, open_temporary_store
+from cellcascade.admin.archive_client import ArchiveClient
 from cellcascade.admin.revocation_statement import send_revocations
 from cellcascade.config.fleet import Fleet
 from cellcascade.delta.records import DeltaId
@@ -16,9 +17,11 @@ from cellcascade.errors import InputError
 from cellcascade.generation import operator_messages as messages
 from cellcascade.generation.command_progress import ROLLBACK_IN_PROGRESS
 from cellcascade.generation.manifest import Manifest
+from cellcascade.generation.model_store import list_model_blobs, load_model
+from cellcascade.generation.provenance import PartSource
 from cellcascade.generation.recovery_messages import CONFIRM_REQUEST, DECLARE_NEW_FLEET, Confirmation, NewFleet
 from cellcascade.generation.schema_fetch import read_schema
-from cellcascade.generation.transfer import BlobUnavailableError, HashMismatchError, PeerSource, download_blob
+from cellcascade.generation.transfer import PeerSource, download_blob
 from cellcascade.generation.upload import compute_disk_timeout_s, upload_blob
 from cellcascade.generation.waiting import cancel_tasks
 from cellcascade.link.http.transport import HttpTransport
@@ -27,7 +30,6 @@ from cellcascade.link.rpc import (
     CallError,
     Empty,
     Method,
-    RejectedError,
     RequestT,
     ResponseT,
     RetryLaterError,
@@ -36,10 +38,11 @@ from cellcascade.link.rpc import (
 )
 from cellcascade.model.format.tensors import collect_blobs, compute_spec_ref
 from cellcascade.model.schema import Schema
-from cellcascade.model.spec import ModelPair
+from cellcascade.model.spec import Model, ModelPair
 from cellcascade.settings.messages import REVOCATIONS_UNCONFIRMED
 from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
 from cellcascade.storage.blob_store import BlobStore
+from cellcascade.storage.file_disk import FileDisk
 
 DEFAULT_TIMEOUT_S = 30.0
 CALL_TIMEOUT_S = 3.0
@@ -153,17 +156,28 @@ class CoreClient:
         base_schema: str | None = None,
         is_directory_old: bool = False,
         before_commit: Callable[[], None] = lambda: None,
+        *,
+        label: str = "",
+        sources: tuple[PartSource, ...] = (),
     ) -> int:
         """Upload the blobs of `pair` that the core lacks, and return the number of the new generation.
 
         With `may_be_first`, an empty core creates generation 1 without waiting for the hubs, or for all but one if
-        `is_directory_old`. Without it, an empty core skips numbers. For `base_schema`, see `PublishRequest`.
-        `before_commit` runs whenever the core has all blobs, and may therefore commit without a further response.
+        `is_directory_old`. Without it, an empty core skips numbers. `PublishRequest` explains `base_schema` and
+        `sources`. `before_commit` runs whenever the core has all blobs, and may commit without a further response.
         """
         contents = collect_blobs(pair.tower) | collect_blobs(pair.hub)
         spec_refs = compute_spec_ref(pair.tower.spec), compute_spec_ref(pair.hub.spec)
         request = messages.PublishRequest(
-            secrets.token_hex(16), *spec_refs, pair.gates, skip_validation, skip_canary, base_schema, may_be_first
+            secrets.token_hex(16),
+            *spec_refs,
+            pair.gates,
+            skip_validation,
+            skip_canary,
+            base_schema,
+            may_be_first,
+            label,
+            sources,
         )
         total_bytes = sum(ref.size_bytes for ref in contents)
         timeout_s = compute_disk_timeout_s(total_bytes)
@@ -211,6 +225,10 @@ class CoreClient:
 
     async def fetch_models(self, number: int | None = None) -> ModelPair:
         """Download the verified models of generation `number`; by default, of the released generation."""
+        return await self.fetch_pair(await self.fetch_manifest(number))
+
+    async def fetch_manifest(self, number: int | None = None) -> Manifest:
+        """Return the manifest of generation `number`; by default, of the released generation."""
         await self.list_generations(1)  # Unlike `get_status`, this waits for a recovering core.
         release = (await self.get_status()).release
         if release is None:
@@ -218,25 +236,24 @@ class CoreClient:
         number = release.released if number is None else number
         if not 1 <= number <= release.head:
             raise InputError(f"generation {number} does not exist; the head is {release.head}")
-        with open_temporary_store() as blobs:
-            if manifest := await self._find_retained_manifest(number):
-                return await download_models(blobs, manifest, lambda ref: self._download_blob(blobs, ref))
-            return await self._fetch_archived_models(blobs, number)
+        return await self._find_retained_manifest(number) or await self._open_archives(number).fetch_manifest()
 
-    async def _fetch_archived_models(self, blobs: BlobStore, number: int) -> ModelPair:
-        """Each site has its own archive, so only a refusal by all of them is final."""
-        refusals: dict[str, str] = {}
+    def _open_archives(self, number: int) -> ArchiveClient:
+        return ArchiveClient(self.transport, len(self._site_ids), self.run_on_leader, number)
 
-        async def read_archive(site_id: str) -> ModelPair:
-            try:
-                return await download_archived_models(blobs, self.transport, site_id, number)
-            except (RejectedError, BlobUnavailableError, HashMismatchError) as error:
-                refusals[site_id] = f"the archive of {site_id} cannot supply it: {error}"
-            if len(refusals) < len(self._site_ids):
-                raise RetryLaterError(refusals[site_id])
-            raise InputError(f"generation {number} is no longer retained; {'; '.join(refusals.values())}")
+    async def fetch_pair(self, manifest: Manifest) -> ModelPair:
+        archives = None if await self._find_retained_manifest(manifest.number) else self._open_archives(manifest.number)
+        tower, hub = [await self.fetch_model(model.spec, archives) for model in (manifest.tower, manifest.hub)]
+        return ModelPair(tower, hub, manifest.gates)
 
-        return await self.run_on_leader(read_archive)
+    async def fetch_model(self, spec_ref: BlobRef, archives: ArchiveClient | None = None) -> Model:
+        fetch_blob = archives.download_blob if archives else self._download_blob
+        with tempfile.TemporaryDirectory(prefix="cellcascade-") as directory:  # Memory maps outlive their files.
+            blobs = BlobStore(FileDisk(Path(directory)))
+            await fetch_blob(blobs, spec_ref)
+            for ref in list_model_blobs(blobs, spec_ref):
+                await fetch_blob(blobs, ref)
+            return load_model(blobs, spec_ref)
 
     async def _download_blob(self, blobs: BlobStore, ref: BlobRef) -> None:
         """Read from all sites, and resume after a restart or a failover."""
@@ -246,12 +263,16 @@ class CoreClient:
         listed = (await self.call_leader(messages.LIST_GENERATIONS, messages.GenerationQuery(number, 1))).generations
         return next((info.manifest for info in listed if info.manifest.number == number and info.retained), None)
 
-    async def fetch_schema(self) -> Schema | None:
-        """Download the schema of the released generation, if there is one."""
+    async def find_released_manifest(self) -> Manifest | None:
         release = (await self.get_status()).release
-        if not (release and release.released and (manifest := await self._find_retained_manifest(release.released))):
+        return await self._find_retained_manifest(release.released) if release and release.released else None
+
+    async def fetch_schema(self, manifest: Manifest | None = None) -> Schema | None:
+        """Download the schema of `manifest`; by default, of the released generation, if there is one."""
+        if (manifest := manifest or await self.find_released_manifest()) is None:
             return None
-        with open_temporary_store() as blobs:
+        with tempfile.TemporaryDirectory(prefix="cellcascade-") as directory:
+            blobs = BlobStore(FileDisk(Path(directory)))
 
             async def read_blob(ref: BlobRef) -> bytes:
                 await self._download_blob(blobs, ref)

@@ -8,16 +8,14 @@ from cellcascade.hub.deltas.replica import DeltaReplica
 from cellcascade.hub.deltas.store import COPY_DIRECTORY, DeltaStore
 from cellcascade.hub.escalation.request_server import RequestServer
 from cellcascade.hub.generations.retention import GenerationRetention
-from cellcascade.lab.simulation.faults import FaultInjector
+from cellcascade.lab.simulation import faults, site_faults
 from cellcascade.storage.watermarked_file import Freshness, WatermarkedFile
 
 
-def favor_fault(monkeypatch, apply_fault):
-    """Replace other kinds of fault with the one that exposes a mutation, so that few seeds are needed."""
-    for name in ("_kill_process", "_pause_process", "_slow_process", "_leave_outdated_majority", "_restore_core"):
-        monkeypatch.setattr(FaultInjector, name, apply_fault)
-    for name in ("_interrupt_reads", "_damage_sectors"):
-        monkeypatch.setattr(FaultInjector, name, apply_fault)
+def favor_fault(monkeypatch, *kinds):
+    """Give the `kinds` of fault that expose a mutation a third of all faults, so that few seeds are needed."""
+    repeat_count = len(faults.FAULT_KINDS) // 2 // len(kinds)
+    monkeypatch.setattr(faults, "FAULT_KINDS", faults.FAULT_KINDS + kinds * repeat_count)
 
 
 def remove_deduplication(monkeypatch):
@@ -47,7 +45,7 @@ def remove_catch_up(monkeypatch):
         return {}
 
     monkeypatch.setattr(DeltaReplica, "_read_both_peers", read_no_peer)
-    favor_fault(monkeypatch, FaultInjector._leave_outdated_majority)
+    favor_fault(monkeypatch, site_faults.leave_outdated_majority)
 
 
 def remove_generation_pin(monkeypatch):
@@ -74,13 +72,13 @@ def remove_core_watermark(monkeypatch):
         return record
 
     monkeypatch.setattr(WatermarkedFile, "read_record", trust_record)
-    favor_fault(monkeypatch, FaultInjector._restore_core)
+    favor_fault(monkeypatch, site_faults.restore_core)
 
 
 def remove_branch_retention(monkeypatch):
     """A hub offers the core only its newest generation."""
     monkeypatch.setattr(GenerationRetention, "list_offers", lambda self: dict(sorted(self.get_lineages().items())[-1:]))
-    favor_fault(monkeypatch, FaultInjector._restore_core)
+    favor_fault(monkeypatch, site_faults.restore_core)
 
 
 def remove_ledger_transfer(monkeypatch):
@@ -88,7 +86,7 @@ def remove_ledger_transfer(monkeypatch):
     monkeypatch.setattr("cellcascade.core.store.replica.Replica.read_ledger", read_core_ledger)
     retain = adoption._retain_generations
     monkeypatch.setattr(adoption, "_retain_generations", lambda *arguments: retain(*arguments[:-1], Ledger()))
-    favor_fault(monkeypatch, FaultInjector._restore_core)
+    favor_fault(monkeypatch, site_faults.restore_core)
 
 
 async def read_core_ledger(replica, base, manifest):

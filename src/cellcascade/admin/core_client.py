@@ -9,6 +9,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 from typing import TypeVar
 
+from cellcascade.admin.archive_client import ArchiveClient
 from cellcascade.admin.revocation_statement import send_revocations
 from cellcascade.config.fleet import Fleet
 from cellcascade.delta.records import DeltaId
@@ -216,7 +217,7 @@ class CoreClient:
         return await self.fetch_pair(await self.fetch_manifest(number))
 
     async def fetch_manifest(self, number: int | None = None) -> Manifest:
-        """Return the manifest of the retained generation `number`; by default, of the released generation."""
+        """Return the manifest of generation `number`; by default, of the released generation."""
         await self.list_generations(1)  # Unlike `get_status`, this waits for a recovering core.
         release = (await self.get_status()).release
         if release is None:
@@ -224,21 +225,23 @@ class CoreClient:
         number = release.released if number is None else number
         if not 1 <= number <= release.head:
             raise InputError(f"generation {number} does not exist; the head is {release.head}")
-        if (manifest := await self._find_retained_manifest(number)) is None:
-            raise InputError(f"generation {number} is no longer retained; see release.retained_generations")
-        return manifest
+        return await self._find_retained_manifest(number) or await self._open_archives(number).fetch_manifest()
+
+    def _open_archives(self, number: int) -> ArchiveClient:
+        return ArchiveClient(self.transport, len(self._site_ids), self.run_on_leader, number)
 
     async def fetch_pair(self, manifest: Manifest) -> ModelPair:
-        return ModelPair(
-            await self.fetch_model(manifest.tower.spec), await self.fetch_model(manifest.hub.spec), manifest.gates
-        )
+        archives = None if await self._find_retained_manifest(manifest.number) else self._open_archives(manifest.number)
+        tower, hub = [await self.fetch_model(model.spec, archives) for model in (manifest.tower, manifest.hub)]
+        return ModelPair(tower, hub, manifest.gates)
 
-    async def fetch_model(self, spec_ref: BlobRef) -> Model:
+    async def fetch_model(self, spec_ref: BlobRef, archives: ArchiveClient | None = None) -> Model:
+        fetch_blob = archives.download_blob if archives else self._download_blob
         with tempfile.TemporaryDirectory(prefix="cellcascade-") as directory:  # Memory maps outlive their files.
             blobs = BlobStore(FileDisk(Path(directory)))
-            await self._download_blob(blobs, spec_ref)
+            await fetch_blob(blobs, spec_ref)
             for ref in list_model_blobs(blobs, spec_ref):
-                await self._download_blob(blobs, ref)
+                await fetch_blob(blobs, ref)
             return load_model(blobs, spec_ref)
 
     async def _download_blob(self, blobs: BlobStore, ref: BlobRef) -> None:

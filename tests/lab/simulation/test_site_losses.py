@@ -3,11 +3,10 @@
 import pytest
 
 from cellcascade.lab.simulation import site_faults
-from cellcascade.lab.simulation.plan import FIRST_EXTENDED_SEED
 from cellcascade.lab.simulation.run import simulate_seed
 from tests.lab.simulation.mutations import favor_fault
 
-SEEDS = range(FIRST_EXTENDED_SEED, FIRST_EXTENDED_SEED + 12)
+SEEDS = range(100, 112)
 
 
 def check_seeds():

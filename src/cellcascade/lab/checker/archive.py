@@ -86,11 +86,7 @@ class Archive:
             next_number = (parent.number if parent else 0) + 1
             # Any other kind of generation can only follow a skip, which leaves the numbers before it unused.
             is_skip = manifests.keys().isdisjoint(range(manifest.number - MAX_STALENESS, manifest.number))
-            if (
-                parent
-                and (is_skip or manifest.kind == "rollback")
-                and manifest.number > max(next_number, BLOCK_SIZE)
-            ):
+            if parent and (is_skip or manifest.kind == "rollback") and manifest.number > max(next_number, BLOCK_SIZE):
                 self.lost_numbers |= {number for number in manifests if next_number <= number < manifest.number}
             elif manifest.number != next_number:
                 violations.add_violation("content_hash", f"generation {manifest.number} does not link to its parent")

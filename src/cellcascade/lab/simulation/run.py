@@ -9,7 +9,6 @@ from typing import Any
 
 from cellcascade.admin.core_client import CoreClient
 from cellcascade.core.store.branch_limit import CONDITION_NAME as BRANCH_LIMIT_CONDITION
-from cellcascade.generation.manifest import Release
 from cellcascade.lab.checker.violations import Violations
 from cellcascade.lab.simulation.checker import SimulationChecker
 from cellcascade.lab.simulation.daemons import SimulatedTower, run_simulated_core, run_simulated_hub
@@ -19,13 +18,19 @@ from cellcascade.lab.simulation.loop import VirtualLoop
 from cellcascade.lab.simulation.network import MAX_DELAY_S, VirtualNetwork
 from cellcascade.lab.simulation.operator import OPERATOR_ID, SimulatedOperator
 from cellcascade.lab.simulation.plan import draw_plan
-from cellcascade.lab.simulation.runbook import delete_unreadable_deltas, delete_unreadable_verdicts
+from cellcascade.lab.simulation.runbook import (
+    delete_unreadable_deltas,
+    delete_unreadable_verdicts,
+    list_awaited_removed_hubs,
+    list_hub_waits,
+)
 from cellcascade.lab.simulation.store import Clusters
 from cellcascade.lab.simulation.workload import create_model_pair
 from cellcascade.node.log import LogSink
 from cellcascade.protocol.client import Source
 
 CONVERGENCE_LIMIT_S = 30 * 60
+EXCLUSION_DELAY_POLLS = 10
 MAX_COMMAND_RETURN_POLLS = 120
 """After the faults, the number of poll intervals in which the core must get back the commands of excluded hubs."""
 
@@ -109,10 +114,9 @@ class Simulation:
                 await self._faults.run()
         self._handle_event({"event": "faults_ended", "node": OPERATOR_ID})
         await asyncio.sleep(MAX_DELAY_S)  # A delayed message may still commit a generation.
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(CONVERGENCE_LIMIT_S):
-                while self._checker.read_head() is None:
-                    await asyncio.sleep(self._plan.poll_interval_s)
+        exclusion = asyncio.create_task(self._exclude_removed_hubs())
+        if not await self._wait_until_empty(self._list_core_problems, CONVERGENCE_LIMIT_S):
+            return
         if self._checker.read_head() == 0:  # The core lost its disks, and every hub with a generation was excluded.
             await first_operator.publish_models(create_model_pair(hidden_width=24))
         await self._check_final_commands()
@@ -129,28 +133,44 @@ class Simulation:
             archive_task.cancel()
             table_deletion.cancel()
             deletion.cancel()
+        exclusion.cancel()
         self._checker.check_final_state()
 
     async def _monitor_commands(self) -> None:
-        while self._plan.is_extended:
+        while True:
             await asyncio.sleep(self._loop.random.uniform(0, self._plan.period_s / 2))
-            start_s = self._loop.time()
-            if release := await self._operator.read_release():
-                for problem in self._checker.commands.list_lost_commands(release, start_s):
-                    self._checker.violations.add_violation("command_durability", f"at {start_s:.3f} s, {problem}")
+            if observation := await self._operator.observe_core():
+                for problem in self._checker.commands.list_lost_commands(observation):
+                    message = f"at {observation.start_s:.3f} s, {problem}"
+                    self._checker.violations.add_violation("command_durability", message)
 
-    async def _check_final_commands(self) -> Release | None:
-        """Return the core's release once it has every confirmed command; None if the core accepts no command."""
-        problems, release = [], None
+    async def _check_final_commands(self) -> None:
+        problems = ["the core accepts no command"]
         for _ in range(MAX_COMMAND_RETURN_POLLS):
-            if release := await self._operator.read_release():
-                problems = self._checker.commands.list_lost_commands(release, self._loop.time(), are_hubs_back=True)
-                if not problems or not self._plan.is_extended:
-                    return release
+            if observation := await self._operator.observe_core():
+                problems = self._checker.commands.list_lost_commands(observation, are_hubs_back=True)
+                if not problems:
+                    return
             await asyncio.sleep(self._plan.poll_interval_s)
         for problem in problems:
             self._checker.violations.add_violation("command_durability", f"after the faults, {problem}")
-        return release
+
+    async def _exclude_removed_hubs(self) -> None:
+        """Follow the advice of a core that keeps waiting for hubs which the fleet file no longer has."""
+        previous_ids: list[str] = []
+        while True:
+            await asyncio.sleep(EXCLUSION_DELAY_POLLS * self._plan.poll_interval_s)
+            hub_ids = list_awaited_removed_hubs(self._network)
+            if hub_ids and hub_ids == previous_ids:
+                await self._operator.exclude_hubs(hub_ids)
+                self._checker.commands.waive_excluded_commands()
+            previous_ids = hub_ids
+
+    def _list_core_problems(self) -> list[str]:
+        conditions = [
+            item for site_id in self._plan.fleet.site_ids for item in list_hub_waits(self._network.nodes[site_id])
+        ]
+        return conditions or (["the core has no current state"] if self._checker.read_head() is None else [])
 
     async def _add_archive_at_branch_limit(self) -> None:
         """Restart the core nodes with an archive once one of them reports the condition that asks for it."""

@@ -1,10 +1,23 @@
 """The runbook's repairs, which the operator applies after the faults."""
 
+import re
 from collections.abc import Container
 
+from cellcascade.core.quorum.writer import CONDITION_NAME as QUORUM_CONDITION
+from cellcascade.core.recovery.coordinator import HUBS_CONDITION
 from cellcascade.hub.deltas.replica import RECOVERY_CONDITION
 from cellcascade.hub.deltas.store import VERDICTS_NAME
-from cellcascade.lab.simulation.network import VirtualNetwork
+from cellcascade.lab.simulation.network import VirtualNetwork, VirtualNode
+
+
+def list_hub_waits(site: VirtualNode) -> list[str]:
+    """Return the explanations of the conditions in which a core site waits for hubs."""
+    return list(filter(None, map(site.context.conditions.get, (HUBS_CONDITION, QUORUM_CONDITION))))
+
+
+def list_awaited_removed_hubs(network: VirtualNetwork) -> list[str]:
+    explanations = [item for site_id in network.fleet.site_ids for item in list_hub_waits(network.nodes[site_id])]
+    return sorted(set(re.findall(r"hub-\d+", " ".join(explanations))).difference(network.fleet.hubs_by_id))
 
 
 def delete_unreadable_deltas(network: VirtualNetwork, decided_ids: Container[str]) -> None:

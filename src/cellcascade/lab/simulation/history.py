@@ -47,7 +47,8 @@ class SimulatedArchive(Archive):
 
     def read_state(self, fleet: Fleet) -> CoreState | None:
         """Return the core's newest state, or None while it has no current one."""
-        records = [CheckpointFile(self._nodes[core_id].context).checkpoint.state for core_id in fleet.cores_by_id]
+        nodes = [self._nodes[core_id] for core_id in fleet.cores_by_id]
+        records = [CheckpointFile(node.context, str(node.boot_count)).checkpoint.state for node in nodes]
         records = [record for record in records if record.freshness is Freshness.CURRENT]
         if 2 * len(records) < len(fleet.cores) or len({record.epoch for record in records}) > 1:
             return None

@@ -9,6 +9,7 @@ from typing import Any
 
 from cellcascade.admin.core_client import CoreClient
 from cellcascade.core.store.branch_limit import CONDITION_NAME as BRANCH_LIMIT_CONDITION
+from cellcascade.generation.waiting import cancel_tasks
 from cellcascade.lab.checker.violations import Violations
 from cellcascade.lab.simulation.checker import SimulationChecker
 from cellcascade.lab.simulation.daemons import SimulatedTower, run_simulated_core, run_simulated_hub
@@ -115,12 +116,18 @@ class Simulation:
         self._handle_event({"event": "faults_ended", "node": OPERATOR_ID})
         await asyncio.sleep(MAX_DELAY_S)  # A delayed message may still commit a generation.
         exclusion = asyncio.create_task(self._exclude_removed_hubs())
-        if not await self._wait_until_empty(self._list_core_problems, CONVERGENCE_LIMIT_S):
-            return
+        try:
+            if await self._wait_until_empty(self._list_core_problems, CONVERGENCE_LIMIT_S):
+                await self._wait_for_convergence(first_operator)
+                self._checker.check_final_state()
+        finally:
+            await cancel_tasks([exclusion])
+
+    async def _wait_for_convergence(self, operator: CoreClient) -> None:
         if self._checker.read_head() == 0:  # The core lost its disks, and every hub with a generation was excluded.
-            await first_operator.publish_models(create_model_pair(hidden_width=24))
+            await operator.publish_models(create_model_pair(hidden_width=24))
         await self._check_final_commands()
-        await first_operator.set_paused(False)
+        await operator.set_paused(False)
         remaining_s = self._plan.fault_duration_s + CONVERGENCE_LIMIT_S - self._loop.time()
         if await self._wait_until_empty(self._list_outdated_nodes, remaining_s):
             self._convergence_s = self._loop.time() - self._plan.fault_duration_s
@@ -133,8 +140,6 @@ class Simulation:
             archive_task.cancel()
             table_deletion.cancel()
             deletion.cancel()
-        exclusion.cancel()
-        self._checker.check_final_state()
 
     async def _monitor_commands(self) -> None:
         while True:

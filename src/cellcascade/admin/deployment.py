@@ -36,7 +36,7 @@ from cellcascade.admin.inventory import DEFAULT_WATERMARK_DIRECTORY, check_addre
 from cellcascade.admin.monitoring import CONFIGURATION_FILE, is_generated_configuration, render_prometheus_files
 from cellcascade.admin.systemd import render_drop_ins, render_units
 from cellcascade.admin.validation import check_fleet
-from cellcascade.config.fleet import Fleet, Hub, Role, check_node_id, load_fleet
+from cellcascade.config.fleet import MAX_DEFAULT_STANDBY_COUNT, Fleet, Hub, Role, check_node_id, load_fleet
 from cellcascade.config.migration import migrate_settings
 from cellcascade.errors import InputError
 from cellcascade.link.identity.credentials import (
@@ -124,8 +124,16 @@ def _convert_to_tables(fleet: Fleet) -> Any:
 
 
 def extract_hub_part(fleet: Fleet, hub: Hub) -> Fleet:
-    """Parsing the settings of a whole fleet would make a tower miss its deadlines."""
-    return msgspec.structs.replace(fleet, hubs=(hub,), towers=tuple(fleet.towers_by_hub_id[hub.id]))
+    """Return the towers and guests of `hub`. Parsing a whole fleet would make a tower miss its deadlines.
+
+    The part keeps the hubs that precede and follow `hub`, so each default `standby_hub` resolves as in `fleet`.
+    """
+    towers = (*fleet.towers_by_hub_id[hub.id], *fleet.guests_by_hub_id[hub.id])
+    index, offsets = fleet.hubs.index(hub), range(-MAX_DEFAULT_STANDBY_COUNT, MAX_DEFAULT_STANDBY_COUNT + 1)
+    hub_ids = {fleet.hubs[(index + offset) % len(fleet.hubs)].id for offset in offsets}
+    named_ids = {hub_id for tower in towers for hub_id in (tower.hub, tower.standby_hub)}
+    hubs = tuple(other for other in fleet.hubs if other.id in hub_ids or other.id in named_ids)
+    return msgspec.structs.replace(fleet, hubs=hubs, towers=towers)
 
 
 @contextlib.contextmanager

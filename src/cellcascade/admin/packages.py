@@ -39,6 +39,7 @@ def build_packages(
         for hub_id in former_hubs.get(tower.id, set()) - {tower.hub}:
             moving_towers[hub_id].append(tower)
 
+    parts = {hub.id: _add_moving_towers(extract_hub_part(fleet, hub), hub, moving_towers[hub.id]) for hub in fleet.hubs}
     records: defaultdict[str, list[IssuedCertificate]] = defaultdict(list)
     for record in deployment.list_issued():
         records[record.id].append(record)
@@ -55,8 +56,7 @@ def build_packages(
     ) -> Package:
         part, moving = fleet, []
         if hub:
-            part, moving = extract_hub_part(fleet, hub), [replace(tower, hub=hub.id) for tower in moving_towers[hub.id]]
-            part = replace(part, towers=(*part.towers, *moving))
+            part, moving = parts[hub.id], moving_towers[hub.id]
         held = {node_id: certificates[node_id] for node_id in reader_ids if node_id in certificates}
         departing_ids = {key for key in part.node_ids if key not in unrevoked_ids or key in replaced_ids}
         settings = Settings(
@@ -86,11 +86,12 @@ def build_packages(
         return replace(sign_settings(settings, authority.list_private_keys()), certificates=encoded)
 
     def build_tower_package(hub: Hub, tower_ids: list[str]) -> Package:
-        """A tower authenticates only its hub's machines, and those of a former hub to which it may revert.
+        """A tower authenticates only the machines of the hubs in its part, and of a former hub to which it may revert.
 
         A serial number of an unknown holder may be theirs.
         """
-        hub_ids = {hub.id}.union(*(former_hubs.get(tower_id, ()) for tower_id in tower_ids)) & fleet.hubs_by_id.keys()
+        hub_ids = set(parts[hub.id].hubs_by_id).union(*(former_hubs.get(tower_id, ()) for tower_id in tower_ids))
+        hub_ids &= fleet.hubs_by_id.keys()
         peer_ids = {None, *(machine.id for hub_id in hub_ids for machine in fleet.hubs_by_id[hub_id].machines)}
         serials = frozenset(serial for serial in revoked if holder_ids.get(serial) in peer_ids)
         package = build_package(hub, tower_ids, serials)
@@ -103,8 +104,9 @@ def build_packages(
         return package
 
     def build_hub_package(hub: Hub) -> Package:
+        """A hub also forwards the packages of its guests, which name their home hubs as scope."""
         tower_ids: defaultdict[str, list[str]] = defaultdict(list)
-        for tower in (*moving_towers[hub.id], *fleet.towers_by_hub_id[hub.id]):
+        for tower in (fleet.towers_by_id[tower_id] for tower_id in parts[hub.id].towers_by_id):
             tower_ids[tower.hub].append(tower.id)
         forwarded = [build_tower_package(fleet.hubs_by_id[hub_id], ids) for hub_id, ids in tower_ids.items()]
         machine_ids = [machine.id for machine in hub.machines]
@@ -118,3 +120,9 @@ def build_packages(
         and (record.role in (Role.CORE, Role.OPERATOR) or record.serial not in revoked)
     )
     return [*map(build_hub_package, fleet.hubs), build_package(None, list(fleet.cores_by_id), revoked, core_records)]
+
+
+def _add_moving_towers(part: Fleet, hub: Hub, towers: list[Tower]) -> Fleet:
+    """Return `part` with `towers` still homed on `hub`. The part may list them as guests, or lack their standbys."""
+    moving = {tower.id: replace(tower, hub=hub.id, standby_hub=bool(tower.standby_hub)) for tower in towers}
+    return replace(part, towers=tuple((part.towers_by_id | moving).values()))

@@ -20,7 +20,10 @@ def revert_fleet(previous: Fleet, current: Fleet, replaced_ids: Collection[str])
 
     def revert_tower(tower: Tower) -> Tower:
         old = previous.towers_by_id.get(tower.id)
-        return old if old and old.hub in current.hubs_by_id else tower
+        if old is None or old.hub not in current.hubs_by_id:
+            return tower
+        has_lost_standby = isinstance(old.standby_hub, str) and old.standby_hub not in current.hubs_by_id
+        return replace(old, standby_hub=True) if has_lost_standby else old
 
     return replace(
         previous,

@@ -13,6 +13,7 @@ from cellcascade.lab.cluster.host import Host
 from cellcascade.lab.cluster.tracker import LogEvent
 from cellcascade.lab.faults.effects import FaultEffects, sleep_until
 from cellcascade.lab.faults.specs import LEADER, AnyFault, DiskLoss, Fault, NetworkFault, Partition, Restore, StepClock
+from cellcascade.lab.scenario.plan import list_hub_machines
 
 MAX_LISTED_PEERS = 4
 
@@ -137,7 +138,7 @@ class FaultInjector:
         if isinstance(fault, Partition) and fault.peers:
             # The checker treats a listed tower as disconnected, which it is not while it reaches a hub machine.
             for tower_id in self._fleet.towers_by_id.keys() & node_ids:
-                if any(machine.id not in fault.peers for machine in self._fleet.get_hub(tower_id).machines):
+                if any(machine.id not in fault.peers for machine in list_hub_machines(self._fleet, tower_id)):
                     node_ids.remove(tower_id)
         return node_ids
 

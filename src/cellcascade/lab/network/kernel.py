@@ -17,7 +17,7 @@ from cellcascade.lab.network.capture import CAPTURE_DEVICE
 from cellcascade.lab.network.links import Impairment, Route, find_route
 from cellcascade.lab.network.namespace import NetworkNamespace
 from cellcascade.lab.scenario.file import AccessConditions, LinkConditions
-from cellcascade.lab.scenario.plan import Plan
+from cellcascade.lab.scenario.plan import Plan, list_hub_machines
 
 ROUTER_ADDRESS = "10.0.0.1"
 REFLECTOR_ADDRESS = "10.0.0.2"
@@ -142,7 +142,7 @@ def _list_routes(plan: Plan) -> Iterator[Route]:
     for node_id in plan.addresses:
         peer_ids = [] if node_id in fleet.towers_by_id else list(fleet.cores_by_id)
         if node_id not in fleet.cores_by_id:
-            peer_ids += [machine.id for machine in fleet.get_hub(node_id).machines]
+            peer_ids += [machine.id for machine in list_hub_machines(fleet, node_id)]
         for peer_id in peer_ids:
             if peer_id != node_id and (route := find_route(fleet, node_id, peer_id)).is_upward:
                 yield from (route, find_route(fleet, peer_id, node_id))

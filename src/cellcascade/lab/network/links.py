@@ -12,6 +12,7 @@ import msgspec
 from cellcascade.config.fleet import Fleet, Role
 from cellcascade.lab.faults.specs import Degrade, NetworkFault
 from cellcascade.lab.scenario.file import LinkConditions, NetworkSettings, override_section
+from cellcascade.lab.scenario.plan import list_hub_machines
 from cellcascade.link.budget.http_budget import SEGMENT_PAYLOAD_BYTES
 
 REORDERING_DELAY_S = 0.010
@@ -85,8 +86,8 @@ def find_route(fleet: Fleet, sender_id: str, receiver_id: str) -> Route:
     lower_id, upper_id = sorted((sender_id, receiver_id), key=lambda node: (-_TREE_DEPTHS[fleet.get_role(node)], node))
     access_hub_id = None
     match fleet.get_role(lower_id), fleet.get_role(upper_id):
-        case Role.TOWER, Role.HUB if (hub := fleet.get_hub(lower_id)) is fleet.get_hub(upper_id):
-            link_class, link_name, access_hub_id = "tower", f"tower.{lower_id}", hub.id
+        case Role.TOWER, Role.HUB if fleet.machines_by_id[upper_id] in list_hub_machines(fleet, lower_id):
+            link_class, link_name, access_hub_id = "tower", f"tower.{lower_id}", fleet.get_hub(upper_id).id
         case Role.HUB, Role.HUB if fleet.get_hub(lower_id) is fleet.get_hub(upper_id):
             link_class, link_name = "lan", f"lan.{lower_id}.{upper_id}"
         case Role.HUB, Role.CORE:
@@ -245,7 +246,7 @@ class LinkTable:
         self.tower_links = tower_links
         self.policers: defaultdict[tuple[str, bool], TransmitQueue] = defaultdict(TransmitQueue)
         self.bursts: dict[tuple[str, bool], LossBursts] = {}
-        """By link name and direction, so that a burst affects a tower's traffic with all machines of its hub."""
+        """By link name and direction, so that a burst affects a tower's traffic with all machines of both its hubs."""
         self.meter = meter
         self.seed = seed
         self.network_round_trips_ms: Mapping[str, float] = {}

@@ -1,4 +1,4 @@
-"""Relays the datagrams between one tower and its hub's machines, like a NAT device."""
+"""Relays the datagrams between one tower and the machines of its hubs, like a NAT device."""
 
 import socket
 import struct
@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from cellcascade.lab.network.links import Channel, LinkTable
 from cellcascade.lab.network.timer_wheel import TimerWheel
+from cellcascade.lab.scenario.plan import list_hub_machines
 
 MAX_DATAGRAM_BYTES = 16_384
 UDP_HEADER_BYTES = 28
@@ -38,7 +39,7 @@ class UdpRelay:
         self._endpoints: dict[Address, _Endpoint] = {}
         self._mappings: dict[Address, socket.socket] = {}
         """The outward socket for each socket of the tower, least recently used first."""
-        for machine in table.fleet.get_hub(tower_id).machines:
+        for machine in list_hub_machines(table.fleet, tower_id):
             channels = table.get_channel(tower_id, machine.id), table.get_channel(machine.id, tower_id)
             for port in machine.udp_ports:
                 address = socket.gethostbyname(machine.host), port

@@ -28,6 +28,8 @@ class TopologySettings(Section, frozen=True):
     towers_per_process: Count = 1
     worker_count: Count = 1
     """Escalation workers of each hub machine."""
+    standby_hubs: bool = True
+    """With two or more hubs, give each tower its default standby hub."""
     replicated_core: bool = False
     """Two sites and a witness on etcd, instead of one site with the embedded store."""
     tower_http: bool = False

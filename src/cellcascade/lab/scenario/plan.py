@@ -8,7 +8,7 @@ from typing import Literal
 
 import msgspec
 
-from cellcascade.config.fleet import Fleet, Role
+from cellcascade.config.fleet import Fleet, HubMachine, Role
 from cellcascade.errors import InputError
 from cellcascade.lab.faults.specs import LEADER, AnyFault
 from cellcascade.lab.scenario.file import LinkConditions, Scenario
@@ -92,6 +92,12 @@ def load_plan(plan_directory: Path) -> Plan:
         return msgspec.json.decode(path.read_bytes(), type=Plan)
     except (OSError, msgspec.DecodeError) as error:
         raise InputError(f"{path} is not a plan from `cellcascade lab prepare`: {error}") from error
+
+
+def list_hub_machines(fleet: Fleet, node_id: str) -> tuple[HubMachine, ...]:
+    """Return the machines of the hub of `node_id`, and for a tower also those of its standby hub."""
+    standby = fleet.get_standby_hub(node_id)
+    return fleet.get_hub(node_id).machines + (standby.machines if standby else ())
 
 
 def select_nodes(

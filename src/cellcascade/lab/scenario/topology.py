@@ -9,12 +9,13 @@ from ipaddress import IPv4Address
 from typing import Any, NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from cellcascade.config.fleet import FLEET_FORMAT_VERSION, Fleet, Role
 from cellcascade.errors import InputError
 from cellcascade.lab.load.arrivals import compute_tower_rates
 from cellcascade.lab.scenario.file import Scenario
-from cellcascade.lab.scenario.plan import ProcessPlan
+from cellcascade.lab.scenario.plan import ProcessPlan, list_hub_machines
 
 ADDRESS_BLOCKS = range(16, 255)
 MAX_NODE_COUNT = 60_000
@@ -78,6 +79,7 @@ def build_topology(scenario: Scenario, hosts: Sequence[str], address_block: int)
         "http_port": HTTP_PORT if settings.tower_http else 0,
         "round_trip_ms": scenario.network.tower.round_trip_ms,
         "peak_decisions_per_s": scenario.load.peak_decisions_per_s,
+        "standby_hub": settings.standby_hubs,
     }
     cores = [describe_node(core, core_ids, next(core_ports)) | {"witness": core == "witness"} for core in core_ids]
     hubs, towers = [], []
@@ -88,12 +90,19 @@ def build_topology(scenario: Scenario, hosts: Sequence[str], address_block: int)
         ]
         hubs.append({"id": f"hub-{index}", "machines": machines})
         for tower_id in tower_ids[index]:
-            towers.append(describe_node(tower_id, peer_ids) | tower_settings | {"hub": f"hub-{index}"})
+            towers.append(describe_node(tower_id, []) | tower_settings | {"hub": f"hub-{index}"})
     nodes = {"format_version": FLEET_FORMAT_VERSION, "cores": cores, "hubs": hubs, "towers": towers}
     try:
-        return Topology(msgspec.convert({**scenario.fleet, **nodes}, Fleet), processes, addresses)
+        fleet = msgspec.convert({**scenario.fleet, **nodes}, Fleet)
     except msgspec.ValidationError as error:
         raise InputError(f"[fleet] of scenario {scenario.name!r}: {error}") from error
+    if not is_kernel:
+        routed_towers = (
+            replace(tower, routes={machine.id: addresses[tower.id] for machine in list_hub_machines(fleet, tower.id)})
+            for tower in fleet.towers
+        )
+        fleet = replace(fleet, towers=tuple(routed_towers))
+    return Topology(fleet, processes, addresses)
 
 
 def _assign_processes(

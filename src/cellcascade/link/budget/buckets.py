@@ -133,3 +133,45 @@ class LinkBudget:
                 room = bucket.capacity - bucket.outstanding
                 bucket.tokens = room if tokens > room else tokens
                 overflow = tokens - bucket.tokens
+
+
+class NestedBudget(LinkBudget):
+    """A further limit on a part of the traffic of `link_budget`. Each exchange is paid from both.
+
+    Its buckets start full, because those of `link_budget` start empty.
+    """
+
+    def __init__(
+        self, limits: ClassLimits, per_direction: bool, rate_bytes_per_s: float, link_budget: LinkBudget, now_s: float
+    ) -> None:
+        super().__init__(limits, per_direction, rate_bytes_per_s, now_s)
+        self._link_budget = link_budget
+        for chain in self._chains:
+            for bucket in chain:
+                bucket.tokens = bucket.capacity
+
+    def get_available_bytes(self, traffic_class: TrafficClass, now_s: float) -> int:
+        link_bytes = self._link_budget.get_available_bytes(traffic_class, now_s)
+        return min(super().get_available_bytes(traffic_class, now_s), link_bytes)
+
+    def reserve_bytes(self, traffic_class: TrafficClass, request_bytes: int, response_bytes: int, now_s: float) -> bool:
+        exchange = traffic_class, request_bytes, response_bytes, now_s
+        return (
+            super().compute_wait_s(*exchange) <= 0
+            and self._link_budget.reserve_bytes(*exchange)
+            and super().reserve_bytes(*exchange)
+        )
+
+    def release_bytes(
+        self, traffic_class: TrafficClass, request_bytes: int, response_bytes: int, refund_bytes: int, now_s: float
+    ) -> None:
+        super().release_bytes(traffic_class, request_bytes, response_bytes, refund_bytes, now_s)
+        self._link_budget.release_bytes(traffic_class, request_bytes, response_bytes, refund_bytes, now_s)
+
+    def compute_wait_s(
+        self, traffic_class: TrafficClass, request_bytes: int, response_bytes: int, now_s: float
+    ) -> float:
+        exchange = traffic_class, request_bytes, response_bytes, now_s
+        # Credit can raise a low rate at any time, so a long wait for these buckets is no lower bound.
+        wait_s = super().compute_wait_s(*exchange) * self.rate_bytes_per_s / self._link_budget.rate_bytes_per_s
+        return max(wait_s, self._link_budget.compute_wait_s(*exchange))

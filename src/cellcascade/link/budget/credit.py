@@ -8,11 +8,13 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from cellcascade.link.budget.tower_budget import CREDIT_LEASE_S, ESCALATION_SHARE, AccessPlan
+from cellcascade.link.budget.tower_budget import CREDIT_LEASE_S, ESCALATION_SHARE, GUEST_RATE_BYTES_PER_S, AccessPlan
 from cellcascade.link.datagram.frames import Demand
 
 ESCALATION_HEADROOM = 2.0
 """A tower reports the escalations that it sent, so one that is limited by its credit doubles it with each report."""
+SYNC_RESERVE_SHARE = 0.25
+"""The part of `AccessPlan.failover_rate` that even transfers leave unleased."""
 ALLOCATION_INTERVAL_S = 0.25
 MAX_LEASES_PER_TOWER = 16
 
@@ -26,16 +28,30 @@ class Allocation(NamedTuple):
 
 
 def allocate_rates(plan: AccessPlan, demands: Mapping[str, Demand]) -> Allocation:
-    """Divide the pool among `demands`: escalations first, then equal sync rates, then the surplus for bursts."""
-    guaranteed = np.array([plan.guaranteed_rates[tower_id] for tower_id in demands])
+    """Divide the pool among `demands`: escalations first, then equal sync rates, then the surplus for bursts.
+
+    At each of these steps, guests get what the home towers leave.
+    """
+    guaranteed = np.array([plan.guaranteed_rates.get(tower_id, GUEST_RATE_BYTES_PER_S) for tower_id in demands], float)
     limits = np.array([plan.link_rates[tower_id] for tower_id in demands])
+    is_guest = np.array(list(map(plan.is_guest, demands)))
     mean, peak, is_syncing = np.array(list(demands.values()), dtype=np.float64).T
     total = guaranteed.sum() + plan.pool_rate
+
+    def raise_rates(lower: Rates, upper: Rates, offsets: Rates | float, reserved_rate: float) -> Rates:
+        lower = _equalize_rates(lower, np.where(is_guest, lower, upper), offsets, total - reserved_rate)
+        if is_guest.any():
+            return _equalize_rates(lower, np.where(is_guest, upper, lower), offsets, total - reserved_rate)
+        return lower
+
     escalation_rates = np.clip(peak * ESCALATION_HEADROOM / ESCALATION_SHARE, guaranteed, limits)
-    rates = _equalize_rates(guaranteed, escalation_rates, 0.0, total)
+    rates = raise_rates(guaranteed, escalation_rates, 0.0, 0.0)
     escalation_credit = zip(demands, (rates - guaranteed).tolist(), strict=True)
-    rates = _equalize_rates(rates, np.where(is_syncing, limits, rates), np.minimum(mean, rates), total)
-    rates = _equalize_rates(rates, limits, escalation_rates - limits.max(), total)
+    reserved_rate = max(plan.failover_rate - (rates - guaranteed)[is_guest].sum(), 0.0)
+    sync_rates = np.where(is_syncing, limits, rates)
+    rates = raise_rates(rates, sync_rates, np.minimum(mean, rates), SYNC_RESERVE_SHARE * reserved_rate)
+    is_idle_guest = is_guest & (peak == 0)
+    rates = raise_rates(rates, np.where(is_idle_guest, rates, limits), escalation_rates - limits.max(), reserved_rate)
     total_rates = dict(zip(demands, (rates - guaranteed).tolist(), strict=True))
     return Allocation(total_rates, {tower_id: rate for tower_id, rate in escalation_credit if rate})
 
@@ -67,8 +83,16 @@ class CreditAllocator:
 
     def grant_credit(self, tower_id: str, demand: Demand, now_s: float) -> int:
         """Return the bytes per second that `tower_id` may add to its guaranteed rate for CREDIT_LEASE_S."""
-        if not self.plan.pool_rate or tower_id not in self.plan.link_rates:
+        if tower_id not in self.plan.link_rates:
             return 0
+        if not self.plan.pool_rate:
+            return int(self.plan.link_rates[tower_id]) if self.plan.is_guest(tower_id) else 0
+        _, previous = self._demands.get(tower_id, (0.0, Demand(0, 0, False)))
+        if (
+            self.plan.is_guest(tower_id)
+            and demand.peak_escalation_bytes_per_s > 4 * previous.peak_escalation_bytes_per_s
+        ):
+            self._allocated_s = -math.inf  # A guest that fails over cannot wait for its next report.
         self._demands[tower_id] = (now_s + CREDIT_LEASE_S, demand)
         if now_s < self._first_grant_s:
             return 0

@@ -16,6 +16,11 @@ ESCALATION_SHARE = 0.8
 CONTROL_SHARE = 0.05
 GUARANTEED_ACCESS_SHARE = 0.4
 """The part of an oversubscribed access link that is divided equally, and that towers use without credit."""
+GUEST_ACCESS_SHARE = 1 / 3
+"""The credit pool of an access link that only guests oversubscribe. A lost hub's towers are spread over three hubs."""
+FAILOVER_ACCESS_SHARE = 0.1
+GUEST_RATE_BYTES_PER_S = 3000
+"""What a tower may exchange with its standby hub without credit: heartbeats, probes, polls and reports."""
 MIN_TOWER_RATE_BYTES_PER_S = 5000
 CREDIT_LEASE_S = 3.5
 IPV6_TCP_HEADER_BYTES = 72
@@ -42,35 +47,48 @@ def build_tower_limits(settings: LinkSettings) -> ClassLimits:
 
 @dataclass(frozen=True)
 class AccessPlan:
-    """The rates of one hub's towers in bytes per second. Each node computes the same plan from the fleet file."""
+    """The rates of one hub's towers in bytes per second. The hub and its home towers compute the same plan."""
 
     link_rates: dict[str, float]
-    """What each tower's own link allows."""
+    """What the own link of each home tower and guest allows."""
     guaranteed_rates: dict[str, float]
-    """What each tower may use without credit."""
+    """What each home tower may use without credit. A guest may use GUEST_RATE_BYTES_PER_S."""
     pool_rate: float
     """What the hub's machines grant as credit, in equal static shares. Zero unless the link is oversubscribed."""
+    failover_rate: float = 0.0
+    """The part of the pool that is not leased as surplus, so that guests get credit as soon as they fail over."""
+
+    def is_guest(self, tower_id: str) -> bool:
+        return tower_id not in self.guaranteed_rates
 
 
 def plan_access_link(fleet: Fleet, hub: Hub) -> AccessPlan:
     """Raise InputError if a budget is too small to carry a tower's control traffic."""
-    settings = fleet.links
-    limits = build_tower_limits(settings)
-    link_rates = {
-        tower.id: compute_link_rate(fleet.get_tower_budget_mbps(tower.id), limits)
-        for tower in fleet.towers_by_hub_id[hub.id]
-    }
+    limits = build_tower_limits(fleet.links)
+    home_rates, guest_rates = (
+        {tower.id: compute_link_rate(fleet.get_tower_budget_mbps(tower.id), limits) for tower in towers}
+        for towers in (fleet.towers_by_hub_id[hub.id], fleet.guests_by_hub_id[hub.id])
+    )
+    link_rates = home_rates | guest_rates
     for tower_id, rate in link_rates.items():
         if rate < MIN_TOWER_RATE_BYTES_PER_S:
             raise InputError(f"the link budget of tower {tower_id!r} is too small for its control traffic")
     access_mbps = fleet.get_access_budget_mbps(hub.id)
     access_rate = compute_link_rate(access_mbps, limits, len(link_rates))
     if round(sum(link_rates.values())) <= round(access_rate):
-        return AccessPlan(link_rates, link_rates, 0.0)
-    equal_rate = access_rate / len(link_rates)
+        return AccessPlan(link_rates, home_rates, 0.0)
+    access_rate -= len(guest_rates) * GUEST_RATE_BYTES_PER_S
+    equal_rate = access_rate / max(len(home_rates), 1)
     if equal_rate < MIN_TOWER_RATE_BYTES_PER_S:
-        raise InputError(
-            f"the {access_mbps} Mbps access budget of {hub.id!r} is too small for {len(link_rates)} towers"
-        )
-    guaranteed = {tower_id: min(rate, GUARANTEED_ACCESS_SHARE * equal_rate) for tower_id, rate in link_rates.items()}
-    return AccessPlan(link_rates, guaranteed, access_rate - sum(guaranteed.values()))
+        message = f"the {access_mbps} Mbps access budget of {hub.id!r} is too small for {len(home_rates)} towers"
+        guests = f" and {len(guest_rates)} guests; raise it, or change the guests' standby_hub"
+        raise InputError(message + guests if guest_rates else message)
+    home_rate = sum(home_rates.values())
+    if round(home_rate) <= round(compute_link_rate(access_mbps, limits, len(home_rates))):
+        share = min((1 - GUEST_ACCESS_SHARE) * access_rate / max(home_rate, 1), 1)
+        guaranteed = {tower_id: share * rate for tower_id, rate in home_rates.items()}
+    else:
+        limit = GUARANTEED_ACCESS_SHARE * equal_rate
+        guaranteed = {tower_id: min(rate, limit) for tower_id, rate in home_rates.items()}
+    failover_rate = min(FAILOVER_ACCESS_SHARE * access_rate, sum(guest_rates.values()))
+    return AccessPlan(link_rates, guaranteed, access_rate - sum(guaranteed.values()), failover_rate)

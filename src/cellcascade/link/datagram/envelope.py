@@ -62,18 +62,21 @@ class SessionUpdate(msgspec.Struct, frozen=True, array_like=True):
     """None removes the session."""
     created_s: float
     """On the hub machine's raw clock."""
+    is_guest: bool = False
+    """Whether this hub is the tower's standby. A later update of the session can change it."""
 
 
 class HubSession:
     """One channel of one session, with its replay window."""
 
-    __slots__ = ("created_s", "decrypt", "encrypt", "replay_window", "salt", "session_id")
+    __slots__ = ("created_s", "decrypt", "encrypt", "is_guest", "replay_window", "salt", "session_id")
 
     def __init__(self, update: SessionUpdate, channel: int) -> None:
         assert update.secret is not None
         request_cipher, response_cipher = derive_ciphers(update.secret, channel)
         self.session_id = update.session_id
         self.created_s = update.created_s
+        self.is_guest = update.is_guest
         self.decrypt = request_cipher.decrypt
         self.encrypt = response_cipher.encrypt
         self.replay_window = array("I", [0]) * REPLAY_WINDOW_SIZE
@@ -113,6 +116,8 @@ class SessionTable:
             self._sessions.pop(update.session_id, None)
         elif update.session_id not in self._sessions:
             self._sessions[update.session_id] = HubSession(update, self._channel)
+        else:
+            self._sessions[update.session_id].is_guest = update.is_guest
 
     def open_requests(
         self, arrivals: Iterable[Arrival], min_deadline_s: float, raw_offset_s: float = 0.0

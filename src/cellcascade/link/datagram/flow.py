@@ -36,6 +36,8 @@ class Flow:
     """How much later the responses arrive than the link model predicts, mostly because the hub holds them."""
     unanswered_since_s: float = math.inf
     """The send time of the first request after the latest response."""
+    silent_since_s: float = math.inf
+    """The same, but a change of the source port does not reset it."""
     sent_s: float = -math.inf
     loss_run_length: int = 1 << 30
     """The consecutive exchanges that were lost. The time before the first response counts as an outage."""

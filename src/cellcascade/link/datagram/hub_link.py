@@ -12,7 +12,6 @@ from typing import Any
 
 import msgspec
 
-from cellcascade.config.fleet import Role
 from cellcascade.link.budget.credit import CreditAllocator
 from cellcascade.link.budget.tower_budget import plan_access_link
 from cellcascade.link.call_status import run_handler
@@ -44,7 +43,7 @@ TRANSFER_POLL_INTERVAL_S = 0.004
 TRANSFER_IDLE_TIMEOUT_S = 0.05
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class _Session:
     update: SessionUpdate
     certificate: PeerCertificate
@@ -86,7 +85,7 @@ class HubLink:
                 await self._serve_socket()
 
     def _create_session(self, certificate: PeerCertificate) -> KeyGrant:
-        self._check_tower(certificate)
+        is_guest = self._check_tower(certificate)
         tower_id = certificate.peer.node_id
         existing = [update for update in self.list_sessions() if update.tower_id == tower_id]
         if len(existing) >= SESSIONS_PER_TOWER:
@@ -94,7 +93,7 @@ class HubLink:
         while (session_id := FORMAT_VERSION << 24 | secrets.randbits(24)) in self._sessions:
             pass
         grant = KeyGrant(session_id, secrets.token_bytes(32))
-        update = SessionUpdate(session_id, tower_id, grant.secret, time.monotonic() + measure_raw_offset_s())
+        update = SessionUpdate(session_id, tower_id, grant.secret, time.monotonic() + measure_raw_offset_s(), is_guest)
         calls = CallServer(self._tasks, partial(run_handler, self._router, self._context.log, certificate.peer))
         self._sessions[session_id] = _Session(update, certificate, calls)
         self._publish_update(update)
@@ -109,11 +108,14 @@ class HubLink:
         for callback in self._subscribers:
             callback(update)
 
-    def _check_tower(self, certificate: PeerCertificate) -> None:
+    def _check_tower(self, certificate: PeerCertificate) -> bool:
+        """Return whether the tower is a guest, or raise RejectedError if it may have no session."""
         fleet, peer = self._context.fleet, certificate.peer
         certificate.check_membership(fleet)
-        if peer.role is not Role.TOWER or fleet.towers_by_id[peer.node_id].hub != self._hub_id:
+        is_guest = fleet.is_guest_of_hub(peer.node_id, self._hub_id)
+        if not (is_guest or fleet.is_tower_of_hub(peer.node_id, self._hub_id)):
             raise RejectedError(f"{peer.node_id} is not a tower of {self._hub_id}")
+        return is_guest
 
     async def _check_sessions(self) -> None:
         """Apply fleet file changes to live sessions, and discard old sessions and calls."""
@@ -128,13 +130,16 @@ class HubLink:
                 link_rates = self._credit.plan.link_rates
                 session.calls.link_rate_bytes_per_s = link_rates.get(session.update.tower_id, math.inf)
                 try:
-                    self._check_tower(session.certificate)
+                    is_guest = self._check_tower(session.certificate)
                 except RejectedError as error:
                     self._context.log.emit_event("session_closed", tower=session.update.tower_id, reason=str(error))
                     self._remove_session(session.update)
                     continue
                 if now_s + raw_offset_s > session.update.created_s + SESSION_LIFETIME_S:
                     self._remove_session(session.update)
+                elif is_guest != session.update.is_guest:
+                    session.update = msgspec.structs.replace(session.update, is_guest=is_guest)
+                    self._publish_update(session.update)
 
     async def _serve_socket(self) -> None:
         """Read in batches while traffic flows, because one wake-up costs as much as ten or more datagrams."""

@@ -60,6 +60,9 @@ class LinkModel:
         if budget_bytes_per_s != self.budget_bytes_per_s:
             self.budget_bytes_per_s = self.rate_bytes_per_s = self.uplink_bytes_per_s = budget_bytes_per_s
 
+    def copy_rates(self, source: "LinkModel") -> None:
+        self.rate_bytes_per_s, self.uplink_bytes_per_s = source.rate_bytes_per_s, source.uplink_bytes_per_s
+
     def get_drain_end_s(self, now_s: float) -> float:
         """Return the time before which traffic that saturates the link must not send."""
         return self.downlink_idle_s + self._get_pause_s() if now_s >= self.ping_due_s else -math.inf

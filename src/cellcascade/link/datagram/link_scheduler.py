@@ -1,6 +1,8 @@
-"""Owns a tower's link: every datagram is one request with at most one response, and both are paid for in advance.
+"""Owns a tower's path to a hub: every datagram is one request with at most one response, and both are paid in advance.
 
-The budget says whether bytes may be sent, and the link model says when they would return. This module performs no I/O.
+The budget says whether bytes may be sent, and the link model says when they would return. The paths to the home hub and
+to the standby share the budget, but each has its own model, so that a fault of one path does not slow the other.
+This module performs no I/O.
 """
 
 import math
@@ -11,8 +13,12 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from msgspec.structs import replace
 
 from cellcascade.config.links import MIN_IP_PACKET_BYTES, LinkSettings
-from cellcascade.link.budget.buckets import LinkBudget, TrafficClass
-from cellcascade.link.budget.tower_budget import build_tower_limits, compute_control_bytes_per_machine
+from cellcascade.link.budget.buckets import LinkBudget, NestedBudget, TrafficClass
+from cellcascade.link.budget.tower_budget import (
+    GUEST_RATE_BYTES_PER_S,
+    build_tower_limits,
+    compute_control_bytes_per_machine,
+)
 from cellcascade.link.datagram.envelope import (
     ENVELOPE_BYTES,
     EXCHANGE_ID_BYTES,
@@ -33,7 +39,7 @@ EXPIRY_INTERVAL_S = 0.05
 MIN_TRANSFER_SHARE = 0.1
 """The share of the link's time that transfers get even if escalations leave it no idle time."""
 MIN_TRANSFER_PAYLOAD_BYTES = 400
-ESCALATION_IDLE_TIMEOUT_S = 10.0
+ESCALATION_IDLE_TIMEOUT_S, TRANSFER_PAUSE_S = 10.0, 1.0
 IDLE_BACKLOG_FRAGMENT_COUNT = 3
 """The hub's backlog for a tower without recent escalations, in fragment times. That is the slack of its next row."""
 BURST_JITTER_BOUND_S, BURST_TIMEOUT_S = 0.03, 10.0
@@ -59,6 +65,10 @@ class LinkScheduler:
         self.losses = LossMonitor()
         self.mtu = PathMtu(MIN_IP_PACKET_BYTES + settings.tunnel_overhead_bytes, settings.mtu_bytes)
         self.machines: dict[str, MachineState] = {}
+        self.sibling: LinkScheduler | None = None
+        """The scheduler of the tower's other hub. It has no machines while the tower has no standby."""
+        self.on_activation: Callable[[], None] = lambda: None
+        """Called when rows or a transfer start on this path after a pause."""
         self.fragment_time_s = math.inf
         """How long a fragment of a call may occupy the link. It is part of the escalator's schedule."""
         self.escalation_demand_bytes = 0
@@ -77,6 +87,25 @@ class LinkScheduler:
         self._escalating_until_s = self._bursty_until_s = -math.inf
         self.datagram_overhead_bytes = 0
         self.require_header_bytes(IP_UDP_HEADER_BYTES)
+
+    def create_standby(self, now_s: float) -> "LinkScheduler":
+        """Return the scheduler of the path to the standby hub, which pays for its exchanges from this budget too."""
+        settings, rate_bytes_per_s = self.settings, self.budget.rate_bytes_per_s
+        standby = self.sibling = LinkScheduler(settings, rate_bytes_per_s, self._send_datagram, self._metrics, now_s)
+        limits, standby.sibling = build_tower_limits(settings), self
+        standby.budget = NestedBudget(limits, settings.budget_per_direction, GUEST_RATE_BYTES_PER_S, self.budget, now_s)
+        return standby
+
+    def is_active(self, now_s: float) -> bool:
+        """Return whether the path has recently carried rows, or carries a transfer."""
+        return now_s < self._escalating_until_s or self.sync_call_count > 0
+
+    def is_hub_reachable(self, now_s: float) -> bool:
+        return any(machine.is_responsive(now_s) for machine in self.machines.values())
+
+    def has_transfer(self) -> bool:
+        """Return whether the link carries a transfer with either hub."""
+        return self.sync_call_count > 0 or (self.sibling is not None and self.sibling.sync_call_count > 0)
 
     @property
     def max_payload_bytes(self) -> int:
@@ -124,13 +153,22 @@ class LinkScheduler:
         """Return how many bytes of fragments the hub may have queued before it refuses another, or 0 for any number."""
         if now_s < self._bursty_until_s:
             return 0
-        fragment_count = 1 if now_s < self._escalating_until_s else IDLE_BACKLOG_FRAGMENT_COUNT
+        escalating_until_s = max(self._escalating_until_s, (self.sibling or self)._escalating_until_s)
+        fragment_count = 1 if now_s < escalating_until_s else IDLE_BACKLOG_FRAGMENT_COUNT
         size_bytes = fragment_count * self.fragment_time_s * self.model.rate_bytes_per_s
         return math.ceil(size_bytes) if size_bytes <= MAX_BACKLOG_LIMIT else 0
 
     def record_escalation_demand(self, wire_bytes: int, now_s: float) -> None:
+        if now_s >= self._escalating_until_s:
+            self.on_activation()
         self.escalation_demand_bytes += wire_bytes
         self._escalating_until_s = now_s + ESCALATION_IDLE_TIMEOUT_S
+
+    def start_transfer(self, now_s: float) -> None:
+        """Count a sync call. The caller decrements `sync_call_count` when it ends."""
+        self.sync_call_count += 1
+        if self.sync_call_count == 1 and now_s > self.transfer_due_s + TRANSFER_PAUSE_S:
+            self.on_activation()
 
     def record_transfer(self, exchange: Exchange) -> None:
         size_bytes = max(exchange.request_bytes, exchange.response_bytes)
@@ -162,6 +200,8 @@ class LinkScheduler:
         exchange = Exchange(flow, traffic_class, now_s, request_bytes, response_bytes, deadline_s)
         self._exchanges[datagram[:EXCHANGE_ID_BYTES]] = exchange, machine, response_cipher, on_response
         model.record_request(exchange)
+        if self.sibling and self.sibling.is_active(now_s):  # As control traffic, it is never overdue there.
+            self.sibling.model.record_request(replace(exchange, traffic_class=_CONTROL))
         if traffic_class is _CONTROL:
             machine.outstanding_control_bytes += request_bytes + response_bytes
         else:
@@ -169,6 +209,8 @@ class LinkScheduler:
         flow.sent_s = now_s
         if now_s < flow.unanswered_since_s:
             flow.unanswered_since_s = now_s
+        if now_s < flow.silent_since_s:
+            flow.silent_since_s = now_s
         self._metrics["link_bytes_total:up"] += request_bytes
         return exchange
 
@@ -181,10 +223,16 @@ class LinkScheduler:
         )
 
     def has_control_capacity(self, machine: MachineState, payload_bytes: int, now_s: float) -> bool:
-        """Return whether a request and response of `payload_bytes` fit the machine's part of the control reserve."""
+        """Return whether a request and response of `payload_bytes` fit the machine's part of the control reserve.
+
+        The machines of an unreachable hub share one part, which leaves the others to the tower's second hub.
+        """
         self.expire_exchanges(now_s)
         exchange_bytes = payload_bytes + 2 * self.datagram_overhead_bytes
-        return machine.outstanding_control_bytes + exchange_bytes <= compute_control_bytes_per_machine(self.settings)
+        used_bytes = machine.outstanding_control_bytes
+        if self.sibling and self.sibling.machines and not self.is_hub_reachable(now_s):
+            used_bytes = sum(other.outstanding_control_bytes for other in self.machines.values())
+        return used_bytes + exchange_bytes <= compute_control_bytes_per_machine(self.settings)
 
     def handle_datagram(self, datagram: bytes, arrival_s: float, now_s: float) -> None:
         """Pass each authentic response to its request's callback, once. Ignore all else but a session reset."""
@@ -201,7 +249,8 @@ class LinkScheduler:
         self._release_exchange(exchange_id, exchange.response_bytes - wire_bytes, now_s)
         self._metrics["link_bytes_total:down"] += wire_bytes
         exchange.arrival_s = machine.answered_s = arrival_s
-        exchange.flow.unanswered_since_s, machine.is_reset, machine.missed_heartbeat_count = math.inf, False, 0
+        exchange.flow.unanswered_since_s = exchange.flow.silent_since_s = math.inf
+        machine.is_reset, machine.missed_heartbeat_count = False, 0
         self.mtu.record_delivery(exchange, wire_bytes)
         if exchange.hold_s < MAX_HOLD_TIME_S:
             self.model.record_response(exchange, wire_bytes)

@@ -18,11 +18,16 @@ _MTU_PROBE_COUNT, _MTU_PROBE_PERIOD = 3, 30
 
 class PathMonitor:
     def __init__(
-        self, context: NodeContext, scheduler: LinkScheduler, change_source_port: Callable[[MachineState], None]
+        self,
+        context: NodeContext,
+        scheduler: LinkScheduler,
+        change_source_port: Callable[[MachineState], None],
+        is_standby: bool,
     ) -> None:
         self._context = context
         self._scheduler = scheduler
         self._change_source_port = change_source_port
+        self._is_standby = is_standby
         self._low_mtu_check_count = 0
 
     def check_paths(self, now_s: float) -> None:
@@ -33,6 +38,8 @@ class PathMonitor:
                 self._change_source_port(machine)
                 for flow in flows:
                     flow.unanswered_since_s = math.inf
+        if self._is_standby and (home := self._scheduler.sibling) and not self._scheduler.is_active(now_s):
+            self._scheduler.model.copy_rates(home.model)  # Heartbeats and probes are too small to measure the link.
         self._probe_mtu(now_s)
         self._update_metrics()
 
@@ -55,9 +62,16 @@ class PathMonitor:
             for channel, flow in machine.flows.items():
                 if flow.min_round_trip_s < math.inf:
                     round_trips_s.setdefault(channel == CALL_CHANNEL, []).append(flow.min_round_trip_s)
-        if round_trips_s:
+        if not round_trips_s:
+            if self._is_standby:
+                self._context.metrics.pop("standby_round_trip_seconds", None)
+            return
+        round_trip_s = round(median(round_trips_s.get(False) or round_trips_s[True]), 4)
+        if self._is_standby:
+            self._context.metrics["standby_round_trip_seconds"] = round_trip_s
+        else:
             self._context.metrics.update(
-                link_round_trip_seconds=round(median(round_trips_s.get(False) or round_trips_s[True]), 4),
+                link_round_trip_seconds=round_trip_s,
                 link_rate_bytes_per_second=round(scheduler.model.rate_bytes_per_s),
                 link_loss_ratio=round(scheduler.losses.get_loss_rate(), 4),
                 link_mtu_bytes=mtu.size_bytes if self._low_mtu_check_count > _MTU_PROBE_COUNT else mtu.max_bytes,

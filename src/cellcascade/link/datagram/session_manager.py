@@ -1,6 +1,7 @@
-"""Keeps a tower's sessions, clock estimates and access-link credit current, and replaces dead paths."""
+"""Keeps a tower's sessions, clock estimates and access-link credit with one hub current, and replaces dead paths."""
 
 import asyncio
+import math
 import time
 from collections.abc import Callable
 from functools import partial
@@ -10,6 +11,7 @@ from cellcascade.link.budget.buckets import TrafficClass
 from cellcascade.link.budget.tower_budget import (
     CONTROL_SHARE,
     CREDIT_LEASE_S,
+    GUEST_RATE_BYTES_PER_S,
     compute_handshake_bytes,
     plan_access_link,
 )
@@ -44,7 +46,13 @@ class SessionManager:
         scheduler: LinkScheduler,
         paths: PathMonitor,
         on_session: Callable[[], None],
+        home: "SessionManager | None" = None,
     ) -> None:
+        """The manager of the standby hub's sessions gets that of the `home` hub."""
+        self._home = home
+        self._standby: SessionManager | None = None
+        self._known_machines: dict[str, MachineState] = home._known_machines if home else {}
+        """Of both hubs, so that a hub keeps its sessions when it changes from standby to home hub, or back."""
         self._context = context
         self._credentials = credentials
         self._tls_context = credentials.get_client_context()
@@ -54,28 +62,27 @@ class SessionManager:
         self._on_session = on_session
         self._heartbeat_allowance_bytes = 0.0
         self._connecting: set[MachineState] = set()
-        self._is_check_requested = asyncio.Event()
+        self._is_check_requested: asyncio.Event = home._is_check_requested if home else asyncio.Event()
         self._fleet: Fleet | None = None
-        self._guaranteed_rate = self._link_rate = scheduler.budget.rate_bytes_per_s
+        self._guaranteed_rate = self._link_rate = self._access_rate = scheduler.budget.rate_bytes_per_s
+        self._budget_waiter_count = 0
+        if home:
+            home._standby, scheduler.on_activation = self, self._request_credit
         self._apply_fleet()
 
     async def run(self) -> None:
+        """Run the home hub's manager. It also drives the standby's, so that one wake-up serves both."""
+        managers = [self, self._standby] if self._standby else [self]
         next_heartbeat_s = time.monotonic() + self._context.random.uniform(0, HEARTBEAT_INTERVAL_S)
         async with asyncio.TaskGroup() as tasks:
             while True:
                 self._apply_fleet()
                 self._is_check_requested.clear()
                 now_s = time.monotonic()
-                if now_s >= next_heartbeat_s:
+                if is_heartbeat_due := now_s >= next_heartbeat_s:
                     next_heartbeat_s = now_s + HEARTBEAT_INTERVAL_S
-                    self._update_rate(now_s)
-                    self._update_demand()
-                    self._paths.check_paths(now_s)
-                    self._send_due_heartbeats(now_s)
-                for machine in self._scheduler.machines.values():
-                    if machine.needs_key(now_s) and machine not in self._connecting:
-                        self._connecting.add(machine)
-                        tasks.create_task(self._connect_machine(machine))
+                for manager in managers:
+                    manager._check_machines(tasks, is_heartbeat_due, now_s)
                 timer = asyncio.get_running_loop().call_later(
                     next_heartbeat_s - now_s + TIMER_RESOLUTION_S, self.request_check
                 )
@@ -92,6 +99,24 @@ class SessionManager:
         self._apply_fleet()
         return self._scheduler.machines.get(machine_id)
 
+    def _check_machines(self, tasks: asyncio.TaskGroup, is_heartbeat_due: bool, now_s: float) -> None:
+        if is_heartbeat_due:
+            self._update_rate(now_s)
+            self._update_demand()
+            self._paths.check_paths(now_s)
+            self._send_due_heartbeats(now_s)
+        for machine in self._scheduler.machines.values():
+            if machine.needs_key(now_s) and machine not in self._connecting:
+                self._connecting.add(machine)
+                tasks.create_task(self._connect_machine(machine))
+
+    def _request_credit(self) -> None:
+        """An idle standby has no lease. It will get about the rows that the home hub has had, so ask for that now."""
+        assert self._home
+        self._peak_demand_bytes_per_s = max(self._peak_demand_bytes_per_s, self._home._peak_demand_bytes_per_s)
+        for machine in self._scheduler.list_live_machines():
+            self._send_heartbeat(machine, time.monotonic())
+
     def _apply_fleet(self) -> None:
         """Follow a changed fleet file: budgets, re-homing, replaced machines, revoked and renewed certificates."""
         fleet, tower_id = self._context.fleet, self._context.node_id
@@ -104,37 +129,52 @@ class SessionManager:
             for machine in self._scheduler.machines.values():
                 if machine.session is not None:
                     machine.session.renewal_s = 0.0
-        previous, self._scheduler.machines = self._scheduler.machines, {}
-        if tower_id in fleet.towers_by_id:
-            hub = fleet.get_hub(tower_id)
-            plan = plan_access_link(fleet, hub)
+        home_hub = fleet.get_hub(tower_id) if tower_id in fleet.towers_by_id else None
+        standby_hub = fleet.get_standby_hub(tower_id)
+        if self._home:
+            self._home._apply_fleet()
+            self._guaranteed_rate, self._link_rate = GUEST_RATE_BYTES_PER_S, self._home._link_rate
+        elif home_hub:
+            plan = plan_access_link(fleet, home_hub)
             self._guaranteed_rate, self._link_rate = plan.guaranteed_rates[tower_id], plan.link_rates[tower_id]
-            self._scheduler.model.set_budget(self._link_rate)
-            for entry in hub.machines:
-                address = fleet.get_address(tower_id, entry.id)
-                machine = self._scheduler.machines[entry.id] = previous.pop(entry.id, MachineState(entry.id, address))
-                if not _is_current(machine, address, fleet):
-                    machine.address, machine.session = address, None
-        for machine in previous.values():
-            machine.session = None
+        self._scheduler.model.set_budget(self._link_rate)
+        kept_ids = {entry.id for hub in (home_hub, standby_hub) if hub for entry in hub.machines}
+        for machine_id in self._known_machines.keys() - kept_ids:
+            self._known_machines.pop(machine_id).session = None
+        hub, self._scheduler.machines = standby_hub if self._home else home_hub, {}
+        for entry in hub.machines if hub else ():
+            address = fleet.get_address(tower_id, entry.id)
+            machine = self._known_machines.setdefault(entry.id, MachineState(entry.id, address))
+            self._scheduler.machines[entry.id] = machine
+            if not _is_current(machine, address, fleet):
+                machine.address, machine.session = address, None
+        if self._standby:
+            self._standby._apply_fleet()
         self._update_rate(time.monotonic())
         self.request_check()
 
     def _update_demand(self) -> None:
         scheduler = self._scheduler
         rate, scheduler.escalation_demand_bytes = scheduler.escalation_demand_bytes / HEARTBEAT_INTERVAL_S, 0
+        if self._home:  # The home hub keeps the credit with which these rows can return.
+            self._home._scheduler.escalation_demand_bytes += round(rate * HEARTBEAT_INTERVAL_S)
         self._mean_demand_bytes_per_s += 0.1 * (rate - self._mean_demand_bytes_per_s)
         self._peak_demand_bytes_per_s = max(rate, 0.9 * self._peak_demand_bytes_per_s)
 
     def _update_rate(self, now_s: float) -> None:
-        """Use the leases that stay valid until the next heartbeat, when this runs again."""
+        """Use the leases that stay valid until the next heartbeat, when this runs again.
+
+        The home hub's budget also pays for the standby's exchanges, so the standby's rate replaces a lost hub's credit.
+        """
         leases = [
             machine
             for machine in self._scheduler.machines.values()
             if machine.credit_expiry_s > now_s + HEARTBEAT_INTERVAL_S
         ]
-        rate = min(self._link_rate, self._guaranteed_rate + sum(machine.credit_bytes_per_s for machine in leases))
-        if rate != self._scheduler.budget.rate_bytes_per_s:
+        rate = self._access_rate = self._guaranteed_rate + sum(machine.credit_bytes_per_s for machine in leases)
+        if self._standby and self._standby._scheduler.machines and not self._scheduler.is_hub_reachable(now_s):
+            rate = max(rate, self._standby._access_rate)
+        if (rate := min(self._link_rate, rate)) != self._scheduler.budget.rate_bytes_per_s:
             self._scheduler.budget.set_rate(rate, now_s)
 
     def _send_due_heartbeats(self, now_s: float) -> None:
@@ -159,10 +199,15 @@ class SessionManager:
         """Without credit to renew, heartbeats only track the clock, so they slow down as the session ages."""
         session = machine.session
         is_silent = now_s > machine.answered_s + 2 * HEARTBEAT_INTERVAL_S
-        if session is None or is_silent or self._guaranteed_rate < self._link_rate:
+        if session is None or is_silent or self._needs_credit(now_s):
             return True
         interval_s = min((now_s - session.created_s) / 4, MAX_CLOCK_SAMPLE_INTERVAL_S)
         return now_s >= session.synchronized_s + interval_s
+
+    def _needs_credit(self, now_s: float) -> bool:
+        if self._home:
+            return self._scheduler.is_active(now_s) or not self._home._scheduler.is_hub_reachable(now_s)
+        return self._guaranteed_rate < self._link_rate
 
     def _send_heartbeat(self, machine: MachineState, now_s: float) -> None:
         if machine.session is None or now_s > machine.session.created_s + SESSION_LIFETIME_S:
@@ -212,6 +257,19 @@ class SessionManager:
                     self._context.log.emit_event("key_exchange_failed", "warning", reason=logged_reason)
         self._connecting.remove(machine)
 
+    def _reserve_handshake(self, size_bytes: int) -> TrafficClass | None:
+        """Return the class that has paid for a key exchange, if any. The home hub's key exchanges go first.
+
+        Those with a silent hub fill the handshake class until they time out, so the second hub's use the sync class.
+        """
+        scheduler, has_two_hubs = self._scheduler, len(self._known_machines) > len(self._scheduler.machines)
+        if self._home and self._home._budget_waiter_count:
+            return None
+        for traffic_class in [TrafficClass.HANDSHAKE, TrafficClass.SYNC] if has_two_hubs else [TrafficClass.HANDSHAKE]:
+            if scheduler.budget.reserve_bytes(traffic_class, size_bytes, size_bytes, time.monotonic()):
+                return traffic_class
+        return None
+
     async def _create_session(self, machine: MachineState) -> None:
         host, port = machine.address
         try:  # A slow lookup must not hold the handshake budget, which the other machines share.
@@ -220,19 +278,20 @@ class SessionManager:
             raise UnreachableError(f"key exchange with {machine.machine_id} failed: {error.strerror}") from error
         ip_address = addresses[machine.address_index % len(addresses)]
         budget, size_bytes = self._scheduler.budget, compute_handshake_bytes(self._scheduler.settings)
-        while not budget.reserve_bytes(TrafficClass.HANDSHAKE, size_bytes, size_bytes, time.monotonic()):
+        self._budget_waiter_count += 1
+        while (traffic_class := self._reserve_handshake(size_bytes)) is None:
             await asyncio.sleep(HANDSHAKE_BUDGET_WAIT_S)
+        self._budget_waiter_count -= 1
         try:
             grant, certificate = await request_key(self._credentials, machine.machine_id, ip_address, port + 1)
         finally:
-            budget.release_bytes(TrafficClass.HANDSHAKE, size_bytes, size_bytes, 0, time.monotonic())
+            budget.release_bytes(traffic_class, size_bytes, size_bytes, 0, time.monotonic())
         self._context.metrics["link_bytes_total:up"] += size_bytes
         self._context.metrics["link_bytes_total:down"] += size_bytes
         certificate.check_membership(self._context.fleet)
         # A response names only its session ID and counter, so the IDs of a tower's sessions must differ.
         if any(
-            other.session and other.session.session_id == grant.session_id
-            for other in self._scheduler.machines.values()
+            other.session and other.session.session_id == grant.session_id for other in self._known_machines.values()
         ):
             raise RetryLaterError(f"{machine.machine_id} chose a session ID that is in use")
         if ":" in ip_address:
@@ -241,6 +300,7 @@ class SessionManager:
         renewal_s = now_s + SESSION_LIFETIME_S * self._context.random.uniform(0.5, 0.75)
         machine.session = TowerSession(grant, certificate, (ip_address, port), now_s, renewal_s, measure_raw_offset_s)
         machine.is_reset, machine.missed_heartbeat_count = False, 0
+        machine.flows[CALL_CHANNEL].silent_since_s = math.inf
         self._context.log.emit_event("session_established", machine=machine.machine_id)
         self._send_heartbeat(machine, now_s)
         self._on_session()

@@ -1,13 +1,14 @@
-"""A tower's end of its link: owns the UDP sockets and the timers, and keeps a session with each hub machine."""
+"""A tower's end of its link: owns the UDP sockets and the timers, and keeps sessions with both its hubs."""
 
 import asyncio
 import math
 import time
+from collections.abc import Callable
 
 from cellcascade.link.budget.buckets import TrafficClass
 from cellcascade.link.budget.tower_budget import MIN_TOWER_RATE_BYTES_PER_S
 from cellcascade.link.call_status import unwrap_result
-from cellcascade.link.datagram.call_scheduler import CallScheduler, ScheduledCall
+from cellcascade.link.datagram.call_scheduler import SEND_AHEAD_S, CallScheduler, ScheduledCall
 from cellcascade.link.datagram.envelope import EXCHANGE_ID_BYTES
 from cellcascade.link.datagram.frames import CHUNK_BYTES, MAX_MESSAGE_BYTES, SLOT_COUNT, encode_message
 from cellcascade.link.datagram.link_scheduler import LinkScheduler
@@ -19,6 +20,29 @@ from cellcascade.link.identity.credentials import Credentials
 from cellcascade.link.rpc import CallError, Priority, RejectedError, Transport, UnreachableError
 from cellcascade.node.context import NodeContext
 from cellcascade.node.timer import Timer
+
+
+class _HubConnection:
+    """The sessions and calls with one hub. Calls to a dead hub therefore never hold up those to the other."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        credentials: Credentials,
+        scheduler: LinkScheduler,
+        sockets: TowerSockets,
+        on_session: Callable[[], None],
+        home: "_HubConnection | None" = None,
+    ) -> None:
+        self.scheduler = scheduler
+        self.calls = CallScheduler(scheduler, context.random)
+        paths = PathMonitor(context, scheduler, sockets.replace_socket, is_standby=home is not None)
+        self.sessions: SessionManager = SessionManager(
+            context, credentials, scheduler, paths, on_session, home.sessions if home else None
+        )
+        self.free_slots = {kind: asyncio.LifoQueue[int]() for kind in (TrafficClass.CONTROL, TrafficClass.SYNC)}
+        for slot in range(SLOT_COUNT):
+            self.free_slots[TrafficClass.CONTROL if slot % 2 else TrafficClass.SYNC].put_nowait(slot)
 
 
 class TowerLink(Transport):
@@ -33,12 +57,11 @@ class TowerLink(Transport):
             context.metrics,
             time.monotonic(),
         )
-        self._calls = CallScheduler(self.scheduler, context.random)
-        paths = PathMonitor(context, self.scheduler, self._sockets.replace_socket)
-        self._sessions = SessionManager(context, credentials, self.scheduler, paths, self._send_frames)
-        self._free_slots = {kind: asyncio.LifoQueue[int]() for kind in (TrafficClass.CONTROL, TrafficClass.SYNC)}
-        for slot in range(SLOT_COUNT):
-            self._free_slots[TrafficClass.CONTROL if slot % 2 else TrafficClass.SYNC].put_nowait(slot)
+        self._context = context
+        self._home = _HubConnection(context, credentials, self.scheduler, self._sockets, self._send_frames)
+        standby = self.scheduler.create_standby(time.monotonic())
+        self._standby = _HubConnection(context, credentials, standby, self._sockets, self._send_frames, self._home)
+        self._hubs = self._home, self._standby
         self._timer = Timer(self._send_frames)
         self._send_s = math.inf
         self._polls_sending = self._has_reader = self._is_running = False
@@ -47,14 +70,23 @@ class TowerLink(Transport):
         self._is_running = True
         self.set_polled(False, False)
         try:
-            await self._sessions.run()
+            await self._home.sessions.run()
         finally:
             self._is_running = False
             self.set_polled(True, True)
             self._sockets.close()
 
     def list_live_machines(self) -> tuple[str, ...]:
-        return tuple(machine.machine_id for machine in self.scheduler.list_live_machines())
+        return tuple(machine.machine_id for hub in self._hubs for machine in hub.scheduler.list_live_machines())
+
+    def is_hub_reachable(self, hub_id: str) -> bool:
+        """Return whether `hub_id` is the home or the standby hub, and one of its machines answers calls."""
+        entry = self._context.fleet.hubs_by_id.get(hub_id)
+        hub = self._find_hub(entry.machines[0].id) if entry else None
+        return hub is not None and hub.scheduler.is_hub_reachable(time.monotonic())
+
+    def _find_hub(self, machine_id: str) -> _HubConnection | None:
+        return next((hub for hub in self._hubs if hub.sessions.get_machine(machine_id)), None)
 
     def get_session(self, machine_id: str) -> TowerSession | None:
         """For load generators that seal requests in advance. Datagrams sealed this way bypass the budget."""
@@ -64,26 +96,27 @@ class TowerLink(Transport):
         message = encode_message(name, body)
         if len(message) > MAX_MESSAGE_BYTES:
             raise RejectedError(f"the {name} request has {len(message)} bytes; the limit is {MAX_MESSAGE_BYTES}")
-        machine = self._sessions.get_machine(peer_id)
-        if machine is None:
-            raise UnreachableError(f"{peer_id} is not a machine of this tower's hub")
+        if (hub := self._find_hub(peer_id)) is None:
+            raise UnreachableError(f"{peer_id} is not a machine of this tower's hub or of its standby")
+        scheduler, calls, machine = hub.scheduler, hub.calls, hub.scheduler.machines[peer_id]
         is_sync = priority is Priority.SYNC
         traffic_class = TrafficClass.SYNC if is_sync else TrafficClass.CONTROL
         results = asyncio.Queue[tuple[int, bytes] | CallError](1)
-        slot = await self._free_slots[traffic_class].get()
+        slot = await hub.free_slots[traffic_class].get()
         is_long_poll = priority is Priority.LONG_POLL
         call = ScheduledCall(machine, traffic_class, slot, message, timeout_s, results.put_nowait, is_long_poll)
-        self._calls.calls.append(call)
-        self.scheduler.sync_call_count += is_sync
+        calls.calls.append(call)
+        if is_sync:
+            scheduler.start_transfer(time.monotonic())
         try:
             self._send_frames()
             result = await results.get()
         finally:
-            self.scheduler.sync_call_count -= is_sync
-            self._free_slots[traffic_class].put_nowait(slot)
-            if call in self._calls.calls:
-                self._calls.calls.remove(call)
-                self._calls.is_run_needed = True
+            scheduler.sync_call_count -= is_sync
+            hub.free_slots[traffic_class].put_nowait(slot)
+            if call in calls.calls:
+                calls.calls.remove(call)
+                calls.is_run_needed = True
         if isinstance(result, CallError):
             raise result
         return unwrap_result(*result)
@@ -105,21 +138,27 @@ class TowerLink(Transport):
             now_s = time.monotonic()
             for datagram, _, arrival_s in arrivals:
                 self.scheduler.handle_datagram(datagram, arrival_s, now_s)
+                self._standby.scheduler.handle_datagram(datagram, arrival_s, now_s)
                 if len(datagram) == EXCHANGE_ID_BYTES:
-                    self._sessions.request_check()
-            if self._calls.is_run_needed:
+                    self._home.sessions.request_check()
+            if self._home.calls.is_run_needed or self._standby.calls.is_run_needed:
                 self._send_frames()
 
     def send_frames(self, now_s: float, ahead_s: float) -> float:
         """Keep the link busy for `ahead_s`, and return when the next frame can be sent."""
         if now_s >= self._send_s:
-            self._send_s = self._calls.send_frames(now_s, ahead_s)
+            self._run_calls(now_s, ahead_s)
         return self._send_s
 
+    def _run_calls(self, now_s: float, ahead_s: float) -> None:
+        self._send_s = self._home.calls.send_frames(now_s, ahead_s)
+        if self._standby.calls.calls or self._standby.calls.is_run_needed:
+            self._send_s = min(self._send_s, self._standby.calls.send_frames(now_s, ahead_s))
+
     def _send_frames(self) -> None:
-        self._calls.is_run_needed = True
+        self._home.calls.is_run_needed = self._standby.calls.is_run_needed = True
         if self._polls_sending:
             self._send_s = -math.inf
         else:
-            self._send_s = self._calls.send_frames(time.monotonic())
+            self._run_calls(time.monotonic(), SEND_AHEAD_S)
             self._timer.set_time(self._send_s)

@@ -7,13 +7,15 @@ from dataclasses import dataclass, field
 
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from cellcascade.link.datagram.envelope import HEADER, derive_ciphers
+from cellcascade.link.datagram.envelope import CALL_CHANNEL, HEADER, derive_ciphers
 from cellcascade.link.datagram.flow import Flow
 from cellcascade.link.datagram.key_exchange import KeyGrant
 from cellcascade.link.identity.credentials import PeerCertificate
 
 REKEY_MISSED_HEARTBEATS = 4
 """A restarted machine asks for a new key. No response means an outage, or that the clock estimate is wrong."""
+SILENCE_TIMEOUT_S = 1.5
+"""Exceeds the hold time of a long poll, and the interval after which a lost heartbeat is repeated."""
 MAX_CLOCK_DRIFT = 0.0002
 MAX_DEADLINE_MS = 2**32 - 1
 """After a suspension of 50 days, a request can precede the heartbeat that ends the expired session."""
@@ -85,6 +87,11 @@ class MachineState:
 
     def is_live(self) -> bool:
         return self.session is not None and not self.is_reset
+
+    def is_responsive(self, now_s: float) -> bool:
+        """Return whether the machine has a session, and answers calls or heartbeats."""
+        silent_since_s = self.flows[CALL_CHANNEL].silent_since_s
+        return self.is_live() and now_s < silent_since_s + SILENCE_TIMEOUT_S + self.heartbeat_round_trip_s
 
     def needs_key(self, now_s: float) -> bool:
         if self.session is None or self.is_reset:

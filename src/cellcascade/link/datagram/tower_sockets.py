@@ -9,7 +9,7 @@ from cellcascade.errors import InputError
 from cellcascade.link.datagram.tower_session import MachineState
 from cellcascade.link.sockets import RECEIVE_BATCH_SIZE, Arrival, bind_socket, receive_datagrams
 
-_RETIRED_SOCKET_COUNT = 3
+_RETIRED_SOCKET_COUNT = 6
 """A replaced socket stays open for the responses in flight."""
 
 

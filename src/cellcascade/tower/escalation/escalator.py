@@ -217,7 +217,7 @@ class Escalator:
         packer, compact_packer = self._packers if rows[0].model is self._model else self._create_packers(rows[0].model)
         request_bytes, response_bytes = packer.compute_wire_bytes(len(rows))
         is_affordable = request_bytes + response_bytes <= credit_bytes
-        queue_s = 0.0 if self._scheduler.sync_call_count else max(link.uplink_idle_s - now_s, 0.0)
+        queue_s = 0.0 if self._scheduler.has_transfer() else max(link.uplink_idle_s - now_s, 0.0)
         extra_bytes = request_bytes - compact_packer.compute_wire_bytes(len(rows))[0]
         is_short = queue_s + extra_bytes / link.uplink_bytes_per_s <= self.schedule.exact_time_s
         is_whole = (

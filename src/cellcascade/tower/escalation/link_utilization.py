@@ -29,7 +29,7 @@ class LinkUtilization:
         self._utilization, self._updated_s = self._get_utilization(now_s) + duration_s / _SMOOTHING_TIME_S, now_s
 
     def is_below(self, limits: tuple[float, float], now_s: float) -> bool:
-        return self._get_utilization(now_s) < limits[self._scheduler.sync_call_count > 0]
+        return self._get_utilization(now_s) < limits[self._scheduler.has_transfer()]
 
     def _get_utilization(self, now_s: float) -> float:
         return self._utilization * math.exp((self._updated_s - now_s) / _SMOOTHING_TIME_S)

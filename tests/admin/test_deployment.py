@@ -86,12 +86,13 @@ def test_changes_keep_comments_and_settings(fleet_path, deployment):
 
 def test_rehoming_changes_only_the_files_of_both_hubs(tmp_path):
     fleet = build_fleet([2, 1, 1], links=LinkSettings(mtu_bytes=1400), revoked_certificates=frozenset("abcdef"))
+    fleet = replace(fleet, towers=tuple(replace(tower, standby_hub=False) for tower in fleet.towers))
     create_deployment(tmp_path, fleet)
     with open_deployment(tmp_path / "fleet.toml") as deployment:
         deployment.rehome_tower("tower-0-1", "hub-2")
     assert [path.name for path in deployment.changed_paths] == ["fleet.toml", "hub-0.toml", "hub-2.toml"]
     part = load_fleet(tmp_path / "hubs" / "hub-2.toml")
-    assert (list(part.hubs_by_id), list(part.towers_by_id)) == (["hub-2"], ["tower-0-1", "tower-2-0"])
+    assert list(part.towers_by_id) == ["tower-0-1", "tower-2-0"]
     assert (part.cores, part.links, part.revoked_certificates) == (fleet.cores, fleet.links, fleet.revoked_certificates)
 
 

@@ -36,7 +36,7 @@ from tests.waiting import wait_until
 RELEASE = Release(sequence=9, head=5, released=5)
 
 
-def build_fleet(trial_s):
+def build_fleet(trial_s, standby_hub=True):
     hosts = map(format_host, range(1, 20))
     return Fleet(
         format_version=1,
@@ -45,7 +45,7 @@ def build_fleet(trial_s):
             Hub(hub, tuple(HubMachine(id=f"{hub}-{name}", host=next(hosts)) for name in "abc"))
             for hub in ("east", "west")
         ),
-        towers=(Tower(id="mobile", hub="east"), Tower(id="fixed", hub="east")),
+        towers=tuple(Tower(id=tower_id, hub="east", standby_hub=standby_hub) for tower_id in ("mobile", "fixed")),
         distribution=DistributionSettings(poll_interval_s=0.2, settings_trial_s=trial_s),
         telemetry=TelemetrySettings(report_interval_s=0.5),
     )
@@ -135,8 +135,8 @@ class SettingsFleet:
 
 
 @contextlib.asynccontextmanager
-async def run_fleet(directory, trial_s=20):
-    fleet, nodes = build_fleet(trial_s), SettingsFleet(directory)
+async def run_fleet(directory, trial_s=20, standby_hub=True):
+    fleet, nodes = build_fleet(trial_s, standby_hub), SettingsFleet(directory)
     create_deployment(directory, fleet)
     try:
         for node_id in fleet.node_ids:

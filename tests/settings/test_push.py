@@ -49,7 +49,7 @@ async def test_settings_moves_and_renewals_reach_every_node_and_survive_a_restar
         result = await fleet.push(change)
         assert (result.confirmed_count, result.disconnected_ids) == (10, ["fixed"])
         assert fleet.contexts["mobile"].fleet.get_hub("mobile").id == "west"
-        assert list(fleet.contexts["east-a"].fleet.towers_by_id) == ["fixed"]
+        assert [tower.id for tower in fleet.contexts["east-a"].fleet.towers_by_hub_id["east"]] == ["fixed"]
         fleet.start_node("fixed")
         await wait_until(lambda: fleet.contexts["fixed"].settings_version == result.version)
         for node_id in list(fleet.contexts):
@@ -258,9 +258,12 @@ async def test_a_hub_is_removed_once_a_tower_that_missed_its_move_has_confirmed_
         assert (await fleet.push()).confirmed_count == 8
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the former hub no longer lists the tower")
-async def test_a_tower_that_is_restored_from_before_its_move_finds_its_hub(tmp_path):
-    async with run_fleet(tmp_path) as fleet:
+UNLISTED_TOWER = pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the former hub no longer lists the tower")
+
+
+@pytest.mark.parametrize("standby_hub", [True, pytest.param(False, marks=UNLISTED_TOWER)])
+async def test_a_tower_that_is_restored_from_before_its_move_finds_its_hub(tmp_path, standby_hub):
+    async with run_fleet(tmp_path, standby_hub=standby_hub) as fleet:
         image = shutil.copytree(
             tmp_path / "nodes" / "mobile", tmp_path / "image", ignore=shutil.ignore_patterns(".tmp")
         )

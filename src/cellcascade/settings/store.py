@@ -284,14 +284,15 @@ class SettingsStore:
         return fleet
 
     def _add_moving_towers(self, fleet: Fleet) -> Fleet:
-        """A hub's fleet file omits the towers that are leaving it, but only this hub can tell them of their move."""
+        """A hub's fleet file omits a tower that is leaving it, or lists it as a guest. It is at home until it moves."""
         newest = self._newest
         if not newest or self.role is not Role.HUB or fleet.settings_version != newest.version:
             return fleet
-        if moving_ids := newest.departing_ids.difference(fleet.node_ids):
+        guest_ids = {tower.id for tower in fleet.guests_by_hub_id[fleet.get_hub(self._context.node_id).id]}
+        if moving_ids := newest.departing_ids - (set(fleet.node_ids) - guest_ids):
             with contextlib.suppress(InputError):
-                towers = (tower for tower in decode_fleet(newest.fleet).towers if tower.id in moving_ids)
-                return replace(fleet, towers=(*fleet.towers, *towers))
+                towers = {tower.id: tower for tower in decode_fleet(newest.fleet).towers if tower.id in moving_ids}
+                return replace(fleet, towers=tuple((fleet.towers_by_id | towers).values()))
         return fleet
 
     def _list_replaced_ids(self, previous: Fleet) -> frozenset[str]:

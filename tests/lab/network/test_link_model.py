@@ -37,13 +37,19 @@ def create_table(create_scenario, tmp_path, meters):
         ("tower-0-1", "hub-0-c", ("tower.tower-0-1", True)),
         ("core-a", "hub-1-a", ("uplink.hub-1", False)),
         ("witness", "core-b", ("core.core-b.witness", False)),
-        ("tower-0-1", "hub-1-a", ("other.tower-0-1.hub-1-a", True)),
+        ("tower-0-1", "hub-1-a", ("tower.tower-0-1", True)),
         ("tower-0-1", "core-a", ("other.tower-0-1.core-a", True)),
     ],
 )
 def test_route_names_the_link_and_direction(create_table, sender_id, receiver_id, expected):
     route = find_route(create_table("topology.replicated_core=true").fleet, sender_id, receiver_id)
     assert (route.link_name, route.is_upward) == expected
+
+
+def test_route_to_another_hub_is_in_the_tree_only_if_that_is_the_standby(create_table):
+    assert find_route(create_table().fleet, "tower-0-1", "hub-1-a").access_hub_id == "hub-1"
+    fleet = create_table("topology.standby_hubs=false").fleet
+    assert find_route(fleet, "tower-0-1", "hub-1-a").link_name == "other.tower-0-1.hub-1-a"
 
 
 def test_burst_is_serialized_then_dropped_but_counted_in_full(create_table, meters, tmp_path):

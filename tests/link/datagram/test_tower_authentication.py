@@ -60,7 +60,7 @@ async def test_rehomed_tower_moves_and_removed_tower_loses_its_session(network):
     await network.start_tower("t1")
     await wait_until(lambda: len(old_hub.list_sessions()) == 2)
     del network.contexts["t1"]  # This tower keeps its old fleet file.
-    network.update_fleet(towers=(Tower(id="t0", hub="b"),))
+    network.update_fleet(towers=(Tower(id="t0", hub="b", standby_hub=False),))
     assert (await tower.call_method("b0", ECHO, EchoRequest(), 20)).caller_id == "t0"
     await wait_until(lambda: "lists no tower with ID t1" in list_failure_reasons(network))
     assert tower.list_live_machines() == ("b0",) and not old_hub.list_sessions()

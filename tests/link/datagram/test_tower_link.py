@@ -101,7 +101,7 @@ async def test_call_without_a_session_times_out(network):
     with pytest.raises(UnreachableError, match="no session"):
         await tower.call_method("a0", ECHO, EchoRequest(), 0.1)
     with pytest.raises(UnreachableError, match="not a machine of this tower's hub"):
-        await tower.call_method("b0", ECHO, EchoRequest())
+        await tower.call_method("core", ECHO, EchoRequest())
 
 
 async def test_call_in_progress_survives_a_hub_restart(network):

@@ -4,6 +4,7 @@ import asyncio
 import socket
 
 from cellcascade.config.fleet import Tower
+from cellcascade.link.datagram import key_exchange
 from cellcascade.link.datagram.frames import SLOT_COUNT
 from cellcascade.link.sockets import bind_socket
 from tests.link.network import BULK_ECHO, ECHO, EchoRequest
@@ -26,14 +27,15 @@ async def test_tower_calls_its_standby_while_calls_to_its_dead_hub_wait(network)
     assert all(call.cancel() for call in calls)
 
 
-async def test_unanswered_key_exchanges_with_the_home_hub_do_not_delay_the_standby(network):
+async def test_unanswered_key_exchanges_with_the_home_hub_do_not_delay_the_standby(network, monkeypatch):
+    monkeypatch.setattr(key_exchange, "HANDSHAKE_TIMEOUT_S", 600)
     for machine in network.fleet.hubs_by_id["a"].machines:
         network.exit_stack.enter_context(bind_socket(socket.SOCK_STREAM, machine.host, machine.port + 1))
     tower = await network.start_tower()
     await asyncio.sleep(0.5)
     await network.start_hub_machine("b0")
     await wait_until(lambda: tower.is_hub_reachable("b"))
-    assert not any("key exchange with a" in str(event) for event in network.events)
+    assert [event for event in network.events if "key exchange with a" in str(event)] == []
 
 
 async def test_move_to_the_standby_keeps_both_sessions_and_exchanges_their_roles(network):

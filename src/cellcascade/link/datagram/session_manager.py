@@ -260,12 +260,13 @@ class SessionManager:
     def _reserve_handshake(self, size_bytes: int) -> TrafficClass | None:
         """Return the class that has paid for a key exchange, if any. The home hub's key exchanges go first.
 
-        Those with a silent hub fill the handshake class until they time out, so the second hub's use the sync class.
+        Those with a silent hub hold their bytes until they time out. The home hub's therefore prefer the sync class,
+        which leaves the handshake class to the standby's.
         """
-        scheduler, has_two_hubs = self._scheduler, len(self._known_machines) > len(self._scheduler.machines)
+        scheduler, has_standby = self._scheduler, self._standby and self._standby._scheduler.machines
         if self._home and self._home._budget_waiter_count:
             return None
-        for traffic_class in [TrafficClass.HANDSHAKE, TrafficClass.SYNC] if has_two_hubs else [TrafficClass.HANDSHAKE]:
+        for traffic_class in [TrafficClass.SYNC, TrafficClass.HANDSHAKE] if has_standby else [TrafficClass.HANDSHAKE]:
             if scheduler.budget.reserve_bytes(traffic_class, size_bytes, size_bytes, time.monotonic()):
                 return traffic_class
         return None

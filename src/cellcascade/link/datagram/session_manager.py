@@ -7,7 +7,7 @@ from collections.abc import Callable
 from functools import partial
 
 from cellcascade.config.fleet import Fleet
-from cellcascade.link.budget.buckets import TrafficClass
+from cellcascade.link.budget.buckets import LinkBudget, TrafficClass
 from cellcascade.link.budget.tower_budget import (
     CONTROL_SHARE,
     CREDIT_LEASE_S,
@@ -257,17 +257,17 @@ class SessionManager:
                     self._context.log.emit_event("key_exchange_failed", "warning", reason=logged_reason)
         self._connecting.remove(machine)
 
-    def _reserve_handshake(self, size_bytes: int) -> TrafficClass | None:
+    def _reserve_handshake(self, budget: LinkBudget, size_bytes: int) -> TrafficClass | None:
         """Return the class that has paid for a key exchange, if any. The home hub's key exchanges go first.
 
         Those with a silent hub hold their bytes until they time out. The home hub's therefore prefer the sync class,
         which leaves the handshake class to the standby's.
         """
-        scheduler, has_standby = self._scheduler, self._standby and self._standby._scheduler.machines
+        has_standby = self._standby and self._standby._scheduler.machines
         if self._home and self._home._budget_waiter_count:
             return None
         for traffic_class in [TrafficClass.SYNC, TrafficClass.HANDSHAKE] if has_standby else [TrafficClass.HANDSHAKE]:
-            if scheduler.budget.reserve_bytes(traffic_class, size_bytes, size_bytes, time.monotonic()):
+            if budget.reserve_bytes(traffic_class, size_bytes, size_bytes, time.monotonic()):
                 return traffic_class
         return None
 
@@ -278,9 +278,10 @@ class SessionManager:
         except OSError as error:
             raise UnreachableError(f"key exchange with {machine.machine_id} failed: {error.strerror}") from error
         ip_address = addresses[machine.address_index % len(addresses)]
-        budget, size_bytes = self._scheduler.budget, compute_handshake_bytes(self._scheduler.settings)
+        # A guest's low rate would let failed attempts with one machine delay the others. Its backoff keeps to that rate.
+        budget, size_bytes = (self._home or self)._scheduler.budget, compute_handshake_bytes(self._scheduler.settings)
         self._budget_waiter_count += 1
-        while (traffic_class := self._reserve_handshake(size_bytes)) is None:
+        while (traffic_class := self._reserve_handshake(budget, size_bytes)) is None:
             await asyncio.sleep(HANDSHAKE_BUDGET_WAIT_S)
         self._budget_waiter_count -= 1
         try:

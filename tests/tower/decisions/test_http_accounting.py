@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import errno
 import json
 import os
 import pwd
 import re
 import socket
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import aiohttp
 import numpy as np
@@ -110,6 +112,19 @@ async def test_local_user_needs_access_to_the_client_socket_to_post_outcomes(tow
     assert (await post_rows(draw_features(1)))[0] == 200 and len(tower.outcomes) == 1
 
 
+@pytest.mark.parametrize("error", [OSError(errno.EPROTONOSUPPORT, "Protocol not supported"), None])
+async def test_local_outcomes_are_refused_with_the_cause_without_socket_diagnostics(
+    tower, post_rows, monkeypatch, error
+):
+    """Without netlink diagnostics, the socket call fails. Without only tcp_diag, no socket is found."""
+    with monkeypatch.context() as patch:
+        patch.setattr(peer_access, "_find_user_id", Mock(side_effect=error, return_value=None))
+        assert (await post_rows(draw_features(1), "outcomes"))[0] == 503 and not tower.outcomes
+        assert (await post_rows(draw_features(1)))[0] == 200
+        assert peer_access.is_peer_permitted(("203.0.113.2", 1), ("203.0.113.1", 8000), tower.socket_path)
+    assert (await post_rows(draw_features(1), "outcomes"))[0] == 200
+
+
 def test_peer_is_identified_only_while_its_socket_is_open(tmp_path):
     with socket.create_server(("127.0.0.1", 0)) as listener:
         with socket.create_connection(listener.getsockname()) as client:
@@ -159,19 +174,34 @@ def test_group_membership_gives_write_access(group_offset, mode, expected):
     assert peer_access.has_write_access(user.pw_uid, status) == expected
 
 
-@pytest.mark.xfail(reason="a server cannot read its clock and write in one step", raises=AssertionError, strict=True)
-async def test_stall_just_before_the_write_makes_the_answer_a_fallback(tower, post_rows, monkeypatch):
+@pytest.mark.parametrize(("stall_ms", "source"), [(15, "local"), (21, "local_fallback")])
+async def test_label_is_true_at_the_write_and_a_later_stall_changes_no_answer(
+    tower, post_rows, monkeypatch, stall_ms, source
+):
+    """The tower first stalls while it encodes the response, and then in the system call that sends it."""
+    encode_message = inference_api.ImmediateResponse.encode_message
     send_message = inference_api.ImmediateResponse.send_message
 
-    def send_after_stall(response, message):
+    def encode_with_stall(response, *arguments):
+        tower.now_ns = start_ns + stall_ms * 10**6
+        return encode_message(response, *arguments)
+
+    def send_with_stall(response, message):
+        write_ages_ns.append(tower.now_ns - start_ns)
         tower.now_ns += 30_000_000
         send_message(response, message)
 
     await tower.activate_generation(1, threshold=0)
     monkeypatch.setattr(sliced_reader, "_TCP_INFO", SimpleNamespace(size=56, unpack=lambda _: (0,)))
-    monkeypatch.setattr(inference_api.ImmediateResponse, "send_message", send_after_stall)
-    _, outputs = await post_rows(draw_features(1))
-    assert outputs["source"] == ["local_fallback"]
+    _, expected = await post_rows(features := draw_features(1))
+    monkeypatch.setattr(inference_api.ImmediateResponse, "encode_message", encode_with_stall)
+    monkeypatch.setattr(inference_api.ImmediateResponse, "send_message", send_with_stall)
+    start_ns, write_ages_ns = tower.now_ns, []
+
+    _, outputs = await post_rows(features)
+
+    assert (outputs["source"], write_ages_ns) == ([source], [stall_ms * 10**6])
+    assert outputs["probabilities"] == outputs["local_probabilities"] == expected["probabilities"]
 
 
 async def test_pipelined_request_does_not_hide_the_age_of_its_predecessor(tower, address, monkeypatch):  # noqa: F811

@@ -278,7 +278,7 @@ class SessionManager:
         except OSError as error:
             raise UnreachableError(f"key exchange with {machine.machine_id} failed: {error.strerror}") from error
         ip_address = addresses[machine.address_index % len(addresses)]
-        # A guest's low rate would let failed attempts with one machine delay the others. Its backoff keeps to that rate.
+        # A guest's low rate would let failed attempts with one machine delay the others. Backoff bounds them.
         budget, size_bytes = (self._home or self)._scheduler.budget, compute_handshake_bytes(self._scheduler.settings)
         self._budget_waiter_count += 1
         while (traffic_class := self._reserve_handshake(budget, size_bytes)) is None:

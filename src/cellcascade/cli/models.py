@@ -219,7 +219,7 @@ def export_models(
     credentials: CredentialsOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Write the models of a retained generation to files."""
+    """Write the models of a retained or archived generation to files."""
     from cellcascade.cli.released_generation import describe_export_source
     from cellcascade.model.format.files import get_output_paths, write_model_pair
 

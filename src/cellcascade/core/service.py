@@ -21,6 +21,7 @@ from cellcascade.core.release.releaser import Releaser
 from cellcascade.core.release.validation_set import ValidationSetService
 from cellcascade.core.release.watch import add_watch_handler
 from cellcascade.core.release_server import add_release_handlers
+from cellcascade.core.store.archive_reader import add_archive_handlers
 from cellcascade.core.store.branch_limit import BranchLimit
 from cellcascade.core.store.interface import Store
 from cellcascade.core.store.leadership import Leadership
@@ -59,6 +60,7 @@ class CoreService:
             writer = QuorumWriter(context, router, replica, leadership, client, keyring)
             coordinator = RecoveryCoordinator(context, transport, router, replica, leadership, client, writer, keyring)
             add_release_handlers(context, router, replica, client, keyring, coordinator.is_outdated)
+            add_archive_handlers(context, router, replica, keyring)
             add_relay_handlers(context, transport, router)
             BackupService(context, router, replica, leadership, coordinator, keyring)
             self._runners += [

@@ -36,6 +36,7 @@ async def count_folds(core, delta, pair, generation=None):
 
 async def find_generation(core, delta):
     await wait_until(lambda: delta.id in core.get_snapshot().ledger, timeout_s=200)
+    await wait_until(lambda: not core.get_snapshot().state.release.pending_folds)
     report = await core.client.look_up_delta(delta.id)
     assert report.state == "folded" and report.generation
     return report.generation

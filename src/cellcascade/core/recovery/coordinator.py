@@ -162,6 +162,10 @@ class RecoveryCoordinator:
     async def _find_obstacle(self, base: Snapshot, survey: Survey) -> str | None:
         """Return what the survey still waits for."""
         context, now_s = self._context, asyncio.get_running_loop().time()
+        try:
+            self._replica.check_format()
+        except RetryLaterError as error:
+            return str(error)
         if context.unlisted_hub_ids:
             return (
                 f"the core's settings lack {', '.join(sorted(context.unlisted_hub_ids))}, which may hold a newer "
@@ -178,12 +182,10 @@ class RecoveryCoordinator:
             )
         if survey.revocations_version > context.revocations_version:
             return f"waiting for settings version {survey.revocations_version}, whose revocations the hubs hold"
-        if survey.highest.min_generation > base.state.min_generation and (
-            node_id := await self._find_absent_node(base)
-        ):
+        if self._has_newer_hub and (node_id := await self._find_absent_node(base)):
             return (
-                f"waiting for {node_id}: hubs hold a newer epoch than the other core nodes, so it may hold newer data; "
-                "start it, or a replacement with an empty disk"
+                f"waiting for {node_id}: hubs hold a newer release than the other core nodes, so it may hold newer "
+                "data; start it, or a replacement with an empty disk"
             )
         self._quorum_since_s = min(self._quorum_since_s, now_s)
         start_s = self._quorum_since_s + GRACE_POLL_COUNT * context.fleet.distribution.poll_interval_s

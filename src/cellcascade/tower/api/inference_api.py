@@ -26,7 +26,7 @@ from cellcascade.tower.api.inference_metadata import (
     describe_model,
 )
 from cellcascade.tower.api.inference_tensors import InferenceRequest, decode_request, encode_response
-from cellcascade.tower.api.peer_access import is_peer_permitted
+from cellcascade.tower.api.peer_access import PeerLookupError, is_peer_permitted
 from cellcascade.tower.api.service import DecisionService
 
 DECISION_TYPES = {decision_type.label: decision_type for decision_type in DecisionType}
@@ -137,7 +137,12 @@ class InferenceApi:
         if (connection := transport.get_protocol()) in self._permitted_connections:
             return
         peer, local = transport.get_extra_info("peername"), transport.get_extra_info("sockname")
-        if not await asyncio.to_thread(is_peer_permitted, peer, local, self._service.socket_path):
+        try:
+            is_permitted = await asyncio.to_thread(is_peer_permitted, peer, local, self._service.socket_path)
+        except PeerLookupError as error:
+            self._service.count_errors(ErrorCode.INVALID_OUTCOME)
+            raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, f"{error}; use the client socket instead") from error
+        if not is_permitted:
             self._service.count_errors(ErrorCode.INVALID_OUTCOME)
             raise HttpError(
                 HTTPStatus.FORBIDDEN, f"a local user needs write access to {self._service.socket_path} to post outcomes"

@@ -76,6 +76,9 @@ class VirtualCore:
         await self.submit_batch(build_batch(*deltas))
         await self.wait_for_head(head + 1)
 
+    async def wait_for_commit(self, number):
+        await wait_until(lambda: self.get_snapshot().state.release.head >= number)
+
     async def wait_for_head(self, number):
         """Wait until generation `number` is committed and, if it is a fold, final."""
 

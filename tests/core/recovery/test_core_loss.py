@@ -6,6 +6,7 @@ import msgspec
 import pytest
 
 from cellcascade.admin.backup import restore_backup, write_backup
+from cellcascade.admin.core_client import UnconfirmedError
 from cellcascade.delta.messages import Overlap
 from cellcascade.delta.upload import UPLOAD_DELTA, DeltaHeader
 from cellcascade.errors import InputError
@@ -38,6 +39,12 @@ def disconnect_machines(core, machine_ids, core_ids=CORE_IDS):
     core.network.blocked_pairs.clear()
     for machine_id in machine_ids:
         core.network.blocked_pairs.update(pair for key in core_ids for pair in ((machine_id, key), (key, machine_id)))
+
+
+async def commit_unconfirmed(command):
+    """Await an operator's `command` that the core commits, and that no quorum of hubs confirms."""
+    with pytest.raises(UnconfirmedError, match="not yet stored by a quorum of hubs"):
+        await command
 
 
 async def upload_delta(core, delta):

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import math
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from typing import Any
 
@@ -12,6 +13,7 @@ from cellcascade.lab.simulation.network import VirtualNetwork, VirtualNode
 from cellcascade.lab.simulation.operator import SimulatedOperator
 from cellcascade.lab.simulation.plan import Plan
 
+HUB_RECOVERY_EVENTS = ("recovery_finished", "register_refilled")
 MIN_REDUNDANT_HUB_COUNT = 3
 """From this number of hubs on, two of them store each record of the core, so one may be lost together with it."""
 
@@ -32,6 +34,8 @@ class FaultModel:
         self._damaged_nodes: set[VirtualNode] = set()
         self._destroyed_nodes: set[VirtualNode] = set()
         """The machines of a destroyed site whose replacements have yet to recover and load a generation."""
+        self._awaited_events: defaultdict[VirtualNode, set[str]] = defaultdict(set)
+        """What each hub machine has yet to log since it lost files."""
         self._committed_hub_count = len(plan.fleet.hubs)
         """The size of the set of hubs that the core used for its last commit."""
 
@@ -57,10 +61,12 @@ class FaultModel:
             self._destroyed_nodes = {
                 other for other in self._destroyed_nodes if other.context.node_id in node.context.fleet.machines_by_id
             }
-        elif event["event"] == "recovery_finished" and node.identity.role is Role.HUB:
-            self._damaged_nodes.discard(node)
-        elif event["event"] == "generation_loaded" and node not in self._damaged_nodes:
-            self._destroyed_nodes.discard(node)
+        elif event["event"] in (awaited_events := self._awaited_events.get(node, set())):
+            awaited_events.remove(event["event"])
+            if awaited_events.isdisjoint(HUB_RECOVERY_EVENTS):
+                self._damaged_nodes.discard(node)
+            if not awaited_events:
+                self._destroyed_nodes.discard(node)
 
     def emit_event(self, name: str, node: VirtualNode, **fields: Any) -> None:
         self.network.log_sink({"event": name, "node": node.context.node_id, **fields})
@@ -113,6 +119,7 @@ class FaultModel:
             sources = {*self.list_group(node), *self.list_nodes(Role.CORE)} - {node}
             if sources & self._damaged_nodes:
                 return False
+            self._awaited_events[node].update(HUB_RECOVERY_EVENTS)
         self._damaged_nodes.add(node)
         self.emit_event("disk_damaged", node)
         return True
@@ -125,6 +132,7 @@ class FaultModel:
         for node in self.list_machines([hub]):
             self._damaged_nodes.add(node)
             self._destroyed_nodes.add(node)
+            self._awaited_events[node].update(HUB_RECOVERY_EVENTS, ["generation_loaded"])
             self._old_disks.pop(node, None)
             self.emit_event("machine_destroyed", node)
         return True

@@ -3,6 +3,7 @@
 import math
 
 from cellcascade.errors import InputError
+from cellcascade.generation.graph import GenerationGraph
 from cellcascade.generation.manifest import Manifest, Release, Signed
 from cellcascade.generation.signing import compute_manifest_hash, verify_record
 from cellcascade.link.identity.keyring import Keyring
@@ -33,12 +34,8 @@ class ManifestChain:
     def remove_manifest(self, number: int) -> None:
         del self.manifests[number], self.signed_manifests[number]
 
-    def is_rolled_back(self, number: int, head: float = math.inf) -> bool:
-        """Return whether a rollback up to `head` has discarded generation `number`, and no later one has undone it."""
-        for manifest in sorted(self.manifests.values(), key=lambda manifest: -manifest.number):
-            if manifest.restores is not None and number < manifest.number <= head:
-                head = manifest.restores
-        return head < number
+    def build_graph(self) -> GenerationGraph:
+        return GenerationGraph(self.manifests, self.signed_manifests)
 
     def find_newest_rollback(self) -> int:
         """Return the number of the newest rollback generation in the chain, or 0."""
@@ -49,11 +46,6 @@ def list_release_generations(release: Release | None) -> list[int]:
     """Return the generations whose weights sites keep for `release`, most urgent first."""
     numbers = (release.released, release.canary, release.rollback_target) if release else ()
     return [number for number in numbers if number]
-
-
-def is_parent(parent_number: int, signed_parent: Signed, child: Manifest) -> bool:
-    """Return whether `child` directly follows `parent_number`. Only a hash links across a jump of numbers."""
-    return parent_number == child.number - 1 or child.parent_hash == compute_manifest_hash(signed_parent)
 
 
 def _check_hash(description: str, expected: str | None, actual: str | None) -> None:

@@ -1,4 +1,4 @@
-"""Counts generations across jumps of their numbers. This module does no I/O."""
+"""Lists the newest generations across jumps of their numbers. This module does no I/O."""
 
 from collections.abc import Iterable
 
@@ -12,11 +12,6 @@ def add_jump(jumps: Jumps, last: int, first: int) -> Jumps:
     """Return `jumps` with a jump from `last` to `first`, and without those that no admissible delta can precede."""
     committed = [jump for jump in jumps if jump[1] <= last]
     return (*committed[-MAX_STALENESS:], (last, first))
-
-
-def count_generations(base: int, head: int, jumps: Iterable[tuple[int, int]]) -> int:
-    """Return `head` - `base`, less the numbers that `jumps` skip between the two."""
-    return head - base - sum(first - last - 1 for last, first in jumps if base <= last and first <= head)
 
 
 def list_admissible_bases(head: int, jumps: Jumps) -> list[int]:

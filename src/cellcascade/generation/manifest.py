@@ -8,12 +8,14 @@ import msgspec
 from cellcascade.generation.provenance import Provenance
 from cellcascade.generation.recovery_record import RecoveryRecord
 from cellcascade.model.spec import Gate
-from cellcascade.storage.blob_ref import BlobRef, Sha256
+from cellcascade.storage.blob_ref import BlobRef, Sha256, compute_blob_ref
 
 GenerationKind = Literal["import", "learned", "rollback"]
 
 FLEET_FORMAT = 2
 """The newest set of formats that this release reads. Release 0.4.3 reads set 1."""
+EMPTY_LEDGER = compute_blob_ref(msgspec.msgpack.encode({"hubs": {}, "format_version": 2}))
+"""The ledger of a generation without deltas. Only the core decodes ledgers."""
 
 
 class ModelRef(msgspec.Struct, frozen=True, array_like=True):
@@ -27,9 +29,9 @@ class ModelRef(msgspec.Struct, frozen=True, array_like=True):
 class Manifest(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     format_version: Literal[1] = 1
     number: int
-    """Consecutive, from 1."""
+    """Ascending, from 1. Numbers are skipped where the core may have lost commits."""
     parent_hash: Sha256 | None
-    """SHA-256 of the signed body of generation `number` - 1."""
+    """SHA-256 of the signed body of the head that this generation followed."""
     kind: GenerationKind
     lineage: int
     """The import or operator's rollback that these weights descend from. A delta applies only to its own lineage."""
@@ -46,6 +48,22 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     has_exact_ledger: bool = False
     """False up to release 0.2, whose ledgers list the deltas of all lineages, and whose core kept only the newest."""
     provenance: Provenance = Provenance()
+    height: int = 0
+    """One more than that of any generation that the core knew, so it counts commits where numbers jump.
+
+    Up to release 0.4 it is 0, and the next three fields are absent. GenerationGraph infers all four.
+    """
+    weights_parent: int = 0
+    """The `weights_source` of the generation whose tower model and ledger this one extends or repeats, or 0."""
+    replaces: int = 0
+    """The generation that was released at the commit, or 0. For a fold of another lineage, the head of that one."""
+    has_superset_ledger: bool = False
+    """Whether the ledger descends from one of release 0.2, so that it can list deltas which the weights lack."""
+
+    @property
+    def weights_source(self) -> int:
+        """The fold or the import that first had this tower model and ledger."""
+        return self.number if self.kind == "learned" else self.weights_parent or self.number
 
     @property
     def exact_ledger(self) -> BlobRef | None:

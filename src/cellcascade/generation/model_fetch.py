@@ -20,9 +20,6 @@ from cellcascade.node.context import NodeContext
 from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
 from cellcascade.storage.blob_store import BlobStore, MissingBlobError
 
-_EMPTY_LEDGER = compute_blob_ref(msgspec.msgpack.encode({"hubs": {}, "format_version": 2}))
-"""Equals the core's `EMPTY_LEDGER`. Hubs do not decode ledgers."""
-
 
 @dataclass(frozen=True)
 class DownloadPlan:
@@ -59,43 +56,6 @@ def list_plans(spec_ref: BlobRef, history: Iterable[ModelRef]) -> list[DownloadP
         base, patch = edge
         plans.append(DownloadPlan(base, (patch, *plans[-1].patches)))
     return plans
-
-
-def list_superseded_generations(descendant: Manifest, history: Collection[Manifest]) -> set[int]:
-    """Return the other generations in `history` whose deltas are all in the tower model of `descendant`."""
-    ancestors = {plan.base for plan in list_plans(descendant.tower.spec, (item.tower for item in history))[1:]}
-
-    def is_repeated(item: Manifest) -> bool:
-        has_ledger = descendant.kind == "learned" or descendant.ledger == item.ledger
-        return item.tower.spec == descendant.tower.spec and item.number < descendant.number and has_ledger
-
-    return {item.number for item in history if item.tower.spec in ancestors or is_repeated(item)}
-
-
-def list_inherited_generations(descendant: Manifest, history: Collection[Manifest]) -> set[int]:
-    """Return the superseded generations whose deltas the ledger of `descendant` has inherited too.
-
-    Equal tower models do not prove that: an import has an empty ledger if the core did not retain the generation that
-    it repeats, and a fold can leave the tower model unchanged. A copy follows its ledger, and a fold its parent.
-    """
-    ledgers = {_EMPTY_LEDGER, descendant.ledger}
-    parents: set[tuple[int, BlobRef, BlobRef]] = set()
-    folds: set[ModelRef] = set()
-    copied_specs: set[BlobRef] = set()
-    for item in sorted(history, key=lambda item: item.number, reverse=True):
-        tower, hub = item.tower, item.hub
-        is_parent = (item.lineage, tower.spec, hub.spec) in parents
-        is_copied = not item.has_exact_ledger and tower.spec in copied_specs  # The copy has the core's ledger.
-        if item.ledger in ledgers or is_parent or is_copied or tower in folds:
-            ledgers.add(item.ledger)
-            if item.kind == "learned":
-                parents.add((item.lineage, tower.patch_base or tower.spec, hub.patch_base or hub.spec))
-                if tower.patch_base not in (None, tower.spec):  # A recovered core may have repeated a lost fold.
-                    folds.add(tower)
-            elif item.ledger != _EMPTY_LEDGER:
-                copied_specs.add(tower.spec)
-    numbers = list_superseded_generations(descendant, history)
-    return {item.number for item in history if item.number in numbers and item.ledger in ledgers}
 
 
 class ModelFetcher:

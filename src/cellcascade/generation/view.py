@@ -3,6 +3,7 @@
 from collections.abc import Callable, Collection, Iterable
 from typing import Protocol
 
+from cellcascade.generation.graph import GenerationGraph
 from cellcascade.generation.jumps import Jumps
 from cellcascade.generation.manifest import Manifest
 from cellcascade.model.spec import ModelSpec
@@ -55,11 +56,8 @@ class GenerationView(Protocol):
     def get_manifest(self, number: int) -> Manifest | None:
         """Return the manifest of a recent generation, or None if the machine does not hold it."""
 
-    def is_parent(self, number: int, child: Manifest) -> bool:
-        """Return whether `child` directly follows generation `number`, whose manifest the machine holds."""
-
-    def is_rolled_back(self, number: int) -> bool:
-        """Return whether a rollback has discarded the recent generation `number`."""
+    def build_graph(self) -> GenerationGraph:
+        """Return the graph of the recent generations."""
 
     async def fetch_tower_spec(self, number: int) -> ModelSpec:
         """Return the tower spec of the recent generation `number`; raise CallError or OSError."""

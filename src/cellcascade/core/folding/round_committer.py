@@ -159,7 +159,7 @@ class RoundCommitter:
             ledger=await self._replica.read_ledger(base, parent),
             samples=candidate.state if is_served else samples,
             release_generation=release_generation,
-            patch_base=parent,
+            weights_parent=parent,
             tower_patch=candidate.tower_patch,
             hub_patch=candidate.hub_patch,
             receipt=candidate.receipt,

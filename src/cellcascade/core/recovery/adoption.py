@@ -56,7 +56,7 @@ async def adopt_state(
 def adopt_records(state: CoreState, other: CoreState, chain: ManifestChain, numbers: Collection[int]) -> CoreState:
     """Return `state` with the records that it has lost of the generations `numbers` of the earlier state `other`."""
     failed_ancestors = {key: value for key, value in other.failed_ancestors.items() if key in numbers}
-    records = {record.generation: record for record in state.history}
+    records, graph = {record.generation: record for record in state.history}, chain.build_graph()
     for record in filter(None, map(other.get_record, {*numbers, *failed_ancestors.values()})):
         number, own = record.generation, records.get(record.generation)
         if own and own.cause != _RETURNED_CAUSE:
@@ -69,7 +69,7 @@ def adopt_records(state: CoreState, other: CoreState, chain: ManifestChain, numb
             if is_unreleased or 0 < state.recovered_release.released < number < state.loss_min_generation:
                 reason = f"the core had continued with generation {state.min_generation}"
                 record = replace(record, verdict="replaced", reason=reason)
-            elif (own and own.verdict == "rolled_back") or chain.is_rolled_back(number):
+            elif (own and own.verdict == "rolled_back") or graph.is_rolled_back(number):
                 record = replace(record, verdict="rolled_back", earlier_verdict=verdict, reason="after the backup")
             else:
                 record = replace(record, verdict=verdict)

@@ -7,13 +7,12 @@ from msgspec.structs import replace
 from cellcascade.core.recovery.adoption import build_returned_record
 from cellcascade.core.release.rollback import commit_rollback
 from cellcascade.core.store import commands
-from cellcascade.core.store.ancestry import trace_ancestry
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.state import CoreState, Snapshot
 from cellcascade.core.store.suspicion import list_unknown_validations, merge_suspects
 from cellcascade.generation.history import Verdict
 from cellcascade.generation.manifest import Manifest, Release
-from cellcascade.generation.model_fetch import list_superseded_generations
+from cellcascade.generation.graph import GenerationGraph
 from cellcascade.generation.recovery_record import RecoveryRecord
 from cellcascade.node.context import NodeContext
 
@@ -36,11 +35,11 @@ def find_interrupted_import(base: Snapshot, newest: Release, released: int) -> i
     return newest.recovery.interrupted_import if newest.recovery else None
 
 
-def list_served_generations(manifests: Mapping[int, Manifest], released: Iterable[int | None]) -> set[int]:
+def list_served_generations(graph: GenerationGraph, released: Iterable[int | None]) -> set[int]:
     """Return the `released` generations and their ancestors by folds. Any other one may never have passed a trial."""
-    served = set()
+    manifests, served = graph.manifests, set()
     for manifest in (manifests[number] for number in released if number in manifests and number):
-        ancestors = list_superseded_generations(manifest, manifests.values())
+        ancestors = graph.list_contained(manifest.number)
         served |= {manifest.number, *(key for key in ancestors if manifests[key].lineage == manifest.lineage)}
     return served
 
@@ -50,9 +49,9 @@ def find_lost_rollback(base: Snapshot, own_released: int, released: int) -> tupl
 
     The samples of `base` were collected up to `own_released`. Missing manifests or an import can hide a rollback.
     """
-    manifests = base.manifests
-    ancestors = trace_ancestry(manifests, base.signed_manifests, released).numbers
-    common = ancestors & trace_ancestry(manifests, base.signed_manifests, own_released).numbers
+    manifests, graph = base.manifests, base.build_graph()
+    ancestors = graph.trace_served_history(released).numbers
+    common = ancestors & graph.trace_served_history(own_released).numbers
     missed = [key for key in (ancestors - common) & manifests.keys() if manifests[key].kind == "rollback"]
     if not own_released:  # The core has no samples, but the towers may still send those from before a rollback.
         by_operator = [key for key in missed if manifests[key].lineage == key]
@@ -104,7 +103,8 @@ def _restore_records(
     """Give each manifest of `base` a record, so that the rollback to `released` finds what is rolled back."""
     state, recovery, manifests = base.state, newest.recovery or RecoveryRecord(), base.manifests
     named = manifests.keys() & {released, newest.rollback_target, recovery.trial_baseline}
-    served = list_served_generations(manifests, named)
+    graph = base.build_graph()
+    served = list_served_generations(graph, named)
     records = {record.generation: record for record in state.history}
     for number, manifest in manifests.items():
         verdict: Verdict = "unverified" if number in served or number in state.released_generations else "replaced"
@@ -115,7 +115,7 @@ def _restore_records(
         elif record.verdict == "in_trial" or is_outdated or (record.verdict == "replaced" and number in served):
             record = replace(record, verdict=verdict, reason=_LOST_REASON)
         records[number] = record
-    ancestry = trace_ancestry(manifests, base.signed_manifests, released)
+    ancestry = graph.trace_served_history(released)
     for number, ancestor in sorted(recovery.failed_ancestors, key=lambda item: item[0] not in named):
         if ancestor in records and records[ancestor].verdict not in ("unhealthy", "rejected"):
             reason = "it had failed before the core lost its state"

@@ -8,12 +8,11 @@ import msgspec
 from msgspec.structs import replace
 
 from cellcascade.core.store.branches import is_import_without_deltas
-from cellcascade.core.store.ledger import EMPTY_LEDGER, Ledger
+from cellcascade.core.store.ledger import Ledger
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.state import Snapshot
 from cellcascade.delta.records import DeltaId, Receipt
-from cellcascade.generation.manifest import Manifest
-from cellcascade.generation.model_fetch import list_superseded_generations
+from cellcascade.generation.manifest import EMPTY_LEDGER, Manifest
 from cellcascade.storage.blob_ref import BlobRef
 
 
@@ -25,16 +24,17 @@ async def find_duplicate_generations(
     A generation that has the only copy of another delta is never returned. The hubs `holder_ids` still have each
     of their deltas that `base` lacks. `base` must list the manifests, and the core hold the ledgers.
     """
-    manifests, tips = base.manifests, base.state.release.branch_tips
+    graph = base.build_graph()
+    manifests, tips = graph.manifests, base.state.release.branch_tips
     candidates = [key for key in sorted(numbers) if not base.state.has_retained(key) and manifests[key].exact_ledger]
     if not candidates:
         return {}
-    ancestors = {key: list_superseded_generations(manifests[key], manifests.values()) for key in (*tips, *candidates)}
+    ancestors = {key: graph.list_contained(key) for key in (*tips, *candidates)}
     ledgers = {tip: await replica.read_ledger(base, manifests[tip]) for tip in tips}
 
     state = base.state
     recovered = (manifests[key] for key in state.retained if key < state.min_generation)
-    contained = {key for manifest in recovered for key in list_superseded_generations(manifest, manifests.values())}
+    contained = {key for manifest in recovered for key in graph.list_contained(manifest.number)}
 
     def is_on_other_branch(number: int, tip: int) -> bool:
         """A second fold can give equal weights, and missing manifests can hide that `tip` descends from `number`."""
@@ -69,12 +69,13 @@ async def drop_duplicate_branch(replica: Replica, base: Snapshot) -> Snapshot | 
     The core adopts the folds from an old disk before it has seen those of an excluded hub. This reads receipts,
     because a ledger forgets old IDs.
     """
-    state, release, manifests = base.state, base.state.release, base.manifests
+    graph = base.build_graph()
+    state, release, manifests = base.state, base.state.release, graph.manifests
     used = {release.head, release.released, release.rollback_target, state.trial_baseline, *release.pinned}
     used.update(state.unvalidated_imports.values())
     tips = release.branch_tips
     ancestors = {
-        key: {key, *list_superseded_generations(manifests[key], manifests.values())}
+        key: {key, *graph.list_contained(key)}
         for key in manifests.keys() & {*used, *state.branch_tips}
     }
     ledgers: dict[int, Ledger] = {}
@@ -158,7 +159,7 @@ def _is_ledger_exact(manifests: Mapping[int, Manifest], ancestors: Iterable[int]
     lineages: set[int] = set()
     for manifest in map(manifests.__getitem__, sorted(ancestors)):
         is_later_copy = manifest.kind != "learned" and manifest.number > number
-        if not manifest.has_exact_ledger or (is_later_copy and manifest.ledger not in ledger_refs):
+        if manifest.has_superset_ledger or (is_later_copy and manifest.ledger not in ledger_refs):
             return False
         if manifest.kind == "learned" and manifest.number > number and lineages and manifest.lineage not in lineages:
             return False

@@ -175,8 +175,9 @@ class HubRecovery:
         manifests, baseline = self._chain.manifests, newest.recovery.trial_baseline if newest.recovery else None
         rollbacks = [number for number, manifest in manifests.items() if manifest.kind == "rollback"]
         named = [newest.released, newest.rollback_target, baseline, *once_released, *rollbacks]
-        for number in sorted(list_served_generations(manifests, named), reverse=True):
-            if not self._chain.is_rolled_back(number, newest.released):
+        graph = self._chain.build_graph()
+        for number in sorted(list_served_generations(graph, named), reverse=True):
+            if not graph.is_rolled_back(number, newest.released):
                 if await self._fetcher.fetch_generation(manifest := manifests[number]):
                     return number
                 if manifest.kind == "rollback" and manifest.lineage == number:

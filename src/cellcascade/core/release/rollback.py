@@ -55,7 +55,7 @@ async def commit_rollback(
         pair = await replica.blobs.load_pair(manifest)
         target = StoredGeneration(manifest, pair, await replica.read_ledger(base, manifest))
     restores = target.manifest.number
-    lineage, lineage_head = target.manifest.lineage, _find_continuing_head(base, target.manifest)
+    lineage, lineage_head = target.manifest.lineage, _find_withheld_head(base, target.manifest)
     if request_id is not None:
         # The deltas that hubs still hold may share the cause of the rollback. They stay with the abandoned weights.
         lineage, lineage_head = base.state.next_generation, None
@@ -67,9 +67,8 @@ async def commit_rollback(
     elif lost_rollback:
         samples = await asyncio.to_thread(roll_back_samples, samples, *lost_rollback)
 
-    keeps_withheld_rounds = lineage_head is not None and base.state.get_verdict(lineage_head) == "withheld"
     if base.head and base.head.lineage == lineage and base.state.get_verdict(base.head.number) == "rejected":
-        keeps_withheld_rounds = False  # The rejected generation was built on them, so they may be the cause.
+        lineage_head = None  # The rejected generation was built on the withheld rounds, so they may be the cause.
 
     def release_generation(state: CoreState) -> CoreState:
         record = state.get_record(restores) or base.state.get_record(restores)
@@ -78,7 +77,7 @@ async def commit_rollback(
             state = msgspec.structs.replace(state, trial_baseline=base.state.trial_baseline)
         if request_id is not None:  # No automatic rollback may override the operator's choice.
             state = msgspec.structs.replace(state, unvalidated_imports=dict.fromkeys(state.unvalidated_imports))
-        if lineage_head is not None and keeps_withheld_rounds:
+        if lineage_head is not None:
             state = state.set_lineage_head(lineage, lineage_head)
         if record and record.verdict in ("healthy", "unhealthy"):
             reason = f"it restores generation {restores}, which was {record.verdict}"
@@ -95,13 +94,14 @@ async def commit_rollback(
         ledger=target.ledger,
         samples=samples,
         release_generation=release_generation,
+        weights_parent=target.manifest,
         restores=restores,
         provenance=target.manifest.provenance.add_rollback(
             target.manifest.lineage, restores, base.state.next_generation
         ),
         request_id=request_id,
     )
-    state = base.state.prepare_rollback(base, restores)
+    state = base.state.prepare_rollback(base.build_graph(), restores)
     return await replica.commit_generation(base.replace_state(state), successor)
 
 
@@ -137,22 +137,16 @@ async def load_archived_generation(
         raise InputError(message) from error
 
 
-def _find_continuing_head(base: Snapshot, target: Manifest) -> int | None:
-    """Return the head of `target`'s lineage if it has `target`'s models, or adds only withheld rounds to them."""
-    number = base.find_lineage_heads().get(target.lineage)
-    is_continued = target.number == base.state.release.released and number == base.state.lineage_heads.get(
-        target.lineage
-    )
-    if number and is_continued and base.state.get_verdict(number) == "withheld":
+def _find_withheld_head(base: Snapshot, target: Manifest) -> int | None:
+    """Return the head of `target`'s lineage if it adds withheld rounds, and no others, to `target`'s weights."""
+    state, number = base.state, base.find_lineage_heads().get(target.lineage)
+    if number is None or state.get_verdict(number) != "withheld":
+        return None
+    if target.number == state.release.released and number == state.lineage_heads.get(target.lineage):
         return number  # Each earlier rollback has checked the rounds before it, whose records may have expired.
-    pairs = {(target.tower.spec, target.hub.spec)}
-    for record in base.state.history:
-        manifest = base.manifests.get(record.generation)
-        parent = (manifest.tower.patch_base, manifest.hub.patch_base or manifest.hub.spec) if manifest else None
-        if record.verdict == "withheld" and manifest and parent in pairs:
-            pairs.add((manifest.tower.spec, manifest.hub.spec))
-    head = base.manifests.get(number or 0)
-    return number if head and (head.tower.spec, head.hub.spec) in pairs else None
+    graph = base.build_graph()
+    folds = graph.list_folds_since(graph.manifests.get(target.number, target), number)
+    return number if folds is not None and all(state.get_verdict(fold) == "withheld" for fold in folds) else None
 
 
 def _is_interrupted_stage_open(base: Snapshot) -> bool:

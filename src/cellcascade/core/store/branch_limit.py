@@ -9,7 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from cellcascade.core.polling import repeat_step
-from cellcascade.core.store.branches import has_same_deltas, list_contained_tips
+from cellcascade.core.store.branches import list_contained_tips
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.ledger import Ledger, decode_ledger
 from cellcascade.core.store.replica import Replica
@@ -66,7 +66,7 @@ async def reserve_branch(context: NodeContext, replica: Replica, lineage: int) -
     """Return whether a round of `lineage` fits the limit. If it would add a tip, an older one may leave."""
     base = replica.snapshot
     tips, parent = base.state.branch_tips, base.find_lineage_heads().get(lineage)
-    if parent is None or list_contained_tips(tips, parent, base.manifests):
+    if parent is None or list_contained_tips(tips, parent, base.build_graph()):
         return True
     while len(base.state.branch_tips) > context.fleet.release.retained_branches:
         if not await _remove_tip(context, replica, base):
@@ -107,15 +107,14 @@ def _is_delta_archived(archive: Disk, core_ledger: Ledger, delta_id: DeltaId) ->
     names = [
         (int(prefix), name) for name in archive.list_files("manifests") if (prefix := name.split(".")[0]).isdecimal()
     ]
-    blobs, covered_specs = BlobStore(archive, is_archive=True), set()
+    blobs, covered_numbers = BlobStore(archive, is_archive=True), set()
     for number, name in sorted((item for item in names if item[0] >= horizon), reverse=True):
         with contextlib.suppress(InputError, FileNotFoundError, *DECODE_ERRORS):
             manifest = msgspec.msgpack.decode(decode_signed(archive.read_file(f"manifests/{name}")).body, type=Manifest)
             if manifest.ledger:
-                is_covered = (manifest.lineage, manifest.tower.spec) in covered_specs
-                if not is_covered and delta_id in decode_ledger(blobs.read_blob(manifest.ledger), number):
+                if number not in covered_numbers and delta_id in decode_ledger(blobs.read_blob(manifest.ledger), number):
                     return True
-                covered_specs.add((manifest.lineage, manifest.tower.patch_base))
+                covered_numbers.add(manifest.weights_parent)
     if problem := describe_read_errors(blobs.read_errors.values(), "ledgers in the archive"):
         raise OSError(problem)  # One of them may contain the delta.
     return False
@@ -139,9 +138,10 @@ async def _remove_tip(context: NodeContext, replica: Replica, base: Snapshot) ->
 async def _find_removable_tip(context: NodeContext, base: Snapshot) -> tuple[int, bool] | None:
     """Return the least recently used tip that may leave, and whether this site's archive has it."""
     release, archive = base.state.release, context.archive
-    served = [base.manifests[number] for number in (release.released, release.head) if number]
+    manifests = base.build_graph().manifests
+    served = {manifests[number].weights_source for number in (release.released, release.head) if number}
     for number in base.state.branch_tips:
-        if not any(has_same_deltas(base.manifests[number], other) for other in served):
+        if manifests[number].weights_source not in served:
             name = f"manifests/{number}.{compute_manifest_hash(base.signed_manifests[number])}"
             is_archived = False
             with contextlib.suppress(OSError):  # A failing archive must not stop the rounds of other lineages.

@@ -15,7 +15,6 @@ import msgspec
 
 from cellcascade.delta.id_set import DeltaIdSet, DeltaIdSetV1, get_boot_key
 from cellcascade.delta.records import DeltaId, ReceiptEntry
-from cellcascade.storage.blob_ref import compute_blob_ref
 
 UNKNOWN_HUB = ""
 """The key of the IDs from format version 1, which named no hubs. They expire at the lowest horizon of all hubs."""
@@ -68,9 +67,6 @@ class Ledger(msgspec.Struct, frozen=True, dict=True):
         if UNKNOWN_HUB in hubs:
             hubs[UNKNOWN_HUB].raise_horizon(min(map(self.get_horizon, hub_ids), default=0))
         return Ledger(hubs)
-
-
-EMPTY_LEDGER = compute_blob_ref(msgspec.msgpack.encode(Ledger()))
 
 
 def decode_ledger(data: bytes, generation: int) -> Ledger:

@@ -84,13 +84,14 @@ class Successor:
     samples: bytes | None
     release_generation: Transition
     """Receives the state in which this generation is the unreleased head. It runs in another thread."""
-    patch_base: Manifest | None = None
+    weights_parent: Manifest | None = None
+    """The generation whose tower model and ledger this one extends or repeats. The patches apply to its models."""
     tower_patch: bytes | None = None
     hub_patch: bytes | None = None
     receipt: Receipt = field(default_factory=Receipt)
     restores: int | None = None
     provenance: Provenance | None = None
-    """By default, that of `patch_base`."""
+    """By default, that of `weights_parent`, for a learned generation."""
     request_id: str | None = None
 
 
@@ -183,7 +184,7 @@ class Replica:
         for number in base.expired_tips:  # Logged first, because the process may end just after the commit.
             self._context.log.emit_event("branch_expired", generation=number, kept=state.release.branch_tips)
         previous = self.snapshot.state
-        state = derive_verdicts(state, base.manifests, compute_max_detailed_bytes(self._context.fleet))
+        state = derive_verdicts(state, base.build_graph(), compute_max_detailed_bytes(self._context.fleet))
         record = await self._store.swap_record("state", base.record, encode_state(state))
         if record is None:
             raise ConflictError(f"another commit replaced version {base.record.version} of the core state")
@@ -265,7 +266,11 @@ class Replica:
         core_ledger = base.ledger.merge_ledger(successor.ledger).add_generation(*additions)
         receipt_data = msgspec.msgpack.encode(successor.receipt)
         ledger_data = msgspec.msgpack.encode(successor.ledger.add_generation(*additions))
-        patch_base = successor.patch_base
+        graph, origin = base.build_graph(), successor.weights_parent
+        if origin:  # A manifest from the archive may be absent from the graph.
+            origin = graph.manifests.get(origin.number, origin)
+        patch_base = origin if successor.kind == "learned" else None
+        is_other_lineage = patch_base and base.released and base.released.lineage != successor.lineage
         manifest = Manifest(
             number=number,
             parent_hash=compute_manifest_hash(base.signed_manifests[parent.number]) if parent else None,
@@ -281,6 +286,10 @@ class Replica:
             receipt=compute_blob_ref(receipt_data),
             ledger=compute_blob_ref(ledger_data),
             has_exact_ledger=True,
+            height=graph.get_max_height() + 1,
+            weights_parent=origin.weights_source if origin else 0,
+            replaces=patch_base.number if patch_base and is_other_lineage else base.state.release.released,
+            has_superset_ledger=bool(origin and (origin.has_superset_ledger or not origin.has_exact_ledger)),
             provenance=successor.provenance or (patch_base.provenance if patch_base else Provenance()),
         )
         record = ReleaseRecord(

@@ -13,11 +13,12 @@ from msgspec.structs import replace
 
 from cellcascade.config.release import ReleaseSettings
 from cellcascade.core.store import commands
-from cellcascade.core.store.ancestry import apply_rollback, trace_ancestry
+from cellcascade.core.store.ancestry import apply_rollback
 from cellcascade.core.store.branches import add_branch_tip
 from cellcascade.core.store.interface import Record
 from cellcascade.core.store.ledger import Ledger
 from cellcascade.errors import InputError
+from cellcascade.generation.graph import GenerationGraph
 from cellcascade.generation.history import ReleaseRecord, Stage, Verdict
 from cellcascade.generation.manifest import FLEET_FORMAT, Manifest, Release, Signed
 from cellcascade.generation.operator_messages import PublishRequest
@@ -195,10 +196,9 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
             inactive_validations=tuple(key for key in self.inactive_validations if key in inactive),
         )
 
-    def prepare_rollback(self, base: "Snapshot", restores: int) -> "CoreState":
+    def prepare_rollback(self, graph: GenerationGraph, restores: int) -> "CoreState":
         """Return the state with the verdicts and validations that hold if the next generation restores `restores`."""
-        manifests = base.manifests
-        ancestry = trace_ancestry(manifests, base.signed_manifests, restores)
+        manifests, ancestry = graph.manifests, graph.trace_served_history(restores)
         history, released = apply_rollback(self.history, self.released_generations, ancestry, self.next_generation)
         unvalidated = {
             key: baseline
@@ -367,6 +367,9 @@ class Snapshot:
     def ledger_ref(self) -> BlobRef | None:
         return self.state.ledger or (self.head.ledger if self.head else None)
 
+    def build_graph(self) -> GenerationGraph:
+        return GenerationGraph(self.manifests, self.signed_manifests)
+
     def replace_state(self, state: CoreState) -> "Snapshot":
         """Return a base whose successor also commits the changes in `state`."""
         return dataclasses.replace(self, state=state)
@@ -382,7 +385,7 @@ class Snapshot:
 
     def retain_branch(self, number: int) -> "Snapshot":
         """Return a base whose branch tips contain the deltas of generation `number`."""
-        return self.replace_branch_tips(add_branch_tip(self.state.branch_tips, number, self.manifests))
+        return self.replace_branch_tips(add_branch_tip(self.state.branch_tips, number, self.build_graph()))
 
     def replace_branch_tips(self, tips: Sequence[int]) -> "Snapshot":
         exact = tuple(tip for tip in tips if self.manifests[tip].has_exact_ledger)

@@ -9,6 +9,7 @@ from cellcascade.config.fleet import Fleet
 from cellcascade.core.store.etcd.tunnel import compute_transfer_time_s
 from cellcascade.core.store.state import STATE_FORMAT_VERSION, CoreState
 from cellcascade.core.store.suspicion import extend_suspects
+from cellcascade.generation.graph import GenerationGraph
 from cellcascade.generation.history import SCORED_MODELS, ReleaseRecord
 from cellcascade.generation.manifest import Manifest
 
@@ -27,11 +28,11 @@ def compute_max_detailed_bytes(fleet: Fleet) -> int:
 
 
 def derive_verdicts(
-    state: CoreState, manifests: Mapping[int, Manifest], max_detailed_bytes: int = MAX_DETAILED_HISTORY_BYTES
+    state: CoreState, graph: GenerationGraph, max_detailed_bytes: int = MAX_DETAILED_HISTORY_BYTES
 ) -> CoreState:
-    """Return `state` with the suspects, failed ancestors, verdicts and rollback target that follow from `manifests`."""
-    state = replace(state, suspect_ancestors=extend_suspects(state.suspect_ancestors, manifests))
-    state = _extend_failed_verdicts(state, manifests)
+    """Return `state` with the suspects, failed ancestors, verdicts and rollback target that follow from `graph`."""
+    state = replace(state, suspect_ancestors=extend_suspects(state.suspect_ancestors, graph.manifests))
+    state = _extend_failed_verdicts(state, graph)
     if state.release.rollback_target in state.suspect_ancestors:
         target = state.select_healthiest(state.released_generations[:-1])
         if target is not None and target not in state.suspect_ancestors and target not in state.failed_ancestors:
@@ -62,8 +63,8 @@ def _shorten_record(record: ReleaseRecord) -> ReleaseRecord:
     return replace(record, reason=record.reason[:MAX_SHORT_REASON_LENGTH], **scores)
 
 
-def _extend_failed_verdicts(state: CoreState, manifests: Mapping[int, Manifest]) -> CoreState:
-    ancestors = _find_failed_ancestors(state, manifests)
+def _extend_failed_verdicts(state: CoreState, graph: GenerationGraph) -> CoreState:
+    manifests, ancestors = graph.manifests, _find_failed_ancestors(state, graph)
     retained = {key: value for key, value in ancestors.items() if key in state.retained}
     state = replace(state, failed_ancestors=state.select_failed_imports(ancestors) | retained)
     for record in state.history:
@@ -87,14 +88,12 @@ def _extend_failed_verdicts(state: CoreState, manifests: Mapping[int, Manifest])
     return state
 
 
-def _find_failed_ancestors(state: CoreState, manifests: Mapping[int, Manifest]) -> dict[int, int]:
+def _find_failed_ancestors(state: CoreState, graph: GenerationGraph) -> dict[int, int]:
     """The entries of `state` stay valid after the manifests that connect them to their ancestors have expired."""
     verdicts = {record.generation: record.verdict for record in state.history}
-    ancestors, newest_by_lineage = dict(state.failed_ancestors), dict[int, int]()
-    for number, manifest in sorted(manifests.items()):
-        predecessor = newest_by_lineage.get(manifest.lineage, manifest.lineage)
-        parent = None if manifest.kind == "import" else manifest.restores or predecessor
-        newest_by_lineage[manifest.lineage] = number
+    ancestors = dict(state.failed_ancestors)
+    for number, manifest in graph.manifests.items():
+        parent = graph.find_verdict_source(number)
         if parent is not None and parent in ancestors:
             ancestors[number] = ancestors[parent]
         elif verdicts.get(number) == "unhealthy" or (manifest.kind, verdicts.get(number)) == ("import", "rejected"):

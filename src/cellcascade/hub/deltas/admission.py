@@ -13,7 +13,7 @@ from cellcascade.delta.records import MAX_STALENESS, Delta, Refusal, RefusalReas
 from cellcascade.delta.sample import UNKNOWN_ORIGIN, decode_sample
 from cellcascade.delta.upload import LIST_INCARNATIONS, UPLOAD_DELTA, DeltaHeader, IncarnationList
 from cellcascade.errors import DECODE_ERRORS, InputError
-from cellcascade.generation.jumps import count_generations, list_admissible_bases
+from cellcascade.generation.jumps import list_admissible_bases
 from cellcascade.generation.view import GenerationView
 from cellcascade.hub.deltas.replica import DeltaReplica
 from cellcascade.hub.deltas.store import DeltaStore
@@ -39,36 +39,32 @@ class Upload:
     data: bytearray = field(default_factory=bytearray)
 
 
-def count_commits(base_generation: int, head: int, view: GenerationView) -> int:
-    """Count the generations from `base_generation` to `head`, also across a recovery if the manifests link by hash."""
-    count = count_generations(base_generation, head, view.get_jumps())
-    last, first = view.get_manifest(base_generation), view.get_manifest(head)
-    if last is None or first is None:
-        return count
-    while last.number < head and (child := view.get_manifest(last.number + 1)):
-        last = child
-    while first.number > last.number and (parent := view.get_manifest(first.number - 1)):
-        first = parent
-    if first.number > last.number and view.is_parent(last.number, first):
-        return count_generations(base_generation, head, [(last.number, first.number)])
-    return count
+def compute_max_age(base_generation: int, head: int, view: GenerationView) -> int:
+    """Return an upper bound on the commits from `base_generation` to `head`, which only a peer may have learned."""
+    own_head = view.get_head()
+    if base_generation > own_head or view.get_manifest(base_generation) is None or view.get_manifest(own_head) is None:
+        return head - base_generation
+    return view.build_graph().count_commits(base_generation, own_head) + head - own_head
 
 
 def find_refusal_reason(base_generation: int, head: int, view: GenerationView, period_s: float) -> RefusalReason | None:
     """Return why a new delta on `base_generation` is refused, or None. Raise RetryLaterError if that is uncertain."""
-    own_head, jumps = view.get_head(), view.get_jumps()
-    own_age = count_generations(base_generation, own_head, jumps)
-    if count_generations(base_generation, head, jumps) > MAX_STALENESS:
-        if own_age <= MAX_STALENESS < count_generations(own_head, head, jumps):
-            raise RetryLaterError(f"the machine has not learned whether the numbers jumped before generation {head}")
-        return RefusalReason.STALE
-    later = [number for number in list_admissible_bases(own_head, jumps) if number > base_generation]
+    own_head, graph = view.get_head(), view.build_graph()
+    admissible = list_admissible_bases(own_head, view.get_jumps())
+    later = [number for number in admissible if number > base_generation]
+    own_age = max(len(later), graph.count_commits(base_generation, own_head))
+    if base_generation <= own_head:
+        min_age = own_age + 1 if head > own_head else own_age
+        if min_age > MAX_STALENESS or base_generation not in admissible:
+            return RefusalReason.STALE
+    if own_age + head - max(own_head, base_generation) > MAX_STALENESS:
+        raise RetryLaterError(f"the machine has not learned whether the numbers jumped before generation {head}")
     if missing := [number for number in later if view.get_manifest(number) is None]:  # One may be a rollback.
         raise RetryLaterError(f"the machine lacks the manifests of generations {missing}")
     base_manifest, released = view.get_manifest(base_generation), view.get_manifest(view.get_released())
     if not view.is_caught_up() or base_manifest is None or released is None:
         raise RetryLaterError(f"the hub has not learned generation {base_generation} and the head from the core")
-    if view.is_rolled_back(base_generation):
+    if graph.is_rolled_back(base_generation):
         return RefusalReason.ROLLED_BACK
     if base_generation < released.number and base_manifest.lineage != released.lineage:
         return RefusalReason.REPLACED
@@ -184,7 +180,7 @@ class DeltaAdmission:
 
     def _is_expired(self, header: DeltaHeader, head: int) -> bool:
         if self._store.get_missing_payload(header.id):  # A peer may be raising the horizon past a lost payload.
-            age = count_commits(header.base_generation, head, self._view)
+            age = compute_max_age(header.base_generation, head, self._view)
             return age > self._context.fleet.deltas.verdict_retention_generations
         is_unknown = self._store.verdicts.get_entry(header.id).state is DeltaState.UNKNOWN
         return is_unknown and header.base_generation < self._store.verdicts.folded.horizon

@@ -71,7 +71,6 @@ class DeltaSubmitter:
         self._inventory = Inventory(0)
         self._status = InventoryStatus()
         """The core's response to `_inventory`."""
-        self._min_generations: deque[int] = deque(maxlen=MAX_REMEMBERED_JUMP_COUNT)
         """The distinct values of `_status.min_generation`. Overflow drops the oldest."""
 
     async def run(self) -> None:
@@ -121,8 +120,6 @@ class DeltaSubmitter:
             return
         status = await self._transport.call_method(site_id, REPORT_INVENTORY, inventory)
         self._inventory, self._status = inventory, status
-        if status.min_generation not in self._min_generations:
-            self._min_generations.append(status.min_generation)
         stored.handle_known_generations(status.known, status.required)
         verdicts.raise_horizon(status.horizon)
         self._replica.min_base_generation = status.min_base_generation
@@ -210,30 +207,20 @@ class DeltaSubmitter:
         if not await self._store.flush_verdicts():
             raise RetryLaterError("the verdict table cannot be written")
         builders: dict[int, BatchBuilder] = {}
+        graph = self._view.build_graph()
 
         def add_delta(data: bytes, machine_ids: tuple[str, ...]) -> None:
             content = msgspec.msgpack.decode(data, type=Delta).content
             if (lineage := content.lineage) not in builders:
                 builders[lineage] = BatchBuilder(lineage, hub_id, fleet.learning)
             builders[lineage].add_delta(
-                data, machine_ids, self._count_generations(content.base_generation, head.number)
+                data, machine_ids, graph.count_commits(content.base_generation, head.number)
             )
 
         for delta_id in saved_ids[:MAX_BATCH_DELTA_COUNT]:
             if data := await self._store.read_copy(delta_id):
                 await asyncio.to_thread(add_delta, data, holders[delta_id])
         return list(builders.values())
-
-    def _count_generations(self, base: int, head: int) -> int:
-        """Return the staleness of a delta, without the skipped numbers that the release lists or the core has named."""
-        jumps = list(self._view.get_jumps())
-        for first in sorted(self._min_generations):
-            if base < first <= head and not any(before < first <= after for before, after in jumps):
-                last = max([base, *(after for _, after in jumps if after < first)])
-                while last + 1 < first and self._view.get_manifest(last + 1):
-                    last += 1
-                jumps.append((last, first))
-        return count_generations(base, head, jumps)
 
     async def _submit_batch(self, site_id: str, builder: BatchBuilder, horizon: int) -> None:
         batch = await asyncio.to_thread(builder.build_batch)

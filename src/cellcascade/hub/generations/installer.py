@@ -254,11 +254,13 @@ class GenerationInstaller:
         numbers |= self._retention.list_retained() | unreadable
         if (inputs := (state.release.head, numbers, unreadable)) == self._last_collection:
             return
-        oldest = state.release.head - settings.retained_patch_count
-        kept = numbers.union(list_admissible_bases(state.release.head, state.release.jumps))
+        head = state.release.head
+        kept = numbers.union(list_admissible_bases(head, state.release.jumps))
+        # The heights of the recent manifests also give the age of a delta whose base precedes a jump of numbers.
+        kept.update(sorted(number for number in manifests if number <= head)[-settings.retained_patch_count :])
         # Without its manifest, a peer's superseded generation would count as missing, and be copied again.
         kept.update(*(peer.stored for peer in state.peers.values()))
-        await self._store.prune_manifests(lambda number: number > oldest or number in kept)
+        await self._store.prune_manifests(lambda number: number > head or number in kept)
         history = [manifests[number] for number in sorted(manifests)]
         refs = [ref for entry in history for ref in (entry.tower.spec, entry.tower.patch) if ref]
         refs += [ref for entry in history if entry.number in numbers for ref in (entry.receipt, entry.ledger) if ref]

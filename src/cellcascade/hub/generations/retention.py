@@ -8,7 +8,7 @@ from collections.abc import Callable, Collection, Iterable
 from cellcascade.generation.chain import list_release_generations
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.manifest_store import ManifestStore
-from cellcascade.generation.model_fetch import ModelFetcher, list_inherited_generations
+from cellcascade.generation.model_fetch import ModelFetcher
 from cellcascade.generation.model_store import has_model, list_model_blobs
 from cellcascade.generation.transfer import download_blob
 from cellcascade.generation.waiting import SYNC_ERRORS, consume_event
@@ -240,9 +240,9 @@ class GenerationRetention:
             self._set_stored({number: lineage for number, lineage in stored.items() if number not in dropped})
 
     def _set_stored(self, lineages: dict[int, int]) -> None:
-        manifests = self._store.manifests
+        graph = self._store.build_graph()
         self._state.stored = lineages
         # An import is not always offered, so it must not hide the tip whose tower model it repeats.
-        descendants = (manifests[number] for number in lineages if manifests[number].kind != "import")
-        self._superseded = {key for item in descendants for key in list_inherited_generations(item, manifests.values())}
+        descendants = (number for number in lineages if graph.manifests[number].kind != "import")
+        self._superseded = {key for number in descendants for key in graph.list_contained(number)}
         self._context.metrics["stored_generations"] = len(lineages)

@@ -4,7 +4,7 @@ import asyncio
 
 from msgspec.structs import replace
 
-from cellcascade.generation.chain import is_parent
+from cellcascade.generation.graph import GenerationGraph
 from cellcascade.generation.jumps import Jumps
 from cellcascade.generation.load_report import LoadReport
 from cellcascade.generation.manifest import Manifest
@@ -84,11 +84,8 @@ class HubGenerationSync:
     def get_manifest(self, number: int) -> Manifest | None:
         return self._store.manifests.get(number)
 
-    def is_parent(self, number: int, child: Manifest) -> bool:
-        return is_parent(number, self._store.signed_manifests[number], child)
-
-    def is_rolled_back(self, number: int) -> bool:
-        return self._store.is_rolled_back(number)
+    def build_graph(self) -> GenerationGraph:
+        return self._store.build_graph()
 
     async def fetch_tower_spec(self, number: int) -> ModelSpec:
         manifest = self.get_manifest(number)

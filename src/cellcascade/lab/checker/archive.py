@@ -26,6 +26,7 @@ class Archive:
         self._verified: set[tuple[str, str]] = set()
         self.lost_numbers: set[int] = set()
         """The generations that a recovered core did not continue from. It may have got some of them back."""
+        self.numbers_by_hash: dict[str, int] = {}
         self.manifests = self._read_chain(violations)
         self.receipts: dict[int, Receipt] = {}
         for number, manifest in self.manifests.items():
@@ -78,6 +79,7 @@ class Archive:
         names = [name for name in self._roots if name.startswith("manifests/")]
         records = [decode_signed((self._roots[name] / name).read_bytes()) for name in names]
         by_hash = {compute_manifest_hash(item): msgspec.msgpack.decode(item.body, type=Manifest) for item in records}
+        self.numbers_by_hash = {key: manifest.number for key, manifest in by_hash.items()}
         manifests: dict[int, Manifest] = {}
         for manifest in sorted(by_hash.values(), key=lambda manifest: manifest.number):
             if manifests.setdefault(manifest.number, manifest) is not manifest:

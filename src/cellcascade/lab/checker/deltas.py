@@ -152,7 +152,7 @@ class DeltaChecker:
         """
         index, manifests = self._history.index, self._history.archive.manifests.values()
         numbers = {event.generation for event in index.get_events("head_learned")}
-        hashes = {compute_blob_ref(msgspec.msgpack.encode(item)).sha256: item.number for item in manifests}
+        hashes = self._history.archive.numbers_by_hash
         numbers |= {hashes[item.parent_hash] for item in manifests if item.parent_hash in hashes}
         for number in sorted({event.generation for event in index.get_events("commit_started")}, reverse=True):
             if number + 1 in numbers:

@@ -191,7 +191,8 @@ class TowerGenerationState:
         return sorted(filter(self._is_in_effect, {*bounds, *rollbacks}), reverse=True)
 
     def _is_in_effect(self, number: int) -> bool:
-        return number < self._get_released() and self._is_linked(number) and not self._chain.is_rolled_back(number)
+        is_earlier = number < self._get_released() and self._is_linked(number)
+        return is_earlier and not self._chain.build_graph().is_rolled_back(number)
 
     def _find_fallback(self) -> int | None:
         """Return the newest candidate that is permitted and ready, once the disk has refused a target."""

@@ -99,7 +99,9 @@ class ScriptedCore:
             canary=number if canary_rank_limit else None,
             canary_rank_limit=canary_rank_limit,
             min_generation=self.min_generation,
-            rollback_target=None if self.chain.is_rolled_back(previous.released) else previous.released or None,
+            rollback_target=None
+            if self.chain.build_graph().is_rolled_back(previous.released)
+            else previous.released or None,
         )
         self.signed_release = sign_record(self.release, KEYRING)
         self.release_changed.notify_waiters()

@@ -49,7 +49,7 @@ def test_a_manifest_signature_is_invalid_for_a_release(core_chain):
 
 
 def test_a_rollback_discards_the_generations_between(core_chain):
-    assert [number for number in range(1, 6) if core_chain.is_rolled_back(number)] == [2, 3]
+    assert [number for number in range(1, 6) if core_chain.build_graph().is_rolled_back(number)] == [2, 3]
 
 
 @given(st.binary() | st.builds(Signed, st.binary(), st.binary()).map(msgspec.msgpack.encode))

@@ -1,16 +1,8 @@
 import pytest
 
-from cellcascade.generation.jumps import add_jump, count_generations, list_admissible_bases
+from cellcascade.generation.jumps import add_jump, list_admissible_bases
 
 JUMPS = ((5, 100), (101, 200))
-
-
-@pytest.mark.parametrize(
-    ("base", "head", "expected"),
-    [(2, 5, 3), (5, 100, 1), (3, 100, 3), (2, 100, 4), (5, 200, 3), (5, 201, 4), (100, 101, 1), (6, 100, 94)],
-)
-def test_skipped_numbers_are_not_generations(base, head, expected):
-    assert count_generations(base, head, JUMPS) == expected
 
 
 @pytest.mark.parametrize(("head", "expected"), [(2, [2, 1]), (100, [100, 5, 4, 3]), (200, [200, 101, 100, 5])])

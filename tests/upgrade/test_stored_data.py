@@ -32,7 +32,7 @@ def check_decisions(fleet, expected, source):
 
 async def check_core(client, expected):
     generations = await client.list_generations()
-    # A core that notices that its watermark is a copy recovers, which repeats the released generation.
+    # A recovery after the machine's reboot may repeat the released generation.
     if generations[0].manifest.restores == expected["generations"][0]["number"]:
         assert generations.pop(0).manifest.content_hash == expected["generations"][0]["content_hash"]
     for actual, stored in zip(generations, expected["generations"], strict=True):
@@ -55,6 +55,8 @@ def test_a_fleet_continues_from_the_data_of_an_earlier_release(tmp_path, version
     with tarfile.open(Path(__file__).with_name(f"{version}.tar.xz")) as archive:
         archive.extraction_filter = getattr(tarfile, "data_filter", None)
         archive.extractall(tmp_path)
+    for path in tmp_path.rglob("*.origin"):  # It reveals that the watermark is a copy, which an upgrade does not make.
+        path.unlink()
     expected = json.loads((tmp_path / store / "expected.json").read_text())
     with LocalFleet(tmp_path / store) as fleet:
         with fleet.edit_fleet_file() as document:

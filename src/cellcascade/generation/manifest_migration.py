@@ -43,7 +43,9 @@ def _infer_heights(old: Sequence[Manifest], hashes: Mapping[int, str]) -> dict[i
     heights_by_hash: dict[str | None, int] = {}
     skipped_count = 0
     for manifest in reversed(old):
-        height = heights[manifest.number] = heights_by_hash.get(hashes[manifest.number], manifest.number + skipped_count)
+        height = heights[manifest.number] = heights_by_hash.get(
+            hashes[manifest.number], manifest.number + skipped_count
+        )
         heights_by_hash[manifest.parent_hash], skipped_count = height - 1, height - manifest.number
     return heights
 

@@ -2,22 +2,20 @@
 
 import contextlib
 import errno
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
-
-import msgspec
 
 from cellcascade.background.jobs import run_job
 from cellcascade.background.objects import BackgroundObject
 from cellcascade.errors import InputError
-from cellcascade.generation.manifest import Manifest, ModelRef
+from cellcascade.generation.manifest import ModelRef
 from cellcascade.generation.messages import BlobRequest
 from cellcascade.generation.model_patch import ModelPatcher, add_patch_chunk, finish_patching
 from cellcascade.generation.model_store import list_model_blobs, load_spec
 from cellcascade.generation.transfer import BlobUnavailableError, ChunkSource, download_blob
 from cellcascade.model.spec import Model
 from cellcascade.node.context import NodeContext
-from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
+from cellcascade.storage.blob_ref import BlobRef
 from cellcascade.storage.blob_store import BlobStore, MissingBlobError
 
 

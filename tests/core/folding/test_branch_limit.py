@@ -132,7 +132,7 @@ async def test_state_with_the_most_records_and_classes_keeps_its_accuracies_with
     record = replace(snapshot.state.history[0], reason="x" * 1000, **{f"{key}_scores": scores for key in SCORED_MODELS})
     history = tuple(replace(record, generation=number) for number in range(1, 601))
 
-    state = derive_verdicts(replace(snapshot.state, history=history), snapshot.manifests)
+    state = derive_verdicts(replace(snapshot.state, history=history), snapshot.build_graph())
 
     assert len(msgspec.msgpack.encode(state)) < 600_000 and state.history[-1] == history[-1]
     assert {item.summarize_quality()["hub"].accuracy for item in state.history} == {0.5}

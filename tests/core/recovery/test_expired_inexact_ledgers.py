@@ -21,14 +21,7 @@ async def roll_back_to_first_generation(core, is_automatic):
     return core.get_snapshot().manifests[number]
 
 
-class LostDeltaError(Exception):
-    pass
-
-
-HIDDEN_GAP = pytest.mark.xfail(strict=True, raises=LostDeltaError, reason="a manifest does not name a fold's parent")
-
-
-@pytest.mark.parametrize("is_automatic", [False, pytest.param(True, marks=HIDDEN_GAP)])
+@pytest.mark.parametrize("is_automatic", [False, True])
 @run_on_core(core_ids=("east",), retained_generations=2)
 async def test_ledger_proves_no_second_fold_after_the_manifest_of_its_source_has_expired(
     core, monkeypatch, is_automatic
@@ -55,6 +48,5 @@ async def test_ledger_proves_no_second_fold_after_the_manifest_of_its_source_has
     recovered = replace(base.state, min_generation=100)
     lost = replace(recovered, retained=(tip,)).update_release(branch_tips=(tip,))
 
-    if await find_duplicate_generations(replica, base.replace_state(lost), [holder]):
-        raise LostDeltaError(f"generation {holder} has the only copy of a delta, but counts as a duplicate")
+    assert not await find_duplicate_generations(replica, base.replace_state(lost), [holder])
     assert await drop_duplicate_branch(replica, base.replace_state(recovered)) is None

@@ -9,7 +9,8 @@ from cellcascade.admin.backup import restore_backup, write_backup
 from cellcascade.core.release import importer
 from cellcascade.core.store import replica
 from cellcascade.core.store.branches import add_branch_tip, list_contained_tips
-from cellcascade.core.store.ledger import EMPTY_LEDGER, decode_ledger
+from cellcascade.core.store.ledger import decode_ledger
+from cellcascade.generation.manifest import EMPTY_LEDGER
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.lab.simulation.disk import VirtualDisk
 from tests.core.recovery.test_core_loss import restore_disks, upload_delta
@@ -58,11 +59,11 @@ async def test_deltas_outlast_two_core_losses_after_an_import_of_a_hub_model(cor
 async def test_import_with_deltas_becomes_a_tip_only_if_no_tip_has_them(core):
     await core.fold_deltas(build_delta(0))
     number = await publish_hub_model(core)
-    manifests = core.get_snapshot().manifests
+    graph = core.get_snapshot().build_graph()
 
-    assert add_branch_tip([], number, manifests) == (number,)
-    assert add_branch_tip([2], number, manifests) == (2,)
-    assert add_branch_tip([number], 2, manifests) == (number,)
+    assert add_branch_tip([], number, graph) == (number,)
+    assert add_branch_tip([2], number, graph) == (2,)
+    assert add_branch_tip([number], 2, graph) == (number,)
 
 
 @pytest.mark.parametrize("is_rolled_back", [False, True], ids=["inherited ledger", "empty ledger, rolled back"])
@@ -123,13 +124,13 @@ async def test_fold_into_an_import_with_an_empty_ledger_replaces_no_tip(core, mo
     lineage = await publish_hub_model(core)
     snapshot = core.get_snapshot()
     assert snapshot.head.ledger == EMPTY_LEDGER
-    assert not list_contained_tips([2], lineage, snapshot.manifests)
+    assert not list_contained_tips([2], lineage, snapshot.build_graph())
 
     for sequence in (1, 2):
         await core.fold_deltas(build_delta(sequence, lineage))
 
     snapshot = core.get_snapshot()
-    assert snapshot.state.branch_tips == add_branch_tip([lineage + 2], 2, snapshot.manifests) == (2, lineage + 2)
+    assert snapshot.state.branch_tips == add_branch_tip([lineage + 2], 2, snapshot.build_graph()) == (2, lineage + 2)
     await lose_core_disks(core)
     assert list_containing_tips(core, delta) == [2]
 

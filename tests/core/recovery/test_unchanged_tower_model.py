@@ -56,7 +56,7 @@ async def test_branch_before_a_rollback_outlasts_a_core_loss(core):
     deltas = [await fold_zero_update(core, sequence) for sequence in range(3)]
     assert core.get_snapshot().state.branch_tips == (4,)
     lineage = await core.client.roll_back(2)
-    assert list_contained_tips([4], lineage, core.get_snapshot().manifests) == []
+    assert list_contained_tips([4], lineage, core.get_snapshot().build_graph()) == []
     for sequence in (3, 4):
         deltas.append(await fold_zero_update(core, sequence, lineage))
     assert core.get_snapshot().state.branch_tips == (4, lineage + 2)
@@ -77,10 +77,7 @@ async def test_withheld_rounds_that_change_neither_model_leave_one_tip(core):
     assert state.branch_tips == (8,)
 
 
-LOOKS_WITHHELD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its manifest equals a withheld round's")
-
-
-@pytest.mark.parametrize("is_hub_model_changed", [pytest.param(False, marks=LOOKS_WITHHELD), True])
+@pytest.mark.parametrize("is_hub_model_changed", [False, True])
 @run_on_core(run_simulated_hub, core_ids=("east",))
 async def test_rejected_round_stays_a_tip(core, monkeypatch, is_hub_model_changed):
     fold_batches = round_committer.fold_batches

@@ -68,7 +68,7 @@ async def test_undone_rollback_discards_nothing(core):
     snapshot, chain = core.get_snapshot(), ManifestChain(copy.copy(KEYRING))
     for signed in snapshot.signed_manifests.values():
         chain.add_manifest(signed)
-    assert [number for number in chain.manifests if chain.is_rolled_back(number)] == [4]
+    assert [number for number in chain.manifests if chain.build_graph().is_rolled_back(number)] == [4]
     assert list(map(snapshot.state.get_verdict, (2, 3, 4, 5))) == ["healthy", "healthy", "rolled_back", "healthy"]
     for expected in (2, 1):
         await core.client.roll_back()

@@ -15,6 +15,7 @@ from cellcascade.delta.content import build_delta_content
 from cellcascade.delta.messages import OFFER_BATCH, REPORT_INVENTORY, SUBMIT_BATCH, InventoryStatus, Overlap
 from cellcascade.delta.records import Batch, Delta, DeltaId
 from cellcascade.delta.upload import UPLOAD_DELTA, DeltaHeader
+from cellcascade.generation.graph import GenerationGraph
 from cellcascade.hub.deltas.service import DeltaService
 from cellcascade.lab.simulation.loop import VirtualLoop
 from cellcascade.lab.simulation.network import VirtualNetwork
@@ -51,6 +52,7 @@ class StubView:
         self.rolled_back = set()
         self.imports = [1]
         self.jumps = ()
+        self.unlisted_jumps = ()
         self.missing_manifests = set()
         self.is_head_canary = False
 
@@ -92,13 +94,21 @@ class StubView:
     def get_manifest(self, number):
         if not 1 <= number <= self.head or number in self.missing_manifests:
             return None
-        return SimpleNamespace(number=number, lineage=max(other for other in self.imports if other <= number))
+        height = number - sum(
+            first - last - 1 for last, first in (*self.jumps, *self.unlisted_jumps) if first <= number
+        )
+        return SimpleNamespace(
+            number=number, lineage=max(other for other in self.imports if other <= number), height=height
+        )
 
-    def is_parent(self, number, child):
-        return number == child.number - 1
+    def build_graph(self):
+        numbers = (number for number in range(1, self.head + 1) if self._is_committed(number))
+        graph = GenerationGraph({item.number: item for item in map(self.get_manifest, numbers) if item}, {})
+        graph.is_rolled_back = self.rolled_back.__contains__
+        return graph
 
-    def is_rolled_back(self, number):
-        return number in self.rolled_back
+    def _is_committed(self, number):
+        return not any(last < number < first for last, first in (*self.jumps, *self.unlisted_jumps))
 
     async def fetch_tower_spec(self, number):
         return SPEC

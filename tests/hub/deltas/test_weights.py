@@ -5,31 +5,27 @@ import asyncio
 import pytest
 
 from cellcascade.delta.merge import compute_weight
-from cellcascade.delta.messages import InventoryStatus
-from tests.hub.deltas import delta_cluster
 from tests.hub.deltas.delta_cluster import PERIOD_S, build_chunk, run_on_cluster
 
 
 @pytest.mark.parametrize(
-    ("numbers", "jumps", "min_generation"),
+    ("numbers", "jumps", "unlisted_jumps"),
     [
-        pytest.param([100], ((10, 100),), 100, id="listed"),
-        pytest.param([11, 100], (), 100, id="unlisted"),
-        pytest.param([100], ((10, 100), (100, 200)), 200, id="listed_then_pending"),
-        pytest.param([100, 101, 200], ((10, 100), (101, 200)), 200, id="both_listed"),
-        pytest.param([100, 101, 200], ((10, 100),), 200, id="listed_then_unlisted"),
+        pytest.param([100], ((10, 100),), (), id="listed"),
+        pytest.param([11, 100], (), ((11, 100),), id="unlisted"),
+        pytest.param([100], ((10, 100), (100, 200)), (), id="listed_then_pending"),
+        pytest.param([100, 101, 200], ((10, 100), (101, 200)), (), id="both_listed"),
+        pytest.param([100, 101, 200], ((10, 100),), ((101, 200),), id="listed_then_unlisted"),
     ],
 )
+@pytest.mark.parametrize("has_base_manifest", [True, False])
 @run_on_cluster
-async def test_skipped_numbers_do_not_lower_the_weight(cluster, monkeypatch, numbers, jumps, min_generation):
-    def build_status(horizon, required):
-        return InventoryStatus(horizon, required=required, min_generation=min_generation)
-
+async def test_skipped_numbers_do_not_lower_the_weight(cluster, numbers, jumps, unlisted_jumps, has_base_manifest):
     await cluster.send_chunk("a", build_chunk(10))
-    monkeypatch.setattr(delta_cluster, "InventoryStatus", build_status)
     for view in cluster.views.values():
-        view.head, view.jumps, view.stored_generation = numbers[-1], jumps, 10
-        view.missing_manifests = set(range(11, view.head)).difference(numbers)
+        view.head, view.jumps, view.unlisted_jumps = numbers[-1], jumps, unlisted_jumps
+        view.stored_generation = 10 if has_base_manifest else 9
+        view.missing_manifests = set(range(10 + has_base_manifest, view.head)).difference(numbers)
     await asyncio.sleep(PERIOD_S)
 
     (entry,) = cluster.batches[0].entries

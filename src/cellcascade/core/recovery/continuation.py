@@ -1,6 +1,6 @@
 """Continues from the release that has the operator's newest command, whether a hub, a backup or an old disk held it."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
@@ -10,9 +10,9 @@ from cellcascade.core.store import commands
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.state import CoreState, Snapshot
 from cellcascade.core.store.suspicion import list_unknown_validations, merge_suspects
-from cellcascade.generation.history import Verdict
-from cellcascade.generation.manifest import Manifest, Release
 from cellcascade.generation.graph import GenerationGraph
+from cellcascade.generation.history import Verdict
+from cellcascade.generation.manifest import Release
 from cellcascade.generation.recovery_record import RecoveryRecord
 from cellcascade.node.context import NodeContext
 

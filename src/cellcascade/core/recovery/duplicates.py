@@ -74,10 +74,7 @@ async def drop_duplicate_branch(replica: Replica, base: Snapshot) -> Snapshot | 
     used = {release.head, release.released, release.rollback_target, state.trial_baseline, *release.pinned}
     used.update(state.unvalidated_imports.values())
     tips = release.branch_tips
-    ancestors = {
-        key: {key, *graph.list_contained(key)}
-        for key in manifests.keys() & {*used, *state.branch_tips}
-    }
+    ancestors = {key: {key, *graph.list_contained(key)} for key in manifests.keys() & {*used, *state.branch_tips}}
     ledgers: dict[int, Ledger] = {}
     for tip in (tip for tip in tips if tip < state.min_generation and len(tips) > 1):
         shared = {key for other in state.branch_tips if other != tip for key in ancestors[other]}

@@ -8,10 +8,10 @@ import msgspec
 
 from cellcascade.core.recovery.hub_reports import list_majority_hubs
 from cellcascade.core.store.hub_source import MAX_CONCURRENT_HUBS, HubSource, compute_read_rate, interleave_hubs
-from cellcascade.core.store.ledger import EMPTY_LEDGER, Ledger
+from cellcascade.core.store.ledger import Ledger
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.replicated_blobs import Proposal, list_audit_blobs, list_essential_blobs, list_peer_ids
-from cellcascade.generation.manifest import Manifest, Signed
+from cellcascade.generation.manifest import EMPTY_LEDGER, Manifest, Signed
 from cellcascade.generation.messages import READ_BLOB, READ_MANIFESTS, BlobRequest, ManifestRequest
 from cellcascade.generation.signing import verify_record
 from cellcascade.generation.transfer import UnreadableCopyError, download_blob

@@ -169,4 +169,4 @@ def _is_known(snapshot: Snapshot, number: int) -> bool:
     if snapshot.state.has_retained(number):
         return True
     tips = snapshot.state.branch_tips
-    return number in snapshot.manifests and number not in add_branch_tip(tips, number, snapshot.manifests)
+    return number in snapshot.manifests and number not in add_branch_tip(tips, number, snapshot.build_graph())

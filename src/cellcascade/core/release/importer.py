@@ -13,7 +13,7 @@ from cellcascade.config.learning import LearningSettings
 from cellcascade.core.release.releaser import Releaser
 from cellcascade.core.release.trusted_rows import read_trusted_rows
 from cellcascade.core.store.leadership import Leadership
-from cellcascade.core.store.ledger import EMPTY_LEDGER, Ledger
+from cellcascade.core.store.ledger import Ledger
 from cellcascade.core.store.replica import ConflictError, Replica, Successor, Transition
 from cellcascade.core.store.replicated_blobs import Proposal
 from cellcascade.core.store.state import RESUMED_REQUEST_PREFIX, CoreState, QueuedImport, Snapshot
@@ -21,7 +21,7 @@ from cellcascade.core.validation.child_process import ResultT, run_in_child
 from cellcascade.core.validation.import_precision import validate_import_precision
 from cellcascade.core.validation.model_checks import validate_import
 from cellcascade.errors import InputError
-from cellcascade.generation.manifest import Manifest
+from cellcascade.generation.manifest import EMPTY_LEDGER, Manifest
 from cellcascade.generation.model_store import load_model
 from cellcascade.generation.operator_messages import PUBLISH, PublishProgress, PublishRequest
 from cellcascade.generation.schema_fetch import compute_schema_hash, read_schema
@@ -214,7 +214,7 @@ class Importer:
         inputs = pair, current, samples, self._context.fleet.learning, trusted_rows, request.skip_validation
         is_validated, gates = await asyncio.to_thread(lambda: self._evaluate_models(_validate_pair, *inputs))
         pair = dataclasses.replace(pair, gates=gates)
-        ledger = await self._read_inherited_ledger(base, pair)
+        repeated, ledger = await self._read_inherited_ledger(base, pair)
         lineage = base.state.next_generation
         if base.released is None or request.skip_canary:
             transition: Transition = partial(CoreState.release_head, lineage=lineage)
@@ -226,6 +226,7 @@ class Importer:
             cause=f"publish{options} by {operator_id}",
             lineage=lineage,
             pair=pair,
+            weights_parent=repeated,
             ledger=ledger,
             samples=samples,
             release_generation=transition,
@@ -239,15 +240,15 @@ class Importer:
             state = replace(state, unvalidated_imports=state.unvalidated_imports | {state.next_generation: baseline})
         await self._replica.commit_generation(base.replace_state(state), successor)
 
-    async def _read_inherited_ledger(self, base: Snapshot, pair: ModelPair) -> Ledger:
-        """Return the ledger of a generation that `pair` repeats, or an empty one if no core node holds any."""
+    async def _read_inherited_ledger(self, base: Snapshot, pair: ModelPair) -> tuple[Manifest | None, Ledger]:
+        """Return a generation that `pair` repeats and its ledger, or an empty ledger if no core node holds any."""
         for manifest in _list_repeated_generations(base, pair):
             try:
-                return await self._replica.read_ledger(base, manifest)
+                return manifest, await self._replica.read_ledger(base, manifest)
             except CallError as error:
                 if not self._replica.blobs.is_loss(error):
                     raise
-        return Ledger()
+        return None, Ledger()
 
 
 def _validate_pair(

@@ -112,7 +112,9 @@ def _is_delta_archived(archive: Disk, core_ledger: Ledger, delta_id: DeltaId) ->
         with contextlib.suppress(InputError, FileNotFoundError, *DECODE_ERRORS):
             manifest = msgspec.msgpack.decode(decode_signed(archive.read_file(f"manifests/{name}")).body, type=Manifest)
             if manifest.ledger:
-                if number not in covered_numbers and delta_id in decode_ledger(blobs.read_blob(manifest.ledger), number):
+                if number not in covered_numbers and delta_id in decode_ledger(
+                    blobs.read_blob(manifest.ledger), number
+                ):
                     return True
                 covered_numbers.add(manifest.weights_parent)
     if problem := describe_read_errors(blobs.read_errors.values(), "ledgers in the archive"):

@@ -1,6 +1,5 @@
 """Completes a state for its commit: derives verdicts and the release, and bounds its size. This module does no I/O."""
 
-from collections.abc import Mapping
 
 import msgspec
 from msgspec.structs import replace
@@ -11,7 +10,6 @@ from cellcascade.core.store.state import STATE_FORMAT_VERSION, CoreState
 from cellcascade.core.store.suspicion import extend_suspects
 from cellcascade.generation.graph import GenerationGraph
 from cellcascade.generation.history import SCORED_MODELS, ReleaseRecord
-from cellcascade.generation.manifest import Manifest
 
 MAX_DETAILED_HISTORY_BYTES = 128 << 10
 """Older records are shortened. A commit sends the old and the new state to etcd, whose limit is 1.5 MiB."""

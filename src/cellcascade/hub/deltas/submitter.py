@@ -23,7 +23,6 @@ from cellcascade.delta.messages import (
     Overlap,
 )
 from cellcascade.delta.records import Delta, DeltaId, Refusal
-from cellcascade.generation.jumps import count_generations
 from cellcascade.generation.view import GenerationView
 from cellcascade.hub.deltas.replica import DeltaReplica
 from cellcascade.hub.deltas.store import DeltaStore
@@ -35,7 +34,6 @@ from cellcascade.node.intervals import sleep_interval
 from cellcascade.node.log import FailureLog
 from cellcascade.storage.blob_ref import compute_blob_ref
 
-MAX_REMEMBERED_JUMP_COUNT = 32
 MAX_UNSENT_REFUSAL_COUNT = 4096
 MIN_DEFAULT_TAKEOVER_DELAY_S = 15.0
 MIN_NEW_OFFER_INTERVAL_S = 9.0
@@ -213,9 +211,7 @@ class DeltaSubmitter:
             content = msgspec.msgpack.decode(data, type=Delta).content
             if (lineage := content.lineage) not in builders:
                 builders[lineage] = BatchBuilder(lineage, hub_id, fleet.learning)
-            builders[lineage].add_delta(
-                data, machine_ids, graph.count_commits(content.base_generation, head.number)
-            )
+            builders[lineage].add_delta(data, machine_ids, graph.count_commits(content.base_generation, head.number))
 
         for delta_id in saved_ids[:MAX_BATCH_DELTA_COUNT]:
             if data := await self._store.read_copy(delta_id):

@@ -5,8 +5,6 @@ from collections import defaultdict
 from collections.abc import Mapping
 from itertools import combinations, pairwise
 
-import msgspec
-
 from cellcascade.core.recovery.numbering import MIN_SKIPPED_GENERATIONS
 from cellcascade.delta.codec import parse_update
 from cellcascade.delta.fixed_point import compute_block_units
@@ -18,7 +16,6 @@ from cellcascade.generation.manifest import Manifest
 from cellcascade.lab.checker.events import DELAYING_FAULTS, Event
 from cellcascade.lab.checker.history import History, get_clock_tolerance_s
 from cellcascade.model.spec import ModelSpec
-from cellcascade.storage.blob_ref import compute_blob_ref
 
 PROMISED_MAX_STALENESS = 3
 PEER_QUERY_S = 1.0

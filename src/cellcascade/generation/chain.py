@@ -1,6 +1,5 @@
 """The verified manifests that a node holds. This module does no I/O."""
 
-
 from cellcascade.errors import InputError
 from cellcascade.generation.graph import GenerationGraph
 from cellcascade.generation.manifest import Manifest, Release, Signed

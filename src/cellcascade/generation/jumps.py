@@ -1,6 +1,5 @@
 """Lists the newest generations across jumps of their numbers. This module does no I/O."""
 
-
 from cellcascade.delta.records import MAX_STALENESS
 
 Jumps = tuple[tuple[int, int], ...]

@@ -104,6 +104,7 @@ async def test_state_of_format_version_1_keeps_its_generations_and_lineages(core
     for core_id in CORE_IDS:
         core.nodes[core_id].process.kill()
         core.nodes[core_id].restart()
+    await asyncio.sleep(3)  # The first commit needs the report of each core node's version.
 
     await core.fold_deltas(build_delta(0))
     await core.wait_for_head(4)

@@ -1,6 +1,5 @@
 """Completes a state for its commit: derives verdicts and the release, and bounds its size. This module does no I/O."""
 
-
 import msgspec
 from msgspec.structs import replace
 

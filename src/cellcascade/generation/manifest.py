@@ -76,6 +76,13 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
         return hashlib.sha256(msgspec.msgpack.encode((self.tower.spec, self.hub.spec, gates))).hexdigest()
 
 
+class TrustedSchemaRef(msgspec.Struct, frozen=True, array_like=True):
+    """What the columns and the labels of the trusted rows mean, with the names that later releases have added."""
+
+    rows_sha256: Sha256
+    schema: BlobRef
+
+
 class Release(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     """Which generations towers should run. The release with the highest `sequence` is current."""
 
@@ -111,6 +118,9 @@ class Release(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     """The numbers on both sides of the last jumps that skipped no generation of any hub. Release 0.4 ignores it."""
     fleet_format: int = 1
     """The newest FLEET_FORMAT that all connected nodes have reported. Later formats must not be written yet."""
+    revocations_version: int = 0
+    """The newest settings version whose revocations a push has confirmed."""
+    validation_schema: TrustedSchemaRef | None = None
 
     def list_required_generations(self) -> list[int]:
         """Return the generations that a hub must store before it deletes the deltas that were folded so far."""

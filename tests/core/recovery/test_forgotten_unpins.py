@@ -13,7 +13,12 @@ from tests.core.recovery.test_core_loss import copy_disks
 from tests.core.support import build_pair
 from tests.core.virtual_core import run_on_core
 
-UNPIN_COUNT = commands.MAX_UNPINNED_SUBJECT_COUNT + 2
+UNPIN_COUNT = 18
+
+
+@pytest.fixture(autouse=True)
+def forget_early(monkeypatch):
+    monkeypatch.setattr(commands, "MAX_UNPINNED_SUBJECT_COUNT", UNPIN_COUNT - 2)
 
 
 @pytest.mark.parametrize("medium", ["old_disk", "backup"])
@@ -53,7 +58,6 @@ def test_merge_tells_a_lost_pin_from_one_that_a_later_recovery_has_unpinned():
     assert not commands.has_newer_command(seen.release, state.release)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-forgotten-unpin.md")
 def test_pin_from_before_many_recoveries_does_not_return():
     old = set_pinned(CoreState(), 1, True)
     state = set_pinned(old, 1, False)

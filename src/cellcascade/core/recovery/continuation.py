@@ -22,8 +22,12 @@ _LOST_REASON = "the core lost its state, and with it the result of the trial"
 def adopt_commands(state: CoreState, own: Release, others: Sequence[Release]) -> CoreState:
     """Return `state` with the newest pause, validation set and pins of `own`, its release, and `others`."""
     merged = commands.merge_commands(own, others)
-    release = replace(state.release, pinned=merged.pinned, recovery=merged.recovery)
-    return replace(state, release=release, paused=merged.paused, validation_rows=merged.validation_rows)
+    fields = {
+        name: getattr(merged, name) for name in ("pinned", "recovery", "revocations_version", "validation_schema")
+    }
+    return replace(
+        state, release=replace(state.release, **fields), paused=merged.paused, validation_rows=merged.validation_rows
+    )
 
 
 def find_interrupted_import(base: Snapshot, newest: Release, released: int) -> int | None:

@@ -125,6 +125,8 @@ class HubRecovery:
                 released=released,
                 pinned=release.pinned,
                 recovery=release.recovery,
+                revocations_version=release.revocations_version,
+                validation_schema=release.validation_schema,
                 fleet_format=newest.fleet_format,
             ),
             retained=(),

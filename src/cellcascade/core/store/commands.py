@@ -15,11 +15,15 @@ MODELS = "models"
 """The subject of `publish` and `rollback`."""
 PAUSE = "pause"
 VALIDATION = "validation"
+VALIDATION_SCHEMA = "validation schema"
+"""The core commits it when a release adds names to the columns of the trusted rows."""
+REVOCATIONS = "revocations"
 MAX_RELEASES_PER_GENERATION = 1000
-MAX_UNPINNED_SUBJECT_COUNT = 16
+MAX_UNPINNED_SUBJECT_COUNT = 256
+"""Every tower downloads the release. The ranges below stand for older `unpin` commands."""
+_PIN_PREFIX = "pin "
 _OTHER_SUBJECTS = "*"
 """A release up to 0.3 names no subjects, so each of its commands counts as committed at its own sequence."""
-MAX_PIN_RANGE_COUNT = 8
 _PIN_RANGE_PREFIX = "pins after "
 """With a sequence and its value, a range of sequences all of whose `pin` commands the release has seen."""
 _FORGOTTEN_UNPINS = "forgotten unpins"
@@ -27,7 +31,7 @@ _FORGOTTEN_UNPINS = "forgotten unpins"
 
 
 def format_pin_subject(generation: int) -> str:
-    return f"pin {generation}"
+    return f"{_PIN_PREFIX}{generation}"
 
 
 def get_command_sequences(release: Release) -> dict[str, int]:
@@ -47,17 +51,14 @@ def migrate_release(release: Release) -> Release:
 def record_command(release: Release, subject: str, min_generation: int) -> Release:
     """Return `release` with a command on `subject` that its successor commits, in a state with `min_generation`."""
     subjects = [subject]
-    if subject not in (MODELS, PAUSE, VALIDATION):  # The core has lost no commit since its last skip.
+    if subject.startswith(_PIN_PREFIX):  # The core has lost no commit since its last skip.
         subjects.append(f"{_PIN_RANGE_PREFIX}{min_generation * MAX_RELEASES_PER_GENERATION * (min_generation > 1)}")
     return _replace_sequences(release, get_command_sequences(release) | dict.fromkeys(subjects, release.sequence + 1))
 
 
 def has_newer_command(release: Release, other: Release) -> bool:
-    """Return whether a command in `release` would change the models, pause, validation set or pins of `other`."""
-    merged = merge_commands(other, [release])
-    is_changed = (merged.paused, merged.validation_rows) != (other.paused, other.validation_rows)
-    has_newer_models = get_command_sequence(release, MODELS) > get_command_sequence(other, MODELS)
-    return is_changed or has_newer_models or merged.pinned != other.pinned
+    """Return whether `release` has a command that `other` has neither applied nor replaced with a later one."""
+    return merge_commands(other, [release]) != merge_commands(other, [])
 
 
 def protect_recent_commands(own: Release, others: Iterable[Release]) -> Release:
@@ -75,26 +76,36 @@ def protect_recent_commands(own: Release, others: Iterable[Release]) -> Release:
 
 
 def merge_commands(own: Release, others: Sequence[Release]) -> Release:
-    """Return `own` with the newest pause, validation set and pins, and the newest sequence for each subject."""
-    releases = [own, *others]
+    """Return `own` with the effect and the sequence of the newest command on each subject.
+
+    MODELS gets only its sequence. The result does not depend on the order of the inputs, or on their repetition.
+    """
+    releases = [(release, get_command_sequences(release)) for release in (own, *others)]
+    subjects = {subject for _, sequences in releases for subject in sequences}
+    subjects.update(format_pin_subject(number) for release, _ in releases for number in release.pinned)
+
+    def select_newest(subject: str) -> tuple[int, list[Release]]:
+        items = [(sequences.get(subject, sequences[_OTHER_SUBJECTS]), release) for release, sequences in releases]
+        newest = max(sequence for sequence, _ in items)
+        return newest, [release for sequence, release in items if sequence == newest]
 
     def select_release(subject: str) -> Release:
-        return max(releases, key=lambda release: get_command_sequence(release, subject))
+        return select_newest(subject)[1][0]
 
     def is_pinned(number: int) -> bool:
-        newest = select_release(subject := format_pin_subject(number))
-        sequence = get_command_sequence(newest, subject)
-        return number in newest.pinned and not any(_has_forgotten_unpin(item, number, sequence) for item in releases)
+        sequence, newest = select_newest(format_pin_subject(number))
+        is_unpinned = any(_has_forgotten_unpin(release, number, sequence) for release, _ in releases)
+        return not is_unpinned and all(number in release.pinned for release in newest)
 
-    numbers = sorted({number for release in releases for number in release.pinned})
-    subjects = {subject for release in releases for subject in get_command_sequences(release)}
     merged = replace(
         own,
         paused=select_release(PAUSE).paused,
         validation_rows=select_release(VALIDATION).validation_rows,
-        pinned=tuple(filter(is_pinned, numbers)),
+        validation_schema=select_release(VALIDATION_SCHEMA).validation_schema,
+        pinned=tuple(filter(is_pinned, sorted({number for release, _ in releases for number in release.pinned}))),
+        revocations_version=max(release.revocations_version for release, _ in releases),
     )
-    return _replace_sequences(merged, {key: get_command_sequence(select_release(key), key) for key in subjects})
+    return _replace_sequences(merged, {subject: select_newest(subject)[0] for subject in subjects})
 
 
 def _has_forgotten_unpin(release: Release, generation: int, pin_sequence: int) -> bool:
@@ -102,23 +113,17 @@ def _has_forgotten_unpin(release: Release, generation: int, pin_sequence: int) -
     sequences = get_command_sequences(release)
     if generation in release.pinned or pin_sequence >= sequences.get(_FORGOTTEN_UNPINS, 0):
         return False
-    return any(first < pin_sequence <= sequences[key] for first, key in _list_pin_ranges(sequences))
-
-
-def _list_pin_ranges(subjects: Iterable[str]) -> list[tuple[int, str]]:
-    """Return the start and the subject of each range, in ascending order."""
-    keys = (key for key in subjects if key.startswith(_PIN_RANGE_PREFIX))
-    return sorted((int(key.removeprefix(_PIN_RANGE_PREFIX)), key) for key in keys)
+    ranges = (item for item in sequences.items() if item[0].startswith(_PIN_RANGE_PREFIX))
+    return any(int(subject.removeprefix(_PIN_RANGE_PREFIX)) < pin_sequence <= last for subject, last in ranges)
 
 
 def _replace_sequences(release: Release, sequences: Mapping[str, int]) -> Release:
-    """Forget the oldest `unpin` commands and ranges, so that the release stays small."""
-    ranges = [key for _, key in _list_pin_ranges(sequences)]
-    required = {_OTHER_SUBJECTS, _FORGOTTEN_UNPINS, MODELS, PAUSE, VALIDATION, *map(format_pin_subject, release.pinned)}
-    unpinned = sorted(sequences.keys() - {*required, *ranges}, key=lambda subject: (sequences[subject], subject))
+    """Forget the subjects of the oldest `unpin` commands, so that the release stays small."""
+    pins = {subject for subject in sequences if subject.startswith(_PIN_PREFIX)}
+    unpinned = sorted(pins.difference(map(format_pin_subject, release.pinned)), key=lambda key: (sequences[key], key))
     if forgotten := unpinned[:-MAX_UNPINNED_SUBJECT_COUNT]:
         newest = max(sequences[forgotten[-1]], sequences.get(_FORGOTTEN_UNPINS, 0))
         sequences = {**sequences, _FORGOTTEN_UNPINS: newest}
-    items = sorted(item for item in sequences.items() if item[0] not in (*forgotten, *ranges[:-MAX_PIN_RANGE_COUNT]))
+    items = sorted(item for item in sequences.items() if item[0] not in forgotten)
     recovery = replace(release.recovery or RecoveryRecord(), command_sequences=tuple(items))
     return replace(release, format_version=2, recovery=recovery)

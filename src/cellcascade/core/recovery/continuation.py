@@ -6,10 +6,10 @@ from msgspec.structs import replace
 
 from cellcascade.core.recovery.adoption import build_returned_record
 from cellcascade.core.release.rollback import commit_rollback
-from cellcascade.core.store import commands
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.state import CoreState, Snapshot
 from cellcascade.core.store.suspicion import list_unknown_validations, merge_suspects
+from cellcascade.generation import commands
 from cellcascade.generation.graph import GenerationGraph
 from cellcascade.generation.history import Verdict
 from cellcascade.generation.manifest import Release

@@ -2,7 +2,7 @@
 
     python -m tools.upgrade.check OLD/bin/python NEW/bin/python OUTPUT_DIRECTORY
 
-The clients stay on the old version. The exit status is 1 if a phase answers under 99% of escalations on time, a request
+The clients stay on the old version, and the old site commits a rollback beside the upgraded one. The exit status is 1 if a phase answers under 99% of escalations on time, a request
 fails outside its tower's restart, an answer changes, or an acknowledged delta or a generation is lost. A restart
 lasts from the SIGTERM to the first escalated answer.
 """
@@ -11,6 +11,7 @@ import argparse
 import contextlib
 import json
 import re
+import shutil
 import subprocess
 import sys
 import time
@@ -30,6 +31,7 @@ SETTINGS = {"learning": {"delta_period_s": 8.0}, "release": {"generation_period_
 MIN_ON_TIME_SHARE = 0.99
 METRICS_PORT = 9500
 DEADLINE_S = 0.06
+OLD_FLEET_FILE = "old-fleet.toml"
 
 
 class Upgrade:
@@ -93,21 +95,32 @@ class Upgrade:
         self.wait_for_generation(generations[0]["number"])
         self.start_phase("upgrade")
         fleet.command = (self.options.new, "-m", "cellcascade")
+        shutil.copy(fleet.directory / "fleet.toml", fleet.directory / OLD_FLEET_FILE)
         fleet.run_command("fleet", "migrate")
         for hub, tower_ids in self.tower_ids.items():
             half = len(tower_ids) // 2
             for node_id in (f"{hub}-a", *tower_ids[:half], f"{hub}-b", *tower_ids[half:], f"{hub}-c"):
                 self.upgrade_node(node_id, None if node_id in tower_ids else "generation_loaded")
         for node_id in reversed(self.core_ids):
+            if node_id == self.core_ids[0]:
+                self.roll_back_with_old_version()
             self.upgrade_node(node_id, "node_started")
             block_until(lambda node_id=node_id: len(self.core_ids) == 1 or self.has_quorum(node_id))
         hashes = {item["number"]: item["content_hash"] for item in fleet.run_command("generations")}
         self.violations["lost generations"] = sum(
             hashes.get(old["number"]) != old["content_hash"] for old in generations
         )
+        block_until(lambda: fleet.read_events("fleet_format_raised"), 120)
         fleet.run_command("resume")
         self.start_phase("new version")
         self.wait_for_generation(max(hashes) + 1)
+
+    def roll_back_with_old_version(self) -> None:
+        fleet = self.fleet
+        new_command, fleet.command = fleet.command, (self.options.old, "-m", "cellcascade")
+        number = fleet.run_command("rollback", f"--fleet={OLD_FLEET_FILE}")["generation"]
+        fleet.command = new_command
+        self.wait_for_generation(number)
 
     def upgrade_node(self, node_id: str, ready_event: str | None) -> None:
         fleet, start_s = self.fleet, time.monotonic()
@@ -212,6 +225,7 @@ def main() -> None:
         parser.add_argument(name, type=lambda text: Path(text).absolute())
     parser.add_argument("--core-count", type=int, choices=(1, 3), default=3)
     parser.add_argument("--towers-per-hub", type=int, default=2)
+    parser.add_argument("--min-on-time-share", type=float, default=MIN_ON_TIME_SHARE)
     options = parser.parse_args()
     with LocalFleet(options.output_directory, (options.old, "-m", "cellcascade")) as fleet:
         upgrade = Upgrade(fleet, options)
@@ -223,7 +237,7 @@ def main() -> None:
     restart_s = max(end_s - start_s for start_s, end_s in upgrade.restarts_s.values())
     report = {"on_time": on_time, "violations": upgrade.violations, "max_tower_restart_s": restart_s}
     print(json.dumps(report, default=int))
-    is_on_time = all(phase["share"] >= MIN_ON_TIME_SHARE for phase in on_time.values())
+    is_on_time = all(phase["share"] >= options.min_on_time_share for phase in on_time.values())
     sys.exit(0 if is_on_time and not upgrade.violations.total() else 1)
 
 

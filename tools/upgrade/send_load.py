@@ -15,8 +15,7 @@ OUTCOME_INTERVAL_COUNT = 10
 
 
 def get_reason(decision: Decision) -> str:
-    """The client of 0.1.0 has no `is_reduced_precision`."""
-    return "REDUCED_PRECISION" if getattr(decision, "is_reduced_precision", False) else decision.reason.name
+    return "REDUCED_PRECISION" if decision.is_reduced_precision else decision.reason.name
 
 
 def main(socket_path: str, rows_path: str) -> None:

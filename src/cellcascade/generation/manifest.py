@@ -102,6 +102,8 @@ class TrustedSchemaRef(msgspec.Struct, frozen=True, array_like=True):
 
     rows_sha256: Sha256
     schema: BlobRef
+    identity: int
+    """`Schema.identity`, by which the core recognizes the schema in a generation if the blob is lost."""
 
 
 class Release(msgspec.Struct, frozen=True, kw_only=True, array_like=True):

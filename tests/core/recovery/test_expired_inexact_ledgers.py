@@ -1,12 +1,12 @@
 """A ledger that descends from one of release 0.2 lists other branches' deltas, also after that manifest has expired."""
 
 import pytest
-from msgspec.structs import replace
 
 from cellcascade.core.release.rollback import commit_rollback
 from cellcascade.core.store import replica as replica_module
-from cellcascade.generation.signing import sign_record
-from cellcascade.lab.simulation.daemons import KEYRING
+from cellcascade.generation.manifest import Manifest
+from cellcascade.lab.simulation.daemons import run_simulated_hub
+from tests.core.recovery.test_hub_model_imports import lose_core_disks
 from tests.core.support import build_delta, build_pair
 from tests.core.virtual_core import run_on_core
 
@@ -21,16 +21,17 @@ async def roll_back_to_first_generation(core, is_automatic):
 
 
 @pytest.mark.parametrize("is_automatic", [False, True])
-@run_on_core(core_ids=("east",), retained_generations=2)
-async def test_ledger_proves_no_second_fold_after_the_manifest_of_its_source_has_expired(
+@run_on_core(run_simulated_hub, core_ids=("east",), retained_generations=2, is_published=False)
+async def test_only_copy_of_a_delta_is_read_back_after_the_manifest_of_its_source_has_expired(
     core, monkeypatch, is_automatic
 ):
     monkeypatch.setattr(replica_module, "RECENT_MANIFEST_COUNT", 4)
     replica = core.services["east"].replica
+    with monkeypatch.context() as patch:
+        patch.setattr(replica_module, "Manifest", lambda **fields: Manifest(**fields | {"has_exact_ledger": False}))
+        await core.client.publish_models(build_pair())
     base = await replica.read_snapshot()
-    old = replace(base.head, has_exact_ledger=False)
-    base.manifests[1], base.signed_manifests[1] = old, sign_record(old, KEYRING)
-    await replica.commit_snapshot(base)
+    assert not base.head.has_exact_ledger
     await core.client.set_pinned(1, True)
     await core.client.publish_models(build_pair(1), True, True)
     copy = await roll_back_to_first_generation(core, is_automatic)
@@ -44,8 +45,7 @@ async def test_ledger_proves_no_second_fold_after_the_manifest_of_its_source_has
     base, holder, tip = await replica.read_snapshot(), copy.number + 1, second_copy.number + 1
     assert base.state.branch_tips == (holder, tip) and base.manifests.keys().isdisjoint({1, second_copy.number})
     assert delta.id in await replica.read_ledger(base, base.manifests[tip])
-    recovered = replace(base.state, min_generation=100)
-    lost = replace(recovered, retained=(tip,)).update_release(branch_tips=(tip,))
 
-    assert not await find_duplicate_generations(replica, base.replace_state(lost), [holder])
-    assert await drop_duplicate_branch(replica, base.replace_state(recovered)) is None
+    await lose_core_disks(core)
+
+    assert {holder, tip} <= set(core.get_snapshot().state.branch_tips)

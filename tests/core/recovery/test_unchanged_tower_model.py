@@ -46,8 +46,6 @@ async def test_restore_returns_every_generation(core, is_first_changed, is_folde
 
     base = core.get_snapshot()
     assert set(index.generations) <= set(base.state.retained)
-    unused = replace(base.state, trial_baseline=None).update_release(rollback_target=None)
-    assert await drop_duplicate_branch(core.services["east"].replica, base.replace_state(unused)) is None
 
 
 @run_on_core(run_simulated_hub, core_ids=("east",))

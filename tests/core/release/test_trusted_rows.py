@@ -97,20 +97,7 @@ async def test_round_is_rejected_if_the_rows_cannot_be_converted(core):
     assert record.verdict == "rejected" and "no default; clear or replace them" in record.reason
 
 
-class MisorderedRowsError(Exception):
-    pass
-
-
-@pytest.mark.parametrize(
-    "is_first_naming_retained",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(strict=True, raises=MisorderedRowsError, reason="nothing records the first names"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_first_naming_retained", [True, False])
 @run_on_core(run_simulated_hub, core_ids=("east",), generation_period_s=4, retained_generations=2)
 async def test_rows_of_a_pinned_generation_follow_later_names_after_a_core_loss(core, is_first_naming_retained):
     await core.client.set_validation_rows(encode_rows(ROWS, build_pair().schema))
@@ -130,11 +117,25 @@ async def test_rows_of_a_pinned_generation_follow_later_names_after_a_core_loss(
 
     record, rows = await fold_round(core, lineage)
 
-    if rows is None:
-        assert record.verdict == "rejected" and "clear or replace them" in record.reason
-        assert not is_first_naming_retained
-    elif (rows.features != ROWS.features[:, ::-1]).any():
-        raise MisorderedRowsError("expected the columns d, c, b, a")
+    assert record.verdict != "rejected" and (rows.features == ROWS.features[:, ::-1]).all()
+
+
+@run_on_core(run_simulated_hub, core_ids=("east",), generation_period_s=4, retained_generations=2)
+async def test_round_is_rejected_if_the_backup_precedes_the_lost_names(core):
+    await core.client.set_validation_rows(encode_rows(ROWS, build_pair().schema))
+    await core.client.set_pinned(1, True)
+    await write_backup(core.client, backup := VirtualDisk())
+    await force_import(core, name_values(build_pair(), "abcd"))
+    pair = train_reversed_pair()
+    for _ in range(16):
+        lineage = await force_import(core, pair)
+        await asyncio.sleep(2)
+    await lose_core_disks(core)
+    await restore_backup(core.client, backup)
+
+    record, rows = await fold_round(core, lineage)
+
+    assert rows is None and record.verdict == "rejected" and "clear or replace them" in record.reason
 
 
 @run_on_core(run_simulated_hub, core_ids=("east",), generation_period_s=4)

@@ -116,14 +116,14 @@ class RoundCommitter:
 
     async def _fold_round(self, base: Snapshot, parent: Manifest, batch_sum: BatchSum) -> None:
         assert base.head is not None and base.released is not None
-        released, lineage = base.released, parent.lineage
+        head, released, lineage = base.head, base.released, parent.lineage
         is_served = lineage == released.lineage
         samples = await self._replica.read_samples(base)
         trusted_rows = rejection = None
         parent_pair = await self._replica.blobs.load_pair(parent)
         try:
             if is_served:
-                trusted_rows, samples = await read_trusted_rows(self._replica, base, samples, parent_pair.schema)
+                trusted_rows, base = await read_trusted_rows(self._replica, base, parent_pair.schema)
         except InputError as error:
             rejection = str(error)
         # A withheld parent has not been compared with what the towers serve.
@@ -136,7 +136,7 @@ class RoundCommitter:
             batch_sum,
             samples if is_served else None,
             self._context.fleet.learning,
-            base.head.number,
+            head.number,
             trusted_rows,
         )
         rejection = rejection or candidate.rejection

@@ -54,8 +54,10 @@ class BackupService:
             raise InputError("the core has no generation yet")
         refs, generations = list_state_blobs(snapshot), []
         awaited: list[BlobRef] = []
-        if (samples := snapshot.state.samples) and await blobs.list_missing([samples]):
-            refs.remove(samples)  # `restore` does not use them, and new deltas replace them.
+        named = snapshot.state.get_validation_schema()
+        optional = [ref for ref in (snapshot.state.samples, named.schema if named else None) if ref]
+        for ref in await blobs.list_missing(optional):  # The next round replaces them.
+            refs.remove(ref)
         if (rows := snapshot.state.validation_rows) and await blobs.list_missing([rows]):
             blobs.check_readable([rows])
             awaited.append(rows)

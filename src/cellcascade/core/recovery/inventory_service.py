@@ -167,14 +167,16 @@ class InventoryService:
         base = (await replica.read_snapshot()).add_manifests(manifests)
         is_base = all(base.manifests[key].lineage != manifest.lineage for key in base.state.retained)
         ledger = await replica.load_ledger(manifest.ledger, number) if manifest.ledger else base.ledger
-        if manifest.kind == "learned" and not (is_base or base.ledger.list_hubs_with_other_deltas(ledger)):
+        manifests_by_number = base.build_graph().manifests
+        is_ledger_exact = not any(manifests_by_number[key].has_superset_ledger for key in base.state.retained)
+        has_new_deltas = not is_ledger_exact or bool(base.ledger.list_hubs_with_other_deltas(ledger))
+        if manifest.kind == "learned" and not (is_base or has_new_deltas):
             if base.state.min_generation == self._min_generation:
                 self._redundant_numbers.add(number)
         else:
             await fetcher.replicate_blobs(base.record.version)
             self._leadership.check_can_commit()
             if self._is_needed(base, number, is_base):
-                has_new_deltas = bool(base.ledger.list_hubs_with_other_deltas(ledger))
                 base = await adopt_generations(context, replica, base, [number])
                 if has_new_deltas:  # Perhaps only this hub stores it.
                     pending = (*base.state.release.pending_folds, number)

@@ -205,12 +205,11 @@ class Importer:
                     if not blobs.is_loss(error):  # Without them, the validation is deferred.
                         raise
             current = await blobs.load_pair(base.released) if base.released else None
-            arguments = self._replica, base, samples, (current or pair).schema, pair.schema
-            trusted_rows, samples = await read_trusted_rows(*arguments)
+            trusted_rows, base = await read_trusted_rows(self._replica, base, (current or pair).schema, pair.schema)
         elif base.released and base.state.validation_rows:
             with contextlib.suppress(CallError, InputError):  # This only records the schema of the trusted rows.
                 schema = await read_schema(base.released, blobs.read_blob)
-                _, samples = await read_trusted_rows(self._replica, base, samples, schema)
+                _, base = await read_trusted_rows(self._replica, base, schema)
         inputs = pair, current, samples, self._context.fleet.learning, trusted_rows, request.skip_validation
         is_validated, gates = await asyncio.to_thread(lambda: self._evaluate_models(_validate_pair, *inputs))
         pair = dataclasses.replace(pair, gates=gates)

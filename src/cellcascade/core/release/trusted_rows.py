@@ -1,29 +1,33 @@
 """Reads the trusted validation rows in the schema of a generation, which may differ from the schema of the rows.
 
-Encoded rows hold only a hash of their schema, so the learning state keeps the schema itself.
+Encoded rows hold only a hash of their schema, so the release names the schema itself.
 """
 
 import asyncio
 import contextlib
 
-import msgspec
+from msgspec.structs import replace
 
 from cellcascade.core.store.ancestry import RELEASED_VERDICTS
 from cellcascade.core.store.replica import Replica
+from cellcascade.core.store.replicated_blobs import Proposal
 from cellcascade.core.store.state import Snapshot
-from cellcascade.core.validation.recent_rows import TrustedSchema, decode_state, weight_equally
+from cellcascade.core.validation.recent_rows import decode_state, weight_equally
 from cellcascade.core.validation.row_conversion import convert_rows
 from cellcascade.errors import InputError
+from cellcascade.generation.commands import VALIDATION_SCHEMA, record_command
+from cellcascade.generation.manifest import TrustedSchemaRef
 from cellcascade.generation.schema_fetch import read_schema
 from cellcascade.link.rpc import CallError
 from cellcascade.model.format.rows import decode_rows, encode_rows, has_schema
-from cellcascade.model.schema import Schema
+from cellcascade.model.schema import Schema, decode_schema, encode_schema
+from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
 
 
 async def read_trusted_rows(
-    replica: Replica, base: Snapshot, samples: bytes | None, schema: Schema, import_schema: Schema | None = None
-) -> tuple[bytes | None, bytes | None]:
-    """Return the trusted rows in `schema`, and the learning state `samples` with the schema of the stored rows.
+    replica: Replica, base: Snapshot, schema: Schema, import_schema: Schema | None = None
+) -> tuple[bytes | None, Snapshot]:
+    """Return the trusted rows in `schema`, and a base whose release names the current schema of the stored rows.
 
     Rows that have `import_schema` are returned unchanged. Raise InputError if the rows are lost or cannot be converted.
     """
@@ -33,16 +37,9 @@ async def read_trusted_rows(
         or ref is None
         or (import_schema and not has_schema(data, schema) and has_schema(data, import_schema))
     ):
-        return data, samples
-    state = await asyncio.to_thread(decode_state, samples)
-    source: Schema | None
-    if state.trusted_schema and state.trusted_schema.rows_sha256 == ref.sha256:
-        source = state.trusted_schema.schema
-    else:
-        source = schema if has_schema(data, schema) else await _find_retained_schema(replica, base, data)
+        return data, base
     try:
-        if source is None:
-            raise InputError("no retained generation has their schema")
+        source = await _read_stored_schema(replica, base, data, ref, schema)
         if not has_schema(data, schema):
             data, source = await asyncio.to_thread(_convert_encoded_rows, data, source, schema)
     except InputError as error:
@@ -50,10 +47,33 @@ async def read_trusted_rows(
             f"the trusted validation rows have other inputs or classes than the released pair: {error}; "
             "clear or replace them"
         ) from error
-    if state.trusted_schema != (trusted_schema := TrustedSchema(ref.sha256, source)):
-        state.trusted_schema = trusted_schema
-        samples = await asyncio.to_thread(msgspec.msgpack.encode, state)
-    return data, samples
+    encoded, state = encode_schema(source), base.state
+    named = TrustedSchemaRef(ref.sha256, compute_blob_ref(encoded), source.identity)
+    if named != state.release.validation_schema or await replica.blobs.list_missing([named.schema]):
+        await replica.blobs.pin_proposal(proposal := Proposal(base.record.version, frozenset([named.schema])))
+        await asyncio.to_thread(replica.blobs.local.write_blob, encoded)
+        await replica.blobs.replicate_proposal(proposal)
+        release = record_command(state.release, VALIDATION_SCHEMA, state.min_generation)
+        base = base.replace_state(replace(state, release=release).update_release(validation_schema=named))
+    return data, base
+
+
+async def _read_stored_schema(replica: Replica, base: Snapshot, data: bytes, ref: BlobRef, schema: Schema) -> Schema:
+    """Return what the columns of `data` mean, or raise InputError. `schema` is that of the released generation."""
+    if named := base.state.get_validation_schema():
+        try:
+            return decode_schema(await replica.blobs.read_blob(named.schema))
+        except CallError as error:
+            if not replica.blobs.is_loss(error):
+                raise
+    else:  # Release 0.4 kept it in the learning state.
+        stored = (await asyncio.to_thread(decode_state, await replica.read_samples(base))).trusted_schema
+        if stored and stored.rows_sha256 == ref.sha256:
+            return stored.schema
+    source = schema if has_schema(data, schema) else await _find_retained_schema(replica, base, data)
+    if source is None or (named and source.identity != named.identity):
+        raise InputError("no retained generation has their schema")
+    return source
 
 
 async def _find_retained_schema(replica: Replica, base: Snapshot, data: bytes) -> Schema | None:

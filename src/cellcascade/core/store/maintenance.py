@@ -204,5 +204,6 @@ def _list_specs(manifests: list[Manifest]) -> set[BlobRef]:
 
 
 def list_state_blobs(snapshot: Snapshot) -> list[BlobRef]:
-    state = snapshot.state
-    return [ref for ref in (state.manifests, snapshot.ledger_ref, state.samples, state.validation_rows) if ref]
+    state, named = snapshot.state, snapshot.state.get_validation_schema()
+    refs = state.manifests, snapshot.ledger_ref, state.samples, state.validation_rows, named.schema if named else None
+    return [ref for ref in refs if ref]

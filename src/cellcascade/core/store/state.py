@@ -20,7 +20,7 @@ from cellcascade.errors import InputError
 from cellcascade.generation import commands
 from cellcascade.generation.graph import GenerationGraph
 from cellcascade.generation.history import ReleaseRecord, Stage, Verdict
-from cellcascade.generation.manifest import FLEET_FORMAT, Manifest, ReadBack, Release, Signed
+from cellcascade.generation.manifest import FLEET_FORMAT, Manifest, ReadBack, Release, Signed, TrustedSchemaRef
 from cellcascade.generation.operator_messages import PublishRequest
 from cellcascade.generation.quorum import Promise
 from cellcascade.generation.recovery_record import RecoveryRecord
@@ -134,6 +134,10 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def branch_tips(self) -> tuple[int, ...]:
         return *self.inexact_tips, *self.release.branch_tips
+
+    def get_validation_schema(self) -> TrustedSchemaRef | None:
+        named, rows = self.release.validation_schema, self.validation_rows
+        return named if named and rows and named.rows_sha256 == rows.sha256 else None
 
     def check_final(self, generation: int) -> None:
         if generation in self.release.pending_folds:

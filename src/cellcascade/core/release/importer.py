@@ -14,7 +14,7 @@ from cellcascade.core.release.part_sources import check_part_sources, derive_pro
 from cellcascade.core.release.releaser import Releaser
 from cellcascade.core.release.trusted_rows import read_trusted_rows
 from cellcascade.core.store.leadership import Leadership
-from cellcascade.core.store.ledger import EMPTY_LEDGER, Ledger
+from cellcascade.core.store.ledger import Ledger
 from cellcascade.core.store.replica import ConflictError, Replica, Successor, Transition
 from cellcascade.core.store.replicated_blobs import Proposal
 from cellcascade.core.store.state import RESUMED_REQUEST_PREFIX, CoreState, QueuedImport, Snapshot
@@ -22,7 +22,7 @@ from cellcascade.core.validation.child_process import ResultT, run_in_child
 from cellcascade.core.validation.import_precision import validate_import_precision
 from cellcascade.core.validation.model_checks import validate_import
 from cellcascade.errors import InputError
-from cellcascade.generation.manifest import Manifest
+from cellcascade.generation.manifest import EMPTY_LEDGER, Manifest
 from cellcascade.generation.model_store import load_model
 from cellcascade.generation.operator_messages import PUBLISH, PublishProgress, PublishRequest
 from cellcascade.generation.schema_fetch import compute_schema_hash, read_schema
@@ -205,16 +205,15 @@ class Importer:
                     if not blobs.is_loss(error):  # Without them, the validation is deferred.
                         raise
             current = await blobs.load_pair(base.released) if base.released else None
-            arguments = self._replica, base, samples, (current or pair).schema, pair.schema
-            trusted_rows, samples = await read_trusted_rows(*arguments)
+            trusted_rows, base = await read_trusted_rows(self._replica, base, (current or pair).schema, pair.schema)
         elif base.released and base.state.validation_rows:
             with contextlib.suppress(CallError, InputError):  # This only records the schema of the trusted rows.
                 schema = await read_schema(base.released, blobs.read_blob)
-                _, samples = await read_trusted_rows(self._replica, base, samples, schema)
+                _, base = await read_trusted_rows(self._replica, base, schema)
         inputs = pair, current, samples, self._context.fleet.learning, trusted_rows, request.skip_validation
         is_validated, gates = await asyncio.to_thread(lambda: self._evaluate_models(_validate_pair, *inputs))
         pair = dataclasses.replace(pair, gates=gates)
-        ledger = await self._read_inherited_ledger(base, pair)
+        repeated, ledger = await self._read_inherited_ledger(base, pair)
         lineage = base.state.next_generation
         if base.released is None or request.skip_canary:
             transition: Transition = partial(CoreState.release_head, lineage=lineage)
@@ -226,6 +225,7 @@ class Importer:
             cause=f"publish{options} by {operator_id}",
             lineage=lineage,
             pair=pair,
+            weights_parent=repeated,
             ledger=ledger,
             samples=samples,
             release_generation=transition,
@@ -251,15 +251,15 @@ class Importer:
                 raise
             return False
 
-    async def _read_inherited_ledger(self, base: Snapshot, pair: ModelPair) -> Ledger:
-        """Return the ledger of a generation that `pair` repeats, or an empty one if no core node holds any."""
+    async def _read_inherited_ledger(self, base: Snapshot, pair: ModelPair) -> tuple[Manifest | None, Ledger]:
+        """Return a generation that `pair` repeats and its ledger, or an empty ledger if no core node holds any."""
         for manifest in _list_repeated_generations(base, pair):
             try:
-                return await self._replica.read_ledger(base, manifest)
+                return manifest, await self._replica.read_ledger(base, manifest)
             except CallError as error:
                 if not self._replica.blobs.is_loss(error):
                     raise
-        return Ledger()
+        return None, Ledger()
 
 
 def _validate_pair(
@@ -293,7 +293,7 @@ def _check_unpaused_canary(state: CoreState) -> None:
 def _list_repeated_generations(base: Snapshot, pair: ModelPair) -> list[Manifest]:
     """Return the retained generations with the tower model of `pair`, whose deltas the import therefore contains.
 
-    A fold into the import replaces every branch tip with that model, so the tips come first.
+    A fold into the import replaces the branch tip whose ledger it inherits, so the tips come first.
     """
     tower_spec, tips = compute_spec_ref(pair.tower.spec), base.state.branch_tips
     final = [key for key in base.state.retained if key not in base.state.release.pending_folds]

@@ -1,6 +1,6 @@
 """A loaded fleet of release 0.4.3 upgrades to this checkout, one node at a time.
 
-`git archive ab5ed87:src cellcascade | xz -9e` made the archive of that release, so the test needs no history or network.
+The archive has `src/cellcascade` of commit ab5ed87, so the test needs neither the repository's history nor a network.
 """
 
 import json

@@ -4,6 +4,7 @@ import asyncio
 import copy
 import functools
 import inspect
+from unittest import mock
 
 import msgspec
 
@@ -11,6 +12,8 @@ from cellcascade.admin.core_client import CoreClient
 from cellcascade.core.service import CoreService
 from cellcascade.delta.messages import OFFER_BATCH, SUBMIT_BATCH, BatchHeader, BatchOffer
 from cellcascade.delta.records import Receipt
+from cellcascade.generation.messages import READ_BLOB, BlobChunk
+from cellcascade.generation.transfer import add_manifest_handler
 from cellcascade.lab.simulation.daemons import KEYRING
 from cellcascade.lab.simulation.loop import VirtualLoop
 from cellcascade.lab.simulation.network import VirtualNetwork
@@ -27,9 +30,17 @@ async def run_idle_node(node):
     await asyncio.Event().wait()
 
 
-async def run_stub_hub(node):
+async def run_register(node):
+    """A hub machine that serves only its register. A test adds the other handlers."""
     await create_stub_register(node.context, node, node.router).run()
     await run_idle_node(node)
+
+
+async def run_stub_hub(node):
+    """A hub machine that confirms everything, and returns no manifest or blob."""
+    add_manifest_handler(node.router, lambda number: None)
+    node.router.add_handler(READ_BLOB, mock.AsyncMock(return_value=BlobChunk(None)))
+    await run_register(node)
 
 
 class VirtualCore:

@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 from random import Random
 
+from cellcascade.errors import InputError
 from cellcascade.generation.commands import MAX_RELEASES_PER_GENERATION
 from cellcascade.generation.manifest import Release
 
@@ -31,7 +32,9 @@ def find_highest_number(releases: Iterable[Release]) -> int:
 
 def select_epoch(highest_number: int) -> int:
     """Return the start of the block after that of `highest_number`, which is 0 in a new fleet."""
-    return _compute_block_end(highest_number) + 1
+    if (end := _compute_block_end(highest_number)) >= (BLOCK_COUNT - 1) * BLOCK_SIZE:
+        raise InputError(f"no block of 32-bit generation numbers is left above {highest_number}")
+    return end + 1
 
 
 def draw_forced_epoch(highest_number: int, random: Random) -> int:
@@ -40,7 +43,7 @@ def draw_forced_epoch(highest_number: int, random: Random) -> int:
     The range shrinks with the remaining blocks, so the numbers stay within 32 bits.
     """
     first = select_epoch(highest_number)
-    block_count = min(MAX_RANDOM_BLOCK_COUNT, (BLOCK_COUNT - first // BLOCK_SIZE) // 64 + 1)
+    block_count = min(MAX_RANDOM_BLOCK_COUNT, (BLOCK_COUNT - first // BLOCK_SIZE) // 128 + 1)
     skipped_count = min(UNSEEN_BLOCK_COUNT, block_count) + random.randrange(block_count)
     return first + skipped_count * BLOCK_SIZE + random.randrange(BLOCK_SIZE // 2)
 

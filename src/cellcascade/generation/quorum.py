@@ -55,6 +55,8 @@ class Answer(msgspec.Struct, frozen=True):
     generations: tuple[int, ...] = ()
     """The complete generations on the machine's disk."""
     revocations_version: int = 0
+    tower_number: int = 0
+    """While the machine has no release: the highest generation number that its towers have seen."""
 
     def has_content(self, request: StoreRequest) -> bool:
         return self.saved_sequence >= request.sequence and set(self.generations).issuperset(request.generations)
@@ -66,7 +68,7 @@ Answers = Mapping[str, Answer]
 STORE_RECORDS = Method("quorum.store.v1", StoreRequest, Answer, (Role.CORE, Role.HUB))
 """A machine merges the records unless it has a higher promise. Its peers may only read."""
 REQUEST_REFILL = Method("quorum.refill.v1", Empty, Empty, (Role.HUB,))
-"""Tells a site that the caller is not CURRENT."""
+"""Asks a site to call the machine, which is not CURRENT or has a `tower_number`."""
 
 
 def decode_release(signed: Signed) -> Release:

@@ -1,12 +1,11 @@
 """A hub machine for benchmarks and tests of the core. It runs the real register, and downloads nothing."""
 
-from cellcascade.generation.messages import READ_BLOB, READ_MANIFESTS, BlobChunk, ManifestList
 from cellcascade.generation.quorum import decode_release
 from cellcascade.hub.generations.register import Holdings, HubRegister
 from cellcascade.link.http.server import HttpServer
 from cellcascade.link.http.transport import HttpTransport
 from cellcascade.link.identity.credentials import Credentials
-from cellcascade.link.rpc import Peer, Router, Transport
+from cellcascade.link.rpc import Router, Transport
 from cellcascade.node.context import NodeContext
 from cellcascade.node.process import run_components
 
@@ -20,14 +19,6 @@ def create_stub_register(context: NodeContext, transport: Transport, router: Rou
         release = decode_release(register.records.releases[0])
         return Holdings(None, release.sequence, tuple(release.list_required_generations()))
 
-    async def read_blob(peer: Peer, request: object) -> BlobChunk:
-        return BlobChunk(None)
-
-    async def read_manifests(peer: Peer, request: object) -> ManifestList:
-        return ManifestList([])
-
-    router.add_handler(READ_BLOB, read_blob)
-    router.add_handler(READ_MANIFESTS, read_manifests)
     register: HubRegister = HubRegister(context, transport, router, get_holdings)
     return register
 

@@ -9,7 +9,7 @@ from cellcascade.delta.patch import apply_patch
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from tests.core.recovery.test_core_loss import upload_delta
 from tests.core.recovery.test_delta_survival import find_generation
-from tests.core.support import CORE_IDS, build_batch, build_delta, build_pair
+from tests.core.support import CORE_IDS, build_batch, build_delta, build_pair, wait_until
 from tests.core.virtual_core import PERIOD_S, run_on_core
 
 
@@ -105,11 +105,13 @@ async def test_state_of_format_version_1_keeps_its_generations_and_lineages(core
         core.nodes[core_id].process.kill()
         core.nodes[core_id].restart()
 
+    await wait_until(lambda: core.get_snapshot().state.min_generation > 1)
+    epoch = core.get_snapshot().state.min_generation
     await core.fold_deltas(build_delta(0))
-    await core.wait_for_head(4)
+    await core.wait_for_head(epoch + 1)
 
-    await assert_folded(core, build_delta(0), 3, build_pair().tower)
-    assert await core.client.roll_back() == 5 and core.get_snapshot().head.restores == 1
+    await assert_folded(core, build_delta(0), epoch, build_pair().tower)
+    assert await core.client.roll_back() == epoch + 2 and core.get_snapshot().head.restores == 1
 
 
 @pytest.mark.parametrize(

@@ -35,6 +35,15 @@ def restore_disks(core, disks=None):
         core.nodes[core_id].restart()
 
 
+def destroy_machines(core, machine_ids, is_replaced=True):
+    for node in map(core.nodes.get, machine_ids):
+        node.power_off()
+        node.disk.restore_files({})
+        node.watermark.restore_files({})
+        if is_replaced:
+            node.restart()
+
+
 def disconnect_machines(core, machine_ids, core_ids=CORE_IDS):
     core.network.blocked_pairs.clear()
     for machine_id in machine_ids:
@@ -70,7 +79,7 @@ def test_restored_core_waits_for_the_most_advanced_hub_or_its_exclusion(core_ids
 
         with pytest.raises(UnreachableError, match="waiting for hub:"):
             await core.client.publish_models(build_pair(1))
-        assert "cellcascade exclude" in core.nodes["east"].context.conditions["awaiting_hubs"]
+        assert "cellcascade exclude" in (await core.client.get_status()).suspension
         if is_excluded:
             await core.client.call_leader(EXCLUDE_HUBS, Exclusion(["hub"]))
             await core.get_leader_id()
@@ -95,8 +104,9 @@ async def test_repeated_restores_and_exclusions_issue_different_numbers(core):
         restore_disks(core, disks)
         await core.client.call_leader(EXCLUDE_HUBS, Exclusion(["hub"]))
         await core.get_leader_id()
-        numbers += [(await core.get_release()).head, await core.client.publish_models(build_pair(1))]
-    assert numbers == sorted(set(numbers))
+        await commit_unconfirmed(core.client.publish_models(build_pair(1), True, True))
+        numbers.append((await core.get_release()).head)
+    assert len(set(numbers)) == 2 and min(numbers) > BLOCK_SIZE
 
 
 @TOPOLOGIES
@@ -108,7 +118,8 @@ def test_empty_core_creates_no_second_generation_1(core_ids):
         with pytest.raises(UnreachableError, match="waiting for hub:"):
             await core.client.publish_models(build_pair(1))
         await core.client.call_leader(EXCLUDE_HUBS, Exclusion(["hub"]))
-        assert await core.client.publish_models(build_pair(1)) > BLOCK_SIZE
+        await commit_unconfirmed(core.client.publish_models(build_pair(1)))
+        assert (await core.get_release()).head > BLOCK_SIZE
 
     run_test()
 
@@ -160,16 +171,16 @@ async def test_pending_delta_of_a_rolled_back_lineage_is_folded_into_the_weights
     await asyncio.sleep(20)
     assert (await core.client.fetch_models(2)).tower.spec == build_pair(1).tower.spec
     await core.client.set_paused(False)
-    await wait_until(lambda: delta.id in core.get_snapshot().ledger)
+    await wait_until(lambda: core.list_events("fold_finalized"))
     assert (await core.client.look_up_delta(delta.id)).state == "folded"
 
 
 @run_on_core(run_simulated_hub, core_ids=("east",))
-async def test_second_recovery_keeps_a_skipped_generation_with_its_ledger_and_does_not_serve_it(core):
+async def test_second_recovery_from_old_disks_does_not_return_a_void_fold(core):
     await asyncio.sleep(5)
-    disconnect_machines(core, MACHINE_IDS[1:])
+    await upload_delta(core, delta := build_delta(0))
     core.triggers["commit_started"] = lambda node: disconnect_machines(core, MACHINE_IDS)
-    await core.fold_deltas(build_delta(0))
+    await core.wait_for_commit(2)
     for disks in (None, copy_disks(core)):
         restore_disks(core, disks)
         disconnect_machines(core, [])
@@ -177,8 +188,8 @@ async def test_second_recovery_keeps_a_skipped_generation_with_its_ledger_and_do
     first, second = (event["recovered_head"] for event in core.list_events("core_state_recovered"))
     assert first == 1 and second > BLOCK_SIZE
     snapshot = core.get_snapshot()
-    assert build_delta(0).id in snapshot.ledger and 2 in snapshot.state.release.branch_tips
-    assert snapshot.released.tower.spec == snapshot.manifests[1].tower.spec
+    assert delta.id in snapshot.ledger and 2 not in snapshot.state.retained
+    assert snapshot.state.release.branch_tips == (snapshot.released.number,)
 
 
 @run_on_core(run_simulated_hub, core_ids=("east",))
@@ -214,8 +225,8 @@ def test_generations_of_a_backup_can_be_released_after_its_restore(core_ids, run
             await core.client.publish_models(build_pair(2), True, True)
         await asyncio.sleep(5)
         restore_disks(core)
-        if run_hub is run_stub_hub:
-            await core.client.call_leader(EXCLUDE_HUBS, Exclusion(["hub"]))
+        if run_hub is run_stub_hub:  # The hub is lost too.
+            destroy_machines(core, MACHINE_IDS)
 
         assert await restore_backup(core.client, disk) == await restore_backup(core.client, disk) == [1, 2, 3]
         expected = build_pair(1 if run_hub is run_stub_hub else 2)
@@ -242,7 +253,6 @@ async def test_damaged_backup_is_named_and_left_unchanged(core):
 async def test_restore_finishes_while_commits_outpace_its_transfer(core):
     await write_backup(core.client, disk := VirtualDisk())
     restore_disks(core)
-    await core.client.call_leader(EXCLUDE_HUBS, Exclusion(["hub"]))
     await core.client.publish_models(build_pair(2))
     for core_id in CORE_IDS:
         core.nodes[core_id].chunk_bytes = 8

@@ -10,17 +10,18 @@ from cellcascade.delta.patch import apply_patch
 from cellcascade.generation.recovery_messages import EXCLUDE_HUBS, Exclusion
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.lab.simulation.disk import VirtualDisk
-from cellcascade.link.rpc import UnreachableError
 from cellcascade.model.format.rows import encode_rows
 from cellcascade.model.format.tensors import get_trainable_vector
 from tests.core.recovery.test_core_loss import (
     OTHER_MACHINE_IDS,
+    commit_unconfirmed,
     copy_disks,
+    destroy_machines,
     disconnect_machines,
     restore_disks,
     upload_delta,
 )
-from tests.core.support import CORE_IDS, MACHINE_IDS, build_delta, build_pair, build_rows, wait_until
+from tests.core.support import CORE_IDS, MACHINE_IDS, build_batch, build_delta, build_pair, build_rows, wait_until
 from tests.core.virtual_core import PERIOD_S, run_on_core
 
 TWO_HUBS = ("hub", "other")
@@ -45,17 +46,6 @@ async def find_generation(core, delta):
 async def exclude_hub(core, hub_id):
     await core.client.call_leader(EXCLUDE_HUBS, Exclusion([hub_id]))
     await core.get_leader_id()
-
-
-async def set_clock_after_refusal(core, excluded_hub_id):
-    """Assert that the core commits nothing while no two clocks agree. Then correct its own and the operator's."""
-    commit_count = len(core.list_events("commit_started"))
-    await core.client.call_leader(EXCLUDE_HUBS, Exclusion([excluded_hub_id]))
-    with pytest.raises(UnreachableError, match="needs a second clock: set the clocks"):
-        await core.client.publish_models(build_pair(9), True, True)
-    assert len(core.list_events("commit_started")) == commit_count
-    for node_id in (*core.services, "admin"):
-        core.nodes[node_id].clock_error_s = 0
 
 
 async def get_condition(core, name):
@@ -109,17 +99,21 @@ async def test_withheld_generation_survives_the_core_and_each_hub_disk_in_turn(c
 
 
 @run_on_core(run_simulated_hub)
-async def test_backup_that_is_newer_than_the_core_brings_its_ledger(core):
+async def test_backup_that_is_newer_than_the_core_and_the_hub_brings_its_ledger(core):
     await asyncio.sleep(5)
-    disks = copy_disks(core)
+    disks, hub_files = copy_disks(core), {key: dict(core.nodes[key].disk.files) for key in MACHINE_IDS}
     await upload_delta(core, delta := build_delta(0))
-    core.triggers["commit_started"] = lambda node: disconnect_machines(core, MACHINE_IDS)
     await core.wait_for_head(2)
     await write_backup(core.client, backup := VirtualDisk())
+    destroy_machines(core, MACHINE_IDS, is_replaced=False)
     restore_disks(core, disks)
-    disconnect_machines(core, [])
+    for machine_id, files in hub_files.items():
+        core.nodes[machine_id].disk.restore_files(files)
+        core.nodes[machine_id].restart()
     await restore_backup(core.client, backup)
-    await wait_until(lambda: not has_deltas(core))
+    await asyncio.sleep(5)
+    await core.submit_batch(build_batch(delta))
+    await asyncio.sleep(2 * PERIOD_S)
 
     assert await count_folds(core, delta, build_pair()) == 1
 
@@ -131,7 +125,7 @@ async def test_returning_hub_adds_no_delta_to_the_restored_generation_that_conta
     await core.client.publish_models(build_pair(1), True, True)
     await asyncio.sleep(5)
     await upload_delta(core, delta := build_delta(0, lineage=2))
-    core.triggers["commit_started"] = lambda node: disconnect_machines(core, MACHINE_IDS + OTHER_MACHINE_IDS)
+    core.triggers["fold_finalized"] = lambda node: disconnect_machines(core, MACHINE_IDS + OTHER_MACHINE_IDS)
     await core.wait_for_head(3)
     await write_backup(core.client, backup := VirtualDisk())
     restore_disks(core)
@@ -146,21 +140,16 @@ async def test_returning_hub_adds_no_delta_to_the_restored_generation_that_conta
 
 
 @pytest.mark.parametrize("seed", range(4))
-@pytest.mark.parametrize("boot_time_s", [0, 1_800_000_000])
-@pytest.mark.parametrize("hub_error_s", [0, 100])  # With 100, no two clocks agree.
 @run_on_core(run_simulated_hub, hub_ids=TWO_HUBS)
-async def test_clock_that_repeats_at_each_boot_issues_no_number_twice(core, boot_time_s, hub_error_s, seed):
+async def test_two_cores_that_exclude_different_hubs_issue_no_number_twice_and_are_merged(core, seed):
+    """All clocks repeat at each boot."""
     await asyncio.sleep(5)
     disks = copy_disks(core)
     for model_seed, hub_id, machine_ids in ((1, "other", OTHER_MACHINE_IDS), (2, "hub", MACHINE_IDS)):
         disconnect_machines(core, machine_ids)
-        for node in map(core.nodes.get, CORE_IDS):
-            node.clock_error_s += boot_time_s - node.get_unix_time_s()
-        for index, machine_id in enumerate((*MACHINE_IDS, *OTHER_MACHINE_IDS), 1):
-            core.nodes[machine_id].clock_error_s = index * hub_error_s
+        for node in core.nodes.values():
+            node.clock_error_s += 1_800_000_000 - node.get_unix_time_s()
         restore_disks(core, disks)
-        if hub_error_s:
-            await set_clock_after_refusal(core, hub_id)
         await exclude_hub(core, hub_id)
         await core.client.publish_models(build_pair(model_seed), True, True)
         await asyncio.sleep(10)
@@ -168,7 +157,7 @@ async def test_clock_that_repeats_at_each_boot_issues_no_number_twice(core, boot
     await asyncio.sleep(60)
 
     loads = {(event["generation"], event["content_hash"]) for event in core.list_events("generation_loaded")}
-    assert len(dict(loads)) == len(loads) >= 5
+    assert len(dict(loads)) == len(loads) >= 3
     released = (await core.get_release()).released
     assert [core.nodes[key].context.metrics["generation"] for key in ("m0", "m3")] == [released, released]
     assert (await core.client.fetch_models()).tower.spec == build_pair(2).tower.spec
@@ -181,9 +170,8 @@ async def test_pin_and_validation_set_are_reported_as_lost_until_a_restore(core,
         await core.client.publish_models(build_pair(seed), True, True)
         await asyncio.sleep(3)
     disconnect_machines(core, [] if is_hub_connected else MACHINE_IDS)
-    core.client.requires_hub = is_hub_connected
-    await core.client.set_validation_rows(encode_rows(build_rows(500, 0)))
-    await core.client.set_pinned(1, True)
+    for command in (core.client.set_validation_rows(encode_rows(build_rows(500, 0))), core.client.set_pinned(1, True)):
+        await (command if is_hub_connected else commit_unconfirmed(command))
     expected = (await core.client.get_status()).validation_rows
     await write_backup(core.client, backup := VirtualDisk())
     restore_disks(core)

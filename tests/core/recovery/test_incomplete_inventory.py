@@ -53,7 +53,7 @@ async def end_wait_for_third_machine(core):
     """The recovery waits for m5. Two machines have reported, so `exclude` leaves their hub in the fleet."""
     await asyncio.sleep(10)
     await exclude_hub(core, "other")
-    assert not core.get_snapshot().state.excluded_hub_ids
+    assert core.get_snapshot().state.release.hub_sets == (TWO_HUBS,)
 
 
 @pytest.mark.parametrize("damage", ["empty", "old"])
@@ -113,6 +113,7 @@ async def test_faulty_disk_of_one_running_machine_holds_deltas_only_until_a_time
     await asyncio.sleep(5)
     await core.client.set_paused(True)
     await upload_delta(core, delta := build_delta(0))
+    disconnect_machines(core, MACHINE_IDS)
     disk = core.nodes["m5"].disk
     if fault == "unreadable generation":
         disk.write_file("manifests/2", disk.files["manifests/1"])
@@ -123,7 +124,9 @@ async def test_faulty_disk_of_one_running_machine_holds_deltas_only_until_a_time
     for machine_id in OTHER_MACHINE_IDS:
         core.nodes[machine_id].restart()
     restore_disks(core)
-    await core.get_leader_id()
+    await asyncio.sleep(10)
+    await exclude_hub(core, "hub")  # Otherwise the release shows that no fold is missing.
+    disconnect_machines(core, [])
     await core.client.set_paused(False)
     await check_delta_is_held(core, delta)
 

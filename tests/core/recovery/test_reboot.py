@@ -3,19 +3,22 @@
 import asyncio
 from unittest import mock
 
-import pytest
-from msgspec.structs import replace
-
 from cellcascade.admin.backup import restore_backup, write_backup
 from cellcascade.core.folding.batch_intake import BatchIntake
+from cellcascade.generation.epochs import BLOCK_SIZE
 from cellcascade.lab.simulation.daemons import SimulatedTower, run_simulated_hub
 from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.link.rpc import RetryLaterError
-from tests.core.recovery.test_core_loss import OTHER_MACHINE_IDS, disconnect_machines, restore_disks, upload_delta
+from tests.core.recovery.test_core_loss import (
+    OTHER_MACHINE_IDS,
+    commit_unconfirmed,
+    disconnect_machines,
+    restore_disks,
+    upload_delta,
+)
 from tests.core.recovery.test_delta_survival import find_generation
-from tests.core.recovery.test_duplicates import fold_without_hub
 from tests.core.support import CORE_IDS, MACHINE_IDS, build_batch, build_delta, build_pair, wait_until
-from tests.core.virtual_core import PERIOD_S, run_on_core
+from tests.core.virtual_core import run_on_core
 
 
 def cut_power(core, restarted_ids, stopped_ids):
@@ -25,14 +28,12 @@ def cut_power(core, restarted_ids, stopped_ids):
         core.nodes[node_id].restart()
 
 
-@run_on_core(run_simulated_hub, hub_ids=("hub", "other"))
-async def test_core_with_persistent_watermarks_waits_for_no_hub_and_skips_no_number(core):
+@run_on_core(run_simulated_hub, hub_ids=("hub", "other", "third"))
+async def test_rebooted_core_rolls_back_without_one_of_three_hubs_and_one_machine(core):
     await core.client.publish_models(build_pair(1), True, True)
-    for core_id in CORE_IDS:
-        core.nodes[core_id].has_persistent_watermark = True
     cut_power(core, CORE_IDS, ("m2", *OTHER_MACHINE_IDS))
 
-    assert await core.client.roll_back() == 3
+    assert await core.client.roll_back() == BLOCK_SIZE + 1
 
 
 @run_on_core(run_simulated_hub)
@@ -45,7 +46,8 @@ async def test_core_nodes_that_reboot_in_turn_need_no_hub(core):
     for core_id in CORE_IDS:
         core.nodes[core_id].restart()
 
-    assert await core.client.publish_models(build_pair(1), True, True) == 2
+    await commit_unconfirmed(core.client.publish_models(build_pair(1), True, True))
+    assert (await core.get_release()).head == 2
 
 
 @run_on_core(run_simulated_hub, hub_ids=("hub", "other"))
@@ -60,33 +62,15 @@ async def test_tower_serves_from_the_watermarks_of_its_hub_while_the_core_waits_
 
     await wait_until(lambda: core.list_events("generation_activated"), timeout_s=20)
     assert core.list_events("generation_activated")[0]["generation"] == 2
-    await wait_until(lambda: "waiting for other" in core.nodes["east"].context.conditions.get("awaiting_hubs", ""))
+    await wait_until(
+        lambda: any("waiting for hub, other" in str(core.nodes[key].context.conditions) for key in CORE_IDS)
+    )
 
 
-async def reboot_core(core, has_watermark=False):
+async def reboot_core(core):
     count = len(core.list_events("core_state_confirmed"))
-    core.nodes["east"].has_persistent_watermark = has_watermark
     cut_power(core, ["east"], [])
     await wait_until(lambda: len(core.list_events("core_state_confirmed")) > count)
-
-
-@pytest.mark.parametrize("has_watermark", [True, False])
-@run_on_core(run_simulated_hub, core_ids=("east",))
-async def test_reboot_keeps_the_hold_for_a_lost_pin_and_holds_no_later_delta(core, monkeypatch, has_watermark):
-    await fold_without_hub(core, held := build_delta(0))
-    for machine_id in MACHINE_IDS:
-        monkeypatch.setattr(core.nodes[machine_id].disk, "append_file", mock.Mock(side_effect=OSError("I/O error")))
-    disconnect_machines(core, [])
-    await core.client.set_pinned(2, True)
-    restore_disks(core)
-    monkeypatch.undo()
-    await asyncio.sleep(PERIOD_S)
-
-    await reboot_core(core, has_watermark)
-
-    delta, base = build_delta(1), core.get_snapshot().released.number
-    await upload_delta(core, replace(delta, content=replace(delta.content, base_generation=base)))
-    assert await find_generation(core, delta) and held.id not in core.get_snapshot().ledger
 
 
 @run_on_core(run_simulated_hub, core_ids=("east",), retained_generations=3)
@@ -130,7 +114,7 @@ async def test_canary_at_a_reboot_is_not_on_a_lost_branch(core):
     await reboot_core(core)
 
     state = core.get_snapshot().state
-    assert state.min_generation > 2 and not state.recovered_release.released < 2 < state.loss_min_generation
+    assert state.min_generation > 2 and not state.recovered_release.released < 2 < state.min_generation
 
 
 @run_on_core(run_simulated_hub, core_ids=("east",))

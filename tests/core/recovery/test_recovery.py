@@ -24,11 +24,13 @@ async def test_generation_survives_the_loss_of_the_leader_at_its_commit(core):
         leader.disk.restore_files({})
 
     core.triggers["generation_committed"] = destroy_leader
-    await core.fold_deltas(build_delta(0))
+    await core.submit_batch(build_batch(build_delta(0)))
+    await core.wait_for_commit(2)
     expected = core.get_snapshot().head
     for core_id in CORE_IDS:
         core.nodes[core_id].restart()
     await wait_until(lambda: len(core.list_events("recovery_finished")) == 6)
+    await core.wait_for_head(2)
 
     assert (await core.client.fetch_models(2)).gates == expected.gates
     assert await core.offer_deltas(build_delta(0)) == Overlap(folded=[build_delta(0).id])
@@ -212,7 +214,7 @@ async def test_single_site_recovers_from_the_hubs(core, damage):
         site.disk.restore_files(old_files if damage == "old" else {})
     site.restart()
 
-    with pytest.raises(UnreachableError, match="may hold a newer generation"):
+    with pytest.raises(UnreachableError, match="waiting for hub:"):
         await core.client.publish_models(build_pair(1))
     core.network.blocked_pairs.clear()
     await core.wait_for_head(3)

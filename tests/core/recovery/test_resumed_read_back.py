@@ -16,11 +16,11 @@ from cellcascade.link.rpc import CallError, RetryLaterError
 from cellcascade.model.format.tensors import compute_spec_ref
 from cellcascade.storage.blob_store import BlobStore
 from tests.core.support import MACHINE_IDS, build_pair
-from tests.core.virtual_core import run_on_core
+from tests.core.virtual_core import run_on_core, run_register
 
 
 @pytest.mark.parametrize("is_other_adopted", [False, True])
-@run_on_core(core_ids=("east",))
+@run_on_core(run_register, core_ids=("east",))
 async def test_failed_download_outlasts_the_attempt_for_another_offer(core, is_other_adopted):
     node, replica, hub_model = core.nodes["east"], core.services["east"].replica, build_pair(1).hub
     save_model(source := BlobStore(VirtualDisk()), hub_model)
@@ -32,7 +32,7 @@ async def test_failed_download_outlasts_the_attempt_for_another_offer(core, is_o
         return BlobChunk(source.read_range(request.sha256, request.offset, request.length))
 
     def create_fetcher():
-        return GenerationFetcher(node.context, node, replica, KEYRING, MACHINE_IDS, [])
+        return GenerationFetcher(node.context, node, replica, KEYRING, MACHINE_IDS)
 
     for machine_id in MACHINE_IDS:
         core.nodes[machine_id].router.add_handler(READ_BLOB, read_blob)

@@ -22,7 +22,7 @@ from cellcascade.storage.blob_store import BlobStore
 from tests.core.recovery.test_core_loss import OTHER_MACHINE_IDS, restore_disks
 from tests.core.recovery.test_delta_survival import TWO_HUBS
 from tests.core.support import MACHINE_IDS, build_pair
-from tests.core.virtual_core import run_on_core
+from tests.core.virtual_core import run_on_core, run_register
 
 SLOW_READ = pytest.mark.xfail(strict=True, raises=TimeoutError, reason="2 GB take 53 minutes at 5% of 100 Mbps")
 
@@ -62,7 +62,7 @@ async def assert_rollback_in_time(core, monkeypatch, model_mb):
 @pytest.mark.parametrize(
     ("holder_ids", "speedup"), [(MACHINE_IDS, 1), ((*MACHINE_IDS, "m3"), 1), ((*MACHINE_IDS, *OTHER_MACHINE_IDS), 2)]
 )
-@run_on_core(core_ids=("east",), hub_ids=TWO_HUBS)
+@run_on_core(run_register, core_ids=("east",), hub_ids=TWO_HUBS)
 async def test_concurrent_reads_keep_their_share_of_each_hub_budget(core, holder_ids, speedup):
     fleet = replace(core.network.fleet, links=LinkSettings(hub_core_budget_mbps=1))
     data, loop, reads = Random(0).randbytes(500_000), asyncio.get_running_loop(), defaultdict(list)

@@ -21,6 +21,7 @@ async def interrupt_import(core, monkeypatch, version):
     await wait_until(lambda: core.nodes["m0"].context.metrics["generation"] == 3)
     monkeypatch.setattr(PendingImports, "run", mock.AsyncMock())
     await lose_state(core)
+    await wait_until(lambda: core.list_events("read_back_finished"))
     replica = core.services[await core.get_leader_id()].replica
     state = replace((base := await replica.read_snapshot()).state, interrupted_baseline=None)
     if version == "0.3.0":

@@ -206,10 +206,10 @@ class RecoveryCoordinator:
         return None
 
     async def _recover_state(self, base: Snapshot, survey: Survey) -> None:
-        context, attempt, promise = self._context, self._attempt, survey.records.promise
-        if attempt.base_version != base.record.version or attempt.promise < promise:
-            ballot = 1 + max(promise.ballot, base.state.promise.ballot)
-            attempt = self._attempt = _Attempt(base.record.version, Promise(ballot, context.random.getrandbits(63)))
+        context = self._context
+        if self._attempt.base_version != base.record.version or self._attempt.promise < survey.records.promise:
+            self._attempt = _Attempt(base.record.version, self._select_promise(base.state.promise, survey))
+        attempt = self._attempt
 
         self._enter_phase(Phase.FENCE)
         fenced = await self._client.store_records(StoreRequest(Records(attempt.promise)), survey.is_reached, {})
@@ -236,6 +236,12 @@ class RecoveryCoordinator:
         await recovery.recover_state(base, attempt.promise, attempt.epoch)
         self._finish_recovery(base.record.freshness is Freshness.CURRENT and not self._excluded_ids)
 
+    def _select_promise(self, own: Promise, survey: Survey) -> Promise:
+        """A running core keeps a promise that nothing has fenced, so that a failed attempt stops none of its writes."""
+        if own.ballot and own >= survey.records.promise and not self.is_outdated():
+            return own
+        return Promise(1 + max(own, survey.records.promise).ballot, self._context.random.getrandbits(63))
+
     def _finish_recovery(self, was_running: bool) -> None:
         now_s = asyncio.get_running_loop().time()
         is_repeated = was_running and now_s < self._last_recovery_s + 2 * MAX_RECOVERY_INTERVAL_S
@@ -250,7 +256,7 @@ class RecoveryCoordinator:
 
     def _suspend_commits(self, reason: str | None) -> None:
         self._leadership.suspension = reason
-        self._context.set_condition(HUBS_CONDITION, reason)
+        self._context.set_condition(HUBS_CONDITION, reason if self._leadership.is_leader() else None)
 
     async def _record_command(self) -> None:
         self._first_command_s = min(self._first_command_s, asyncio.get_running_loop().time())

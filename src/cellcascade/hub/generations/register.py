@@ -30,11 +30,12 @@ HOLD_STEP_S = 0.05
 
 
 class Holdings(NamedTuple):
-    """What the machine has downloaded."""
+    """What the machine knows besides its records. See the fields of `Answer`."""
 
     release: Signed | None
     saved_sequence: int
     generations: tuple[int, ...]
+    tower_number: int = 0
 
 
 class _StoredRecords(msgspec.Struct, frozen=True):
@@ -61,8 +62,9 @@ class HubRegister:
 
     async def run(self) -> None:
         """Refill the register from the peers, or ask the core to. It then stays CURRENT until the machine reboots."""
-        while not await self._refill_from_peers():
-            await asyncio.gather(*map(self._request_refill, self._context.fleet.site_ids))
+        while not (is_current := await self._refill_from_peers()) or not self._get_holdings().release:
+            if not is_current or self._get_holdings().tower_number:
+                await asyncio.gather(*map(self._request_refill, self._context.fleet.site_ids))
             await sleep_interval(lambda: self._context.fleet.distribution.poll_interval_s)
 
     def list_unmerged_releases(self) -> list[Release]:
@@ -108,12 +110,12 @@ class HubRegister:
         return answer
 
     def _build_answer(self) -> Answer:
-        release, saved_sequence, generations = self._get_holdings()
+        release, sequence, generations, tower_number = self._get_holdings()
         records = self.records
         if release and release not in records.releases:
             records = merge_records(records, Records(releases=(release,)))
         version = self._context.revocations_version
-        return Answer(records, self._incarnation, self._get_freshness(), saved_sequence, generations, version)
+        return Answer(records, self._incarnation, self._get_freshness(), sequence, generations, version, tower_number)
 
     def _get_freshness(self) -> Freshness:
         """Release 0.4.3 has no register. Its only record is the release, whose watermark is then unknown."""

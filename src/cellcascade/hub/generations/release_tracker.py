@@ -153,7 +153,8 @@ class ReleaseTracker:
         release, signed = self._get_newest_release()
         if release and signed == self._saved_release and not self._store.unsaved_numbers:
             self._saved_sequence = release.sequence
-        return Holdings(signed, self._saved_sequence, tuple(self._state.stored))
+        tower_number = 0 if release else self._state.find_highest_tower_number()
+        return Holdings(signed, self._saved_sequence, tuple(self._state.stored), tower_number)
 
     def notify_peers(self) -> None:
         """Make the peers read this machine's status now instead of at their next interval."""

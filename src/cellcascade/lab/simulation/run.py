@@ -5,7 +5,9 @@ import contextlib
 import traceback
 from collections.abc import Callable
 from dataclasses import dataclass
+from random import Random
 from typing import Any
+from unittest import mock
 
 from cellcascade.admin.core_client import CoreClient
 from cellcascade.core.store.branch_limit import CONDITION_NAME as BRANCH_LIMIT_CONDITION
@@ -63,8 +65,11 @@ class Simulation:
 
     def run(self) -> SeedResult:
         checker, error = self._checker, None
+        random = Random(f"tokens {self._seed}")
         try:
-            self._loop.run_coroutine(self._run_phases())
+            # The operator's request IDs enter manifests, whose hashes order the transfers of blobs.
+            with mock.patch("secrets.token_hex", lambda byte_count: random.randbytes(byte_count).hex()):
+                self._loop.run_coroutine(self._run_phases())
         except Exception:
             error = traceback.format_exc()
         counts = {

@@ -1,6 +1,7 @@
 """Commands that train, publish and export models."""
 
 import functools
+import itertools
 import shlex
 from enum import StrEnum
 from pathlib import Path
@@ -52,6 +53,7 @@ def train_models(
     traces: Annotated[Path | None, typer.Option(help="A directory of G-NetTrack CSV traces.")] = None,
     rows: Annotated[Path | None, typer.Option(help=_ROWS_HELP)] = None,
     simulated: Annotated[bool, typer.Option("--simulated", help="Train on the radio simulator.")] = False,
+    schema: SchemaOption = None,
     tower_features: Annotated[
         int | None, typer.Option(min=1, help="Leading features that the tower model reads.", show_default="all")
     ] = None,
@@ -65,8 +67,10 @@ def train_models(
     """Train and calibrate a first model pair, and evaluate it on held-out rows."""
     from cellcascade.admin.training_data.dataset import load_dataset
     from cellcascade.model.format.files import get_output_paths, write_model_pair
-    from cellcascade.model.publication import name_features
+    from cellcascade.model.format.rows import concatenate_rows
+    from cellcascade.model.format.schema_file import read_schema_file
     from cellcascade.model.training.evaluation import evaluate_pair
+    from cellcascade.model.training.input_transform import InputTransform
     from cellcascade.model.training.pair import train_model_pair
 
     if [traces is not None, rows is not None, simulated].count(True) != 1:
@@ -74,26 +78,39 @@ def train_models(
     widths = _parse_widths(tower_widths), _parse_widths(hub_widths)
     get_output_paths(output_directory, FileFormat.SAFETENSORS)  # Fails before the training rather than after it.
     with _create_progress() as progress:
-        task = progress.add_task("Training", total=2 * steps)
-        dataset = load_dataset(traces, rows, seed)
-        pair = train_model_pair(
-            dataset.training_rows,
-            dataset.heads,
-            tower_features,
+        task = progress.add_task("Training", total=(4 if rows else 2) * steps)
+        dataset = load_dataset(traces, rows, seed, read_schema_file(schema))
+        all_rows = concatenate_rows([dataset.training_rows, dataset.evaluation_rows])
+        transform = InputTransform(all_rows.features) if rows else None
+        train_pair = functools.partial(
+            train_model_pair,
+            heads=dataset.heads,
+            tower_feature_count=tower_features,
             tower_widths=widths[0],
             hub_widths=widths[1],
             escalation_share=escalation_share,
             step_count=steps,
             seed=seed,
             on_step=lambda: progress.advance(task),
+            transform=transform,
+            schema=dataset.schema,
         )
-        pair = name_features(pair, dataset.feature_names)
-        quality = evaluate_pair(pair, dataset.evaluation_rows)
+        quality = evaluate_pair(pair := train_pair(dataset.training_rows), dataset.evaluation_rows)
+        if rows:  # The held-out rows depend on the order of the file, and the written pair must not.
+            pair = train_pair(all_rows)
     tower_path, hub_path = write_model_pair(pair, output_directory, FileFormat.SAFETENSORS)
+    names = dataset.schema.inputs[0].value_names
+    columns = {
+        "constant_columns": list(itertools.compress(names, transform.is_constant)) if transform else [],
+        "ranked_columns": [names[index] for index in transform.rank_maps] if transform else [],
+    }
+    lists = {"Ignored, because constant": columns["constant_columns"], "Read by rank": columns["ranked_columns"]}
+    lists |= {f"Classes of {item.name}": list(item.class_names) for item in pair.schema.outputs if item.has_class_names}
+    lists_text = "".join(f"{title}: {', '.join(items)}\n" for title, items in lists.items() if items)
     print_result(
         as_json,
-        {"tower": str(tower_path), "hub": str(hub_path), "quality": quality},
-        f"Log loss on {len(dataset.evaluation_rows):,} held-out rows: tower {quality.tower_log_loss:.3f}, "
+        {"tower": str(tower_path), "hub": str(hub_path), "quality": quality, "schema": pair.schema} | columns,
+        f"{lists_text}Log loss on {len(dataset.evaluation_rows):,} held-out rows: tower {quality.tower_log_loss:.3f}, "
         f"cascade {quality.cascade_log_loss:.3f} ({quality.escalation_share:.1%} escalated), "
         f"hub {quality.hub_log_loss:.3f}\n"
         f"Next: {shlex.join(['cellcascade', 'publish', '--tower', str(tower_path), '--hub', str(hub_path)])}",

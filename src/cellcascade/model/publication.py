@@ -25,6 +25,7 @@ from cellcascade.model.spec import DecisionType, Gate, LabelledRows, Model, Mode
 from cellcascade.model.training.calibration import MIN_CALIBRATION_ROWS, calibrate_gates
 from cellcascade.model.training.class_order import check_class_order
 from cellcascade.model.training.evaluation import PairAnswers, compute_model_probabilities, is_better_than_constant
+from cellcascade.model.training.input_transform import compute_typical_row
 from cellcascade.model.training.pair import check_model_pair
 
 MAX_TOWER_GRAPH_BYTES = 2 << 20
@@ -107,12 +108,6 @@ def prepare_model_pair(tower: LoadedModel, hub: LoadedModel, settings: LearningS
     return pair
 
 
-def name_features(pair: ModelPair, names: tuple[str, ...]) -> ModelPair:
-    """Name the values of a pair with one input, so that a later change of their order is detected."""
-    (item,) = pair.schema.inputs
-    return _replace_schema(pair, Schema((msgspec.structs.replace(item, value_names=names),), pair.schema.outputs))
-
-
 def inherit_schema(pair: ModelPair, current: Schema, schema_file: SchemaFile) -> ModelPair:
     """Keep the declarations of the fleet's `current` schema that neither `pair` nor `schema_file` replaces."""
     return _replace_schema(pair, schema_file.apply_to(inherit_declarations(pair.schema, current)))
@@ -127,11 +122,11 @@ def declare_schema(pair: ModelPair, schema_file: SchemaFile) -> ModelPair:
 
 
 def ensure_compatible_schema(pair: ModelPair, current: Schema, rows: LabelledRows | None) -> ModelPair:
-    """Give new features their mean as a default. Raise InputError if a client of `current` would still break."""
-    means = pair.hub.tensors.get(INPUT_OFFSET_NAME) if pair.hub.spec.kind == "mlp" else None
-    if rows is not None:
-        means = rows.features.mean(axis=0, dtype=np.float64).astype(np.float32)
-    pair = _replace_schema(pair, add_missing_defaults(pair.schema, current, means))
+    """Give new features a typical value as a default. Raise InputError if a client of `current` would still break."""
+    typical_row = pair.hub.tensors.get(INPUT_OFFSET_NAME) if rows is None else compute_typical_row(rows.features)
+    if typical_row is not None and typical_row.shape != (pair.schema.column_count,):
+        typical_row = None  # A user's tensor has that name.
+    pair = _replace_schema(pair, add_missing_defaults(pair.schema, current, typical_row))
     if changes := list_breaking_changes(pair.schema, current):
         raise InputError(
             f"the clients of the released generation would break: {'; '.join(changes)}. Declare names, classes, "

@@ -3,6 +3,7 @@
 import itertools
 import json
 
+import msgspec
 import numpy as np
 import onnx
 import pytest
@@ -16,9 +17,9 @@ from cellcascade.cli.plan import show_plan
 from cellcascade.config.learning import LearningSettings
 from cellcascade.errors import InputError
 from cellcascade.model.format.files import read_model_pair, write_model_pair
-from cellcascade.model.format.schema_file import read_schema_file
+from cellcascade.model.format.schema_file import SchemaFile, read_schema_file
 from cellcascade.model.format.tensors import replace_trainable_vector
-from cellcascade.model.publication import ensure_compatible_schema, load_model_pair, name_features, prepare_model_pair
+from cellcascade.model.publication import declare_schema, ensure_compatible_schema, load_model_pair, prepare_model_pair
 from cellcascade.model.schema import InputSpec, find_source_input
 from cellcascade.model.serving.mlp import create_mlp
 from cellcascade.model.spec import DecisionType, Gate, Head, ModelPair
@@ -37,7 +38,8 @@ def export_estimator(path, estimator, labels=LABELS):
 
 def write_named_model(directory, names):
     model = create_mlp((len(names),), [Head(DecisionType.HANDOFF, 2)], seed=0)
-    pair = name_features(ModelPair(model, model, ()), tuple(names))
+    schema = msgspec.convert({"inputs": {"features": {"names": list(names)}}}, SchemaFile)
+    pair = declare_schema(ModelPair(model, model, ()), schema)
     return str(write_model_pair(pair, directory / names, "safetensors")[0])
 
 

@@ -10,9 +10,9 @@ from cellcascade.model.serving.heads import HeadSoftmax
 from cellcascade.model.serving.runtime import compute_all_logits
 from cellcascade.model.spec import ModelPair
 from cellcascade.model.training.update import select_trainer
+from tests.model.gradient_check import assert_step_follows_gradient
 from tests.model.onnx_files import export_classifiers, write_graph
 from tests.model.synthetic import HEADS, draw_rows, get_trained_pair
-from tests.model.training.test_training import assert_step_follows_gradient
 
 pytestmark = pytest.mark.filterwarnings("ignore::sklearn.exceptions.ConvergenceWarning", "ignore::DeprecationWarning")
 

@@ -13,9 +13,9 @@ from cellcascade.model.format.files import read_model, read_model_pair
 from cellcascade.model.onnx.training import train_graph
 from cellcascade.model.spec import LabelledRows
 from cellcascade.model.training.update import compute_update, draw_batches
+from tests.model.gradient_check import compute_loss
 from tests.model.onnx.test_importer import save_model
 from tests.model.onnx_files import write_graph
-from tests.model.training.test_training import compute_loss
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 

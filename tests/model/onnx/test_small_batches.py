@@ -13,8 +13,8 @@ from cellcascade.model.spec import LabelledRows, ModelPair
 from cellcascade.model.training.calibration import calibrate_gates
 from cellcascade.tower.deltas.training import train_delta
 from tests.core.folding.test_candidate import sum_contents
+from tests.model.gradient_check import compute_loss
 from tests.model.onnx.test_importer import save_model
-from tests.model.training.test_training import compute_loss
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 

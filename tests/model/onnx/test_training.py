@@ -8,9 +8,9 @@ from cellcascade.model.onnx.graph import FEATURES_NAME
 from cellcascade.model.onnx.mlp_graph import GraphBuilder
 from cellcascade.model.onnx.training import check_trainable_tensors, list_dense_tensors, train_graph
 from cellcascade.model.spec import LabelledRows
+from tests.model.gradient_check import assert_step_follows_gradient
 from tests.model.onnx_files import write_graph
 from tests.model.synthetic import HEADS, draw_rows
-from tests.model.training.test_training import assert_step_follows_gradient
 
 
 def draw_weight(*shape):

@@ -25,6 +25,9 @@ _GRID_DTYPE = np.dtype([("exponent", "i1"), ("center", "<i2")])
 _EXPONENTS_PER_OCTAVE = 4
 _MAX_CENTER = np.iinfo(np.int16).max
 _RANGE_QUANTILES = (0.001, 0.999)
+_DISTANCE_QUANTILE, _USUAL_DISTANCE_RATIO = 0.6, 12
+"""A usual value is within that multiple of that quantile of the distances from the median: 10 standard deviations."""
+_MIN_RANGE_REDUCTION = 4
 _EXACT_HEADER = b"\0"
 _is_compact_body = b"\1".__le__
 
@@ -156,7 +159,7 @@ class RowCodec:
 
 def fit_row_encoding(features: Floats, bit_count: int) -> RowEncoding:
     """Return grids that span nearly all of `features`, which are finite. A column of integers is never rounded."""
-    low, high = np.quantile(features.astype(np.float64), _RANGE_QUANTILES, axis=0)
+    low, high = _find_usual_ranges(features.astype(np.float64))
     code_count = (1 << bit_count) - 2
     is_integer = (features == np.rint(features)).all(axis=0)
     middles = np.where(is_integer & (high - low > code_count), np.median(features, axis=0), (low + high) / 2)
@@ -168,6 +171,19 @@ def fit_row_encoding(features: Floats, bit_count: int) -> RowEncoding:
     grids["exponent"] = exponents
     grids["center"] = np.rint(middles / _compute_steps(exponents)).clip(-_MAX_CENTER, _MAX_CENTER)
     return RowEncoding(bit_count, grids.tobytes())
+
+
+def _find_usual_ranges(features: NDArray[np.float64]) -> NDArray[np.float64]:
+    """Return the lower and upper limits. Sentinel values and heavy tails stay outside, and so travel exactly."""
+    ranges = np.quantile(features, _RANGE_QUANTILES, axis=0)
+    distances = np.abs(features - np.median(features, axis=0))
+    limits = _USUAL_DISTANCE_RATIO * np.quantile(distances, _DISTANCE_QUANTILE, axis=0)
+    for index in np.flatnonzero((limits > 0) & (ranges[1] - ranges[0] > _MIN_RANGE_REDUCTION * limits)):
+        column = distances[:, index]
+        limit = _USUAL_DISTANCE_RATIO * np.quantile(column[column > 0], _DISTANCE_QUANTILE)  # It may be mostly zeros.
+        if ranges[1, index] - ranges[0, index] > _MIN_RANGE_REDUCTION * limit:
+            ranges[:, index] = np.quantile(features[column <= limit, index], _RANGE_QUANTILES)
+    return ranges
 
 
 def _compute_steps(exponents: NDArray[Any]) -> Floats:

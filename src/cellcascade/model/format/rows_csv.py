@@ -3,7 +3,9 @@
 import itertools
 import math
 import re
-from collections import Counter
+import reprlib
+from collections import Counter, defaultdict
+from collections.abc import Mapping
 from pathlib import Path
 
 import numpy as np
@@ -16,11 +18,17 @@ from cellcascade.model.schema import (
     MAX_FEATURE_MAGNITUDE,
     MAX_VALUE_COUNT,
     InputSpec,
+    OutputSpec,
     Schema,
+    decode_schema,
+    encode_schema,
 )
 from cellcascade.model.spec import DecisionType, Floats, LabelledRows
 
 _REQUIRED_COLUMNS = ("decision_type", "label")
+_MIN_NAMED_CLASS_ROWS = 5
+"""A rarer name is probably a typing error."""
+_NUMBER_OR_BLANK = re.compile(r"[-+.,\d]*|[-+.,\d]+e[-+]?\d+|nan", re.IGNORECASE)
 _DECISION_TYPES = {decision_type.label: decision_type for decision_type in DecisionType}
 
 
@@ -33,6 +41,26 @@ class RowsFile:
     def __init__(self, path: Path) -> None:
         self._table = Table(path, _REQUIRED_COLUMNS)
         self._features: dict[tuple[InputSpec, ...] | None, tuple[Floats, tuple[str, ...]]] = {}
+
+    def infer_schema(self, declared_classes: Mapping[str, tuple[str, ...] | None]) -> Schema:
+        """Return the schema that the header and the labels state. `declared_classes` are by decision type."""
+        value_names = self.parse_features(None)[1]
+        counts: dict[DecisionType, Counter[str]] = defaultdict(Counter)
+        for decision_type, label in self._table.parse_rows(lambda row: (_parse_decision_type(row), row["label"])):
+            counts[decision_type][label] += 1
+        outputs = []
+        for decision_type, label_counts in sorted(counts.items()):
+            name = decision_type.label
+            try:
+                outputs.append(OutputSpec(name, declared_classes.get(name) or _infer_classes(label_counts)))
+            except ValueError as error:
+                raise InputError(
+                    f"{self._table.path}: {name} {error}. Correct the labels, or list the classes as "
+                    f"outputs.{name}.classes in the --schema file"
+                ) from error
+        inputs = (InputSpec(IMPLICIT_INPUT_NAME, "float32", (len(value_names),), value_names=value_names),)
+        self._features[inputs] = self._features[None]
+        return decode_schema(encode_schema(Schema(inputs, tuple(outputs))))  # Decoding checks the limits.
 
     def parse_rows(self, schema: Schema | None) -> LabelledRows:
         features = self.parse_features(schema)[0]
@@ -80,12 +108,6 @@ def read_rows_csv(path: Path, schema: Schema | None = None) -> LabelledRows:
     return RowsFile(path).parse_rows(schema)
 
 
-def read_named_rows(path: Path, schema: Schema | None = None) -> tuple[LabelledRows, tuple[str, ...]]:
-    """Also return the name of each value's column."""
-    file = RowsFile(path)
-    return file.parse_rows(schema), file.parse_features(schema)[1]
-
-
 def _parse_decision_type(row: dict[str, str]) -> DecisionType:
     if (decision_type := _DECISION_TYPES.get(row["decision_type"].lower())) is None:
         raise ValueError(f"decision_type is {row['decision_type']!r}; expected {' or '.join(_DECISION_TYPES)}")
@@ -124,6 +146,25 @@ def _match_columns(schema: Schema | None, header: tuple[str, ...]) -> list[tuple
     return [(item, names or [next(others) for _ in range(item.value_count)]) for item, names in named_columns.items()]
 
 
+def _infer_classes(label_counts: Counter[str]) -> tuple[str, ...]:
+    """Return the indices up to the highest label, or the sorted names, as scikit-learn orders them."""
+    numbers = sorted(filter(_NUMBER_OR_BLANK.fullmatch, label_counts))
+    names = sorted(label_counts.keys() - set(numbers))
+    if not names:
+        return tuple(map(str, range(max(1, *(int(_normalize_label(text, ())) for text in numbers)) + 1)))
+    if numbers:
+        raise ValueError(f"has the labels {numbers[0]!r} and {names[0]!r}; expected only indices or only names")
+    if not 2 <= len(names) <= MAX_CLASS_COUNT:
+        raise ValueError(f"has {len(names)} distinct labels; expected 2 to {MAX_CLASS_COUNT}")
+    spellings: dict[str, str] = {}
+    for name in names:
+        if (other := spellings.setdefault(name.casefold(), name)) != name:
+            raise ValueError(f"has the labels {other!r} and {name!r}, which differ only in case")
+        if label_counts[name] < _MIN_NAMED_CLASS_ROWS:
+            raise ValueError(f"label {name!r} has {label_counts[name]} rows; a class needs {_MIN_NAMED_CLASS_ROWS}")
+    return tuple(names)
+
+
 def _normalize_label(text: str, class_names: tuple[str, ...]) -> str:
     """Return a class name or the digits of a class index."""
     if text in class_names:
@@ -132,7 +173,9 @@ def _normalize_label(text: str, class_names: tuple[str, ...]) -> str:
     if (point_text := text.replace(",", ".")) in class_names:  # A spreadsheet saves the name 2.4 as 2,4.
         return point_text
     if digits not in class_names and (not digits.isdecimal() or int(digits) >= class_count):
-        raise ValueError(f"label is {text!r}; expected an integer from 0 to {class_count - 1}, or a class name")
+        has_names = any(name != str(index) for index, name in enumerate(class_names))
+        names_text = f", or one of {reprlib.repr(list(class_names))}" if has_names else "; the classes have no names"
+        raise ValueError(f"label is {text!r}; expected an integer from 0 to {class_count - 1}{names_text}")
     return digits
 
 

@@ -13,7 +13,7 @@ from onnx import helper
 from cellcascade.model.format.tensors import replace_tensors
 from cellcascade.model.onnx.graph import FEATURES_NAME, LOGITS_NAME
 from cellcascade.model.spec import Floats, Model
-from cellcascade.model.training.mlp import compute_input_scaling
+from cellcascade.model.training.columns import compute_robust_scaling
 
 _WEIGHT, _BIAS, _OFFSET, _SCALE = (f"cellcascade.adapter.{part}" for part in ("weight", "bias", "offset", "scale"))
 
@@ -43,6 +43,6 @@ def fit_adapter_scaling(model: Model, features: Floats) -> Model:
     for prefix in (name.removesuffix(_SCALE) for name in list(model.tensors) if name.endswith(_SCALE)):
         if not model.tensors[prefix + _WEIGHT].any():
             is_used = model.tensors[prefix + _SCALE] != 0
-            offset, scale = compute_input_scaling(features[:, : len(is_used)])
+            offset, scale = compute_robust_scaling(features[:, : len(is_used)])
             model = replace_tensors(model, {prefix + _OFFSET: offset, prefix + _SCALE: scale * is_used})
     return model

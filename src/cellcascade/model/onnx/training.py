@@ -20,7 +20,7 @@ from cellcascade.model.onnx.graph import FEATURES_NAME, LOGITS_NAME, is_dense_la
 from cellcascade.model.onnx.session import OnnxRuntimeError, OnnxSession
 from cellcascade.model.serving.heads import HeadSoftmax
 from cellcascade.model.spec import Floats, LabelledRows, Model
-from cellcascade.model.training.dense import limit_learning_rate, multiply_in_slices, update_weight
+from cellcascade.model.training.dense import limit_learning_rate, limit_row_norms, multiply_in_slices, update_weight
 
 _OMITTED_INPUT = np.zeros(0, np.int64)
 _MAX_RATE_RATIO = 10
@@ -180,6 +180,7 @@ class _DenseNode(_Node):
             moment = batch_size * float(np.square(gradient, dtype=np.float64).sum())
             self._example_count = max(batch_size, min(self._example_count + batch_size, _MOMENT_WINDOW_EXAMPLE_COUNT))
             self._gradient_moment += (moment - self._gradient_moment) * batch_size / self._example_count
+            rows = limit_row_norms(rows)
             self.weight_rate = float(limit_learning_rate(rows, learning_rate, self._gradient_moment))
             yield from update_weight(weight, rows, gradient * np.float32(self.weight_rate))
         if 2 in indices:

@@ -12,8 +12,8 @@ from cellcascade.model.serving.gate import ConfidenceGate
 from cellcascade.model.serving.heads import HeadSoftmax, compute_row_losses
 from cellcascade.model.serving.runtime import compute_all_logits
 from cellcascade.model.spec import Floats, Gate, LabelledRows, Model, ModelPair
+from cellcascade.model.training.columns import compute_input_scaling, mark_narrow_columns
 from cellcascade.model.training.evaluation import MIN_COMPARISON_ROWS, compare_losses
-from cellcascade.model.training.mlp import compute_input_scaling
 from cellcascade.model.training.precision import fit_row_encodings
 from cellcascade.model.training.row_filter import mark_answered_rows
 
@@ -219,6 +219,7 @@ def _misses_share(share: float, escalation_share: float) -> bool:
 def _fit_scorer(features: Floats, targets: Floats, exposures: Floats) -> bytes:
     """Fit `targets = exposures * exp(score)`, up to a factor, as a ridge Poisson regression with Newton's method."""
     offset, scale = compute_input_scaling(features)
+    scale[mark_narrow_columns(features) & (features != np.rint(features)).any(axis=0)] = 0  # IDs may separate ties.
     inputs = ((features - offset) * scale).astype(np.float64)
     coefficients: NDArray[np.float64] = np.zeros(inputs.shape[1])
     for _ in range(_SCORER_ITERATION_COUNT):

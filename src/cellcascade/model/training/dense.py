@@ -8,6 +8,7 @@ from cellcascade.model.spec import Floats
 
 _MAX_RATE_TIMES_CURVATURE = 4.0  # The stability limit of a softmax layer.
 _MAX_RATE_TIMES_FISHER = 0.25  # Descent diverges at 2, and the contributions of all layers add up.
+_MAX_NORM_TO_MEDIAN = 6
 _SLICE_WEIGHT_COUNT = 1 << 18
 
 
@@ -18,6 +19,19 @@ def multiply_in_slices(values: Floats, weight: Floats) -> Generator[None, None, 
         product[:, start : start + slice_columns] = values @ weight[:, start : start + slice_columns]
         yield
     return product
+
+
+def limit_row_norms(inputs: Floats) -> Floats:
+    """Shrink the rows that are far longer than the median one, such as rows with a sentinel value.
+
+    One such row would otherwise set the learning rate of its whole batch to nearly 0. The longer a row, the shorter
+    its result: at a fixed length, sentinels would still pull the weights of their column towards 0.
+    """
+    squares = np.einsum("ij,ij->i", inputs, inputs, dtype=np.float64)
+    limit = _MAX_NORM_TO_MEDIAN**2 * max(squares[squares.argsort(kind="stable")[len(squares) // 2]], 1)
+    if not squares.max() > limit:
+        return inputs
+    return inputs * (limit / np.maximum(squares, limit)).astype(np.float32)[:, np.newaxis]
 
 
 def limit_learning_rate(inputs: Floats, learning_rate: float, gradient_moment: float = 0.0) -> np.float32:

@@ -8,7 +8,8 @@ import numpy as np
 from cellcascade.model.format.tensors import build_model
 from cellcascade.model.serving.mlp import INPUT_OFFSET_NAME, INPUT_SCALE_NAME
 from cellcascade.model.spec import Floats, LabelledRows, Model
-from cellcascade.model.training.mlp import backpropagate_batches, compute_input_scaling
+from cellcascade.model.training.columns import compute_input_scaling
+from cellcascade.model.training.mlp import backpropagate_batches
 from cellcascade.model.training.update import draw_batches
 
 _BATCH_ROWS = 128
@@ -38,7 +39,6 @@ def fit_mlp(
     offset, scale = compute_input_scaling(features)
     tensors = {name: array.copy() if name.startswith("layer") else array for name, array in model.tensors.items()}
     tensors |= {INPUT_OFFSET_NAME: offset, INPUT_SCALE_NAME: scale}
-    tensors["layer0.weight"][np.ptp(features, axis=0) == 0] = 0  # No gradient would correct these weights.
     trainable_names = [tensor.name for tensor in spec.tensors if tensor.trainable]
     if for_hub and "layer2.weight" in tensors and len(tensors["layer0.bias"]) >= _MIN_KNOT_COUNT * spec.feature_count:
         _initialize_hinges(

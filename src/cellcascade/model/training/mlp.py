@@ -7,16 +7,7 @@ import numpy as np
 from cellcascade.model.serving.heads import HeadSoftmax
 from cellcascade.model.serving.mlp import INPUT_OFFSET_NAME, INPUT_SCALE_NAME, list_layers
 from cellcascade.model.spec import Floats, LabelledRows, Model, ModelSpec
-from cellcascade.model.training.dense import limit_learning_rate, multiply_in_slices, update_weight
-
-_MIN_DEVIATION = 1e-20
-
-
-def compute_input_scaling(features: Floats) -> tuple[Floats, Floats]:
-    """Return the offset and the scale that give each column mean 0 and, unless it is constant, variance 1."""
-    means, deviations = features.mean(axis=0, dtype=np.float64), features.std(axis=0, dtype=np.float64)
-    scales = 1 / np.where(deviations > _MIN_DEVIATION, deviations, np.maximum(np.abs(means), 1))
-    return means.astype(np.float32), scales.astype(np.float32)
+from cellcascade.model.training.dense import limit_learning_rate, limit_row_norms, multiply_in_slices, update_weight
 
 
 def train_mlp(
@@ -25,6 +16,7 @@ def train_mlp(
     """The Trainer of the built-in model."""
 
     def apply_gradient(layer_name: str, inputs: Floats, output_gradient: Floats) -> Iterator[None]:
+        inputs = limit_row_norms(inputs)
         output_step = output_gradient * limit_learning_rate(inputs, learning_rate)
         parameters[f"{layer_name}.bias"] -= output_step.sum(axis=0)
         return update_weight(parameters[f"{layer_name}.weight"], inputs, output_step)

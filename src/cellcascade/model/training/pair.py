@@ -1,14 +1,16 @@
 """Trains a first model pair, and checks that a pair can be served."""
 
+import dataclasses
 from collections.abc import Callable, Sequence
 
 import numpy as np
 
 from cellcascade.errors import InputError
 from cellcascade.model.format.rows import check_rows, select_rows
-from cellcascade.model.format.tensors import replace_spec
+from cellcascade.model.format.tensors import attach_schema, replace_spec
 from cellcascade.model.onnx.example_row import draw_unit_rows, read_example_row
 from cellcascade.model.onnx.graph import parse_graph
+from cellcascade.model.schema import Schema
 from cellcascade.model.serving.heads import mark_defined_rows
 from cellcascade.model.serving.mlp import INPUT_OFFSET_NAME, INPUT_SCALE_NAME, create_mlp
 from cellcascade.model.serving.runtime import compute_all_logits, load_runtime
@@ -16,6 +18,7 @@ from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import Floats, Gate, Head, LabelledRows, Model, ModelPair
 from cellcascade.model.training.calibration import calibrate_gates
 from cellcascade.model.training.fitting import fit_mlp
+from cellcascade.model.training.input_transform import InputTransform
 
 _MAX_CALIBRATION_ROWS = 16384
 _EXAMPLE_LOG_DEVIATION = 0.1
@@ -32,18 +35,36 @@ def train_model_pair(
     step_count: int = 8000,
     seed: int = 0,
     on_step: Callable[[], None] = lambda: None,
+    transform: InputTransform | None = None,
+    schema: Schema | None = None,
 ) -> ModelPair:
-    """Train two MLPs with the given hidden widths, and calibrate them on rows that are held out of the training."""
+    """Train two MLPs with the given hidden widths, and calibrate them on rows that are held out of the training.
+
+    A user's raw rows need a `transform`. With one, the result does not depend on the order of `rows`.
+    """
     if len(rows) < 2:
         raise InputError(f"training needs at least 2 rows; got {len(rows)}")
-    tower = create_mlp((tower_feature_count or rows.features.shape[1], *tower_widths), heads, seed)
-    hub = create_mlp((rows.features.shape[1], *hub_widths), heads, seed + 1)
-    check_rows(rows, tower.spec)
+    hub_feature_count = rows.features.shape[1]
+    if tower_feature_count and tower_feature_count > hub_feature_count:
+        raise InputError(f"the tower model would read {tower_feature_count} features; rows have {hub_feature_count}")
     order = np.random.default_rng(seed).permutation(len(rows))
+    mlp_rows = rows
+    if transform:
+        mlp_rows = dataclasses.replace(rows, features=transform.transform_features(rows.features))
+        order = np.lexsort((*rows.features.T, *mlp_rows.features.T, rows.labels, rows.decision_types))[order]
     calibration_count = min(len(rows) // 5 + 1, _MAX_CALIBRATION_ROWS)
-    training_rows = select_rows(rows, order[calibration_count:])
-    tower = fit_mlp(tower, training_rows, step_count, seed, on_step=on_step)
-    hub = fit_mlp(hub, training_rows, step_count, seed, for_hub=True, on_step=on_step)
+    training_rows = select_rows(mlp_rows, order[calibration_count:])
+
+    def train_model(feature_count: int, widths: Sequence[int], *, for_hub: bool) -> Model:
+        input_count = transform.count_inputs(feature_count) if transform else feature_count
+        model = create_mlp((input_count, *widths), heads, seed + 1 if for_hub else seed)
+        check_rows(mlp_rows, model.spec)
+        model = fit_mlp(model, training_rows, step_count, seed, for_hub, on_step)
+        model = transform.wrap_model(model, feature_count) if transform else model
+        return attach_schema(model, schema) if schema and schema != model.resolve_schema(hub_feature_count) else model
+
+    tower = train_model(tower_feature_count or hub_feature_count, tower_widths, for_hub=False)
+    hub = train_model(hub_feature_count, hub_widths, for_hub=True)
     gates = calibrate_gates(tower, hub, select_rows(rows, order[:calibration_count]), escalation_share)
     return ModelPair(tower, hub, gates)
 
@@ -83,8 +104,8 @@ def draw_probe_features(pair: ModelPair, row_count: int) -> Floats:
     A row that a model does not answer is replaced by one with the signs and integer inputs of its example row.
     """
     rows = np.random.default_rng(0).standard_normal((row_count, pair.hub.spec.feature_count), np.float32)
-    if pair.hub.spec.kind == "mlp":
-        rows = rows / pair.hub.tensors.get(INPUT_SCALE_NAME, 1) + pair.hub.tensors.get(INPUT_OFFSET_NAME, 0)
+    if (scale := pair.hub.tensors.get(INPUT_SCALE_NAME)) is not None and scale.shape == rows.shape[1:]:
+        rows = rows / np.where(scale == 0, np.inf, scale) + pair.hub.tensors.get(INPUT_OFFSET_NAME, 0)
     is_integer_column = pair.schema.is_integer_column
     factors = np.exp(_EXAMPLE_LOG_DEVIATION * np.where(is_integer_column, np.float32(0), rows.clip(-4, 4)))
     rows = np.where(is_integer_column, np.float32(0), rows)

@@ -31,7 +31,8 @@ def limit_row_norms(inputs: Floats) -> Floats:
     limit = _MAX_NORM_TO_MEDIAN**2 * max(squares[squares.argsort(kind="stable")[len(squares) // 2]], 1)
     if not squares.max() > limit:
         return inputs
-    return inputs * (limit / np.maximum(squares, limit)).astype(np.float32)[:, np.newaxis]
+    factors: Floats = (limit / np.maximum(squares, limit)).astype(np.float32)
+    return inputs * factors[:, np.newaxis]
 
 
 def limit_learning_rate(inputs: Floats, learning_rate: float, gradient_moment: float = 0.0) -> np.float32:

@@ -50,6 +50,7 @@ from cellcascade.lab.bench.core import build_fleet, read_peak_bytes
 from cellcascade.lab.bench.core_processes import OPERATOR_ID, CoreProcesses
 from cellcascade.lab.scenario.topology import reserve_address_block
 from cellcascade.lab.simulation.disk import VirtualDisk
+from cellcascade.lab.simulation.signer import SimulatedSigner
 from cellcascade.link.http.transport import HttpTransport
 from cellcascade.link.rpc import CallError, Empty, Peer, Priority, Router
 from cellcascade.model.format.rows import select_rows
@@ -105,7 +106,7 @@ class Machine(HttpTransport):
         super().__init__(self.context, credentials)
         self.routers, self.router = routers, routers[machine_id]
         self.sync = HubGenerationSync(self.context, self, self.router, credentials.keyring, report_loads)
-        self.deltas = DeltaService(self.context, self, self.router, self.sync)
+        self.deltas = DeltaService(self.context, self, self.router, self.sync, SimulatedSigner())
         self.telemetry = HubTelemetry(self.context, self, self.router, self.sync.get_load_reports)
 
     async def send_request(self, peer_id: str, name: str, body: bytes, priority: Priority, timeout_s: float) -> bytes:

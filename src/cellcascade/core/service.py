@@ -40,7 +40,7 @@ class CoreService:
         telemetry = CoreTelemetry(context, transport, partial(self.fleet_status.store_core_report, context.node_id))
         self._runners = [Maintenance(context, replica).run, telemetry.run]
         leadership = Leadership(context, store, replica, self.fleet_status.count_connected_towers, keyring.can_sign)
-        intake = BatchIntake(context, site_router, replica, leadership)
+        intake = BatchIntake(context, site_router, replica, leadership, self.fleet_status)
         releaser = Releaser(context, replica, leadership, self.fleet_status)
         importer = Importer(context, site_router, replica, leadership, releaser)
         self.get_status = OperatorService(

@@ -26,6 +26,8 @@ class BatchOffer(msgspec.Struct, frozen=True):
     """Recent refusals, for `cellcascade delta show`. They may be repeated."""
     holder_ids: Annotated[list[tuple[str, ...]], msgspec.Meta(max_length=MAX_OFFER_COUNT)] = []
     """For each of `delta_ids`, the machines that store its payload and verdict."""
+    origin_hub_ids: Annotated[list[str], msgspec.Meta(max_length=MAX_OFFER_COUNT)] = []
+    """The other hubs that have acknowledged some of `delta_ids`."""
 
 
 class Overlap(msgspec.Struct, frozen=True):
@@ -37,6 +39,8 @@ class Overlap(msgspec.Struct, frozen=True):
     """In a batch of a round that is not committed yet. The hub keeps its copies and offers them again."""
     required: list[int] = []
     """In the response to an offer: see `Release.list_required_generations`."""
+    horizons: dict[str, int] = {}
+    """In the response to an offer: the ledger's horizon of each of `origin_hub_ids`. Older deltas count as folded."""
 
 
 class BatchHeader(msgspec.Struct, frozen=True):

@@ -101,10 +101,10 @@ class ValidationRowsRequest(msgspec.Struct, frozen=True):
 
 class DeltaReport(msgspec.Struct, frozen=True):
     state: Literal["folded", "archived", "expired", "lost", "queued", "saved", "refused", "unknown"]
-    """`saved`: a hub has offered it. `queued`: it is in the sum for the next generation.
+    """`saved`: a connected hub machine has offered it. `queued`: it is in the sum for the next generation.
 
     `archived`, `expired`: it was folded into a branch that only `--archive` holds, or that was deleted.
-    `lost`: a receipt lists it without its update; see `Receipt.lost`.
+    `lost`: neither a hub nor its tower has it any more, or a receipt lists it without its update (`Receipt.lost`).
     """
     generation: int | None = None
     """The generation that folded it, if that generation's receipt is retained."""

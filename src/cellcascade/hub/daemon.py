@@ -9,6 +9,7 @@ from cellcascade.link.datagram.hub_link import HubLink
 from cellcascade.link.http.server import HttpServer
 from cellcascade.link.http.transport import HttpTransport
 from cellcascade.link.identity.credentials import Credentials
+from cellcascade.link.identity.node_signer import CertificateSigner
 from cellcascade.link.rpc import Router
 from cellcascade.node.context import NodeContext
 from cellcascade.node.process import drain_before_cancel, run_components
@@ -34,7 +35,7 @@ async def run_hub(
             link,
             workers,
             sync,
-            DeltaService(context, transport, router, sync),
+            DeltaService(context, transport, router, sync, CertificateSigner(credentials)),
             HubTelemetry(context, transport, router, sync.get_load_reports),
             SettingsSync(context, transport, router, settings),
             CertificateMonitor(context, credentials),

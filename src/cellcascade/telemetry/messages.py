@@ -89,6 +89,8 @@ class NodeReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     replayed_baseline: Unsigned = 0
     """The generation with which the replay compares `generation`, or 0 if that is the tower's previous one."""
     is_baseline_loading: bool = False
+    oldest_retained_base: Unsigned = 0
+    """The oldest base generation of the deltas in the tower's outbox, acknowledged ones included."""
 
     def sum_counters(self, names: Iterable[str]) -> int:
         return sum(self.counters[index] for name in names if (index := _COUNTER_INDICES[name]) < len(self.counters))

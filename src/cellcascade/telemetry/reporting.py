@@ -102,6 +102,7 @@ class TowerTelemetry:
             previous_scores=last.previous_scores if last.generation == report.generation else last.scores,
             replayed_baseline=int(self._context.metrics.get("replayed_baseline", 0)),
             is_baseline_loading=bool(self._context.metrics.get("baseline_loading")),
+            oldest_retained_base=int(self._context.metrics.get("oldest_retained_base", 0)),
             round_trip_ms=0 if round_trip_s is None else max(round(1000 * round_trip_s), 1),
             loss_ppm=None if loss_ratio is None else round(1e6 * loss_ratio),
             mtu_bytes=int(mtu_bytes or 0),

@@ -18,6 +18,7 @@ from cellcascade.delta.upload import UPLOAD_DELTA, DeltaHeader
 from cellcascade.hub.deltas.service import DeltaService
 from cellcascade.lab.simulation.loop import VirtualLoop
 from cellcascade.lab.simulation.network import VirtualNetwork
+from cellcascade.lab.simulation.signer import SimulatedSigner
 from cellcascade.link.upload import UploadChunk, UploadProgress
 from cellcascade.model.serving.mlp import create_mlp
 from cellcascade.model.spec import DecisionType, Head, LabelledRows
@@ -164,7 +165,7 @@ class DeltaCluster:
         return [event for event in self.events if event["event"] == name]
 
     async def _run_machine(self, node):
-        await DeltaService(node.context, node, node.router, self.views[node.context.node_id]).run()
+        await DeltaService(node.context, node, node.router, self.views[node.context.node_id], SimulatedSigner()).run()
 
     async def _run_tower(self, node):
         self.senders[node.context.node_id] = sender = DeltaSender(node.context, node, lambda: self.is_downloading)

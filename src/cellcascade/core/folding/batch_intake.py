@@ -2,12 +2,13 @@
 
 import asyncio
 import contextlib
-from collections import OrderedDict
 from collections.abc import AsyncIterator, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
 
+from cellcascade.core.fleet_status import FleetStatus
+from cellcascade.core.folding.delta_reports import DeltaReports
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
 from cellcascade.delta.merge import BatchSum
@@ -23,7 +24,6 @@ from cellcascade.node.context import NodeContext
 from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
 
 MAX_ROUND_DELTA_COUNT = 200_000
-MAX_REPORTED_DELTA_COUNT = 50_000
 MAX_BATCHES_IN_MEMORY = 6
 MAX_BATCH_OVERHEAD_BYTES = 16 << 20
 """Allowance for a batch's entries and samples, besides 8 bytes for each parameter."""
@@ -56,7 +56,9 @@ class _Upload:
 
 
 class BatchIntake:
-    def __init__(self, context: NodeContext, router: Router, replica: Replica, leadership: Leadership) -> None:
+    def __init__(
+        self, context: NodeContext, router: Router, replica: Replica, leadership: Leadership, status: FleetStatus
+    ) -> None:
         self._context = context
         self._replica = replica
         self._leadership = leadership
@@ -66,8 +68,7 @@ class BatchIntake:
         self._round_lock = asyncio.Lock()
         self._memory_slots = asyncio.Semaphore(MAX_BATCHES_IN_MEMORY)
         self._uploads: dict[str, _Upload] = {}
-        self._hub_reports: OrderedDict[DeltaId, DeltaReport] = OrderedDict()
-        """What hubs reported about unfolded deltas, for `delta show`. Overflow drops the oldest."""
+        self._reports = DeltaReports(context, status)
         router.add_handler(OFFER_BATCH, self._handle_offer)
         router.add_handler(SUBMIT_BATCH, self._handle_chunk)
 
@@ -81,7 +82,7 @@ class BatchIntake:
         for round_ in self._list_rounds():
             if entry := round_.entries.get(delta_id):
                 return DeltaReport("queued", entry=entry, machine_ids=entry.machine_ids)
-        return self._hub_reports.get(delta_id, DeltaReport("unknown"))
+        return self._reports.build_report(delta_id)
 
     def list_lineages(self) -> list[int]:
         return list(self._open_rounds)
@@ -139,15 +140,14 @@ class BatchIntake:
         await self._fence_other_site()
         overlap = self._find_overlap(offer.delta_ids)
         known_ids = {*overlap.folded, *overlap.queued}
+        release, ledger = self._replica.snapshot.state.release, self._replica.snapshot.ledger
         for delta_id, holder_ids in zip(offer.delta_ids, offer.holder_ids, strict=False):
-            if delta_id not in known_ids and len(holder_ids) >= 2:
-                self._hub_reports[delta_id] = DeltaReport("saved", machine_ids=tuple(sorted(holder_ids)))
+            if delta_id not in known_ids:
+                self._reports.add_offer(delta_id, holder_ids, release.head)
         for refusal in offer.refusals:
-            self._hub_reports[refusal.id] = DeltaReport("refused", reason=refusal.reason)
-        while len(self._hub_reports) > MAX_REPORTED_DELTA_COUNT:
-            self._hub_reports.popitem(last=False)
-        release = self._replica.snapshot.state.release
-        return msgspec.structs.replace(overlap, required=release.list_required_generations())
+            self._reports.add_refusal(refusal)
+        horizons = {hub_id: ledger.get_horizon(hub_id) for hub_id in offer.origin_hub_ids}
+        return msgspec.structs.replace(overlap, required=release.list_required_generations(), horizons=horizons)
 
     async def _handle_chunk(self, peer: Peer, chunk: UploadChunk[BatchHeader]) -> UploadProgress[Overlap]:
         self._leadership.check_can_commit()
@@ -198,8 +198,8 @@ class BatchIntake:
         if len({entry.id for entry in batch.entries}) != len(batch.entries):
             raise InputError("the batch lists a delta twice")
         hub_id = self._context.fleet.get_hub(machine_id).id
-        if any(entry.hub_id != hub_id for entry in batch.entries):
-            raise InputError(f"{machine_id} may submit only the deltas of hub {hub_id}")
+        if any(entry.hub_id != hub_id and machine_id not in entry.machine_ids for entry in batch.entries):
+            raise InputError(f"{machine_id} may submit only the deltas of hub {hub_id}, and those that it stores")
         return batch
 
     async def _add_batch(self, batch: Batch, horizon: int) -> Overlap:
@@ -227,6 +227,6 @@ class BatchIntake:
                 self._open_rounds[batch.lineage] = round_
             for entry in batch.entries:
                 round_.entries[entry.id] = entry
-                self._hub_reports.pop(entry.id, None)
+                self._reports.remove_entry(entry.id)
             self._context.metrics["batches_total:accepted"] += 1
             return overlap

@@ -8,21 +8,34 @@ from dataclasses import dataclass, field
 
 import msgspec
 
+from cellcascade.config.fleet import Role
 from cellcascade.delta.content import validate_delta
-from cellcascade.delta.records import MAX_STALENESS, Delta, Refusal, RefusalReason
+from cellcascade.delta.records import MAX_STALENESS, Delta, DeltaId, Refusal, RefusalReason
 from cellcascade.delta.sample import UNKNOWN_ORIGIN, decode_sample
-from cellcascade.delta.upload import LIST_INCARNATIONS, UPLOAD_DELTA, DeltaHeader, IncarnationList
+from cellcascade.delta.upload import (
+    CHECK_DELTAS,
+    LIST_INCARNATIONS,
+    RESUBMIT_DELTA,
+    UPLOAD_DELTA,
+    Acknowledgement,
+    CopyState,
+    DeltaHeader,
+    DeltaIdList,
+    DeltaProgress,
+    IncarnationList,
+)
 from cellcascade.errors import DECODE_ERRORS, InputError
 from cellcascade.generation.chain import is_parent
 from cellcascade.generation.jumps import count_generations, list_admissible_bases
 from cellcascade.generation.view import GenerationView
 from cellcascade.hub.deltas.replica import DeltaReplica
 from cellcascade.hub.deltas.store import DeltaStore
-from cellcascade.hub.deltas.verdicts import DeltaState, VerdictEntry
+from cellcascade.hub.deltas.verdicts import DeltaState, Origin, VerdictEntry
 from cellcascade.hub.topology import check_hub_member
 from cellcascade.link.datagram.call_server import is_transfer_active
+from cellcascade.link.identity.node_signer import NodeSigner
 from cellcascade.link.rpc import Empty, Peer, RejectedError, RetryLaterError, Router
-from cellcascade.link.upload import UploadChunk, UploadProgress
+from cellcascade.link.upload import UploadChunk
 from cellcascade.model.spec import ModelSpec
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.blob_ref import compute_blob_ref
@@ -108,6 +121,7 @@ class DeltaAdmission:
         view: GenerationView,
         store: DeltaStore,
         replica: DeltaReplica,
+        signer: NodeSigner,
         refusals: deque[Refusal],
     ) -> None:
         self._context = context
@@ -115,6 +129,7 @@ class DeltaAdmission:
         self._view = view
         self._store = store
         self._replica = replica
+        self._signer = signer
         self._refusals = refusals
         self._uploads: dict[str, Upload] = {}
         """By tower ID."""
@@ -123,6 +138,8 @@ class DeltaAdmission:
         view.stored.list_pending_lineages = self._list_pending_lineages
         router.add_handler(LIST_INCARNATIONS, self._list_incarnations)
         router.add_handler(UPLOAD_DELTA, self._handle_chunk)
+        router.add_handler(RESUBMIT_DELTA, self._handle_chunk)
+        router.add_handler(CHECK_DELTAS, self._list_copy_states)
 
     def _list_upload_bases(self) -> list[int]:
         self._drop_idle_uploads()  # Without further calls of towers, an abandoned upload would hold back the horizon.
@@ -137,32 +154,74 @@ class DeltaAdmission:
         check_hub_member(self._context, peer)
         return IncarnationList(await self._replica.list_incarnations())
 
-    async def _handle_chunk(self, peer: Peer, chunk: UploadChunk[DeltaHeader]) -> UploadProgress[RefusalReason]:
+    async def _list_copy_states(self, peer: Peer, request: DeltaIdList) -> list[CopyState]:
+        check_hub_member(self._context, peer)
+        if not self._replica.loaded.is_set():
+            raise RetryLaterError(f"{self._context.node_id} is loading its verdicts")
+        return list(map(self._get_copy_state, request.delta_ids))
+
+    def _get_copy_state(self, delta_id: DeltaId) -> CopyState:
+        state = self._store.verdicts.get_entry(delta_id).state
+        if state is DeltaState.FOLDED:
+            return CopyState.FOLDED
+        is_stored = state is DeltaState.ACCEPTED and delta_id in self._store.copies
+        return CopyState.STORED if is_stored else CopyState.MISSING
+
+    async def _handle_chunk(self, peer: Peer, chunk: UploadChunk[DeltaHeader]) -> DeltaProgress:
         """Admit the delta, collect and store its payload, and replicate the vote."""
         header = chunk.header
         with self._serialize_calls(peer, header):
             upload = self._uploads.get(peer.node_id)
             if upload is None or (upload.header.id, upload.header.payload) != (header.id, header.payload):
+                await self._verify_acknowledgement(header)
                 head = await self._replica.refresh_delta(header)
-                if self._is_expired(header, head):
-                    return UploadProgress(result=RefusalReason.EXPIRED)
+                if self._is_below_own_horizon(header):
+                    return DeltaProgress()
+                if not header.acknowledgement and self._is_expired(header, head):
+                    return DeltaProgress(result=RefusalReason.EXPIRED)
                 upload = await self._admit_delta(header, head)
             if upload is not None:
                 if chunk.offset == len(upload.data):
                     upload.data += chunk.data
                 if len(upload.data) < header.payload.size_bytes:
                     upload.last_chunk_s = asyncio.get_running_loop().time()
-                    return UploadProgress(len(upload.data))
+                    return DeltaProgress(len(upload.data))
                 await self._vote_on_payload(upload)
             self._uploads.pop(peer.node_id, None)
-            reason = (await self._replica.replicate_delta(header.id)).reason
-        if reason:
+            verdict = await self._replica.replicate_delta(header.id)
+        if reason := verdict.reason:
             self._refusals.append(Refusal(header.id, reason))
             self._context.metrics[f"deltas_refused_total:{reason}"] += 1
-        else:
-            self._context.log.emit_event("delta_saved", delta_id=str(header.id))
-            self._context.metrics["deltas_saved_total"] += 1
-        return UploadProgress(result=reason)
+            return DeltaProgress(result=reason)
+        self._context.log.emit_event("delta_saved", delta_id=str(header.id))
+        self._context.metrics["deltas_saved_total"] += 1
+        if verdict.state is DeltaState.FOLDED:
+            return DeltaProgress()
+        return DeltaProgress(acknowledgement=header.acknowledgement or await self._sign_acknowledgement(header))
+
+    async def _sign_acknowledgement(self, header: DeltaHeader) -> Acknowledgement:
+        """Sign only what the stored verdict confirms. The other fields of a repeated `header` are not validated."""
+        entry, lineage = self._store.verdicts.get_entry(header.id), self._store.lineages.get(header.id)
+        if lineage is None or entry.payload != header.payload:
+            raise RetryLaterError(f"the copy of {header.id} has just been deleted")
+        header = msgspec.structs.replace(header, base_generation=entry.get_true_base() or header.base_generation)
+        hub_id = entry.origin.hub_id if entry.origin else self._get_hub_id()
+        signature = await asyncio.to_thread(self._signer.sign_message, header.encode_statement(hub_id, lineage))
+        return Acknowledgement(hub_id, lineage, signature)
+
+    async def _verify_acknowledgement(self, header: DeltaHeader) -> None:
+        if acknowledgement := header.acknowledgement:
+            statement = header.encode_statement(acknowledgement.hub_id, acknowledgement.lineage)
+            await asyncio.to_thread(self._signer.verify_message, statement, acknowledgement.signature, Role.HUB)
+
+    def _get_hub_id(self) -> str:
+        return self._context.fleet.get_hub(self._context.node_id).id
+
+    def _is_below_own_horizon(self, header: DeltaHeader) -> bool:
+        """Return whether this hub has acknowledged the delta so long ago that it counts as folded."""
+        if header.acknowledgement is None or header.acknowledgement.hub_id != self._get_hub_id():
+            return False
+        return header.base_generation < self._store.verdicts.folded.horizon
 
     @contextlib.contextmanager
     def _serialize_calls(self, peer: Peer, header: DeltaHeader) -> Iterator[None]:
@@ -217,6 +276,8 @@ class DeltaAdmission:
         self._check_id_reuse(header)
         if self._store.verdicts.get_entry(header.id).state is not DeltaState.UNKNOWN:
             return self._start_upload(header) if self._store.get_missing_payload(header.id) else None
+        if header.acknowledgement:
+            return await self._readmit_delta(header, header.acknowledgement.lineage)
         fleet = self._context.fleet
         reason = find_refusal_reason(header.base_generation, head, self._view, fleet.release.generation_period_s)
         if reason or header.payload.size_bytes > fleet.deltas.max_delta_bytes:
@@ -241,6 +302,16 @@ class DeltaAdmission:
         upload.spec = await self._view.fetch_tower_spec(manifest.number)
         return upload
 
+    async def _readmit_delta(self, header: DeltaHeader, lineage: int) -> Upload:
+        """Take an acknowledged delta that this hub lacks. Only its first admission judges it."""
+        numbers = [number for number, other in self._view.stored.get_lineages().items() if other == lineage]
+        if not numbers or not self._view.is_caught_up():
+            raise RetryLaterError(f"{self._context.node_id} lacks the head or a generation of lineage {lineage}")
+        upload = self._start_upload(header, lineage)
+        self._context.log.emit_event("delta_readmitted", delta_id=str(header.id), sha256=header.payload.sha256)
+        upload.spec = await self._view.fetch_tower_spec(max(numbers))
+        return upload
+
     async def _vote_on_payload(self, upload: Upload) -> None:
         header, data = upload.header, bytes(upload.data)
         try:
@@ -250,12 +321,16 @@ class DeltaAdmission:
             self._vote_to_refuse(header, RefusalReason.INVALID)
             return
         self._check_id_reuse(header)
-        if upload.spec and (explanation := self._store.screening.screen_delta(data)):
+        is_new = upload.spec and not header.acknowledgement
+        if is_new and (explanation := self._store.screening.screen_delta(data)):
             self._context.log.emit_event("delta_outlier", "warning", delta_id=str(header.id), explanation=explanation)
             self._vote_to_refuse(header, RefusalReason.OUTLIER)
             return
         await self._store.write_copy(header.id, header.payload, data)
         vote = VerdictEntry(DeltaState.PENDING, header.payload, base_generation=header.base_generation)
+        if header.acknowledgement and (hub_id := header.acknowledgement.hub_id) != self._get_hub_id():
+            origin = Origin(hub_id, header.base_generation)
+            vote = VerdictEntry(DeltaState.PENDING, header.payload, None, self._view.get_head(), origin)
         self._store.verdicts.cast_vote(header.id, vote)
 
     def _vote_to_refuse(self, header: DeltaHeader, reason: RefusalReason) -> None:

@@ -7,16 +7,20 @@ from cellcascade.hub.deltas.admission import DeltaAdmission
 from cellcascade.hub.deltas.replica import DeltaReplica
 from cellcascade.hub.deltas.store import DeltaStore
 from cellcascade.hub.deltas.submitter import DeltaSubmitter
+from cellcascade.link.identity.node_signer import NodeSigner
 from cellcascade.link.rpc import Router, Transport
 from cellcascade.node.context import NodeContext
 
 
 class DeltaService:
-    def __init__(self, context: NodeContext, transport: Transport, router: Router, view: GenerationView) -> None:
+    def __init__(
+        self, context: NodeContext, transport: Transport, router: Router, view: GenerationView, signer: NodeSigner
+    ) -> None:
         self.store = DeltaStore(context)
         self.replica = DeltaReplica(context, transport, router, view, self.store)
         self._submitter = DeltaSubmitter(context, transport, view, self.store, self.replica)
-        DeltaAdmission(context, router, view, self.store, self.replica, self._submitter.refusals)  # Adds its handlers.
+        # The constructor adds the handlers.
+        DeltaAdmission(context, router, view, self.store, self.replica, signer, self._submitter.refusals)
         context.has_unfolded_deltas = self._has_unfolded_deltas
 
     def _has_unfolded_deltas(self) -> bool:

@@ -6,6 +6,7 @@ Every machine of a hub does this, because the core rejects duplicates. Staggered
 import asyncio
 import itertools
 from collections import deque
+from collections.abc import Iterable
 
 import msgspec
 
@@ -27,6 +28,7 @@ from cellcascade.generation.jumps import count_generations
 from cellcascade.generation.view import GenerationView
 from cellcascade.hub.deltas.replica import DeltaReplica
 from cellcascade.hub.deltas.store import DeltaStore
+from cellcascade.hub.deltas.verdicts import Origin
 from cellcascade.link.relay import RelayTransport
 from cellcascade.link.rpc import CallError, RetryLaterError, Transport
 from cellcascade.link.upload import UploadChunk, UploadProgress, upload_payload
@@ -86,8 +88,7 @@ class DeltaSubmitter:
                 try:
                     await self._offer_deltas(site_id)
                     if self._is_batch_due():
-                        horizon = self._store.verdicts.folded.horizon
-                        for builder in await self._merge_deltas():
+                        for builder, horizon in await self._merge_deltas():
                             await self._submit_batch(site_id, builder, horizon)
                     failures.record_success()
                     working_route = route
@@ -161,20 +162,29 @@ class DeltaSubmitter:
         for start in range(0, max(len(new_ids), len(self.refusals)), MAX_OFFER_COUNT):
             offer = await self._build_offer(new_ids[start : start + MAX_OFFER_COUNT])
             overlap = await self._transport.call_method(site_id, OFFER_BATCH, offer)
-            known_ids.update(overlap.folded, overlap.queued)
+            folded_ids = [*overlap.folded, *self._list_ids_below_horizons(offer.delta_ids, overlap.horizons)]
+            known_ids.update(folded_ids, overlap.queued)
             # A core that loses all its disks recovers only the generations that a hub stores.
             if self._replica.are_generations_replicated(overlap.required):
-                for delta_id in overlap.folded:
+                for delta_id in folded_ids:
                     verdicts.mark_folded(delta_id)
             for _ in offer.refusals:
                 self.refusals.popleft()
         self._offered_ids = self._offered_ids.intersection(accepted_ids).union(new_ids)
         known_ids.update(key for key in accepted_ids if self._store.lineages.get(key) in self._status.blocked_lineages)
         min_base = self._status.min_base_generation
-        known_ids.update(key for key in accepted_ids if min_base and verdicts.get_entry(key).base_generation < min_base)
+        known_ids.update(key for key in accepted_ids if min_base and verdicts.get_entry(key).get_true_base() < min_base)
         self._unqueued_since_s = {
             key: self._unqueued_since_s.get(key, now_s) for key in accepted_ids if key not in known_ids
         }
+
+    def _get_origins(self, delta_ids: Iterable[DeltaId]) -> dict[DeltaId, Origin]:
+        return {key: origin for key in delta_ids if (origin := self._store.verdicts.get_entry(key).origin)}
+
+    def _list_ids_below_horizons(self, delta_ids: list[DeltaId], horizons: dict[str, int]) -> list[DeltaId]:
+        """Return the deltas that count as folded, because the hubs that acknowledged them have passed their bases."""
+        origins = self._get_origins(delta_ids)
+        return [key for key, origin in origins.items() if origin.base_generation < horizons.get(origin.hub_id, 0)]
 
     async def _build_offer(self, delta_ids: list[DeltaId]) -> BatchOffer:
         holder_ids = [self._replica.list_holders(delta_id) for delta_id in delta_ids]
@@ -182,7 +192,8 @@ class DeltaSubmitter:
             holder_ids = [tuple(key for key in keys if key != self._context.node_id) for keys in holder_ids]
         self._unsaved_ids.difference_update(delta_ids)
         self._unsaved_ids.update(key for key, keys in zip(delta_ids, holder_ids, strict=True) if len(keys) < 2)
-        return BatchOffer(delta_ids, list(self.refusals)[:MAX_OFFER_COUNT], holder_ids)
+        origin_hub_ids = sorted({origin.hub_id for origin in self._get_origins(delta_ids).values()})
+        return BatchOffer(delta_ids, list(self.refusals)[:MAX_OFFER_COUNT], holder_ids, origin_hub_ids)
 
     def _get_batch_interval_s(self) -> float:
         return self._context.fleet.release.generation_period_s / self._context.fleet.deltas.batches_per_period
@@ -198,9 +209,12 @@ class DeltaSubmitter:
             for delta_id, since_s in self._unqueued_since_s.items()
         )
 
-    async def _merge_deltas(self) -> list[BatchBuilder]:
-        """Merge the saved deltas that the core does not have, one at a time, into one batch per lineage."""
-        fleet = self._context.fleet
+    async def _merge_deltas(self) -> list[tuple[BatchBuilder, int]]:
+        """Merge the saved deltas that the core does not have, one at a time, and return each batch with its horizon.
+
+        A batch has the deltas of one lineage that one hub has acknowledged. This hub's own come first.
+        """
+        fleet, own_horizon = self._context.fleet, self._store.verdicts.folded.horizon
         head = self._view.get_manifest(self._view.get_head())
         if head is None or not self._view.is_caught_up():
             raise RetryLaterError("the hub has not learned the head from the core")
@@ -209,20 +223,23 @@ class DeltaSubmitter:
         saved_ids = [delta_id for delta_id in holders if len(holders[delta_id]) >= 2]
         if not await self._store.flush_verdicts():
             raise RetryLaterError("the verdict table cannot be written")
-        builders: dict[int, BatchBuilder] = {}
+        builders: dict[tuple[int, str], BatchBuilder] = {}
+        origins, horizons = self._get_origins(saved_ids), {hub_id: own_horizon}
+        for origin in sorted(origins.values(), key=lambda origin: origin.base_generation):
+            horizons.setdefault(origin.hub_id, origin.base_generation)
 
         def add_delta(data: bytes, machine_ids: tuple[str, ...]) -> None:
-            content = msgspec.msgpack.decode(data, type=Delta).content
-            if (lineage := content.lineage) not in builders:
-                builders[lineage] = BatchBuilder(lineage, hub_id, fleet.learning)
-            builders[lineage].add_delta(
-                data, machine_ids, self._count_generations(content.base_generation, head.number)
-            )
+            delta = msgspec.msgpack.decode(data, type=Delta)
+            content = delta.content
+            key = content.lineage, origins[delta.id].hub_id if delta.id in origins else hub_id
+            if key not in builders:
+                builders[key] = BatchBuilder(*key, fleet.learning)
+            builders[key].add_delta(data, machine_ids, self._count_generations(content.base_generation, head.number))
 
-        for delta_id in saved_ids[:MAX_BATCH_DELTA_COUNT]:
+        for delta_id in sorted(saved_ids, key=origins.__contains__)[:MAX_BATCH_DELTA_COUNT]:
             if data := await self._store.read_copy(delta_id):
                 await asyncio.to_thread(add_delta, data, holders[delta_id])
-        return list(builders.values())
+        return [(builder, horizons[origin_id]) for (_, origin_id), builder in builders.items()]
 
     def _count_generations(self, base: int, head: int) -> int:
         """Return the staleness of a delta, without the skipped numbers that the release lists or the core has named."""

@@ -32,6 +32,16 @@ MAX_GENERATION = 1 << 32
 VERDICT_BY_VOTE = {DeltaState.REFUSING: DeltaState.REFUSED, DeltaState.PENDING: DeltaState.ACCEPTED}
 
 
+class Origin(msgspec.Struct, frozen=True, array_like=True):
+    """Another hub that has acknowledged a delta, and the delta's base generation.
+
+    The ledger lists the delta under `hub_id`, and so keeps its ID for as long as that hub may still submit it.
+    """
+
+    hub_id: str
+    base_generation: int
+
+
 class VerdictEntry(msgspec.Struct, frozen=True, array_like=True):
     state: DeltaState
     payload: BlobRef | None = None
@@ -39,7 +49,14 @@ class VerdictEntry(msgspec.Struct, frozen=True, array_like=True):
     reason: RefusalReason | None = None
     """Set in the states REFUSING and REFUSED."""
     base_generation: int = 0
-    """0 for a closed entry, and for one that was stored in format version 1."""
+    """0 for a closed entry, and for one that was stored in format version 1.
+
+    With an `origin`, it is the head at the delta's arrival, because this hub's horizon may have passed its true base.
+    """
+    origin: Origin | None = None
+
+    def get_true_base(self) -> int:
+        return self.origin.base_generation if self.origin else self.base_generation
 
     def get_rank(self) -> tuple[int, str]:
         """Return the sort key. Votes for different payloads under one ID are different votes."""

@@ -129,7 +129,15 @@ class DeltaChecker:
         return delta
 
     def check_staleness(self) -> None:
+        """Judge each delta at its first admission. A hub takes it again, at any age, only with an acknowledgement."""
         admissions, jumps = self._group_events("delta_admitted"), self._find_jumps()
+        saves = self._group_events("delta_saved")
+        for delta_id, (readmission, *_) in self._group_events("delta_readmitted").items():
+            if not any(
+                save.time_s <= readmission.time_s + get_clock_tolerance_s(save, readmission)
+                for save in saves.get(delta_id, [])
+            ):
+                self._add_violation("staleness", f"{delta_id} was admitted again before any hub had saved it")
         for delta_id in sorted(self.acknowledgements.keys() | self.folds.keys()):
             if delta_id in self.refusals:
                 self._add_violation("staleness", f"{delta_id} was refused, and also acknowledged or folded")

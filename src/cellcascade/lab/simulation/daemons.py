@@ -19,6 +19,7 @@ from cellcascade.hub.generations.sync import HubGenerationSync
 from cellcascade.lab.simulation.checker import SimulationChecker
 from cellcascade.lab.simulation.escalation_link import ESCALATE, VirtualEscalationLink, answer_datagram
 from cellcascade.lab.simulation.network import VirtualNode
+from cellcascade.lab.simulation.signer import SimulatedSigner
 from cellcascade.lab.simulation.store import Clusters, start_virtual_store
 from cellcascade.lab.simulation.workload import draw_rows
 from cellcascade.link.identity.keyring import Keyring
@@ -133,7 +134,7 @@ async def run_simulated_hub(node: VirtualNode) -> None:
     await run_components(
         context,
         sync,
-        DeltaService(context, node, router, sync),
+        DeltaService(context, node, router, sync, SimulatedSigner()),
         HubTelemetry(context, node, router, sync.get_load_reports),
     )
 

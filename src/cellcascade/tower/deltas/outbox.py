@@ -1,4 +1,4 @@
-"""A tower's bounded, durable queue of deltas that have no verdict yet."""
+"""A tower's durable deltas: a bounded queue of those without a verdict, and the acknowledged ones until their fold."""
 
 import asyncio
 import contextlib
@@ -9,7 +9,7 @@ import msgspec
 
 from cellcascade.background.jobs import run_job
 from cellcascade.delta.records import Delta, DeltaContent, DeltaId
-from cellcascade.delta.upload import DeltaHeader, Incarnations
+from cellcascade.delta.upload import Acknowledgement, DeltaHeader, Incarnations
 from cellcascade.errors import InputError
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.blob_ref import compute_blob_ref
@@ -17,6 +17,7 @@ from cellcascade.storage.disk import Disk, describe_read_errors
 from cellcascade.storage.record_file import read_record, write_record
 
 OUTBOX_DIRECTORY = "outbox"
+ACKNOWLEDGEMENT_DIRECTORY = "acknowledgements"
 STALL_TIMEOUT_S = 60
 
 
@@ -30,12 +31,16 @@ class OutboxRecord(msgspec.Struct, frozen=True):
 @dataclass
 class OutboxEntry:
     header: DeltaHeader
+    """Includes the acknowledgement, once there is one."""
     hub_id: str
-    """The only hub that may admit this delta. Hubs do not share verdicts, so another could contradict it."""
+    """The only hub that may judge this delta. Hubs do not share verdicts, so another could contradict it."""
     incarnations: Incarnations | None
     """See DeltaHeader. None until the first attempt; empty if an earlier process may have made it."""
     payload_bytes_sent: int = 0
     attempt_count: int = 0
+    is_at_hub: bool = False
+    """Whether the hub stored this acknowledged delta when the tower last asked."""
+    is_acknowledgement_saved: bool = True
 
 
 class Outbox:
@@ -44,15 +49,39 @@ class Outbox:
         """Oldest base generation first."""
         self.read_errors: dict[str, str] = {}
         """By file name, the deltas that are not in `entries` until their files can be read."""
+        self._deferred_acknowledgements: dict[str, Acknowledgement] = {}
+        """By file name, for the acknowledged deltas in `read_errors`."""
         self._context = context
         self._boot_id = f"{context.random.getrandbits(64):016x}"
         self._next_sequence = 0
 
     async def load_entries(self) -> None:
         """Add the deltas of earlier boots, and delete corrupt files."""
-        for name in await asyncio.to_thread(self._context.disk.list_files, OUTBOX_DIRECTORY):
+        disk = self._context.disk
+        names = set(await asyncio.to_thread(disk.list_files, OUTBOX_DIRECTORY))
+        for name in sorted(names.union(await asyncio.to_thread(disk.list_files, ACKNOWLEDGEMENT_DIRECTORY))):
             if self._boot_id not in name:
-                await self._load_entry(name)
+                await (self._load_entry(name) if name in names else self._delete_files(name))
+
+    def list_unsent_entries(self) -> list[OutboxEntry]:
+        return [entry for entry in self.entries if not entry.is_at_hub]
+
+    async def acknowledge_entry(self, entry: OutboxEntry, acknowledgement: Acknowledgement) -> None:
+        """Keep `entry` outside the capacity from now on. The hub's `max_unfolded_per_tower` bounds such entries."""
+        entry.is_at_hub = True
+        if entry.header.acknowledgement is None:
+            entry.header = msgspec.structs.replace(entry.header, acknowledgement=acknowledgement)
+            entry.is_acknowledgement_saved = False
+            await self.save_acknowledgements()
+            self._record_outcome(entry, "acknowledged")
+
+    async def save_acknowledgements(self) -> None:
+        """An acknowledgement that the disk refuses stays in memory, and the next call retries it."""
+        for entry in [entry for entry in self.entries if not entry.is_acknowledgement_saved]:
+            name = f"{ACKNOWLEDGEMENT_DIRECTORY}/{entry.header.id}"
+            with contextlib.suppress(OSError):
+                await asyncio.to_thread(write_record, self._context.disk, name, entry.header.acknowledgement)
+                entry.is_acknowledgement_saved = True
 
     async def retry_unreadable_files(self) -> None:
         for name in list(self.read_errors):
@@ -61,6 +90,8 @@ class Outbox:
     async def defer_entry(self, entry: OutboxEntry, error: OSError) -> None:
         """Keep the unreadable file of `entry` for `retry_unreadable_files`, so that it delays no other delta."""
         self.entries = [other for other in self.entries if other is not entry]
+        if entry.header.acknowledgement:
+            self._deferred_acknowledgements[str(entry.header.id)] = entry.header.acknowledgement
         await self._record_read_error(str(entry.header.id), error)
 
     async def seal_delta(self, content: DeltaContent) -> None:
@@ -89,15 +120,28 @@ class Outbox:
 
     async def remove_entry(self, entry: OutboxEntry, outcome: str, **fields: object) -> None:
         """Delete `entry` and log `delta_<outcome>`."""
-        self._emit_event(f"delta_{outcome}", entry, payload_bytes_sent=entry.payload_bytes_sent, **fields)
         self.entries = [other for other in self.entries if other is not entry]
-        self._context.metrics[f"deltas_{outcome}_total"] += 1
-        self._context.metrics["outbox_deltas"] = len(self.entries)
-        await self._delete_file(str(entry.header.id))
+        self._record_outcome(entry, outcome, **fields)
+        await self._delete_files(str(entry.header.id))
 
-    async def _delete_file(self, name: str) -> None:
-        with contextlib.suppress(OSError):  # The next boot finds the file again, and the hub repeats its verdict.
-            await asyncio.to_thread(self._context.disk.delete_file, f"{OUTBOX_DIRECTORY}/{name}")
+    def _record_outcome(self, entry: OutboxEntry, outcome: str, **fields: object) -> None:
+        self._emit_event(f"delta_{outcome}", entry, payload_bytes_sent=entry.payload_bytes_sent, **fields)
+        self._context.metrics[f"deltas_{outcome}_total"] += 1
+        self._update_gauges()
+
+    def _list_undecided_entries(self) -> list[OutboxEntry]:
+        return [entry for entry in self.entries if entry.header.acknowledgement is None]
+
+    def _update_gauges(self) -> None:
+        metrics, undecided_count = self._context.metrics, len(self._list_undecided_entries())
+        metrics["outbox_deltas"], metrics["retained_deltas"] = undecided_count, len(self.entries) - undecided_count
+        oldest_base = self.entries[0].header.base_generation if self.entries else 0
+        metrics["oldest_retained_base"] = 1 if self.read_errors else oldest_base
+
+    async def _delete_files(self, name: str) -> None:
+        with contextlib.suppress(OSError):  # The next boot finds the files again, and the hub repeats its verdict.
+            for directory in (OUTBOX_DIRECTORY, ACKNOWLEDGEMENT_DIRECTORY):
+                await asyncio.to_thread(self._context.disk.delete_file, f"{directory}/{name}")
 
     def _emit_event(self, event: str, entry: OutboxEntry, **fields: object) -> None:
         header = entry.header
@@ -112,15 +156,20 @@ class Outbox:
 
     async def _add_entry(self, entry: OutboxEntry) -> None:
         self.entries = sorted([*self.entries, entry], key=lambda other: (other.header.base_generation, other.header.id))
-        self._context.metrics["outbox_deltas"] = len(self.entries)
-        while len(self.entries) > self._context.fleet.deltas.outbox_capacity:
-            await self.remove_entry(self.entries[0], "discarded", reason="outbox_full")
+        self._update_gauges()
+        while len(undecided := self._list_undecided_entries()) > self._context.fleet.deltas.outbox_capacity:
+            await self.remove_entry(undecided[0], "discarded", reason="outbox_full")
 
     async def _load_entry(self, name: str) -> None:
+        disk, acknowledgement = self._context.disk, self._deferred_acknowledgements.get(name)
+        is_saved = acknowledgement is None
         try:
-            record = await asyncio.to_thread(
-                read_record, self._context.disk, f"{OUTBOX_DIRECTORY}/{name}", OutboxRecord
-            )
+            if acknowledgement is None:
+                path = f"{ACKNOWLEDGEMENT_DIRECTORY}/{name}"
+                acknowledgement = await asyncio.to_thread(read_record, disk, path, Acknowledgement)
+            if acknowledgement:
+                self._deferred_acknowledgements[name] = acknowledgement
+            record = await asyncio.to_thread(read_record, disk, f"{OUTBOX_DIRECTORY}/{name}", OutboxRecord)
         except (OSError, InputError) as error:  # InputError: a later release wrote the file.
             await self._record_read_error(name, error)
             return
@@ -128,28 +177,35 @@ class Outbox:
             await self._discard_file(name)
         else:
             self._clear_read_error(name)
-            await self._add_entry(OutboxEntry(record.header, record.hub_id, ()))
+            header = msgspec.structs.replace(record.header, acknowledgement=acknowledgement)
+            is_at_hub = acknowledgement is not None
+            await self._add_entry(
+                OutboxEntry(header, record.hub_id, (), is_at_hub=is_at_hub, is_acknowledgement_saved=is_saved)
+            )
 
     async def _record_read_error(self, name: str, error: Exception) -> None:
         if name not in self.read_errors:
             self._context.log.emit_event("outbox_file_unreadable", "warning", name=name, error=str(error))
         self.read_errors[name] = str(error)
         self._update_condition()
-        if len(self.read_errors) > self._context.fleet.deltas.outbox_capacity:
-            await self._discard_file(next(iter(self.read_errors)), "outbox_full")
+        undecided_names = [key for key in self.read_errors if key not in self._deferred_acknowledgements]
+        if len(undecided_names) > self._context.fleet.deltas.outbox_capacity:
+            await self._discard_file(undecided_names[0], "outbox_full")
 
     def _clear_read_error(self, name: str) -> None:
         self.read_errors.pop(name, None)
+        self._deferred_acknowledgements.pop(name, None)
         self._update_condition()
 
     def _update_condition(self) -> None:
+        self._update_gauges()
         self._context.set_condition("deltas_unreadable", describe_read_errors(self.read_errors.values(), "deltas"))
 
     async def _discard_file(self, name: str, reason: str = "unreadable") -> None:
         self._clear_read_error(name)
         self._context.log.emit_event("delta_discarded", delta_id=name, reason=reason)
         self._context.metrics["deltas_discarded_total"] += 1
-        await self._delete_file(name)
+        await self._delete_files(name)
 
 
 def _write_entry(disk: Disk, archive: Disk | None, hub_id: str, delta: Delta) -> tuple[OutboxEntry, str | None]:

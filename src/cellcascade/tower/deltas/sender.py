@@ -1,20 +1,34 @@
-"""Uploads the deltas in a tower's outbox until each has a final verdict."""
+"""Uploads the deltas in a tower's outbox until each is refused, or its fold is final.
+
+The tower asks its home hub about each acknowledged delta, and offers one again if the hub lacks it.
+"""
 
 import asyncio
+import itertools
 from collections.abc import Callable
 
 import msgspec
 
 from cellcascade.delta.records import DeltaContent, RefusalReason
-from cellcascade.delta.upload import LIST_INCARNATIONS, UPLOAD_DELTA
+from cellcascade.delta.upload import (
+    CHECK_DELTAS,
+    LIST_INCARNATIONS,
+    MAX_CHECKED_DELTA_COUNT,
+    RESUBMIT_DELTA,
+    UPLOAD_DELTA,
+    CopyState,
+    DeltaIdList,
+    DeltaProgress,
+)
 from cellcascade.generation.waiting import consume_event
 from cellcascade.link.rpc import CallError, Empty, Transport, UnreachableError
-from cellcascade.link.upload import UploadChunk, UploadProgress, upload_payload
+from cellcascade.link.upload import UploadChunk, upload_payload
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import FailureLog
 from cellcascade.tower.deltas.outbox import Outbox, OutboxEntry
 
 DOWNLOAD_POLL_INTERVAL_S = 0.25
+CHECKS_PER_PERIOD = 4
 PEER_CALLS_PER_CHUNK = 4
 """A hub machine may wait for this many consecutive calls to its peers before it answers a chunk."""
 
@@ -25,16 +39,48 @@ class DeltaSender:
         self._is_downloading = is_downloading
         self._transport = transport
         self._outbox = Outbox(context)
-        self._delta_sealed = asyncio.Event()
+        self._upload_requested = asyncio.Event()
+        self._check_requested = context.create_fleet_event()
         self._machine_index = context.random.getrandbits(16)
         self._failure_count = 0
 
     async def seal_delta(self, content: DeltaContent) -> None:
         """Queue `content` durably for upload. Raise OSError if the disk is full."""
         await self._outbox.seal_delta(content)
-        self._delta_sealed.set()
+        self._upload_requested.set()
 
     async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._upload_deltas())
+            tasks.create_task(self._check_acknowledged_deltas())
+
+    async def _check_acknowledged_deltas(self) -> None:
+        """Ask the machines in turn, because one may have an old table. A move takes effect at once."""
+        context, failures = self._context, FailureLog(self._context.log, "delta_check_failed")
+        for check_index in itertools.count(context.random.getrandbits(16)):
+            machines = context.fleet.get_hub(context.node_id).machines
+            delay_s = context.fleet.release.generation_period_s / CHECKS_PER_PERIOD
+            try:
+                await self._check_deltas(machines[check_index % len(machines)].id)
+                failures.record_success()
+            except CallError as error:
+                failures.record_failure(error)
+                delay_s = min(delay_s, context.fleet.deltas.max_retry_delay_s)
+            await consume_event(self._check_requested, delay_s * context.random.uniform(0.5, 1))
+
+    async def _check_deltas(self, machine_id: str) -> None:
+        await self._outbox.save_acknowledgements()
+        if entries := [entry for entry in self._outbox.entries if entry.is_at_hub][-MAX_CHECKED_DELTA_COUNT:]:
+            request = DeltaIdList([entry.header.id for entry in entries])
+            states = await self._transport.call_method(machine_id, CHECK_DELTAS, request)
+            for entry, state in zip(entries, states, strict=False):
+                if state is CopyState.FOLDED:
+                    await self._outbox.remove_entry(entry, "released")
+                elif state is CopyState.MISSING:
+                    entry.is_at_hub, entry.attempt_count, entry.incarnations = False, 0, ()
+                    self._upload_requested.set()
+
+    async def _upload_deltas(self) -> None:
         failures = FailureLog(self._context.log, "delta_upload_failed")
         is_loaded = False
         while True:
@@ -42,9 +88,10 @@ class DeltaSender:
                 if not is_loaded:
                     await self._outbox.load_entries()
                     is_loaded = True
-                while not self._outbox.entries:
+                    self._check_requested.set()
+                while not self._outbox.list_unsent_entries():
                     retry_delay_s = self._context.fleet.deltas.max_retry_delay_s
-                    await consume_event(self._delta_sealed, retry_delay_s if self._outbox.read_errors else None)
+                    await consume_event(self._upload_requested, retry_delay_s if self._outbox.read_errors else None)
                     await self._outbox.retry_unreadable_files()
                 await self._send_next_delta()
                 self._failure_count = 0
@@ -63,8 +110,8 @@ class DeltaSender:
     async def _send_next_delta(self) -> None:
         hub = self._context.fleet.get_hub(self._context.node_id)
         # After every machine has failed on one delta, try the next, so that an undecided delta blocks no other.
-        entry = min(self._outbox.entries, key=lambda entry: entry.attempt_count // len(hub.machines))
-        if entry.hub_id != hub.id:
+        entry = min(self._outbox.list_unsent_entries(), key=lambda entry: entry.attempt_count // len(hub.machines))
+        if entry.hub_id != hub.id and entry.header.acknowledgement is None:
             await self._outbox.remove_entry(entry, "discarded", reason="rehomed")
             return
         machine_id = hub.machines[self._machine_index % len(hub.machines)].id
@@ -82,17 +129,22 @@ class DeltaSender:
 
     async def _upload_delta(self, machine_id: str, entry: OutboxEntry) -> None:
         timeout_s = PEER_CALLS_PER_CHUNK * self._context.fleet.deltas.peer_timeout_s
+        is_resubmission = entry.header.acknowledgement is not None
+        method = RESUBMIT_DELTA if is_resubmission else UPLOAD_DELTA
+        progress = DeltaProgress()
 
-        async def send_chunk(offset: int, data: bytes) -> UploadProgress[RefusalReason]:
+        async def send_chunk(offset: int, data: bytes) -> DeltaProgress:
+            nonlocal progress
             if offset:
                 await self._yield_to_download()
             entry.payload_bytes_sent += len(data)
             header = entry.header if data else msgspec.structs.replace(entry.header, incarnations=entry.incarnations)
-            chunk = UploadChunk(header, offset, data)
-            return await self._transport.call_method(machine_id, UPLOAD_DELTA, chunk, timeout_s)
+            progress = await self._transport.call_method(
+                machine_id, method, UploadChunk(header, offset, data), timeout_s
+            )
+            return progress
 
-        progress = await send_chunk(0, b"")
-        reason = progress.result
+        await send_chunk(0, b"")
         if progress.next_offset is not None:
             try:
                 payload = await self._outbox.read_payload(entry)
@@ -103,11 +155,13 @@ class DeltaSender:
                 await self._outbox.remove_entry(entry, "discarded", reason="unreadable")
                 return
             self._context.log.emit_event("transfer_started", size_bytes=len(payload))
-            reason = await upload_payload(send_chunk, payload, self._transport.chunk_bytes, progress.next_offset)
-        if reason is None:
-            await self._outbox.remove_entry(entry, "acknowledged")
+            await upload_payload(send_chunk, payload, self._transport.chunk_bytes, progress.next_offset)
+        if progress.acknowledgement:
+            await self._outbox.acknowledge_entry(entry, progress.acknowledgement)
+        elif (reason := progress.result) is None:
+            await self._outbox.remove_entry(entry, "released" if is_resubmission else "acknowledged")
         else:
-            outcome = "discarded" if reason is RefusalReason.EXPIRED else "refused"
+            outcome = "discarded" if is_resubmission or reason is RefusalReason.EXPIRED else "refused"
             await self._outbox.remove_entry(entry, outcome, reason=reason.value)
 
     async def _yield_to_download(self) -> None:

@@ -1,0 +1,71 @@
+"""What hubs have reported about the deltas that the core has not received, for `cellcascade delta show`."""
+
+import asyncio
+from collections import OrderedDict
+from dataclasses import dataclass
+
+from cellcascade.core.fleet_status import FleetStatus, NodeReports
+from cellcascade.delta.records import DeltaId, Refusal, RefusalReason
+from cellcascade.generation.operator_messages import DeltaReport
+from cellcascade.node.context import NodeContext
+
+MAX_REPORTED_DELTA_COUNT = 50_000
+MIN_FIRST_OFFER_TIMEOUT_S = 20.0
+"""A restarted machine offers its deltas within this time, plus 3% of the generation period."""
+
+
+@dataclass(frozen=True, slots=True)
+class _Offer:
+    holder_ids: tuple[str, ...]
+    time_s: float
+    head: int
+    """The delta's base generation is not above this."""
+
+
+class DeltaReports:
+    def __init__(self, context: NodeContext, status: FleetStatus) -> None:
+        self._context = context
+        self._status = status
+        self._entries: OrderedDict[DeltaId, _Offer | RefusalReason] = OrderedDict()
+        """Overflow drops the oldest."""
+
+    def add_offer(self, delta_id: DeltaId, holder_ids: tuple[str, ...], head: int) -> None:
+        """A delta becomes saved with two holders, and stays so while one of them remains."""
+        previous = self._entries.get(delta_id)
+        if len(holder_ids) >= (1 if isinstance(previous, _Offer) else 2):
+            first_head = previous.head if isinstance(previous, _Offer) else head
+            self._set_entry(delta_id, _Offer(tuple(sorted(holder_ids)), asyncio.get_running_loop().time(), first_head))
+
+    def add_refusal(self, refusal: Refusal) -> None:
+        self._set_entry(refusal.id, refusal.reason)
+
+    def remove_entry(self, delta_id: DeltaId) -> None:
+        self._entries.pop(delta_id, None)
+
+    def build_report(self, delta_id: DeltaId) -> DeltaReport:
+        """A holder that is disconnected, or has just restarted, proves neither that the delta is saved nor lost."""
+        entry = self._entries.get(delta_id)
+        if not isinstance(entry, _Offer):
+            return DeltaReport("refused", reason=entry) if entry else DeltaReport("unknown")
+        fleet, connected = self._context.fleet, self._status.get_connected_nodes()
+        holders = [connected.get(key) for key in entry.holder_ids if key in fleet.machines_by_id]
+        if any(holder and _get_start_time_s(holder) <= entry.time_s for holder in holders):
+            return DeltaReport("saved", machine_ids=entry.holder_ids)
+        timeout_s = MIN_FIRST_OFFER_TIMEOUT_S + 0.03 * fleet.release.generation_period_s
+        are_copies_lost = all(
+            holder and holder.uptime_ms > 1000 * timeout_s and not holder.newest.conditions for holder in holders
+        )
+        tower = connected.get(delta_id.tower_id)
+        is_tower_copy_lost = delta_id.tower_id not in fleet.towers_by_id or (
+            tower is not None and not 0 < tower.newest.oldest_retained_base <= entry.head
+        )
+        return DeltaReport("lost" if are_copies_lost and is_tower_copy_lost else "unknown")
+
+    def _set_entry(self, delta_id: DeltaId, entry: _Offer | RefusalReason) -> None:
+        self._entries[delta_id] = entry
+        if len(self._entries) > MAX_REPORTED_DELTA_COUNT:
+            self._entries.popitem(last=False)
+
+
+def _get_start_time_s(reports: NodeReports) -> float:
+    return reports.received_s - reports.uptime_ms / 1000

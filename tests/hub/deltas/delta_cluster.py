@@ -1,6 +1,7 @@
 """Production delta senders and hub machines on the virtual network, with a stub core and a stub generation view."""
 
 import asyncio
+import dataclasses
 import functools
 import inspect
 from types import SimpleNamespace
@@ -13,7 +14,7 @@ from cellcascade.config.fleet import CoreNode, Fleet, Hub, HubMachine, Tower
 from cellcascade.config.release import ReleaseSettings
 from cellcascade.delta.content import build_delta_content
 from cellcascade.delta.messages import OFFER_BATCH, REPORT_INVENTORY, SUBMIT_BATCH, InventoryStatus, Overlap
-from cellcascade.delta.records import Batch, Delta, DeltaId
+from cellcascade.delta.records import Batch, Delta, DeltaId, RefusalReason
 from cellcascade.delta.upload import UPLOAD_DELTA, DeltaHeader
 from cellcascade.hub.deltas.service import DeltaService
 from cellcascade.lab.simulation.loop import VirtualLoop
@@ -27,6 +28,8 @@ from cellcascade.tower.deltas.sender import DeltaSender
 
 PERIOD_S = 100
 MACHINE_IDS = ("a", "b", "c")
+UPLOAD_WITHOUT_ACKNOWLEDGEMENT = dataclasses.replace(UPLOAD_DELTA, response_type=UploadProgress[RefusalReason])
+"""The call as a tower of release 0.4.3 makes it."""
 SPEC = create_mlp((4, 4), (Head(DecisionType.HANDOFF, 2),), seed=0).spec
 
 
@@ -95,6 +98,9 @@ class StubView:
             return None
         return SimpleNamespace(number=number, lineage=max(other for other in self.imports if other <= number))
 
+    def is_parent(self, number, child):
+        return number == child.number - 1
+
     def is_rolled_back(self, number):
         return number in self.rolled_back
 
@@ -149,7 +155,7 @@ class DeltaCluster:
 
     async def send_chunk(self, machine_id, chunk, tower_id=None):
         tower = self.nodes[tower_id or chunk.header.id.tower_id]
-        return await tower.call_method(machine_id, UPLOAD_DELTA, chunk, timeout_s=10)
+        return await tower.call_method(machine_id, UPLOAD_WITHOUT_ACKNOWLEDGEMENT, chunk, timeout_s=10)
 
     async def send_header(self, machine_id, chunk):
         return await self.send_chunk(machine_id, UploadChunk(chunk.header))

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-from collections import deque
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
@@ -25,11 +24,11 @@ from cellcascade.delta.upload import (
     IncarnationList,
 )
 from cellcascade.errors import DECODE_ERRORS, InputError
-from cellcascade.generation.chain import is_parent
 from cellcascade.generation.jumps import count_generations, list_admissible_bases
 from cellcascade.generation.view import GenerationView
 from cellcascade.hub.deltas.replica import DeltaReplica
 from cellcascade.hub.deltas.store import DeltaStore
+from cellcascade.hub.deltas.submitter import DeltaSubmitter
 from cellcascade.hub.deltas.verdicts import DeltaState, Origin, VerdictEntry
 from cellcascade.hub.topology import check_hub_member
 from cellcascade.link.datagram.call_server import is_transfer_active
@@ -39,6 +38,10 @@ from cellcascade.link.upload import UploadChunk
 from cellcascade.model.spec import ModelSpec
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.blob_ref import compute_blob_ref
+
+
+class _ForgottenVerdictError(Exception):
+    """The hub has accepted the delta, and has no record of that."""
 
 
 @dataclass
@@ -63,7 +66,7 @@ def count_commits(base_generation: int, head: int, view: GenerationView) -> int:
         last = child
     while first.number > last.number and (parent := view.get_manifest(first.number - 1)):
         first = parent
-    if first.number > last.number and is_parent(last, first):
+    if first.number > last.number and view.is_parent(last.number, first):
         return count_generations(base_generation, head, [(last.number, first.number)])
     return count
 
@@ -122,7 +125,7 @@ class DeltaAdmission:
         store: DeltaStore,
         replica: DeltaReplica,
         signer: NodeSigner,
-        refusals: deque[Refusal],
+        submitter: DeltaSubmitter,
     ) -> None:
         self._context = context
         self._sync_times = router.sync_times
@@ -130,7 +133,7 @@ class DeltaAdmission:
         self._store = store
         self._replica = replica
         self._signer = signer
-        self._refusals = refusals
+        self._submitter = submitter
         self._uploads: dict[str, Upload] = {}
         """By tower ID."""
         self._calling_tower_ids: set[str] = set()
@@ -168,6 +171,12 @@ class DeltaAdmission:
         return CopyState.STORED if is_stored else CopyState.MISSING
 
     async def _handle_chunk(self, peer: Peer, chunk: UploadChunk[DeltaHeader]) -> DeltaProgress:
+        try:
+            return await self._advance_upload(peer, chunk)
+        except _ForgottenVerdictError:
+            return DeltaProgress(result=RefusalReason.EXPIRED)
+
+    async def _advance_upload(self, peer: Peer, chunk: UploadChunk[DeltaHeader]) -> DeltaProgress:
         """Admit the delta, collect and store its payload, and replicate the vote."""
         header = chunk.header
         with self._serialize_calls(peer, header):
@@ -190,7 +199,7 @@ class DeltaAdmission:
             self._uploads.pop(peer.node_id, None)
             verdict = await self._replica.replicate_delta(header.id)
         if reason := verdict.reason:
-            self._refusals.append(Refusal(header.id, reason))
+            self._submitter.refusals.append(Refusal(header.id, reason))
             self._context.metrics[f"deltas_refused_total:{reason}"] += 1
             return DeltaProgress(result=reason)
         self._context.log.emit_event("delta_saved", delta_id=str(header.id))
@@ -281,7 +290,7 @@ class DeltaAdmission:
         fleet = self._context.fleet
         reason = find_refusal_reason(header.base_generation, head, self._view, fleet.release.generation_period_s)
         if reason or header.payload.size_bytes > fleet.deltas.max_delta_bytes:
-            self._vote_to_refuse(header, reason or RefusalReason.INVALID)
+            await self._vote_to_refuse(header, reason or RefusalReason.INVALID)
             return None
         min_base = self._replica.min_base_generation  # The deltas that the core holds back have a limit of their own.
         unfolded_count = sum(
@@ -318,13 +327,13 @@ class DeltaAdmission:
             await asyncio.to_thread(check_payload, upload, data)
         except InputError as error:
             self._context.log.emit_event("delta_invalid", "warning", delta_id=str(header.id), error=str(error))
-            self._vote_to_refuse(header, RefusalReason.INVALID)
+            await self._vote_to_refuse(header, RefusalReason.INVALID)
             return
         self._check_id_reuse(header)
         is_new = upload.spec and not header.acknowledgement
         if is_new and (explanation := self._store.screening.screen_delta(data)):
             self._context.log.emit_event("delta_outlier", "warning", delta_id=str(header.id), explanation=explanation)
-            self._vote_to_refuse(header, RefusalReason.OUTLIER)
+            await self._vote_to_refuse(header, RefusalReason.OUTLIER)
             return
         await self._store.write_copy(header.id, header.payload, data)
         vote = VerdictEntry(DeltaState.PENDING, header.payload, base_generation=header.base_generation)
@@ -333,6 +342,12 @@ class DeltaAdmission:
             vote = VerdictEntry(DeltaState.PENDING, header.payload, None, self._view.get_head(), origin)
         self._store.verdicts.cast_vote(header.id, vote)
 
-    def _vote_to_refuse(self, header: DeltaHeader, reason: RefusalReason) -> None:
+    async def _vote_to_refuse(self, header: DeltaHeader, reason: RefusalReason) -> None:
+        """Cast no vote if the core has received the delta, from machines that have since lost all their disks."""
+        if reason is not RefusalReason.INVALID and not self._replica.has_seen_all_offers(header):
+            if (received_ids := await self._submitter.lookups.submit_item(header.id)) is None:
+                raise RetryLaterError(f"the core has not confirmed that it lacks {header.id}")
+            if header.id in received_ids:
+                raise _ForgottenVerdictError
         vote = VerdictEntry(DeltaState.REFUSING, reason=reason, base_generation=header.base_generation)
         self._store.verdicts.cast_vote(header.id, vote)

@@ -20,7 +20,7 @@ class DeltaService:
         self.replica = DeltaReplica(context, transport, router, view, self.store)
         self._submitter = DeltaSubmitter(context, transport, view, self.store, self.replica)
         # The constructor adds the handlers.
-        DeltaAdmission(context, router, view, self.store, self.replica, signer, self._submitter.refusals)
+        DeltaAdmission(context, router, view, self.store, self.replica, signer, self._submitter)
         context.has_unfolded_deltas = self._has_unfolded_deltas
 
     def _has_unfolded_deltas(self) -> bool:
@@ -32,3 +32,4 @@ class DeltaService:
             tasks.create_task(self.store.run_writer())
             tasks.create_task(self.replica.run())
             tasks.create_task(self._submitter.run())
+            tasks.create_task(self._submitter.lookups.run())

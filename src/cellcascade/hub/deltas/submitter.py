@@ -4,6 +4,7 @@ Every machine of a hub does this, because the core rejects duplicates. Staggered
 """
 
 import asyncio
+import contextlib
 import itertools
 from collections import deque
 from collections.abc import Iterable
@@ -26,6 +27,7 @@ from cellcascade.delta.messages import (
 from cellcascade.delta.records import Delta, DeltaId, Refusal
 from cellcascade.generation.jumps import count_generations
 from cellcascade.generation.view import GenerationView
+from cellcascade.hub.coalescer import Coalescer
 from cellcascade.hub.deltas.replica import DeltaReplica
 from cellcascade.hub.deltas.store import DeltaStore
 from cellcascade.hub.deltas.verdicts import Origin
@@ -75,6 +77,15 @@ class DeltaSubmitter:
         """The core's response to `_inventory`."""
         self._min_generations: deque[int] = deque(maxlen=MAX_REMEMBERED_JUMP_COUNT)
         """The distinct values of `_status.min_generation`. Overflow drops the oldest."""
+        self.lookups = Coalescer(self._list_received_ids)
+        """Returns those of the concurrent callers' deltas that the core has received, or None if it does not answer."""
+
+    async def _list_received_ids(self, delta_ids: list[DeltaId]) -> list[DeltaId] | None:
+        for site_id, transport in self._list_routes():
+            with contextlib.suppress(CallError):
+                overlap = await transport.call_method(site_id, OFFER_BATCH, BatchOffer(delta_ids))
+                return [*overlap.folded, *overlap.queued]
+        return None
 
     async def run(self) -> None:
         await self._replica.loaded.wait()

@@ -64,10 +64,10 @@ def build_delta(sequence, lineage=1, sample_row_count=10, tower_id="", rows=None
     return Delta(DeltaId("t0", "f" * 16, sequence), content)
 
 
-def build_batch(*deltas, hub_id="hub"):
+def build_batch(*deltas, hub_id="hub", machine_ids=MACHINE_IDS[:2]):
     builder = BatchBuilder(deltas[0].content.lineage, hub_id, LearningSettings())
     for delta in deltas:
-        builder.add_delta(msgspec.msgpack.encode(delta), MACHINE_IDS[:2], 0)
+        builder.add_delta(msgspec.msgpack.encode(delta), machine_ids, 0)
     return builder.build_batch()
 
 

@@ -133,7 +133,7 @@ async def test_invalid_batches_are_refused_and_leave_the_round_intact(core):
         (replace(batch, entries=batch.entries * 2), "lists a delta twice"),
         (replace(batch, total=batch.total[:-1]), "sum"),
         (replace(batch, total=b""), "sum"),
-        (build_batch(build_delta(1), hub_id="other"), "only the deltas of hub hub"),
+        (build_batch(build_delta(1), hub_id="other", machine_ids=("m3", "m4")), "only the deltas of hub hub"),
     ]:
         with pytest.raises(RejectedError, match=message):
             await core.submit_batch(invalid)

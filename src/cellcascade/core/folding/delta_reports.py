@@ -4,7 +4,7 @@ import asyncio
 from collections import OrderedDict
 from dataclasses import dataclass
 
-from cellcascade.core.fleet_status import FleetStatus, NodeReports
+from cellcascade.core.fleet_status import DISCONNECT_INTERVAL_COUNT, FleetStatus, NodeReports
 from cellcascade.delta.records import DeltaId, Refusal, RefusalReason
 from cellcascade.generation.operator_messages import DeltaReport
 from cellcascade.node.context import NodeContext
@@ -49,7 +49,9 @@ class DeltaReports:
             return DeltaReport("refused", reason=entry) if entry else DeltaReport("unknown")
         fleet, connected = self._context.fleet, self._status.get_connected_nodes()
         holders = [connected.get(key) for key in entry.holder_ids if key in fleet.machines_by_id]
-        if any(holder and _get_start_time_s(holder) <= entry.time_s for holder in holders):
+        offer_age_s = asyncio.get_running_loop().time() - entry.time_s
+        is_recent = offer_age_s < DISCONNECT_INTERVAL_COUNT * fleet.telemetry.report_interval_s
+        if any(_get_start_time_s(holder) <= entry.time_s if holder else is_recent for holder in holders):
             return DeltaReport("saved", machine_ids=entry.holder_ids)
         timeout_s = MIN_FIRST_OFFER_TIMEOUT_S + 0.03 * fleet.release.generation_period_s
         are_copies_lost = all(

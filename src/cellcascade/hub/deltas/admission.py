@@ -348,6 +348,8 @@ class DeltaAdmission:
             if (received_ids := await self._submitter.lookups.submit_item(header.id)) is None:
                 raise RetryLaterError(f"the core has not confirmed that it lacks {header.id}")
             if header.id in received_ids:
+                if not self._replica.has_recovered_peer():
+                    raise RetryLaterError(f"a recovering peer may have the verdict on {header.id}")
                 raise _ForgottenVerdictError
         vote = VerdictEntry(DeltaState.REFUSING, reason=reason, base_generation=header.base_generation)
         self._store.verdicts.cast_vote(header.id, vote)

@@ -117,6 +117,9 @@ class DeltaReplica:
         """Return whether this process started before the tower first offered the delta."""
         return self._incarnation in header.incarnations
 
+    def has_recovered_peer(self) -> bool:
+        return any(peer.is_live and peer.state and peer.state.votable_ids is None for peer in self.get_peers().values())
+
     async def refresh_delta(self, header: DeltaHeader) -> int:
         """Learn what the live peers hold for the delta. Return the newest generation that any of the hub knows."""
         delta_id, deltas = header.id, {header.id: header.incarnations}

@@ -27,6 +27,8 @@ CHECKED_EVENTS = frozenset(
         "delta_refused",
         "delta_stored",
         "delta_admitted",
+        "delta_readmitted",
+        "delta_saved",
         "head_learned",
         "generation_loaded",
         "generation_activated",

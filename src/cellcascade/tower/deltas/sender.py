@@ -58,19 +58,20 @@ class DeltaSender:
         """Ask the machines in turn, because one may have an old table. A move takes effect at once."""
         context, failures = self._context, FailureLog(self._context.log, "delta_check_failed")
         for check_index in itertools.count(context.random.getrandbits(16)):
-            machines = context.fleet.get_hub(context.node_id).machines
             delay_s = context.fleet.release.generation_period_s / CHECKS_PER_PERIOD
             try:
-                await self._check_deltas(machines[check_index % len(machines)].id)
+                await self._check_deltas(check_index)
                 failures.record_success()
             except CallError as error:
                 failures.record_failure(error)
                 delay_s = min(delay_s, context.fleet.deltas.max_retry_delay_s)
             await consume_event(self._check_requested, delay_s * context.random.uniform(0.5, 1))
 
-    async def _check_deltas(self, machine_id: str) -> None:
+    async def _check_deltas(self, check_index: int) -> None:
         await self._outbox.save_acknowledgements()
         if entries := [entry for entry in self._outbox.entries if entry.is_at_hub][-MAX_CHECKED_DELTA_COUNT:]:
+            machines = self._context.fleet.get_hub(self._context.node_id).machines
+            machine_id = machines[check_index % len(machines)].id
             request = DeltaIdList([entry.header.id for entry in entries])
             states = await self._transport.call_method(machine_id, CHECK_DELTAS, request)
             for entry, state in zip(entries, states, strict=False):

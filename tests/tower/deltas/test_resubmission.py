@@ -1,0 +1,205 @@
+"""A hub loses all its disks. Production towers, hubs and core nodes run in virtual time."""
+
+import asyncio
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from cellcascade.config.deltas import DeltaSettings
+from cellcascade.delta.records import parse_delta_id
+from cellcascade.delta.upload import RESUBMIT_DELTA, Acknowledgement, DeltaHeader
+from cellcascade.lab.simulation.daemons import run_simulated_hub
+from cellcascade.link.rpc import RejectedError
+from cellcascade.link.upload import UploadChunk
+from cellcascade.storage.blob_ref import compute_blob_ref
+from cellcascade.telemetry.reporting import TowerTelemetry
+from cellcascade.tower.deltas.sender import DeltaSender
+from tests.core.support import CORE_IDS, MACHINE_IDS, build_delta, build_pair, wait_until
+from tests.core.virtual_core import PERIOD_S, run_on_core
+
+run_on_two_hubs = run_on_core(run_simulated_hub, hub_ids=("hub", "other"))
+
+
+async def run_tower(node):
+    node.sender = DeltaSender(node.context, node, lambda: False)
+    await asyncio.gather(node.sender.run(), TowerTelemetry(node.context, node).run())
+
+
+def set_fleet(core, **changes):
+    core.network.fleet = replace(core.network.fleet, **changes)
+    for node in core.nodes.values():
+        node.reload_fleet()
+
+
+def move_tower(core):
+    tower, *others = core.network.fleet.towers
+    set_fleet(core, towers=(replace(tower, hub="other", rehome_count=1), *others))
+
+
+def set_uplink(core, is_connected):
+    for pair in ((machine_id, core_id) for machine_id in MACHINE_IDS for core_id in CORE_IDS):
+        core.network.blocked_pairs[pair] = not is_connected
+
+
+async def seal_delta(core, tower_id, seed=0):
+    """Return the ID of an acknowledged delta on the head."""
+    if tower_id not in core.nodes:
+        core.network.add_node(tower_id, run_tower)
+    await asyncio.sleep(3)
+    content = replace(build_delta(seed).content, base_generation=core.get_snapshot().state.release.head)
+    count = len(core.list_events("delta_acknowledged"))
+    await core.nodes[tower_id].sender.seal_delta(content)
+    await wait_until(lambda: len(core.list_events("delta_acknowledged")) > count)
+    return parse_delta_id(core.list_events("delta_acknowledged")[-1]["delta_id"])
+
+
+async def advance_head(core, count):
+    """Fold deltas of a tower at the other hub."""
+    towers = core.network.fleet.towers
+    set_fleet(core, towers=(*towers[:-1], replace(towers[-1], hub="other")))
+    for index in range(count):
+        delta_id = await seal_delta(core, towers[-1].id, index + 1)
+        await wait_until(lambda key=delta_id: key in core.get_snapshot().ledger, timeout_s=10 * PERIOD_S)
+
+
+def destroy_hub(core):
+    for machine_id in MACHINE_IDS:
+        core.nodes[machine_id].decommission()
+
+
+def rebuild_hub(core):
+    for machine_id in MACHINE_IDS:
+        core.nodes[machine_id].install_replacement()
+
+
+def count_folds(core, delta_id):
+    archives = [core.nodes[site_id].archive.files for site_id in core.network.fleet.site_ids]
+    receipts = {manifest.receipt.sha256 for manifest in core.get_snapshot().manifests.values()}
+    contents = [max(files.get(f"blobs/{sha256}", b"") for files in archives) for sha256 in receipts]
+    return sum(msgspec.msgpack.encode(delta_id) in data for data in contents)
+
+
+async def wait_for_release(core):
+    """Wait until t0 has deleted all its files."""
+    await wait_until(lambda: not core.nodes["t0"].disk.files, timeout_s=20 * PERIOD_S)
+    await asyncio.sleep(3 * PERIOD_S)
+    assert not core.list_events("delta_refused")
+
+
+@pytest.mark.parametrize("recover_tower", [move_tower, rebuild_hub])
+@pytest.mark.parametrize("is_replaced", [False, True])
+@run_on_two_hubs
+async def test_stale_delta_of_a_destroyed_hub_is_folded_once(core, recover_tower, is_replaced):
+    delta_id = await seal_delta(core, "t0")
+    destroy_hub(core)
+    core.nodes["t0"].power_off()
+    await advance_head(core, 5)
+    if is_replaced:
+        await core.client.publish_models(build_pair(7), skip_canary=True, skip_validation=True)
+    assert (await core.client.look_up_delta(delta_id)).state == "unknown"
+
+    core.nodes["t0"].restart()
+    recover_tower(core)
+
+    await wait_for_release(core)
+    assert count_folds(core, delta_id) == 1
+    assert (await core.client.look_up_delta(delta_id)).state == "folded"
+
+
+@run_on_two_hubs
+async def test_delta_of_an_import_that_was_replaced_before_any_fold_is_folded(core):
+    delta_id = await seal_delta(core, "t0")
+    destroy_hub(core)
+    for seed in (7, 8):
+        await core.client.publish_models(build_pair(seed), skip_canary=True, skip_validation=True)
+    await asyncio.sleep(PERIOD_S)
+    rebuild_hub(core)
+    await wait_for_release(core)
+    assert count_folds(core, delta_id) == 1
+
+
+@run_on_two_hubs
+async def test_former_hub_and_restored_tower_cause_no_second_fold_after_the_new_hub_has_forgotten_the_delta(core):
+    set_fleet(core, deltas=DeltaSettings(verdict_retention_generations=4))
+    delta_id = await seal_delta(core, "t0")
+    set_uplink(core, is_connected=False)
+    old_files = dict(core.nodes["t0"].disk.files)
+    await advance_head(core, 7)
+    assert core.get_snapshot().ledger.get_horizon("other") > 1
+    move_tower(core)
+    await wait_for_release(core)
+
+    for is_former_hub_connected in (False, True):
+        set_uplink(core, is_former_hub_connected)
+        await advance_head(core, 8)
+        assert (delta_id in core.get_snapshot().ledger) != is_former_hub_connected
+        core.nodes["t0"].power_off()
+        core.nodes["t0"].disk.restore_files(old_files)
+        core.nodes["t0"].restart()
+        await wait_for_release(core)
+        assert count_folds(core, delta_id) == 1
+
+
+@run_on_two_hubs
+async def test_acknowledged_deltas_do_not_count_toward_the_outbox_capacity(core):
+    set_fleet(core, deltas=DeltaSettings(outbox_capacity=1))
+    await core.client.set_paused(True)
+    delta_ids = [await seal_delta(core, "t0", seed) for seed in range(3)]
+    destroy_hub(core)
+    core.nodes["t0"].restart()
+    rebuild_hub(core)
+    await asyncio.sleep(3 * PERIOD_S)
+    assert (core.nodes["t0"].context.metrics["outbox_deltas"], len(core.list_events("delta_released"))) == (0, 0)
+    await core.client.set_paused(False)
+    await wait_for_release(core)
+    assert [count_folds(core, delta_id) for delta_id in delta_ids] == [1] * 3
+
+
+@run_on_two_hubs
+async def test_rebuilt_hub_does_not_refuse_a_folded_delta_whose_acknowledgement_was_lost(core):
+    delta_id = await seal_delta(core, "t0")
+    tower = core.nodes["t0"]
+    tower.power_off()
+    tower.disk.delete_file(f"acknowledgements/{delta_id}")
+    await advance_head(core, 5)
+    destroy_hub(core)
+    rebuild_hub(core)
+    tower.restart()
+    await wait_for_release(core)
+    assert [event["reason"] for event in core.list_events("delta_discarded")] == ["expired"]
+    assert count_folds(core, delta_id) == 1
+
+
+@pytest.mark.parametrize("is_tower_removed", [False, True])
+@run_on_core(run_simulated_hub, hub_ids=("hub", "other"), generation_period_s=900)
+async def test_delta_is_reported_as_lost_only_once_the_hub_and_the_tower_are_known_to_lack_it(core, is_tower_removed):
+    delta_id = await seal_delta(core, "t0")
+
+    async def get_state_after(delay_s):
+        await asyncio.sleep(delay_s)
+        return (await core.client.look_up_delta(delta_id)).state
+
+    assert await get_state_after(30) == "saved"
+    destroy_hub(core)
+    assert await get_state_after(30) == "unknown"
+    core.nodes["t0"].decommission()
+    rebuild_hub(core)
+    assert await get_state_after(60) == "unknown"
+    if is_tower_removed:
+        set_fleet(core, towers=core.network.fleet.towers[1:])
+    else:
+        core.nodes["t0"].install_replacement()
+    assert await get_state_after(10) == "lost"
+
+
+@run_on_two_hubs
+async def test_acknowledgement_of_another_delta_exempts_nothing(core):
+    await seal_delta(core, "t0")
+    tower = core.nodes["t0"]
+    acknowledgement = tower.sender._outbox.entries[0].header.acknowledgement
+    data = msgspec.msgpack.encode(delta := build_delta(1))
+    for forged in (acknowledgement, Acknowledgement("hub", 1, b"")):
+        header = DeltaHeader(delta.id, 1, compute_blob_ref(data), acknowledgement=forged)
+        with pytest.raises(RejectedError, match="the signature is not"):
+            await tower.call_method("m0", RESUBMIT_DELTA, UploadChunk(header, 0, data))

@@ -137,6 +137,8 @@ class DeltaAdmission:
         self._uploads: dict[str, Upload] = {}
         """By tower ID."""
         self._calling_tower_ids: set[str] = set()
+        self._awaited_lineages: dict[str, int] = {}
+        """By tower ID, the lineage of a resubmitted delta that waits until this machine stores a generation of it."""
         replica.list_upload_bases = self._list_upload_bases
         view.stored.list_pending_lineages = self._list_pending_lineages
         router.add_handler(LIST_INCARNATIONS, self._list_incarnations)
@@ -150,6 +152,7 @@ class DeltaAdmission:
 
     def _list_pending_lineages(self) -> set[int] | None:
         lineages = {*self._store.lineages.values(), *(upload.lineage for upload in self._uploads.values())}
+        lineages.update(self._awaited_lineages.values())
         is_complete = self._replica.loaded.is_set() and self._store.read_errors.keys() <= self._store.lineages.keys()
         return lineages if is_complete else None
 
@@ -315,8 +318,11 @@ class DeltaAdmission:
         """Take an acknowledged delta that this hub lacks. Only its first admission judges it."""
         numbers = [number for number, other in self._view.stored.get_lineages().items() if other == lineage]
         if not numbers or not self._view.is_caught_up():
+            self._awaited_lineages[header.id.tower_id] = lineage
             raise RetryLaterError(f"{self._context.node_id} lacks the head or a generation of lineage {lineage}")
         upload = self._start_upload(header, lineage)
+        if self._awaited_lineages.get(header.id.tower_id) == lineage:
+            del self._awaited_lineages[header.id.tower_id]
         self._context.log.emit_event("delta_readmitted", delta_id=str(header.id), sha256=header.payload.sha256)
         upload.spec = await self._view.fetch_tower_spec(max(numbers))
         return upload

@@ -193,8 +193,11 @@ class GenerationRetention:
         served = [number for number in state.loaded if state.release and number <= state.release.released]
         if manifest := self._store.manifests.get(max(served, default=0)):  # Releases may outpace the uplink.
             copies[manifest.number] = manifest.lineage
+        # A resubmitted delta may belong to a lineage without a fold, whose only generation has the lineage's number.
+        absent_lineages = (self.list_pending_lineages() or set()) - {*copies.values(), *state.stored.values()}
         numbers = [
             *self._list_release_generations(),
+            *sorted(absent_lineages),
             *sorted(copies.keys() - self._list_redundant(copies | state.stored)),
         ]
         return [number for number in dict.fromkeys(numbers) if number not in state.stored]

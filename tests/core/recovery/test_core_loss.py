@@ -14,7 +14,7 @@ from cellcascade.generation.recovery_messages import EXCLUDE_HUBS, Exclusion
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.link.rpc import UnreachableError
-from cellcascade.link.upload import UploadChunk, UploadProgress
+from cellcascade.link.upload import UploadChunk
 from cellcascade.storage.blob_ref import compute_blob_ref
 from tests.core.support import CORE_IDS, MACHINE_IDS, build_batch, build_delta, build_pair, wait_until
 from tests.core.virtual_core import run_idle_node, run_on_core
@@ -43,7 +43,8 @@ def disconnect_machines(core, machine_ids, core_ids=CORE_IDS):
 async def upload_delta(core, delta):
     tower, data = core.nodes.get("t0") or core.network.add_node("t0", run_idle_node), msgspec.msgpack.encode(delta)
     chunk = UploadChunk(DeltaHeader(delta.id, delta.content.base_generation, compute_blob_ref(data)), 0, data)
-    assert await tower.call_method("m0", UPLOAD_DELTA, chunk) == UploadProgress()
+    progress = await tower.call_method("m0", UPLOAD_DELTA, chunk)
+    assert (progress.next_offset, progress.result) == (None, None)
 
 
 @TOPOLOGIES

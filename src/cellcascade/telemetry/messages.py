@@ -33,6 +33,8 @@ COUNTER_NAMES = (
     *MISS_COUNTERS,
     "model_failures_total",
     "client_errors_total:protocol",
+    "overflow_rows_total",
+    "standby_escalated_total",
 )
 """Keys of `NodeContext.metrics`, in wire order. A change other than an append needs new method versions."""
 _COUNTER_INDICES = {name: index for index, name in enumerate(COUNTER_NAMES)}

@@ -5,8 +5,6 @@ from collections import defaultdict
 from collections.abc import Mapping
 from itertools import combinations, pairwise
 
-import msgspec
-
 from cellcascade.core.recovery.numbering import MIN_SKIPPED_GENERATIONS
 from cellcascade.delta.codec import parse_update
 from cellcascade.delta.fixed_point import compute_block_units
@@ -18,7 +16,6 @@ from cellcascade.generation.manifest import Manifest
 from cellcascade.lab.checker.events import DELAYING_FAULTS, Event
 from cellcascade.lab.checker.history import History, get_clock_tolerance_s
 from cellcascade.model.spec import ModelSpec
-from cellcascade.storage.blob_ref import compute_blob_ref
 
 PROMISED_MAX_STALENESS = 3
 PEER_QUERY_S = 1.0
@@ -160,7 +157,7 @@ class DeltaChecker:
         """
         index, manifests = self._history.index, self._history.archive.manifests.values()
         numbers = {event.generation for event in index.get_events("head_learned")}
-        hashes = {compute_blob_ref(msgspec.msgpack.encode(item)).sha256: item.number for item in manifests}
+        hashes = self._history.archive.numbers_by_hash
         numbers |= {hashes[item.parent_hash] for item in manifests if item.parent_hash in hashes}
         for number in sorted({event.generation for event in index.get_events("commit_started")}, reverse=True):
             if number + 1 in numbers:

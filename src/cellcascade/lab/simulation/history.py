@@ -12,6 +12,7 @@ from cellcascade.core.store.replica import decode_manifest_list
 from cellcascade.core.store.state import CoreState
 from cellcascade.delta.records import Receipt
 from cellcascade.generation.manifest import Manifest
+from cellcascade.generation.signing import compute_manifest_hash
 from cellcascade.lab.checker.archive import Archive
 from cellcascade.lab.checker.events import CHECKED_EVENTS, Event, EventIndex
 from cellcascade.lab.checker.history import History
@@ -28,7 +29,7 @@ class SimulatedArchive(Archive):
     """Copies each generation from the leader's disk before its commit, so that no disk fault can hide it."""
 
     def __init__(self, nodes: Mapping[str, VirtualNode]) -> None:
-        self.manifests, self.receipts = {}, {}
+        self.manifests, self.receipts, self.numbers_by_hash = {}, {}, {}
         self._nodes = nodes
         self.state = CoreState()
         self._blobs: dict[str, bytes] = {}
@@ -41,7 +42,7 @@ class SimulatedArchive(Archive):
             if name not in self._blobs and name == f"blobs/{compute_blob_ref(data).sha256}":
                 self._blobs[name] = data
                 with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError, ValueError):
-                    *earlier, proposal = _decode_manifests(data)
+                    *earlier, proposal = self._decode_manifests(data)
                     self._proposals[proposal.number, proposal.content_hash] = proposal
                     self._committed |= {manifest.number: manifest for manifest in earlier}
 
@@ -61,7 +62,7 @@ class SimulatedArchive(Archive):
             for core_id in fleet.cores_by_id:
                 self.copy_blobs(self._nodes[core_id])
             data = self._blobs.get(f"blobs/{state.manifests.sha256}")
-            self._committed |= {manifest.number: manifest for manifest in _decode_manifests(data)} if data else {}
+            self._committed |= {item.number: item for item in self._decode_manifests(data)} if data else {}
         served = {key[0]: self._proposals[key] for key in served_hashes.items()}
         self.manifests = dict(sorted((served | self._committed).items()))
         self.receipts = {
@@ -79,9 +80,11 @@ class SimulatedArchive(Archive):
         sources = (self._blobs, *(node.archive.files for node in self._nodes.values()))
         return memoryview(next(files[name] for files in sources if name in files))
 
-
-def _decode_manifests(data: bytes) -> list[Manifest]:
-    return [msgspec.msgpack.decode(signed.body, type=Manifest) for signed in decode_manifest_list(data)]
+    def _decode_manifests(self, data: bytes) -> list[Manifest]:
+        records = decode_manifest_list(data)
+        manifests = {compute_manifest_hash(item): msgspec.msgpack.decode(item.body, type=Manifest) for item in records}
+        self.numbers_by_hash |= {key: manifest.number for key, manifest in manifests.items()}
+        return list(manifests.values())
 
 
 class SimulatedHistory(History):

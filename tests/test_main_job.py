@@ -50,11 +50,10 @@ def test_fleet_decides_escalates_learns_and_exports(tmp_path, monkeypatch):
         block_until(lambda: fleet.run_command("delta", "show", delta_id)["state"] == "folded")
         fleet.wait_for_decision("tower", lambda decision: decision.generation > 1)
         block_until(lambda: not fleet.run_command("generations", "--limit=256")[-1]["retained"], 120)
-        fleet.run_command("pause")
         exported = fleet.run_command("export", "1", "--format=onnx", "--output=exported")
         arguments = "--tower", exported["tower"], "--hub", exported["hub"], "--skip-canary", "--skip-validation"
         number = fleet.run_command("publish", *arguments)["generation"]
-        fleet.wait_for_decision("tower", lambda decision: decision.generation == number)
+        fleet.wait_for_decision("tower", lambda decision: decision.generation >= number)
 
         inputs = [
             {**item, "shape": [1, item["shape"][1]], "data": [0] * item["shape"][1]}

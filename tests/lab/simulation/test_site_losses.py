@@ -21,7 +21,6 @@ def test_core_images_keep_every_promise(monkeypatch):
     check_seeds()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a destroyed hub site loses its unfolded deltas")
 def test_destroyed_hub_sites_keep_every_promise(monkeypatch):
     favor_fault(monkeypatch, site_faults.destroy_hub_site)
     check_seeds()

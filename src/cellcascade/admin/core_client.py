@@ -9,7 +9,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 from typing import TypeVar
 
-from cellcascade.admin.revocation_statement import send_revocations
+from cellcascade.admin.revocation_statement import AuthorityTransport
 from cellcascade.config.fleet import Fleet
 from cellcascade.delta.records import DeltaId
 from cellcascade.errors import InputError
@@ -38,7 +38,6 @@ from cellcascade.link.rpc import (
 from cellcascade.model.format.tensors import collect_blobs, compute_spec_ref
 from cellcascade.model.schema import Schema
 from cellcascade.model.spec import Model, ModelPair
-from cellcascade.settings.messages import REVOCATIONS_UNCONFIRMED
 from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
 from cellcascade.storage.blob_store import BlobStore
 from cellcascade.storage.file_disk import FileDisk
@@ -50,7 +49,9 @@ COPY_TIMEOUT_S = 1800.0
 RETRY_INTERVAL_S = 0.1
 MAX_RESUMPTION_COUNT = 8
 
-CommandT = TypeVar("CommandT", messages.RollbackRequest, messages.PauseRequest, messages.PinRequest)
+CommandT = TypeVar(
+    "CommandT", messages.RollbackRequest, messages.PauseRequest, messages.PinRequest, messages.RevocationRequest
+)
 ProgressCallback = Callable[[int, int], None]
 """Receives the number of bytes that are transferred, and the total."""
 
@@ -66,8 +67,6 @@ class CoreClient:
         self.transport = transport
         self.requires_hub = True
         """Whether a command raises UnconfirmedError if no hub is connected; `publish`, only without a core node."""
-        self.send_revocations: Callable[[], Awaitable[None]] | None = None
-        """Runs before a call is repeated that a site has refused with REVOCATIONS_UNCONFIRMED."""
         self._timeout_s = timeout_s
         self._site_ids = deque(fleet.site_ids)
 
@@ -141,6 +140,10 @@ class CoreClient:
 
     async def set_pinned(self, generation: int, pinned: bool) -> None:
         await self._run_command(messages.SET_PINNED, messages.PinRequest(secrets.token_hex(16), generation, pinned))
+
+    async def confirm_revocations(self, settings_version: int) -> None:
+        request = messages.RevocationRequest(secrets.token_hex(16), settings_version)
+        await self._run_command(messages.COMMIT_REVOCATIONS, request)
 
     async def look_up_delta(self, delta_id: DeltaId) -> messages.DeltaReport:
         return await self.call_leader(messages.LOOK_UP_DELTA, delta_id)
@@ -319,8 +322,6 @@ class CoreClient:
                 return await operation(site_id)
             except (RetryLaterError, UnreachableError) as error:
                 errors[site_id] = str(error)
-                if REVOCATIONS_UNCONFIRMED in str(error) and self.send_revocations:
-                    await self.send_revocations()
                 if ROLLBACK_IN_PROGRESS in str(error) and loop.time() < first_start_s + COPY_TIMEOUT_S:
                     deadline_s = None
             is_long = loop.time() - start_s > max(timeout_s, 2 * CALL_TIMEOUT_S)
@@ -344,6 +345,4 @@ async def connect_core(
     """`directory` is the deployment directory; by default, the one that contains `credentials`."""
     directory = directory or credentials.directory.parent.parent
     async with HttpTransport.for_operator(fleet, credentials) as transport:
-        client = CoreClient(fleet, transport, timeout_s)
-        client.send_revocations = lambda: send_revocations(fleet, transport, credentials, directory)
-        yield client
+        yield CoreClient(fleet, AuthorityTransport(transport, fleet, credentials, directory), timeout_s)

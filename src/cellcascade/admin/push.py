@@ -23,7 +23,7 @@ from cellcascade.link.budget.buckets import TrafficClass, compute_link_rate
 from cellcascade.link.budget.tower_budget import build_tower_limits
 from cellcascade.link.datagram.frames import CHUNK_BYTES
 from cellcascade.link.identity.keyring import encode_signing_key
-from cellcascade.link.rpc import Empty, RejectedError, Transport, UnreachableError
+from cellcascade.link.rpc import CallError, Empty, RejectedError, Transport, UnreachableError
 from cellcascade.settings import messages
 from cellcascade.settings.encoding import decode_fleet, encode_fleet
 from cellcascade.settings.messages import CoreSettings, Settings
@@ -97,6 +97,7 @@ class Push:
         open_push = state.open_push = await self._open_push(previous)
         previous = decode_fleet(open_push.previous_fleet)
         serials = deployment.fleet.revoked_certificates - previous.revoked_certificates
+        state.has_unconfirmed_revocations |= bool(serials)
         self._replaced_ids = {key for serial, key in deployment.get_holder_ids().items() if serial in serials}
         lost_ids = await self._distribute_fleet(deployment.fleet, previous, open_push.awaited_ids)
         reverted = revert_fleet(previous, deployment.fleet, self._replaced_ids)
@@ -116,6 +117,7 @@ class Push:
         is_rotating = (force or not state.key_step_pending_ids) and deployment.activate_new_keys()
         if moved_ids or is_rotating:
             lost_ids = await self._distribute_fleet(deployment.fleet, deployment.fleet)
+        await self._confirm_revocations()
         return self._summarize(() if force else lost_ids)
 
     async def retire_keys(self, force: bool) -> PushResult:
@@ -136,9 +138,26 @@ class Push:
                 "no key was retired, because the core has no generation, and backups may need the old signing key. "
                 "Run `cellcascade restore` or `cellcascade publish` first"
             )
+        self._state.has_unconfirmed_revocations = True
+        deployment.write_state(STATE_FILE, self._state)
         deployment.retire_old_keys(*((release.head, release.sequence) if release else (0, 0)))
         lost_ids = await self._distribute_fleet(deployment.fleet, deployment.fleet)
+        await self._confirm_revocations()
         return self._summarize(() if force else lost_ids)
+
+    async def _confirm_revocations(self) -> None:
+        """Raise InputError unless a core that is restored from before this push would learn of its revocations."""
+        if not self._state.has_unconfirmed_revocations:
+            return
+        try:
+            await CoreClient(self._deployment.fleet, self._transport).confirm_revocations(self._version)
+        except CallError as error:
+            raise InputError(
+                f"settings version {self._version} is in effect, but its revocations may not survive the loss of the "
+                f"core's machines. Push again once half of the hubs are connected: {error}"
+            ) from error
+        self._state.has_unconfirmed_revocations = False
+        self._deployment.write_state(STATE_FILE, self._state)
 
     async def _open_push(self, running: Fleet) -> OpenPush:
         """If an interrupted push is still unconfirmed, the core runs its settings, and it may have cut nodes off."""

@@ -38,6 +38,8 @@ class PushState(msgspec.Struct):
     """The number of certificate records that the directory had when it last signed or pulled settings."""
     sent_fleet: bytes = b""
     """The last fleet that a majority of the core nodes stored, or that was pulled."""
+    has_unconfirmed_revocations: bool = False
+    """Whether a push has sent revocations or retirements of which no write quorum of hubs has a record."""
 
     def has_signed(self, settings: Settings) -> bool:
         """Return False if `settings` are from another copy of the directory, and this one was not updated since."""

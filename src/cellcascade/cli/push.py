@@ -50,14 +50,14 @@ def pull_fleet(
     fleet: FleetOption = DEFAULT_FLEET_PATH, credentials: CredentialsOption = None, as_json: JsonOption = False
 ) -> None:
     """Update an old copy of the deployment directory to the settings, certificates and keys that the fleet runs."""
+    from cellcascade.admin.core_client import connect_core
     from cellcascade.admin.pull import PullResult, pull_settings
     from cellcascade.admin.push import format_list
-    from cellcascade.link.http.transport import HttpTransport
 
     async def run_operation(deployment: Deployment) -> PullResult:
         with open_operator_credentials(deployment.fleet, fleet, credentials) as operator:
-            async with HttpTransport.for_operator(deployment.fleet, operator) as transport:
-                return await pull_settings(deployment, transport)
+            async with connect_core(deployment.fleet, operator, directory=fleet.parent) as client:
+                return await pull_settings(deployment, client.transport)
 
     with open_deployment(fleet) as deployment:
         result = asyncio.run(run_operation(deployment))
@@ -105,8 +105,8 @@ def run_push(
     is_retirement: bool = False,
     discarded_hub_ids: Collection[str] = (),
 ) -> None:
+    from cellcascade.admin.core_client import connect_core
     from cellcascade.admin.push import Push
-    from cellcascade.link.http.transport import HttpTransport
 
     deployment.check_fleet_file()
     console = Console(stderr=True)
@@ -125,8 +125,8 @@ def run_push(
     async def run_operation() -> "PushResult":
         with open_operator_credentials(deployment.fleet, deployment.fleet_path, credentials_path) as credentials:
             credentials.check_unrevoked(deployment.fleet)
-            async with HttpTransport.for_operator(deployment.fleet, credentials) as transport:
-                push = Push(deployment, transport, show_progress, discarded_hub_ids)
+            async with connect_core(deployment.fleet, credentials, directory=deployment.fleet_path.parent) as client:
+                push = Push(deployment, client.transport, show_progress, discarded_hub_ids)
                 return await (push.retire_keys if is_retirement else push.push_settings)(force)
 
     with progress:

@@ -19,6 +19,7 @@ from cellcascade.core.release.releaser import Releaser
 from cellcascade.core.release.validation_set import ValidationSetService
 from cellcascade.core.release.watch import add_watch_handler
 from cellcascade.core.release_server import add_release_handlers
+from cellcascade.core.revocation_service import RevocationService
 from cellcascade.core.store.branch_limit import BranchLimit
 from cellcascade.core.store.interface import Store
 from cellcascade.core.store.leadership import Leadership
@@ -51,6 +52,8 @@ class CoreService:
             context, site_router, replica, leadership, intake, releaser, keyring
         ).get_status
         ValidationSetService(context, site_router, replica, leadership)
+        revocations = RevocationService(context, site_router, replica, leadership)
+        self.has_confirmed_revocations = revocations.has_confirmed_revocations
         add_watch_handler(site_router, replica)
         if not is_witness:
             reports = HubReports(context, transport, router, replica)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+from collections.abc import Callable
 
 from cellcascade.config.fleet import Role
 from cellcascade.core.confirmed_versions import ConfirmedVersions
@@ -28,11 +29,19 @@ class CoreSettingsService(SettingsSync):
     """Needs no consensus: the authority numbers the versions, and the highest signed one wins."""
 
     def __init__(
-        self, context: NodeContext, transport: Transport, router: Router, store: SettingsStore, status: FleetStatus
+        self,
+        context: NodeContext,
+        transport: Transport,
+        router: Router,
+        store: SettingsStore,
+        status: FleetStatus,
+        has_confirmed_revocations: Callable[[], bool],
     ) -> None:
         super().__init__(context, transport, router, store)
         self._fleet_status = status
-        self._statements = StatementService(context, transport, router, store, self._install_lock)
+        self._statements = StatementService(
+            context, transport, router, store, self._install_lock, has_confirmed_revocations
+        )
         self._confirmed_versions = ConfirmedVersions(context, router, status, store.credentials.directory)
         self._directory = store.credentials.directory / HUB_PACKAGE_DIRECTORY
         self._hub_packages: dict[str, Package] = {}

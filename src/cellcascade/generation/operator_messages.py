@@ -91,6 +91,11 @@ class PauseRequest(msgspec.Struct, frozen=True):
     paused: bool
 
 
+class RevocationRequest(msgspec.Struct, frozen=True):
+    request_id: RequestId
+    settings_version: int
+
+
 class PinRequest(msgspec.Struct, frozen=True):
     request_id: RequestId
     generation: GenerationNumber
@@ -125,5 +130,6 @@ PUBLISH = Method("operator.publish.v1", PublishRequest, PublishProgress, _OPERAT
 ROLL_BACK = Method("operator.rollback.v1", RollbackRequest, RollbackResult, _OPERATOR)
 SET_PAUSED = Method("operator.pause.v1", PauseRequest, Empty, _OPERATOR)
 SET_PINNED = Method("operator.pin.v1", PinRequest, Empty, _OPERATOR)
+COMMIT_REVOCATIONS = Method("operator.revoke.v1", RevocationRequest, Empty, _OPERATOR)
 SET_VALIDATION_ROWS = Method("operator.validation.v1", ValidationRowsRequest, PublishProgress, _OPERATOR)
 LOOK_UP_DELTA = Method("operator.delta.v2", DeltaId, DeltaReport, _OPERATOR)

@@ -101,6 +101,8 @@ class Router:
     def __init__(self) -> None:
         self._routes: dict[str, tuple[Method[Any, Any], Callable[[Peer, Any], Awaitable[Any]]]] = {}
         self._guards: dict[str, Callable[[], Awaitable[None]]] = {}
+        self.check_caller: Callable[[Peer, str], None] = lambda peer, method_name: None
+        """Raises CallError to refuse a call of any method."""
         self.call_times: dict[str, float] = {}
         """The event loop's time at each peer's last call."""
         self.sync_times: dict[str, float] = {}
@@ -126,6 +128,7 @@ class Router:
         method, handler = self._routes[name]
         if peer.role not in method.caller_roles:
             raise RejectedError(f"{peer.node_id} has role {peer.role}, which may not call {name}")
+        self.check_caller(peer, name)
         try:
             request = msgspec.msgpack.decode(body, type=method.request_type)
         except DECODE_ERRORS as error:

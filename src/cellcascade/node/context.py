@@ -39,8 +39,6 @@ class NodeContext:
     """The highest version of signed settings whose revocations are in `fleet`, even if the node has reverted it."""
     unlisted_hub_ids: frozenset[str] = frozenset()
     """On a core node, the hubs that newer settings than `fleet` have added."""
-    may_lack_revocations: bool = False
-    """Set on a core node until the certificate authority has stated the revocations to this process."""
     has_unfolded_deltas: Callable[[], bool] = lambda: True
     """Set on a hub machine. It returns False only if the machine's verdict table is current and has no open entry."""
     metrics: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))

@@ -16,8 +16,8 @@ CORE_SCOPE = "_core"
 MAX_DRAINED_AGE_S = 20.0
 """The age limit of a report in LIST_DRAINED_MACHINES. A hub machine polls each site at least every 9 s."""
 REVOCATIONS_UNCONFIRMED = (
-    "the core may lack revocations, because it has rebooted or lost state and no hub has reported; connect two "
-    "machines of a hub, or run this command in the deployment directory that has authority/"
+    "the core may lack revocations, because it has yet to recover or to receive the settings of the last revocation; "
+    "run this command in the deployment directory that has authority/"
 )
 
 
@@ -69,12 +69,12 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class RevocationStatement(msgspec.Struct, frozen=True):
-    """The revocations of a deployment directory, for a recovering core that no hub can give them."""
+    """The revocations of a deployment directory, with which an operator proves the authority's key to a core node."""
 
     revoked_certificates: frozenset[str]
     retired_authorities: frozenset[str]
     nonces: frozenset[str]
-    """`CoreSettings.nonce` of the core nodes. It prevents the replay of a statement from before a revocation."""
+    """From GET_NONCE. It prevents the replay of a statement from before a revocation."""
 
 
 class Package(msgspec.Struct, frozen=True):
@@ -118,6 +118,8 @@ OFFER_SETTINGS = Method("settings.offer.v1", Package, Empty, (Role.HUB,), Priori
 """Returns a hub's package to a core site that has lost it."""
 LIST_DRAINED_MACHINES = Method("settings.drained.v1", Empty, list[str], (Role.OPERATOR,))
 WRITE_SETTINGS = Method("settings.write.v1", Package, Empty, (Role.OPERATOR,))
+GET_NONCE = Method("settings.nonce.v1", Empty, str, (Role.OPERATOR,))
+"""Returns a value that is random for each start of the core node."""
 WRITE_REVOCATIONS = Method("settings.revocations.v1", Package, Empty, (Role.OPERATOR, Role.CORE))
 WRITE_SIGNING_KEY = Method("settings.signing_key.v1", bytes, Empty, (Role.OPERATOR,))
 GET_CORE_SETTINGS = Method("settings.core.v1", Empty, CoreSettings, (Role.OPERATOR,))

@@ -42,7 +42,7 @@ class StatementService:
         self._informed_ids: set[str] = set()
         self._has_confirmed_revocations = has_confirmed_revocations
         self._proven_ids: set[str] = set()
-        """The operators who have sent a statement with `nonce`. It may be from an old directory, so it admits no other."""
+        """The senders of a statement with `nonce`. It may be from an old directory, so it admits no other operator."""
         router.check_caller = self._check_caller
         router.add_handler(GET_NONCE, self._get_nonce)
         router.add_handler(WRITE_REVOCATIONS, self._write_statement)

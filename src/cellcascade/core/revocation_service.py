@@ -6,7 +6,6 @@ from cellcascade.generation import commands
 from cellcascade.generation.operator_messages import COMMIT_REVOCATIONS, RevocationRequest
 from cellcascade.link.rpc import Empty, Peer, RetryLaterError, Router
 from cellcascade.node.context import NodeContext
-from cellcascade.storage.watermarked_file import Freshness
 
 
 class RevocationService:
@@ -19,8 +18,7 @@ class RevocationService:
     def has_confirmed_revocations(self) -> bool:
         """Return whether this node has read a state that needs no recovery, and has the revocations that it names."""
         snapshot = self._replica.snapshot
-        is_current = snapshot.record.version > 0 and snapshot.record.freshness is Freshness.CURRENT
-        return is_current and self._context.revocations_version >= snapshot.state.release.revocations_version
+        return snapshot.is_current and self._context.revocations_version >= snapshot.state.release.revocations_version
 
     async def _commit_revocations(self, peer: Peer, request: RevocationRequest) -> Empty:
         self._leadership.check_leader()

@@ -20,14 +20,13 @@ from cellcascade.core.store.state import Snapshot
 from cellcascade.errors import InputError
 from cellcascade.generation import epochs
 from cellcascade.generation.manifest import Release
-from cellcascade.generation.operator_messages import PUBLISH, SET_PAUSED, SET_VALIDATION_ROWS
+from cellcascade.generation.operator_messages import COMMIT_REVOCATIONS, PUBLISH, SET_PAUSED, SET_VALIDATION_ROWS
 from cellcascade.generation.quorum import Answers, Coverage, Promise, Records, StoreRequest, list_members
 from cellcascade.generation.recovery_messages import EXCLUDE_HUBS, RESTORE_BACKUP, Exclusion, RecoveryStatus
 from cellcascade.generation.waiting import SYNC_ERRORS
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import CallError, Empty, Peer, RetryLaterError, Router, Transport
 from cellcascade.node.context import NodeContext
-from cellcascade.settings.messages import REVOCATIONS_UNCONFIRMED
 from cellcascade.storage.watermarked_file import Freshness
 
 HUBS_CONDITION = "awaiting_hubs"
@@ -90,7 +89,7 @@ class RecoveryCoordinator:
         """Two running cores would fence each other in turn, and each recovery uses a block of numbers."""
         leadership.suspension = "the site has just started"
         router.add_handler(EXCLUDE_HUBS, self._exclude_hubs)
-        for method in (PUBLISH, SET_PAUSED, SET_VALIDATION_ROWS, RESTORE_BACKUP):
+        for method in (PUBLISH, SET_PAUSED, SET_VALIDATION_ROWS, COMMIT_REVOCATIONS, RESTORE_BACKUP):
             router.add_guard(method, self._record_command)
 
     async def run(self) -> None:
@@ -268,9 +267,6 @@ class RecoveryCoordinator:
         known_ids = {*self._context.fleet.hubs_by_id, *list_members(survey.hub_sets)}
         if unknown_ids := sorted(set(exclusion.hub_ids) - known_ids):
             raise InputError(f"the fleet has no hub {', '.join(unknown_ids)}")
-        if self._context.may_lack_revocations and self.is_outdated() and not survey.coverage.connected_ids:
-            # A restored core accepts a revoked operator's certificate, so that must not suffice to end its recovery.
-            raise RetryLaterError(REVOCATIONS_UNCONFIRMED)
         is_blocked = exclusion.hub_ids and self._writer.describe_missing_quorum()
         if not (self.is_outdated() or is_blocked or self._is_recovery_due(base, survey)):
             return RecoveryStatus(False, [])

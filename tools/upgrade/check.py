@@ -21,7 +21,10 @@ from pathlib import Path
 
 import numpy as np
 
+from cellcascade.admin.core_client import CoreClient
 from cellcascade.admin.training_data.radio import RadioSimulator
+from cellcascade.cli.options import call_core
+from cellcascade.delta.records import parse_delta_id
 from cellcascade.model.spec import Floats
 from tests.local_fleet import LocalFleet
 from tests.waiting import block_until
@@ -157,10 +160,14 @@ class Upgrade:
     def check_deltas(self) -> None:
         """Ask about every delta that was acknowledged before the last node was upgraded."""
         end_ns = self.phase_starts_s["new version"] * 1e9
-        for event in self.fleet.read_events("delta_acknowledged"):
-            if event["monotonic_ns"] < end_ns:
-                state = self.fleet.run_command("delta", "show", event["delta_id"])["state"]
-                self.violations["unfolded deltas"] += state != "folded"
+        events = [event for event in self.fleet.read_events("delta_acknowledged") if event["monotonic_ns"] < end_ns]
+
+        async def count_unfolded_deltas(client: CoreClient) -> int:
+            reports = [await client.look_up_delta(parse_delta_id(event["delta_id"])) for event in events]
+            return sum(report.state != "folded" for report in reports)
+
+        assert events, "no delta was acknowledged before the end of the upgrade"
+        self.violations["unfolded deltas"] = call_core(self.fleet.directory / "fleet.toml", None, count_unfolded_deltas)
         self.violations["crashes"] = len(self.fleet.read_events("node_failed"))
 
     def recompute_answer(self, generation: int, index: int, is_reduced: bool) -> Floats:

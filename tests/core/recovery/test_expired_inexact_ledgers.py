@@ -26,10 +26,10 @@ async def test_only_copy_of_a_delta_is_read_back_after_the_manifest_of_its_sourc
     core, monkeypatch, is_automatic
 ):
     monkeypatch.setattr(replica_module, "RECENT_MANIFEST_COUNT", 4)
-    replica = core.services["east"].replica
     with monkeypatch.context() as patch:
         patch.setattr(replica_module, "Manifest", lambda **fields: Manifest(**fields | {"has_exact_ledger": False}))
         await core.client.publish_models(build_pair())
+    replica = core.services["east"].replica
     base = await replica.read_snapshot()
     assert not base.head.has_exact_ledger
     await core.client.set_pinned(1, True)

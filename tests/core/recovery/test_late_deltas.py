@@ -13,19 +13,7 @@ from tests.core.support import MACHINE_IDS, build_delta, build_pair
 from tests.core.virtual_core import run_on_core
 
 
-class WeightError(AssertionError):
-    """Distinguishes an expected failure from a failure of the test's preparation."""
-
-
-@pytest.mark.parametrize(
-    "is_hub_restarted",
-    [
-        False,
-        pytest.param(
-            True, marks=pytest.mark.xfail(strict=True, raises=WeightError, reason="no record lists a recovery's jump")
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_hub_restarted", [False, True])
 @run_on_core(run_simulated_hub, core_ids=("east",))
 async def test_jump_of_a_recovery_counts_as_one_generation_after_a_later_jump(core, is_hub_restarted):
     await asyncio.sleep(5)
@@ -42,8 +30,7 @@ async def test_jump_of_a_recovery_counts_as_one_generation_after_a_later_jump(co
     await core.client.set_paused(False)
 
     (entry,) = core.read_receipt(await find_generation(core, delta)).entries
-    if entry.weight != (expected := compute_weight(delta.content.row_count, 1, core.network.fleet.learning)):
-        raise WeightError(f"the weight is {entry.weight}; expected {expected}")
+    assert entry.weight == compute_weight(delta.content.row_count, 1, core.network.fleet.learning)
 
 
 @run_on_core(run_simulated_hub, core_ids=("east",))

@@ -35,18 +35,18 @@ async def fold_three_rounds(core):
 @run_on_core(run_simulated_hub, core_ids=("east",), hub_ids=TWO_HUBS)
 async def test_repeated_rollback_discards_the_samples_of_an_old_disk(core, source):
     disks = await fold_three_rounds(core)
-    disconnect_machines(core, (*OTHER_MACHINE_IDS, *MACHINE_IDS * (source == "backup")))
-    core.client.requires_hub = source != "backup"
+    disconnect_machines(core, OTHER_MACHINE_IDS)
     number = await core.client.roll_back(to=2)
     assert list_rounds(core) == [1]
     await write_backup(core.client, backup := VirtualDisk())
 
-    disconnect_machines(core, MACHINE_IDS * (source == "excluded_hub"))
+    disconnect_machines(core, MACHINE_IDS * (source in ("excluded_hub", "backup")))
     restore_disks(core, None if source == "hub_and_empty_disk" else disks)
     if source == "excluded_hub":
         await exclude_hub(core, "hub")
         disconnect_machines(core, [])
     elif source == "backup":
+        await exclude_hub(core, "hub")
         await restore_backup(core.client, backup)
     await wait_until(lambda: (head := core.get_snapshot().head) and head.restores == number)
 

@@ -8,7 +8,7 @@ from cellcascade.core.folding.batch_intake import BatchIntake
 from cellcascade.core.release.rollback import commit_rollback
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.state import CoreState, Snapshot
-from cellcascade.core.store.suspicion import extend_suspects
+from cellcascade.core.store.verdicts import extend_suspects
 from cellcascade.core.validation.child_process import run_in_child
 from cellcascade.core.validation.model_checks import ServedModelResult, validate_served_hub_model
 from cellcascade.errors import InputError

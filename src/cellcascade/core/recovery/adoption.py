@@ -6,17 +6,15 @@ from collections.abc import Collection, Iterable
 
 from msgspec.structs import replace
 
+from cellcascade.core.recovery.merge import RETURNED_CAUSE
 from cellcascade.core.store.ledger import Ledger
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.state import CoreState, Snapshot
-from cellcascade.core.store.suspicion import extend_suspects, list_unknown_validations, merge_suspects
 from cellcascade.errors import InputError
 from cellcascade.generation.chain import ManifestChain
-from cellcascade.generation.history import ReleaseRecord, Verdict
+from cellcascade.generation.history import ReleaseRecord
 from cellcascade.generation.manifest import Manifest
 from cellcascade.node.context import NodeContext
-
-_RETURNED_CAUSE = "returned by a hub or a backup"
 
 
 def extend_chain(chain: ManifestChain, other: Snapshot) -> list[int]:
@@ -54,56 +52,12 @@ async def adopt_state(
     return await adopt_generations(context, replica, base, exact)
 
 
-def adopt_records(state: CoreState, other: CoreState, chain: ManifestChain, numbers: Collection[int]) -> CoreState:
-    """Return `state` with the records that it has lost of the generations `numbers` of the earlier state `other`."""
-    failed_ancestors = {key: value for key, value in other.failed_ancestors.items() if key in numbers}
-    records, graph = {record.generation: record for record in state.history}, chain.build_graph()
-    for record in filter(None, map(other.get_record, {*numbers, *failed_ancestors.values()})):
-        number, own = record.generation, records.get(record.generation)
-        if own and own.cause != _RETURNED_CAUSE:
-            continue
-        if own and own.verdict in ("healthy", "unhealthy", "rejected"):
-            record = replace(record, verdict=own.verdict, reason=own.reason or record.reason)
-        elif record.verdict in ("in_trial", "healthy", "unverified"):
-            verdict: Verdict = "healthy" if record.verdict == "healthy" else "unverified"
-            is_unreleased = number > other.release.released and not (own and own.verdict != "replaced")
-            if is_unreleased or 0 < state.recovered_release.released < number < state.min_generation:
-                reason = f"the core had continued with generation {state.min_generation}"
-                record = replace(record, verdict="replaced", reason=reason)
-            elif (own and own.verdict == "rolled_back") or graph.is_rolled_back(number):
-                record = replace(record, verdict="rolled_back", earlier_verdict=verdict, reason="after the backup")
-            else:
-                record = replace(record, verdict=verdict)
-        records[number] = record
-    history = tuple(records[number] for number in sorted(records))
-    release = state.update_release().release
-    suspects = merge_suspects(_omit_ended_suspicions(state, other, chain), release, chain.manifests)
-    unknown = list_unknown_validations(other.unvalidated_imports, release, chain.manifests)
-    lost = {*other.inactive_validations, *unknown}.difference(state.released_generations)
-    return replace(
-        state,
-        history=history,
-        failed_ancestors=failed_ancestors | state.failed_ancestors,
-        suspect_ancestors=suspects | state.suspect_ancestors,
-        inactive_validations=tuple(sorted({*state.inactive_validations, *lost})),
-    )
-
-
-def _omit_ended_suspicions(state: CoreState, other: CoreState, chain: ManifestChain) -> dict[int, int]:
-    """Return the suspects of `other`, except those of an import that `state` has kept and has finished validating."""
-    suspects = extend_suspects(other.suspect_ancestors, chain.manifests)
-    kept = (key for key in state.retained if key >= state.min_generation or key in state.released_generations)
-    undecided = {*state.suspect_ancestors.values(), *state.unvalidated_imports, *state.inactive_validations}
-    ended = set(map(suspects.get, kept)) - undecided
-    return {key: ancestor for key, ancestor in suspects.items() if ancestor not in ended}
-
-
 def build_returned_record(context: NodeContext, state: CoreState, manifest: Manifest) -> ReleaseRecord:
     return ReleaseRecord(
         generation=manifest.number,
         timestamp_seconds=context.get_unix_time_s(),
         kind=manifest.kind,
-        cause=_RETURNED_CAUSE,
+        cause=RETURNED_CAUSE,
         restores=manifest.restores,
         verdict="replaced",
         reason=f"the core had continued with generation {state.min_generation}",

@@ -5,9 +5,10 @@ import asyncio
 import msgspec
 from msgspec.structs import replace
 
-from cellcascade.core.recovery.adoption import adopt_records, adopt_state, extend_chain
-from cellcascade.core.recovery.continuation import adopt_commands, continue_release
+from cellcascade.core.recovery.adoption import adopt_state, extend_chain
+from cellcascade.core.recovery.continuation import continue_release
 from cellcascade.core.recovery.coordinator import RecoveryCoordinator
+from cellcascade.core.recovery.merge import complete_release, merge_states
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.maintenance import list_state_blobs
 from cellcascade.core.store.replica import Replica, decode_manifest_list
@@ -129,21 +130,23 @@ class BackupService:
                 f"the core has issued the numbers of the backup's generations {list(omitted)} for other content, so it "
                 "has restored nothing; restore into a fleet with empty disks before any `publish`"
             )
-        state = base.state
-        release = replace(backup.state.update_release().release, sequence=backup.state.release.sequence)
-        own = commands.protect_recent_commands(state.release, [release])
-        is_released = release.released in numbers and _has_newer_models(release, own, state)
-        base = base.add_manifests(chain.signed_manifests.values()).replace_state(adopt_commands(state, own, [release]))
-        base = base.replace_state(adopt_records(base.state, backup.state, chain, numbers))
+        state = complete_release(backup.state)
+        release, own = state.release, commands.protect_recent_commands(base.state.release, [state.release])
+        is_released = release.released in numbers and _has_newer_models(release, own, base.state)
+        base = base.add_manifests(chain.signed_manifests.values())
+        if not is_released:
+            failed = {key: ancestor for key, ancestor in state.failed_ancestors.items() if key in numbers}
+            history = tuple(item for item in state.history if item.generation in {*numbers, *failed.values()})
+            state = replace(state, history=history, failed_ancestors=failed)
+        own_state = replace(base.state, release=own)
+        newest = state if is_released else own_state
+        base = base.replace_state(merge_states(own_state, [state], newest, base.build_graph()))
         base = await adopt_state(context, replica, base, backup, numbers)
         omitted |= {key: "the backup lacks its ledger" for key in numbers if key not in base.state.retained}
         if is_released and release.released not in omitted:
-            records = {record.generation: record for record in (*base.state.history, *backup.state.history)}
-            history = tuple(records[key] for key in sorted(records) if key in base.manifests)
-            released = backup.state.released_generations
-            base = base.replace_state(replace(base.state, history=history, released_generations=released))
-            cause = "an operator restored a backup"
-            await continue_release(context, replica, base, release, release.released, release.head, own.released, cause)
+            await continue_release(
+                context, replica, base, state, release.released, own, "an operator restored a backup"
+            )
         else:
             await replica.commit_snapshot(base.replace_state(base.state.update_release()))
         return RestoreProgress([number for number in numbers if number not in omitted], omitted=omitted)

@@ -1,6 +1,6 @@
 """Continues from the release that has the operator's newest command, whether a hub, a backup or an old disk held it."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 
 from msgspec.structs import replace
 
@@ -8,8 +8,6 @@ from cellcascade.core.recovery.adoption import build_returned_record
 from cellcascade.core.release.rollback import commit_rollback
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.state import CoreState, Snapshot
-from cellcascade.core.store.suspicion import list_unknown_validations, merge_suspects
-from cellcascade.generation import commands
 from cellcascade.generation.graph import GenerationGraph
 from cellcascade.generation.history import Verdict
 from cellcascade.generation.manifest import Release
@@ -17,17 +15,6 @@ from cellcascade.generation.recovery_record import RecoveryRecord
 from cellcascade.node.context import NodeContext
 
 _LOST_REASON = "the core lost its state, and with it the result of the trial"
-
-
-def adopt_commands(state: CoreState, own: Release, others: Sequence[Release]) -> CoreState:
-    """Return `state` with the newest pause, validation set and pins of `own`, its release, and `others`."""
-    merged = commands.merge_commands(own, others)
-    fields = {
-        name: getattr(merged, name) for name in ("pinned", "recovery", "revocations_version", "validation_schema")
-    }
-    return replace(
-        state, release=replace(state.release, **fields), paused=merged.paused, validation_rows=merged.validation_rows
-    )
 
 
 def find_interrupted_import(base: Snapshot, newest: Release, released: int) -> int | None:
@@ -64,58 +51,51 @@ def find_lost_rollback(base: Snapshot, own_released: int, released: int) -> tupl
 
 
 async def continue_release(
-    context: NodeContext,
-    replica: Replica,
-    base: Snapshot,
-    newest: Release,
-    released: int,
-    known_head: int,
-    own_released: int,
-    cause: str,
+    context: NodeContext, replica: Replica, base: Snapshot, newest: CoreState, released: int, own: Release, cause: str
 ) -> None:
-    """Commit a rollback to `released`, with the verdicts and the open trials of `newest`.
+    """Commit a rollback to `released`, with the open trials of `newest`. The state of `base` is merged with it.
 
-    `released` is that of `newest`, an earlier generation if no node stores that one, or 0 to release nothing. The
-    records of `base` were complete up to the generation `known_head`, and it had released `own_released`.
+    `released` is that of `newest`, an earlier generation if no node stores that one, or 0 to release nothing.
+    `own` is the release that `base` had before the merge.
     """
-    recovery = newest.recovery or RecoveryRecord()
-    state = _restore_records(context, base, newest, released, known_head)
-    interrupted = find_interrupted_import(base, newest, released)
-    is_stage_open = interrupted != recovery.interrupted_import or released == recovery.interrupted_baseline
-    unknown = list_unknown_validations(state.unvalidated_imports, newest, base.manifests)
+    state = _restore_records(context, base, newest, released, newest.release.head if newest.history else own.head)
+    interrupted = find_interrupted_import(base, newest.release, released)
+    is_stage_open = interrupted != newest.interrupted_import or released == newest.interrupted_baseline
     state = replace(
         state,
         # The rollback then ends no stage, and continues the trial of `released`.
         release=replace(state.release, released=released, staged=None, canary=None),
-        trial_baseline=recovery.trial_baseline if released == newest.released else None,
-        unvalidated_imports=dict(recovery.unvalidated_imports),
-        inactive_validations=tuple(sorted({*state.inactive_validations, *recovery.inactive_validations, *unknown})),
-        suspect_ancestors=merge_suspects(state.suspect_ancestors, newest, base.manifests),
+        trial_baseline=newest.trial_baseline if released == newest.release.released else None,
+        unvalidated_imports=newest.unvalidated_imports,
         interrupted_import=interrupted,
         interrupted_baseline=state.next_generation if released and is_stage_open else None,
     )
     if released:
-        lost_rollback = find_lost_rollback(base, own_released, released)
+        lost_rollback = find_lost_rollback(base, own.released, released)
         await commit_rollback(replica, base.replace_state(state), released, cause, lost_rollback=lost_rollback)
     else:
         await replica.commit_snapshot(base.replace_state(replace(state, samples=None)))
 
 
 def _restore_records(
-    context: NodeContext, base: Snapshot, newest: Release, released: int, known_head: int
+    context: NodeContext, base: Snapshot, newest: CoreState, released: int, known_head: int
 ) -> CoreState:
-    """Give each manifest of `base` a record, so that the rollback to `released` finds what is rolled back."""
-    state, recovery, manifests = base.state, newest.recovery or RecoveryRecord(), base.manifests
-    named = manifests.keys() & {released, newest.rollback_target, recovery.trial_baseline}
+    """Give each manifest of `base` a record, so that the rollback to `released` finds what is rolled back.
+
+    The records of `base` are complete up to the generation `known_head`.
+    """
+    state, recovery, manifests = base.state, newest.release.recovery or RecoveryRecord(), base.manifests
+    named = manifests.keys() & {released, newest.release.rollback_target, newest.trial_baseline}
+    earlier = set((newest if newest.history else state).released_generations)
     graph = base.build_graph()
     served = list_served_generations(graph, named)
     records = {record.generation: record for record in state.history}
     for number, manifest in manifests.items():
-        verdict: Verdict = "unverified" if number in served or number in state.released_generations else "replaced"
+        verdict: Verdict = "unverified" if number in served or number in earlier else "replaced"
         record = records.get(number) or build_returned_record(context, state, manifest)
         is_outdated = number in named and record.verdict not in ("healthy", "unhealthy", "unverified", "rolled_back")
         if number in recovery.healthy:
-            record = replace(record, verdict="healthy", reason=record.reason * (record.verdict == "healthy"))
+            record = replace(record, verdict="healthy", reason=record.reason if record.verdict == "healthy" else "")
         elif record.verdict == "in_trial" or is_outdated or (record.verdict == "replaced" and number in served):
             record = replace(record, verdict=verdict, reason=_LOST_REASON)
         records[number] = record
@@ -126,7 +106,6 @@ def _restore_records(
             is_discarded = number not in named and ancestor > ancestry.end and ancestor not in ancestry.numbers
             verdict = "rejected" if is_discarded else "unhealthy"
             records[ancestor] = replace(records[ancestor], verdict=verdict, reason=reason)
-    earlier = set(state.released_generations)
     if (end := ancestry.end) > known_head:
         # A rollback whose manifest no node holds may have discarded the generations before the gap.
         for number in [number for number in earlier - named if number < end]:
@@ -137,5 +116,4 @@ def _restore_records(
         state,
         history=tuple(records[number] for number in sorted(records)),
         released_generations=tuple(number for number in state.retained if number in earlier or number in named),
-        failed_ancestors=state.failed_ancestors | dict(recovery.failed_ancestors),
     )

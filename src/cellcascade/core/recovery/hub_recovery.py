@@ -7,12 +7,12 @@ from msgspec.structs import replace
 
 from cellcascade.core.recovery.adoption import adopt_generations, adopt_state, extend_chain
 from cellcascade.core.recovery.continuation import (
-    adopt_commands,
     continue_release,
     find_interrupted_import,
     list_served_generations,
 )
 from cellcascade.core.recovery.generation_fetcher import GenerationFetcher
+from cellcascade.core.recovery.merge import COMMAND_FIELDS, complete_release, expand_release, merge_states
 from cellcascade.core.recovery.survey import Survey
 from cellcascade.core.store.ledger import Ledger
 from cellcascade.core.store.replica import Replica
@@ -51,36 +51,38 @@ class HubRecovery:
 
     async def recover_state(self, stale: Snapshot, promise: Promise, epoch: int) -> None:
         """Continue `stale` in `epoch` if it has the newest models. Otherwise continue from the release that has."""
-        state, survey, log = stale.state, self._survey, self._context.log
+        survey, log = self._survey, self._context.log
         base = dataclasses.replace(stale, record=replace(stale.record, freshness=Freshness.CURRENT))
-        own = replace(state.update_release().release, sequence=state.release.sequence)
-        others = list(survey.releases.values())
+        own, others = complete_release(stale.state), list(map(expand_release, survey.releases.values()))
         if stale.is_current:
-            own = commands.protect_recent_commands(own, others)
+            own = replace(own, release=commands.protect_recent_commands(own.release, survey.releases.values()))
 
-        def compute_rank(release: Release) -> tuple[int, bool, int]:
+        def compute_rank(state: CoreState) -> tuple[int, bool, int]:
             # A hub that the last recovery excluded can return with the higher numbers of an earlier one.
-            is_own = stale.is_current and 1 < state.min_generation == release.min_generation
-            return commands.get_command_sequence(release, commands.MODELS), is_own, release.sequence
+            is_own = stale.is_current and 1 < own.min_generation == state.release.min_generation
+            return commands.get_command_sequence(state.release, commands.MODELS), is_own, state.release.sequence
 
-        newest = max((own, *others), key=compute_rank)
-        is_intact = newest is own and survey.highest.sequence == own.sequence and await self._is_intact(stale)
-        state = adopt_commands(self._enter_epoch(state, promise, epoch, is_intact), own, others)
-        if is_intact:
+        newest, release = max((own, *others), key=compute_rank), own.release
+        if newest is own and survey.highest.sequence == release.sequence and await self._is_intact(stale):
+            state = merge_states(own, others, newest, stale.build_graph())
+            state = self._enter_epoch(state, promise, epoch, is_intact=True)
             if stale.head:  # A head that is not released yet is not on a lost branch.
-                state = replace(state, recovered_release=replace(own, released=own.head))
-                state = state.update_release(jumps=add_jump(own.jumps, own.head, epoch))
+                state = replace(state, recovered_release=replace(release, released=release.head))
+                state = state.update_release(jumps=add_jump(release.jumps, release.head, epoch))
             await self._claim_epoch()
             await self._replica.commit_state(base, state.update_release())
             if stale.head:
-                log.emit_event("jump_confirmed", base_generation=own.head, generation=epoch)
-            log.emit_event("core_state_confirmed", head=own.head, epoch=epoch)
+                log.emit_event("jump_confirmed", base_generation=release.head, generation=epoch)
+            log.emit_event("core_state_confirmed", head=release.head, epoch=epoch)
         else:
             await self._fetch_manifests()
+            final = [key for key in extend_chain(self._chain, stale) if key not in release.pending_folds]
+            state = merge_states(own, others, newest, self._chain.build_graph())
+            state = self._enter_epoch(state, promise, epoch, is_intact=False)
             if newest is not own:  # A lost commit may have published or overridden it.
                 state = replace(state, queued_import=None)
-            head = await self._rebuild_state(base, state, newest, others)
-            log.emit_event("core_state_recovered", "warning", recovered_head=head, hub_head=newest.head, epoch=epoch)
+            head, hub_head = await self._rebuild_state(base, state, newest, final), newest.release.head
+            log.emit_event("core_state_recovered", "warning", recovered_head=head, hub_head=hub_head, epoch=epoch)
         self._fetcher.unpin_blobs()
 
     def _enter_epoch(self, state: CoreState, promise: Promise, epoch: int, is_intact: bool) -> CoreState:
@@ -99,6 +101,8 @@ class HubRecovery:
 
     async def _is_intact(self, stale: Snapshot) -> bool:
         """A restored node can hold a commit that the others never used, and whose number they have issued again."""
+        if stale.state.release.pending_folds and self._survey.is_forced():
+            return False  # An excluded hub may know a recovery that has voided them, and has folded their deltas again.
         for signed, release in self._survey.releases.items():
             if release != stale.state.release and (own := stale.signed_manifests.get(release.head)):
                 holder_ids = [key for key, item in self._survey.answers.items() if signed in item.records.releases]
@@ -110,14 +114,15 @@ class HubRecovery:
     async def _is_complete(self, stale: Snapshot, number: int) -> bool:
         return await self._fetcher.fetch_generation(stale.manifests[number], is_retained=True)
 
-    async def _rebuild_state(self, stale: Snapshot, state: CoreState, newest: Release, releases: list[Release]) -> int:
-        """Commit `state` with the released models of `newest`. Return their generation, or 0 if it is lost."""
-        context, replica, manifests = self._context, self._replica, self._chain.manifests
-        final = [key for key in extend_chain(self._chain, stale) if key not in stale.state.release.pending_folds]
+    async def _rebuild_state(self, stale: Snapshot, state: CoreState, source: CoreState, final: list[int]) -> int:
+        """Commit `state` with the released models of `source`. Return their generation, or 0 if it is lost.
+
+        `final` are the generations of `stale` that may stay.
+        """
+        context, replica, manifests, newest = self._context, self._replica, self._chain.manifests, source.release
         kept = [number for number in final if await self._is_complete(stale, number)]
-        released = await self._fetch_released(
-            newest, [*state.released_generations, *(item.released for item in releases)]
-        )
+        once_released = [*state.released_generations, *(item.released for item in self._survey.releases.values())]
+        released = await self._fetch_released(newest, once_released)
         release = state.release
         state = replace(
             state,
@@ -125,13 +130,8 @@ class HubRecovery:
                 sequence=release.sequence,
                 head=released,
                 released=released,
-                pinned=release.pinned,
-                recovery=release.recovery,
-                revocations_version=release.revocations_version,
-                validation_schema=release.validation_schema,
-                hub_sets=release.hub_sets,
-                read_back=release.read_back,
                 fleet_format=newest.fleet_format,
+                **{name: getattr(release, name) for name in (*COMMAND_FIELDS, "hub_sets", "read_back")},
             ),
             retained=(),
             recovered=(),
@@ -151,9 +151,8 @@ class HubRecovery:
         base = await adopt_state(context, replica, base, stale, kept)
         base = await adopt_generations(context, replica, base, sorted({*fetched, released} - {0, *base.state.retained}))
         cause = "the core recovered from the hubs"
-        own = stale.state.release
         await self._claim_epoch()
-        await continue_release(context, replica, base, newest, released, own.head, own.released, cause)
+        await continue_release(context, replica, base, source, released, stale.state.release, cause)
         return released
 
     async def _fetch_manifests(self) -> None:

@@ -135,6 +135,10 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
     def branch_tips(self) -> tuple[int, ...]:
         return *self.inexact_tips, *self.release.branch_tips
 
+    def list_named_generations(self) -> list[int]:
+        """Return the generations whose verdicts the release preserves."""
+        return sorted(filter(None, {self.release.released, self.release.rollback_target, self.trial_baseline}))
+
     def get_validation_schema(self) -> TrustedSchemaRef | None:
         named, rows = self.release.validation_schema, self.validation_rows
         return named if named and rows and named.rows_sha256 == rows.sha256 else None

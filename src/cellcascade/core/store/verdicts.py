@@ -1,14 +1,16 @@
 """Completes a state for its commit: derives verdicts and the release, and bounds its size. This module does no I/O."""
 
+from collections.abc import Mapping
+
 import msgspec
 from msgspec.structs import replace
 
 from cellcascade.config.fleet import Fleet
 from cellcascade.core.store.etcd.tunnel import compute_transfer_time_s
 from cellcascade.core.store.state import STATE_FORMAT_VERSION, CoreState
-from cellcascade.core.store.suspicion import extend_suspects
 from cellcascade.generation.graph import GenerationGraph
 from cellcascade.generation.history import SCORED_MODELS, ReleaseRecord
+from cellcascade.generation.manifest import Manifest
 
 MAX_DETAILED_HISTORY_BYTES = 128 << 10
 """Older records are shortened. A commit sends the old and the new state to etcd, whose limit is 1.5 MiB."""
@@ -38,6 +40,16 @@ def derive_verdicts(
         state = state.update_release()
     history = _limit_history(state.history, max_detailed_bytes)
     return replace(state, format_version=STATE_FORMAT_VERSION, history=history)
+
+
+def extend_suspects(suspects: Mapping[int, int], manifests: Mapping[int, Manifest]) -> dict[int, int]:
+    """Return `suspects` with each suspect import of `manifests`, its copies and its descendants."""
+    extended, by_lineage = dict(suspects), {ancestor: ancestor for ancestor in suspects.values()}
+    by_lineage |= {manifests[key].lineage: ancestor for key, ancestor in suspects.items() if key in manifests}
+    for number, manifest in sorted(manifests.items()):
+        if ancestor := by_lineage.get(manifest.lineage) or extended.get(manifest.restores or 0):
+            extended[number] = by_lineage[manifest.lineage] = ancestor
+    return extended
 
 
 def _limit_history(history: tuple[ReleaseRecord, ...], max_detailed_bytes: int) -> tuple[ReleaseRecord, ...]:

@@ -1,0 +1,123 @@
+"""Merges what the core's disks, the hubs and backups know into one state. This module does no I/O.
+
+Each command's subject, each generation's verdict and each import's suspicion is one record. The newest state that has
+the record decides it. Failures are final, so they are united.
+"""
+
+from collections.abc import Iterable, Mapping, Sequence
+
+from msgspec.structs import replace
+
+from cellcascade.core.store.state import CoreState
+from cellcascade.core.store.verdicts import extend_suspects
+from cellcascade.generation import commands
+from cellcascade.generation.graph import GenerationGraph
+from cellcascade.generation.history import ReleaseRecord, Verdict
+from cellcascade.generation.manifest import Manifest, Release
+from cellcascade.generation.recovery_record import RecoveryRecord
+
+RETURNED_CAUSE = "returned by a hub or a backup"
+"""Marks a record that the core has made up for a generation whose own record is lost."""
+COMMAND_FIELDS = ("pinned", "recovery", "revocations_version", "validation_schema")
+
+
+def expand_release(release: Release) -> CoreState:
+    """Return the part of a state that `release`, a hub's copy, preserves. It has no history."""
+    recovery = release.recovery or RecoveryRecord()
+    return CoreState(
+        release=release,
+        trial_baseline=recovery.trial_baseline,
+        unvalidated_imports=dict(recovery.unvalidated_imports),
+        inactive_validations=recovery.inactive_validations,
+        failed_ancestors=dict(recovery.failed_ancestors),
+        suspect_ancestors=dict(recovery.suspect_ancestors),
+        interrupted_import=recovery.interrupted_import,
+        interrupted_baseline=recovery.interrupted_baseline,
+    )
+
+
+def complete_release(state: CoreState) -> CoreState:
+    """Return `state` with all that it implies in its release. The releases of earlier versions have fewer fields."""
+    return replace(state, release=replace(state.update_release().release, sequence=state.release.sequence))
+
+
+def merge_states(own: CoreState, others: Sequence[CoreState], newest: CoreState, graph: GenerationGraph) -> CoreState:
+    """Return `own` with the commands, verdicts, failures, suspicions and open validations of all states.
+
+    `newest` is the one of them from whose models the core continues. The order of `others` does not matter, and a
+    second merge of any changes nothing. What `own` retains and releases stays, because weights must be read first.
+    """
+    earlier = [state for state in (*others, own) if state.history and state is not newest]  # Else it has only commands.
+    earlier.sort(key=lambda state: state.release.sequence)
+    release = commands.merge_commands(own.release, [state.release for state in others])
+    suspects, failed, inactive = dict[int, int](), dict[int, int](), set(newest.inactive_validations)
+    for state in earlier:
+        suspects |= _omit_ended_suspicions(state.suspect_ancestors, newest, graph.manifests)
+        failed |= state.failed_ancestors
+        unknown = _list_unknown_validations(state.unvalidated_imports, newest, graph.manifests)
+        inactive |= {*state.inactive_validations, *unknown}.difference(newest.released_generations)
+    return replace(
+        own,
+        release=replace(own.release, **{name: getattr(release, name) for name in COMMAND_FIELDS}),
+        paused=release.paused,
+        validation_rows=release.validation_rows,
+        history=_merge_records(earlier, newest, graph),
+        failed_ancestors=failed | newest.failed_ancestors,
+        suspect_ancestors=extend_suspects(suspects | newest.suspect_ancestors, graph.manifests),
+        inactive_validations=tuple(sorted(inactive)),
+    )
+
+
+def _merge_records(
+    earlier: Sequence[CoreState], newest: CoreState, graph: GenerationGraph
+) -> tuple[ReleaseRecord, ...]:
+    """A record that the core has made up yields to a real one, but keeps a verdict that the hubs have preserved."""
+    records = {record.generation: record for record in newest.history}
+    for state in reversed(earlier):
+        for record in state.history:
+            known = records.get(record.generation)
+            if known is None or (known.cause == RETURNED_CAUSE != record.cause):
+                # After a hub's release, the recovery's own rollback updates the verdicts.
+                records[record.generation] = (
+                    _update_record(record, known, state, newest, graph) if newest.history else record
+                )
+    return tuple(records[number] for number in sorted(records))
+
+
+def _update_record(
+    record: ReleaseRecord, known: ReleaseRecord | None, source: CoreState, newest: CoreState, graph: GenerationGraph
+) -> ReleaseRecord:
+    """Return `record`, of `source`, with what has become of its generation in `newest`, whose record is `known`."""
+    number, known_verdict = record.generation, known.verdict if known else "replaced"
+    if known and known_verdict in ("healthy", "unhealthy", "rejected"):
+        return replace(record, verdict=known_verdict, reason=known.reason or record.reason)
+    if record.verdict not in ("in_trial", "healthy", "unverified"):
+        return record
+    verdict: Verdict = "healthy" if record.verdict == "healthy" else "unverified"
+    is_unreleased = number > source.release.released and known_verdict == "replaced"
+    if is_unreleased or 0 < newest.recovered_release.released < number < newest.min_generation:
+        return replace(
+            record, verdict="replaced", reason=f"the core had continued with generation {newest.min_generation}"
+        )
+    if known_verdict == "rolled_back" or graph.is_rolled_back(number):
+        return replace(record, verdict="rolled_back", earlier_verdict=verdict, reason="after the backup")
+    return replace(record, verdict=verdict)
+
+
+def _omit_ended_suspicions(
+    suspects: Mapping[int, int], newest: CoreState, manifests: Mapping[int, Manifest]
+) -> dict[int, int]:
+    """A suspicion has ended if `newest` uses a generation of the import, and has finished validating it."""
+    suspects = extend_suspects(suspects, manifests)
+    kept = {*newest.released_generations, *(number for number in newest.retained if number >= newest.min_generation)}
+    ended = set(map(suspects.get, kept)).difference(newest.inactive_validations)
+    ended.update(map(suspects.get, newest.list_named_generations() if newest.release.recovery else ()))
+    ended.difference_update(newest.suspect_ancestors.values(), newest.unvalidated_imports)
+    return {number: ancestor for number, ancestor in suspects.items() if ancestor not in ended}
+
+
+def _list_unknown_validations(imports: Iterable[int], newest: CoreState, manifests: Mapping[int, Manifest]) -> set[int]:
+    """Return the unvalidated `imports` of an earlier state about whose validation `newest` says nothing."""
+    origins = extend_suspects({number: number for number in imports}, manifests)
+    known = {*map(origins.get, newest.list_named_generations()), *newest.unvalidated_imports}
+    return set(imports) - known - set(newest.failed_ancestors.values())

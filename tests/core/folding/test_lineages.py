@@ -107,12 +107,12 @@ async def test_state_of_format_version_1_keeps_its_generations_and_lineages(core
     await asyncio.sleep(3)  # The first commit needs the report of each core node's version.
 
     await wait_until(lambda: core.get_snapshot().state.min_generation > 1)
-    epoch = core.get_snapshot().state.min_generation
+    number = core.get_snapshot().state.next_generation
     await core.fold_deltas(build_delta(0))
-    await core.wait_for_head(epoch + 1)
+    await core.wait_for_head(number + 1)
 
-    await assert_folded(core, build_delta(0), epoch, build_pair().tower)
-    assert await core.client.roll_back() == epoch + 2 and core.get_snapshot().head.restores == 1
+    await assert_folded(core, build_delta(0), number, build_pair().tower)
+    assert await core.client.roll_back() == number + 2 and core.get_snapshot().head.restores == 1
 
 
 @pytest.mark.parametrize(

@@ -47,7 +47,7 @@ class CoreService:
         replica.check_format = gate.check_can_commit
         count_towers = self.fleet_status.count_connected_towers
         leadership = Leadership(context, store, replica, count_towers, lambda: keyring.can_sign() and gate.can_lead())
-        intake = BatchIntake(context, site_router, replica, leadership)
+        intake = BatchIntake(context, site_router, replica, leadership, self.fleet_status)
         releaser = Releaser(context, replica, leadership, self.fleet_status)
         importer = Importer(context, site_router, replica, leadership, releaser)
         self.get_status = OperatorService(

@@ -33,6 +33,8 @@ COUNTER_NAMES = (
     *MISS_COUNTERS,
     "model_failures_total",
     "client_errors_total:protocol",
+    "overflow_rows_total",
+    "standby_escalated_total",
 )
 """Keys of `NodeContext.metrics`, in wire order. A change other than an append needs new method versions."""
 _COUNTER_INDICES = {name: index for index, name in enumerate(COUNTER_NAMES)}
@@ -91,6 +93,8 @@ class NodeReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_baseline_loading: bool = False
     fleet_format: Unsigned = 1
     """The node's FLEET_FORMAT."""
+    oldest_retained_base: Unsigned = 0
+    """The oldest base generation of the deltas in the tower's outbox, acknowledged ones included."""
 
     def sum_counters(self, names: Iterable[str]) -> int:
         return sum(self.counters[index] for name in names if (index := _COUNTER_INDICES[name]) < len(self.counters))

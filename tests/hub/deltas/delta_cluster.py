@@ -1,6 +1,7 @@
 """Production delta senders and hub machines on the virtual network, with a stub core and a stub generation view."""
 
 import asyncio
+import dataclasses
 import functools
 import inspect
 from types import SimpleNamespace
@@ -13,12 +14,13 @@ from cellcascade.config.fleet import CoreNode, Fleet, Hub, HubMachine, Tower
 from cellcascade.config.release import ReleaseSettings
 from cellcascade.delta.content import build_delta_content
 from cellcascade.delta.messages import OFFER_BATCH, REPORT_INVENTORY, SUBMIT_BATCH, InventoryStatus, Overlap
-from cellcascade.delta.records import Batch, Delta, DeltaId
+from cellcascade.delta.records import Batch, Delta, DeltaId, RefusalReason
 from cellcascade.delta.upload import UPLOAD_DELTA, DeltaHeader
 from cellcascade.generation.graph import GenerationGraph
 from cellcascade.hub.deltas.service import DeltaService
 from cellcascade.lab.simulation.loop import VirtualLoop
 from cellcascade.lab.simulation.network import VirtualNetwork
+from cellcascade.lab.simulation.signer import SimulatedSigner
 from cellcascade.link.upload import UploadChunk, UploadProgress
 from cellcascade.model.serving.mlp import create_mlp
 from cellcascade.model.spec import DecisionType, Head, LabelledRows
@@ -27,6 +29,8 @@ from cellcascade.tower.deltas.sender import DeltaSender
 
 PERIOD_S = 100
 MACHINE_IDS = ("a", "b", "c")
+UPLOAD_WITHOUT_ACKNOWLEDGEMENT = dataclasses.replace(UPLOAD_DELTA, response_type=UploadProgress[RefusalReason])
+"""The call as a tower of release 0.4.3 makes it."""
 SPEC = create_mlp((4, 4), (Head(DecisionType.HANDOFF, 2),), seed=0).spec
 
 
@@ -161,7 +165,7 @@ class DeltaCluster:
 
     async def send_chunk(self, machine_id, chunk, tower_id=None):
         tower = self.nodes[tower_id or chunk.header.id.tower_id]
-        return await tower.call_method(machine_id, UPLOAD_DELTA, chunk, timeout_s=10)
+        return await tower.call_method(machine_id, UPLOAD_WITHOUT_ACKNOWLEDGEMENT, chunk, timeout_s=10)
 
     async def send_header(self, machine_id, chunk):
         return await self.send_chunk(machine_id, UploadChunk(chunk.header))
@@ -177,7 +181,7 @@ class DeltaCluster:
         return [event for event in self.events if event["event"] == name]
 
     async def _run_machine(self, node):
-        await DeltaService(node.context, node, node.router, self.views[node.context.node_id]).run()
+        await DeltaService(node.context, node, node.router, self.views[node.context.node_id], SimulatedSigner()).run()
 
     async def _run_tower(self, node):
         self.senders[node.context.node_id] = sender = DeltaSender(node.context, node, lambda: self.is_downloading)

@@ -113,6 +113,13 @@ class DeltaReplica:
         """Return the incarnations of this machine and of its live peers."""
         return self._incarnation, *(state.incarnation for state in (await self._read_live_peers({})).values())
 
+    def has_seen_all_offers(self, header: DeltaHeader) -> bool:
+        """Return whether this process started before the tower first offered the delta."""
+        return self._incarnation in header.incarnations
+
+    def has_recovered_peer(self) -> bool:
+        return any(peer.is_live and peer.state and peer.state.votable_ids is None for peer in self.get_peers().values())
+
     async def refresh_delta(self, header: DeltaHeader) -> int:
         """Learn what the live peers hold for the delta. Return the newest generation that any of the hub knows."""
         delta_id, deltas = header.id, {header.id: header.incarnations}

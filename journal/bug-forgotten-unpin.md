@@ -9,8 +9,13 @@ state undid an `unpin`.
 to which it has seen all pins. An older pin inside such a range that the release lacks was unpinned. The newest dropped `unpin` alone
 would not do: it would also discard a pin that the core had lost, and with it a generation.
 
-**Cost.** Up to nine more subjects in a release, in the existing field. A pin from before the last eight such spans with a `pin` or `unpin`,
-or from a span that ended before this version, can still return after 16 further `unpin` commands. A release of bounded size must forget
-something, and an extra pin loses nothing.
+That first version kept only the last eight ranges, so a pin from before them could still return. Now a release keeps every range, and the
+subjects of 256 `unpin` commands.
 
-**Test.** `tests/core/recovery/test_forgotten_unpins.py`. Its `xfail` shows the remainder.
+Keeping every subject would be simpler, but each takes about 20 bytes of every release that a tower downloads, and the tower link refuses a
+message above 256 KiB. A daily `pin` and `unpin` would add 7 KB a year. A range is added only by a recovery that a `pin` or an `unpin` follows.
+
+**Cost.** Up to 5 KB in a release, and 30 bytes per range. A pin can still return if the core never saw it, and later pinned and unpinned the same generation, before 256 other `unpin` commands.
+An extra pin loses nothing.
+
+**Test.** `tests/core/recovery/test_forgotten_unpins.py` and `test_merge.py`.

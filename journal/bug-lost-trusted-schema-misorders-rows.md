@@ -13,9 +13,9 @@ samples may have been rolled back.
 
 **Cost.** One conversion of the rows per retained lineage, until the state has the schema again.
 
-**Open.** If the generation without names is retained, as by a pin, and none with the first names is, nothing records the order. The rows are then read by position,
-and `validation set` corrects that. The retained generations look the same as if the reordered names had been the first, where that reading is right. A rejection would therefore
-stop those fleets' releases too. Keeping the names needs them in the hubs' recovery record or in backups, which is a format change.
-One case of `test_rows_of_a_pinned_generation_follow_later_names_after_a_core_loss` is expected to fail.
+**The remainder.** If the generation without names was retained, as by a pin, and none with the first names was, nothing recorded the order. So the release now names
+the rows' current schema, as a blob with its own command subject, and backups contain that blob. If it is lost, the core accepts a schema from the retained generations only if its identity is
+the recorded one, and otherwise rejects rounds with the cause. Storing the names themselves in the release was rejected, because every tower downloads it. So was
+re-encoding the rows under the new names: an older backup would then no longer restore them.
 
 **Test.** `test_rows_follow_the_names_of_a_later_import_after_the_learning_state_is_lost` in `tests/core/release/test_trusted_rows.py`.

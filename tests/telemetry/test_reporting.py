@@ -207,11 +207,10 @@ def test_histogram_increments_are_exact_when_a_total_wraps():
     assert increments[2, -2:].tolist() == [3, 750]
 
 
-def test_reports_are_compatible_with_version_0_2_in_both_directions():
-    old_type = msgspec.defstruct(
-        "OldReport", [(field.name, field.type) for field in msgspec.structs.fields(NodeReport)[:20]], array_like=True
-    )
-    report = build_report(1, {}, round_trip_ms=9, histograms=EscalationAccount().encode_histograms(), loss_ppm=1)
+def test_reports_are_compatible_with_release_0_4_3_in_both_directions():
+    fields = msgspec.structs.fields(NodeReport)[: NodeReport.__struct_fields__.index("fleet_format")]
+    old_type = msgspec.defstruct("OldReport", [(field.name, field.type) for field in fields], array_like=True)
+    report = build_report(1, {}, round_trip_ms=9, fleet_format=2)
     forwarded = msgspec.msgpack.encode(msgspec.msgpack.decode(msgspec.msgpack.encode(report), type=old_type))
     assert msgspec.msgpack.decode(forwarded, type=NodeReport) == build_report(1, {}, round_trip_ms=9)
 

@@ -60,7 +60,7 @@ class Inventory(msgspec.Struct, frozen=True):
     lineages: list[int] = []
     """The lineages of the machine's deltas."""
     may_lack_generations: bool = False
-    """See `StoredGenerations.may_lack_generations`. Releases up to 0.4 neither send nor read it."""
+    """See `StoredGenerations.may_lack_generations`."""
 
 
 class InventoryStatus(msgspec.Struct, frozen=True):

@@ -110,7 +110,7 @@ class Release(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     """Which generations towers should run. The release with the highest `sequence` is current."""
 
     format_version: Literal[1, 2] = 2
-    """Version 1 lacks the fields from `staged` on. Release 0.2 ignores those from `validation_rows` on."""
+    """Version 1 lacks the fields from `staged` on."""
     sequence: int
     head: int
     """The newest committed generation."""
@@ -136,9 +136,9 @@ class Release(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     branch_tips: tuple[int, ...] = ()
     """The generations whose deltas no other one contains, least recently used first. Every hub stores them."""
     recovery: RecoveryRecord | None = None
-    """None up to release 0.3, which ignores it."""
+    """None up to release 0.3."""
     jumps: tuple[tuple[int, int], ...] = ()
-    """The numbers on both sides of the last jumps that skipped no generation of any hub. Release 0.4 ignores it."""
+    """The numbers on both sides of the last jumps that skipped no generation of any hub."""
     fleet_format: int = 1
     """The newest FLEET_FORMAT that all connected nodes have reported. Later formats must not be written yet."""
     hub_sets: HubSets = ()

@@ -75,7 +75,7 @@ class StageTime(msgspec.Struct, frozen=True):
 
 
 def sum_histogram_increments(pairs: Iterable[tuple[bytes, bytes]]) -> Histograms:
-    """Add up the growth within each pair of an earlier and a later encoding. Version 0.2 reports empty encodings."""
+    """Add up the growth within each pair of an earlier and a later encoding. Only towers report any."""
     encodings = [earlier + later for earlier, later in pairs if len(earlier) == len(later) == HISTOGRAM_BYTES]
     totals = np.frombuffer(b"".join(encodings), "<u4").reshape(-1, 2, *_SHAPE)
     increments: Histograms = (totals[:, 1] - totals[:, 0]).sum(axis=0, dtype=np.int64)

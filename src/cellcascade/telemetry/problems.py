@@ -113,7 +113,7 @@ def _list_hub_problems(hub: HubSummary) -> Iterator[tuple[Problem, str]]:
         yield Problem("critical", "Hub outage"), detail
         return
     if traffic.on_time_share is not None and traffic.on_time_share < MIN_ON_TIME_SHARE:
-        rates = traffic.misses_per_s or traffic.fallbacks_per_s  # Towers of version 0.2 report no causes.
+        rates = traffic.misses_per_s or traffic.fallbacks_per_s
         reason = max(rates, key=rates.__getitem__)
         yield Problem("critical", "Late escalations"), f"{hub.id} ({traffic.on_time_share:.1%} on time, {reason})"
     if traffic.error_share > MAX_ERROR_SHARE:

@@ -30,7 +30,7 @@ class Heartbeat(msgspec.Struct, frozen=True):
     tower_count: int
     """Towers whose reports reach the leader. A site that keeps hearing from over twice as many takes over."""
     free_bytes: int | None = None
-    """None before the first measurement, and from releases up to 0.4."""
+    """None before the first measurement."""
 
 
 class Leadership:

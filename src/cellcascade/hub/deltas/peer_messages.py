@@ -38,9 +38,9 @@ class ReplicaState(msgspec.Struct, frozen=True, kw_only=True):
     verdicts: VerdictTable
     copies: dict[DeltaId, BlobRef]
     is_outdated: bool = False
-    """Whether the machine has not recovered yet. A peer of release 0.4.1 or earlier then keeps an unreadable table."""
+    """Whether the machine has not recovered yet."""
     unreadable_ids: list[DeltaId] = []
-    """The deltas of `verdicts` whose files may be intact, but are not in `copies`. Absent up to release 0.4.2."""
+    """The deltas of `verdicts` whose files may be intact, but are not in `copies`."""
 
 
 class CopyRequest(msgspec.Struct, frozen=True):

@@ -37,8 +37,6 @@ class ReplicaState(msgspec.Struct, frozen=True, kw_only=True):
     """The machine will take no payload with an older base generation from a tower."""
     verdicts: VerdictTable
     copies: dict[DeltaId, BlobRef]
-    is_outdated: bool = False
-    """Whether the machine has not recovered yet."""
     unreadable_ids: list[DeltaId] = []
     """The deltas of `verdicts` whose files may be intact, but are not in `copies`."""
 

@@ -422,7 +422,6 @@ class DeltaReplica:
             max_horizon=max_horizon,
             verdicts=verdicts,
             copies=copies,
-            is_outdated=votable_ids is not None,
             unreadable_ids=unreadable_ids,
         )
 

@@ -51,6 +51,7 @@ from cellcascade.lab.bench.core_processes import OPERATOR_ID, CoreProcesses
 from cellcascade.lab.scenario.topology import reserve_address_block
 from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.lab.simulation.signer import SimulatedSigner
+from cellcascade.link.http.server import HttpServer
 from cellcascade.link.http.transport import HttpTransport
 from cellcascade.link.rpc import CallError, Empty, Peer, Priority, Router
 from cellcascade.model.format.rows import select_rows
@@ -102,11 +103,12 @@ class Machine(HttpTransport):
         log_disk, credentials = FileDisk(core.directory), core.load_credentials(machine_id)
         log = EventLog(machine_id, lambda event: log_disk.append_file(HUB_LOG_NAME, msgspec.json.encode(event) + b"\n"))
         self.context = NodeContext(machine_id, core.fleet, VirtualDisk(), log)
-        self.context.watermark = VirtualDisk()
+        self.context.watermark = self.context.volatile = VirtualDisk()
         super().__init__(self.context, credentials)
         self.routers, self.router = routers, routers[machine_id]
         self.sync = HubGenerationSync(self.context, self, self.router, credentials.keyring, report_loads)
         self.deltas = DeltaService(self.context, self, self.router, self.sync, SimulatedSigner())
+        self.server = HttpServer(self.context, credentials, self.router)
         self.telemetry = HubTelemetry(self.context, self, self.router, self.sync.get_load_reports)
 
     async def send_request(self, peer_id: str, name: str, body: bytes, priority: Priority, timeout_s: float) -> bytes:
@@ -191,7 +193,8 @@ async def run_hubs(core: CoreProcesses, hubs: tuple[Hub, ...], content: DeltaCon
             routers = {machine.id: Router() for machine in hub.machines}
             machines = [Machine(core, machine_id, routers) for machine_id in routers]
             for machine in machines:
-                tasks.create_task(run_components(machine.context, machine.sync, machine.deltas, machine.telemetry))
+                components = machine.sync, machine.deltas, machine.telemetry, machine.server
+                tasks.create_task(run_components(machine.context, *components))
                 tasks.create_task(poll_settings(machine))
             for tower in core.fleet.towers_by_hub_id[hub.id]:
                 tasks.create_task(run_tower(tower.id, machines, content))
@@ -199,7 +202,7 @@ async def run_hubs(core: CoreProcesses, hubs: tuple[Hub, ...], content: DeltaCon
 
 async def publish_models(core: CoreProcesses, pair: ModelPair) -> str:
     """Return the ID of the leading site."""
-    async with connect_core(core.fleet, core.load_credentials()) as client:
+    async with core.run_stub_hubs(), connect_core(core.fleet, core.load_credentials()) as client:
         await client.publish_models(pair)
         return str((await client.get_status()).leader_id)
 

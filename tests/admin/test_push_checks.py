@@ -147,7 +147,6 @@ async def test_a_reported_version_is_never_adopted(core):
     ("changes", "message"), [({"suspension": "waiting for hub-1"}, "recovering"), ({"release": None}, "no generation")]
 )
 async def test_keys_are_not_retired_while_the_core_may_lack_generations(core, changes, message):
-    (core.directory / "unpublished").unlink()
     await core.push(lambda deployment: deployment.add_key(KeyKind.SIGNING))
     core.status = replace(core.status, **changes)
     with pytest.raises(InputError, match=f"no key was retired.*{message}"):
@@ -268,27 +267,6 @@ async def test_a_restored_fleet_file_with_the_same_members_undoes_a_setting_but_
     path.write_text(text)
     assert (await core.push()).version == 2
     assert core.get_fleet().links == FLEET.links and len(core.get_fleet().revoked_certificates) == 2
-
-
-@pytest.mark.parametrize("is_behind", [False, True])
-async def test_a_pulled_directory_cannot_claim_that_nothing_was_published(core, is_behind):
-    await core.push()
-    old = core.copy_directory("old")
-    if is_behind:
-        await core.push()
-    assert (old / "unpublished").exists()
-    await core.pull(old)
-    assert not (old / "unpublished").exists()
-
-
-async def test_a_pull_that_reaches_no_core_keeps_the_file_unpublished(core, monkeypatch):
-    async def fail_call(*arguments):
-        raise UnreachableError("connection refused")
-
-    monkeypatch.setattr(core, "call_method", fail_call)
-    with pytest.raises(UnreachableError):
-        await core.pull(core.directory)
-    assert (core.directory / "unpublished").exists()
 
 
 @pytest.mark.parametrize("is_pulled", [False, True])

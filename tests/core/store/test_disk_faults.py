@@ -232,6 +232,8 @@ async def test_export_continues_after_a_restart_of_the_core(core):
 @run_on_core()
 async def test_restore_waits_for_a_recovering_core(core):
     await write_backup(core.client, backup := VirtualDisk())
+    for machine_id in core.network.fleet.machines_by_id:
+        core.nodes[machine_id].power_off()
     for core_id in CORE_IDS:
         core.nodes[core_id].power_off()
         core.nodes[core_id].disk.restore_files({})

@@ -4,35 +4,32 @@ import pytest
 
 from cellcascade.admin.backup import write_backup
 from cellcascade.cli import recovery
-from cellcascade.errors import InputError
 from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.lab.simulation.loop import VirtualLoop
-from tests.core.recovery.test_core_loss import restore_disks
-from tests.core.recovery.test_delta_survival import exclude_hub
-from tests.core.support import build_delta, build_fleet, build_pair
+from cellcascade.link.rpc import RejectedError
+from tests.core.recovery.test_core_loss import destroy_machines, restore_disks
+from tests.core.support import MACHINE_IDS, build_delta, build_fleet, build_pair
 from tests.core.virtual_core import PERIOD_S, VirtualCore, run_stub_hub
 
 
-def test_restore_that_omits_every_generation_fails(tmp_path, monkeypatch, capsys):
+def test_restore_that_omits_every_generation_fails(tmp_path, monkeypatch):
     loop, backup = VirtualLoop(0), VirtualDisk()
 
-    async def restore_after_second_fold(operation):
+    async def restore_after_new_first_publish(operation):
         fleet = build_fleet(("east",), generation_period_s=PERIOD_S, retained_generations=2)
         core = VirtualCore(loop, fleet, run_stub_hub)
         await core.client.publish_models(build_pair())
         for sequence in range(4):
             await core.fold_deltas(build_delta(sequence))
         assert 1 not in (await write_backup(core.client, backup)).generations
+        destroy_machines(core, MACHINE_IDS)
         restore_disks(core)
-        await exclude_hub(core, "hub")
-        lineage = await core.client.publish_models(build_pair(1), True, True)
-        await core.fold_deltas(*(build_delta(sequence, lineage) for sequence in range(4)))
+        assert await core.client.publish_models(build_pair(1)) == 1
         return await operation(core.client)
 
     monkeypatch.setattr(recovery, "FileDisk", lambda *arguments, **options: backup)
     monkeypatch.setattr(
-        recovery, "call_core", lambda _, __, operation: loop.run_coroutine(restore_after_second_fold(operation))
+        recovery, "call_core", lambda _, __, operation: loop.run_coroutine(restore_after_new_first_publish(operation))
     )
-    with pytest.raises(InputError, match="left out all generations"):
+    with pytest.raises(RejectedError, match="has restored nothing"):
         recovery.restore_core(tmp_path)
-    assert "Generation 5 was left out: its deltas were folded again" in capsys.readouterr().out

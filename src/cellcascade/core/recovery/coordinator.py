@@ -57,6 +57,7 @@ class _Attempt:
     base_version: int
     promise: Promise
     epoch: int = 0
+    is_forced: bool = False
 
 
 class RecoveryCoordinator:
@@ -136,7 +137,7 @@ class RecoveryCoordinator:
     def _build_survey(self, base: Snapshot, answers: Answers) -> Survey:
         """A restore repeats the exclusions of the last recovery, whose hubs may be gone for good."""
         excluded_ids, read_back = set(self._excluded_ids), base.state.release.read_back
-        is_restoring = base.record.freshness is Freshness.CURRENT and base.state.min_generation <= self._required_number
+        is_restoring = base.is_current and base.state.min_generation <= self._required_number
         if is_restoring and read_back and read_back.is_forced:
             excluded_ids.update(base.state.unread_hub_ids)
         return Survey(self._context.fleet, self._keyring, base.state, answers, excluded_ids)
@@ -191,7 +192,7 @@ class RecoveryCoordinator:
         start_s = self._quorum_since_s + GRACE_POLL_COUNT * context.fleet.distribution.poll_interval_s
         if survey.answers.keys() >= context.fleet.machines_by_id.keys():
             start_s = -math.inf
-        if base.record.freshness is Freshness.CURRENT:
+        if base.is_current and not self._excluded_ids:
             start_s = max(start_s, self._last_recovery_s + self._recovery_interval_s)
         return Phase.SURVEY.value + self._last_error if now_s < start_s else None
 
@@ -214,15 +215,15 @@ class RecoveryCoordinator:
         self._enter_phase(Phase.FENCE)
         fenced = await self._client.store_records(StoreRequest(Records(attempt.promise)), survey.is_reached, {})
         survey = self._build_survey(base, {**survey.answers, **fenced})
-        if not survey.is_sufficient(Coverage(context.fleet, fenced)):
-            raise RetryLaterError("the fence has revealed a newer set of hubs")
+        if not survey.is_reached(Coverage(context.fleet, fenced)):
+            raise RetryLaterError("the fence has revealed other hubs that it must reach")
         if survey.revocations_version > context.revocations_version:
             raise RetryLaterError("the fence has revealed newer revocations")
         highest_number = max(survey.find_highest_number(attempt.epoch), self._required_number)
-        if attempt.epoch <= highest_number:
-            is_forced = survey.is_forced()
-            epoch = epochs.draw_forced_epoch(highest_number, context.random) if is_forced else None
-            attempt.epoch = epoch or epochs.select_epoch(highest_number)
+        if survey.is_forced() and not (attempt.is_forced and attempt.epoch > highest_number):
+            attempt.epoch, attempt.is_forced = epochs.draw_forced_epoch(highest_number, context.random), True
+        elif attempt.epoch <= highest_number:
+            attempt.epoch, attempt.is_forced = epochs.select_epoch(highest_number), False
 
         async def claim_epoch() -> None:
             self._enter_phase(Phase.CLAIM)
@@ -234,7 +235,7 @@ class RecoveryCoordinator:
         fetcher = GenerationFetcher(context, self._transport, self._replica, self._keyring, survey.answers)
         recovery = HubRecovery(context, self._replica, self._keyring, fetcher, survey, claim_epoch)
         await recovery.recover_state(base, attempt.promise, attempt.epoch)
-        self._finish_recovery(base.record.freshness is Freshness.CURRENT and not self._excluded_ids)
+        self._finish_recovery(base.is_current and not self._excluded_ids)
 
     def _select_promise(self, own: Promise, survey: Survey) -> Promise:
         """A running core keeps a promise that nothing has fenced, so that a failed attempt stops none of its writes."""

@@ -2,7 +2,7 @@
 
 from cellcascade.config.fleet import Fleet
 from cellcascade.core.store.state import CoreState
-from cellcascade.generation.commands import get_command_sequences
+from cellcascade.generation.commands import VALIDATION_SCHEMA, get_command_sequences
 
 UNDELAYED_REJECTION_COUNT = 8
 MAX_PERIOD_COUNT = 32
@@ -28,6 +28,7 @@ class RoundBackoff:
     def _count_periods(self, state: CoreState) -> int:
         """Return the number of periods between the last round and the next one."""
         sequences = get_command_sequences(state.release)
+        sequences.pop(VALIDATION_SCHEMA, None)  # The core itself commits it.
         if self._command_sequences not in (None, sequences):
             self._command_head = state.release.head
         self._command_sequences = sequences if state.release.head else None

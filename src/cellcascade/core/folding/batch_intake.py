@@ -71,9 +71,9 @@ class BatchIntake:
         self._memory_slots = asyncio.Semaphore(MAX_BATCHES_IN_MEMORY)
         self._refused_batches = RefusedBatches(context)
         self._uploads: dict[str, _Upload] = {}
-        self._reports = DeltaReports(context, status)
         self._pending_ids: dict[BlobRef, set[DeltaId]] = {}
         """By receipt, the deltas of the pending folds."""
+        self._reports = DeltaReports(context, status)
         router.add_handler(OFFER_BATCH, self._handle_offer)
         router.add_handler(SUBMIT_BATCH, self._handle_chunk)
 
@@ -161,13 +161,14 @@ class BatchIntake:
         await self._fence_other_site()
         overlap = self._find_overlap(offer.delta_ids)
         known_ids = {*overlap.folded, *overlap.queued}
-        release, ledger = self._replica.snapshot.state.release, self._replica.snapshot.ledger
+        snapshot = self._replica.snapshot
+        release, ledger = snapshot.state.release, snapshot.ledger
         for delta_id, holder_ids in zip(offer.delta_ids, offer.holder_ids, strict=False):
             if delta_id not in known_ids:
                 self._reports.add_offer(delta_id, holder_ids, release.head)
         for refusal in offer.refusals:
             self._reports.add_refusal(refusal)
-        pending_ids = await self.select_pending_deltas(self._replica.snapshot, overlap.folded)
+        pending_ids = await self.select_pending_deltas(snapshot, overlap.folded)
         folded_ids = [delta_id for delta_id in overlap.folded if delta_id not in pending_ids]
         queued_ids = overlap.queued + [delta_id for delta_id in overlap.folded if delta_id in pending_ids]
         horizons = {hub_id: ledger.get_horizon(hub_id) for hub_id in offer.origin_hub_ids}

@@ -170,7 +170,8 @@ class InventoryService:
         manifests_by_number = base.build_graph().manifests
         is_ledger_exact = not any(manifests_by_number[key].has_superset_ledger for key in base.state.retained)
         has_new_deltas = not is_ledger_exact or bool(base.ledger.list_hubs_with_other_deltas(ledger))
-        if manifest.kind == "learned" and not (is_base or has_new_deltas):
+        # Only its manifest, which is not committed, may show that a branch tip contains it.
+        if not is_base and (self._is_known(base, number) or (manifest.kind == "learned" and not has_new_deltas)):
             if base.state.min_generation == self._min_generation:
                 self._redundant_numbers.add(number)
         else:

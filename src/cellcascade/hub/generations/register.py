@@ -26,6 +26,7 @@ from cellcascade.node.intervals import sleep_interval
 from cellcascade.storage.watermarked_file import Freshness, WatermarkedFile
 
 FILE_NAME = "quorum"
+UNREADABLE_CONDITION = "records_unreadable"
 HOLD_STEP_S = 0.05
 
 
@@ -77,8 +78,11 @@ class HubRegister:
 
     async def _refill_from_peers(self) -> bool:
         """Return whether the register is CURRENT. Two CURRENT peers also replace an unreadable file."""
-        with contextlib.suppress(OSError):
+        problem = None
+        try:
             await self._load_records()
+        except OSError as error:
+            problem = f"the machine counts in no quorum until it can read the file or copy its peers: {error}"
         if self._freshness is not Freshness.CURRENT:
             with contextlib.suppress(CallError, OSError):
                 peer_ids = list_peer_ids(self._context)
@@ -88,6 +92,7 @@ class HubRegister:
                     async with self._lock:
                         records = merge_records(self.records, *(answer.records for answer in answers))
                         await self._save_records(records, Freshness.CURRENT)
+        self._context.set_condition(UNREADABLE_CONDITION, None if self._is_loaded else problem)
         return self._freshness is Freshness.CURRENT
 
     async def _handle_request(self, peer: Peer, request: StoreRequest) -> Answer:

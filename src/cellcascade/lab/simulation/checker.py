@@ -26,8 +26,6 @@ class SimulationChecker:
         self.saved_ids: set[str] = set()
         """The deltas that a hub has acknowledged, even if their tower has not received that response."""
         self.folded_ids: set[str] = set()
-        self.lost_ids: set[str] = set()
-        """The deltas whose hub site was destroyed, and whose tower lost files before another hub had saved them."""
         self.commands = CommandChecker()
         self.decisions: list[tuple[str, LabelledRows, Records]] = []
         self.served_generations: dict[str, int] = {}
@@ -38,6 +36,10 @@ class SimulationChecker:
         """By tower, the deltas that it has sealed since it last lost files."""
         self._destroyed_ids: set[str] = set()
         """The deltas that a destroyed hub site held, and that no hub has saved since."""
+        self._uncopied_ids: set[str] = set()
+        """Those of `_destroyed_ids` whose tower has lost files too."""
+        self._loading_hub_ids: defaultdict[int, set[str]] = defaultdict(set)
+        self._has_core_lost_files = False
         self._add_violation = self.violations.add_violation
         self._decision_generations: defaultdict[str, int] = defaultdict(int)
         self._served_hashes: dict[int, str] = {}
@@ -69,6 +71,8 @@ class SimulationChecker:
             case "generation_activated" | "generation_loaded":
                 self._served_hashes[generation] = event["content_hash"]
                 self.served_generations[node_id] = max(self.served_generations.get(node_id, 0), generation)
+                if event["event"] == "generation_loaded":
+                    self._loading_hub_ids[generation].add(self._nodes[node_id].context.fleet.get_hub(node_id).id)
             case "delta_acknowledged":
                 self.acknowledged_ids.add(event["delta_id"])
             case "delta_saved":
@@ -79,10 +83,11 @@ class SimulationChecker:
             case "delta_admitted":
                 self._base_generations[event["delta_id"]] = event["base_generation"]
             case "disk_damaged":
-                self.lost_ids |= self._intact_ids.pop(node_id, set()) & self._destroyed_ids
+                self._uncopied_ids |= self._intact_ids.pop(node_id, set()) & self._destroyed_ids
+                self._has_core_lost_files |= node_id in self._history.fleet.cores_by_id
             case "machine_destroyed":
                 self._destroyed_ids.update(self._nodes[node_id].disk.list_files("deltas"))
-                self.lost_ids |= self._destroyed_ids.difference(*self._intact_ids.values())
+                self._uncopied_ids |= self._destroyed_ids.difference(*self._intact_ids.values())
             case "delta_refused":
                 self.refused_ids.add(event["delta_id"])
 
@@ -110,8 +115,23 @@ class SimulationChecker:
     def list_decided_ids(self) -> set[str]:
         return self.acknowledged_ids | self.saved_ids | self.refused_ids | self.folded_ids
 
-    def list_unfolded_ids(self) -> set[str]:
-        return self.acknowledged_ids - self.folded_ids - self.lost_ids
+    def has_core_read_back(self) -> bool:
+        state = self.archive.read_state(self._history.fleet)
+        return state is not None and state.get_read_back() is None
+
+    def list_lost_ids(self) -> set[str]:
+        """Return the deltas of destroyed sites of which the faults have left no copy, or no weights to fold into.
+
+        An import or a rollback is released without a quorum, so one hub and the core can be its only holders.
+        """
+        manifests, holder_ids = self.archive.manifests, defaultdict[int, set[str]](set)
+        for number in self._loading_hub_ids.keys() & manifests.keys():
+            holder_ids[manifests[number].lineage] |= self._loading_hub_ids[number]
+        lineages = {key for key, hub_ids in holder_ids.items() if len(hub_ids) == 1 and self._has_core_lost_files}
+        lineages -= {manifests[number].lineage for number in self.archive.state.retained}
+        numbers = {number for number, manifest in manifests.items() if manifest.lineage in lineages}
+        baseless_ids = {key for key in self._destroyed_ids if self._base_generations.get(key) in numbers}
+        return (self._uncopied_ids | baseless_ids) - self.folded_ids
 
     def count_unfolded_lineages(self) -> int:
         """Return the number of lineages with an admitted delta that has yet to be folded."""
@@ -124,7 +144,7 @@ class SimulationChecker:
 
     def check_final_state(self) -> None:
         self.read_head()
-        self._history.build_index(self.lost_ids - self.folded_ids)
+        self._history.build_index(self.list_lost_ids())
         deltas, generations = DeltaChecker(self._history), GenerationChecker(self._history)
         deltas.check_durability()
         deltas.check_staleness()

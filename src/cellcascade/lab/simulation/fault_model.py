@@ -5,7 +5,7 @@ import contextlib
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 from cellcascade.config.fleet import Hub, Role
@@ -21,23 +21,30 @@ MIN_REDUNDANT_HUB_COUNT = 3
 class FaultModel:
     """While a hub machine's disk is being recovered, neither that hub nor the core loses one, and the reverse.
 
-    The core and the towers may lose any number of disks. One hub site at a time may be destroyed: in a fleet of fewer
-    than MIN_REDUNDANT_HUB_COUNT hubs, only while the core has its disks.
+    The core and the towers may lose any number of disks. One hub site at a time may be destroyed. Until a core
+    has read back what it lost, that is one site in total, or none among fewer than MIN_REDUNDANT_HUB_COUNT hubs.
     """
 
-    def __init__(self, plan: Plan, network: VirtualNetwork, operator: SimulatedOperator) -> None:
+    def __init__(
+        self, plan: Plan, network: VirtualNetwork, operator: SimulatedOperator, has_core_read_back: Callable[[], bool]
+    ) -> None:
         self.plan = plan
         self.network = network
         self.operator = operator
         self.random = network.loop.random
+        self._has_core_read_back = has_core_read_back
+        self._is_core_incomplete = False
+        """Whether the core has lost a disk, and may lack final folds that it has yet to read back from the hubs."""
+        self._has_lost_site = False
+        """Whether a hub site was destroyed while the core was incomplete."""
         self._old_disks: dict[VirtualNode, list[dict[str, bytes]]] = {}
         self._damaged_nodes: set[VirtualNode] = set()
         self._destroyed_nodes: set[VirtualNode] = set()
         """The machines of a destroyed site whose replacements have yet to recover and load a generation."""
         self._awaited_events: defaultdict[VirtualNode, set[str]] = defaultdict(set)
         """What each hub machine has yet to log since it lost files."""
-        self._committed_hub_count = len(plan.fleet.hubs)
-        """The size of the set of hubs that the core used for its last commit."""
+        self._hub_count = len(plan.fleet.hubs)
+        """The size of the smallest set of hubs that the core's release names."""
 
     def list_nodes(self, role: Role | None = None) -> list[VirtualNode]:
         """Return the nodes in the current fleet file, or those with `role`."""
@@ -57,10 +64,15 @@ class FaultModel:
         node = self.network.nodes[event["node"]]
         if event["event"] == "generation_committed":
             self._damaged_nodes -= set(self.list_group(node))
-            self._committed_hub_count = len(node.context.fleet.hubs)
+            if self._is_core_incomplete and self._has_core_read_back():
+                self._is_core_incomplete = self._has_lost_site = False
             self._destroyed_nodes = {
                 other for other in self._destroyed_nodes if other.context.node_id in node.context.fleet.machines_by_id
             }
+        elif event["event"] == "hub_set_changed":
+            self._hub_count = min(map(len, event["hub_sets"]))
+        elif event["event"] == "operator_command" and event["command"] == "exclude":
+            self._hub_count -= len(event["hubs"])
         elif event["event"] in (awaited_events := self._awaited_events.get(node, set())):
             awaited_events.remove(event["event"])
             if awaited_events.isdisjoint(HUB_RECOVERY_EVENTS):
@@ -115,6 +127,8 @@ class FaultModel:
             sources = set(self.list_nodes(Role.HUB)) - self._destroyed_nodes
             if sources & self._damaged_nodes or (self._destroyed_nodes and not self._has_redundant_hubs()):
                 return False
+            self._is_core_incomplete = True
+            self._has_lost_site |= bool(self._destroyed_nodes)
         elif node.identity.role is Role.HUB:
             sources = {*self.list_group(node), *self.list_nodes(Role.CORE)} - {node}
             if sources & self._damaged_nodes:
@@ -126,9 +140,13 @@ class FaultModel:
 
     def admit_destruction(self, hub: Hub) -> bool:
         """Like `admit_damage`, for all machines of `hub`. No copy of their disks survives."""
-        is_core_damaged = not self._damaged_nodes.isdisjoint(self.list_nodes(Role.CORE))
-        if self._destroyed_nodes or (is_core_damaged and not self._has_redundant_hubs()):
+        if (
+            self._destroyed_nodes
+            or self._has_lost_site
+            or (self._is_core_incomplete and not self._has_redundant_hubs())
+        ):
             return False
+        self._has_lost_site = self._is_core_incomplete
         for node in self.list_machines([hub]):
             self._damaged_nodes.add(node)
             self._destroyed_nodes.add(node)
@@ -154,4 +172,4 @@ class FaultModel:
             node.watermark.restore_files({})
 
     def _has_redundant_hubs(self) -> bool:
-        return min(len(self.network.fleet.hubs), self._committed_hub_count) >= MIN_REDUNDANT_HUB_COUNT
+        return min(len(self.network.fleet.hubs), self._hub_count) >= MIN_REDUNDANT_HUB_COUNT

@@ -13,6 +13,7 @@ from cellcascade.admin.core_client import CoreClient
 from cellcascade.core.store.branch_limit import CONDITION_NAME as BRANCH_LIMIT_CONDITION
 from cellcascade.generation.waiting import cancel_tasks
 from cellcascade.lab.checker.violations import Violations
+from cellcascade.lab.simulation import runbook
 from cellcascade.lab.simulation.checker import SimulationChecker
 from cellcascade.lab.simulation.daemons import SimulatedTower, run_simulated_core, run_simulated_hub
 from cellcascade.lab.simulation.fault_model import FaultModel
@@ -21,19 +22,13 @@ from cellcascade.lab.simulation.loop import VirtualLoop
 from cellcascade.lab.simulation.network import MAX_DELAY_S, VirtualNetwork
 from cellcascade.lab.simulation.operator import OPERATOR_ID, SimulatedOperator
 from cellcascade.lab.simulation.plan import draw_plan
-from cellcascade.lab.simulation.runbook import (
-    delete_unreadable_deltas,
-    delete_unreadable_verdicts,
-    list_awaited_removed_hubs,
-    list_hub_waits,
-)
 from cellcascade.lab.simulation.store import Clusters
 from cellcascade.lab.simulation.workload import create_model_pair
 from cellcascade.node.log import LogSink
 from cellcascade.protocol.client import Source
 
 CONVERGENCE_LIMIT_S = 30 * 60
-EXCLUSION_DELAY_POLLS = 10
+RUNBOOK_DELAY_POLLS = 10
 MAX_COMMAND_RETURN_POLLS = 120
 """After the faults, the number of poll intervals in which the core must get back the commands of excluded hubs."""
 
@@ -67,7 +62,9 @@ class Simulation:
         self._recovery_count = 0
         self._add_nodes()
         self._operator = SimulatedOperator(self._network, self._checker.commands)
-        self._faults = FaultInjector(FaultModel(self._plan, self._network, self._operator))
+        self._faults = FaultInjector(
+            FaultModel(self._plan, self._network, self._operator, self._checker.has_core_read_back)
+        )
 
     def run(self) -> SeedResult:
         checker, error = self._checker, None
@@ -85,7 +82,7 @@ class Simulation:
             "deltas_acknowledged": len(checker.acknowledged_ids),
             "deltas_folded": len(checker.folded_ids),
             "deltas_archived": checker.count_archived_deltas(),
-            "deltas_lost": len((checker.lost_ids & checker.acknowledged_ids) - checker.folded_ids),
+            "deltas_lost": len(checker.list_lost_ids() & checker.acknowledged_ids),
             "commands_confirmed": checker.commands.count_confirmed_commands(),
             "core_recoveries": self._recovery_count,
             "deltas_refused": len(checker.refused_ids),
@@ -120,13 +117,13 @@ class Simulation:
                 await self._faults.run()
         self._handle_event({"event": "faults_ended", "node": OPERATOR_ID})
         await asyncio.sleep(MAX_DELAY_S)  # A delayed message may still commit a generation.
-        exclusion = asyncio.create_task(self._exclude_removed_hubs())
+        repairs = asyncio.create_task(self._end_waits_for_hubs())
         try:
             if await self._wait_until_empty(self._list_core_problems, CONVERGENCE_LIMIT_S):
                 await self._wait_for_convergence(first_operator)
                 self._checker.check_final_state()
         finally:
-            await cancel_tasks([exclusion])
+            await cancel_tasks([repairs])
 
     async def _wait_for_convergence(self, operator: CoreClient) -> None:
         if self._checker.read_head() == 0:  # The core lost its disks, and every hub with a generation was excluded.
@@ -137,7 +134,9 @@ class Simulation:
         if await self._wait_until_empty(self._list_outdated_nodes, remaining_s):
             self._convergence_s = self._loop.time() - self._plan.fault_duration_s
             archive_task = asyncio.create_task(self._add_archive_at_branch_limit())
-            table_deletion = self._loop.call_later(CONVERGENCE_LIMIT_S / 6, delete_unreadable_verdicts, self._network)
+            table_deletion = self._loop.call_later(
+                CONVERGENCE_LIMIT_S / 6, runbook.delete_unreadable_verdicts, self._network
+            )
             deletion = asyncio.create_task(self._delete_unreadable_deltas())
             period_count = 3 + self._checker.count_unfolded_lineages()  # A period folds one replaced lineage.
             timeout_s = CONVERGENCE_LIMIT_S + period_count * self._plan.period_s
@@ -165,21 +164,22 @@ class Simulation:
         for problem in problems:
             self._checker.violations.add_violation("command_durability", f"after the faults, {problem}")
 
-    async def _exclude_removed_hubs(self) -> None:
-        """Follow the advice of a core that keeps waiting for hubs which the fleet file no longer has."""
-        previous_ids: list[str] = []
+    async def _end_waits_for_hubs(self) -> None:
+        """Follow the runbook for the hubs that the core keeps awaiting. Only removed ones are excluded."""
+        network, previous_ids = self._network, set[str]()
         while True:
-            await asyncio.sleep(EXCLUSION_DELAY_POLLS * self._plan.poll_interval_s)
-            hub_ids = list_awaited_removed_hubs(self._network)
-            if hub_ids and hub_ids == previous_ids:
-                await self._operator.exclude_hubs(hub_ids)
+            await asyncio.sleep(RUNBOOK_DELAY_POLLS * self._plan.poll_interval_s)
+            hub_ids = runbook.list_awaited_hubs(network)
+            for hub in network.fleet.hubs:
+                if hub.id in hub_ids & previous_ids:
+                    runbook.delete_unreadable_records(network, hub)
+            if removed_ids := sorted(hub_ids.intersection(previous_ids).difference(network.fleet.hubs_by_id)):
+                await self._operator.exclude_hubs(removed_ids)
                 self._checker.commands.waive_excluded_commands()
             previous_ids = hub_ids
 
     def _list_core_problems(self) -> list[str]:
-        conditions = [
-            item for site_id in self._plan.fleet.site_ids for item in list_hub_waits(self._network.nodes[site_id])
-        ]
+        conditions = runbook.list_hub_waits(self._network)
         return conditions or (["the core has no current state"] if self._checker.read_head() is None else [])
 
     async def _add_archive_at_branch_limit(self) -> None:
@@ -196,7 +196,7 @@ class Simulation:
         """Repeat the step, because the condition names one file at a time."""
         await asyncio.sleep(CONVERGENCE_LIMIT_S / 2)
         while True:
-            delete_unreadable_deltas(self._network, self._checker.list_decided_ids())
+            runbook.delete_unreadable_deltas(self._network, self._checker.list_decided_ids())
             await asyncio.sleep(self._plan.poll_interval_s)
 
     async def _wait_until_empty(self, list_problems: Callable[[], list[str]], timeout_s: float) -> bool:
@@ -227,13 +227,14 @@ class Simulation:
 
     def _list_unfinished_work(self) -> list[str]:
         problems = self._list_outdated_nodes(allows_trial=False)
-        unfolded_ids = self._checker.list_unfolded_ids()
+        lost_ids = self._checker.list_lost_ids()
+        unfolded_ids = self._checker.acknowledged_ids - self._checker.folded_ids - lost_ids
         problems += [f"{delta_id} is in no generation that can be restored" for delta_id in sorted(unfolded_ids)[:1]]
         return problems + [
             f"{node_id} still stores {directory}/{name}"
             for node_id in self._network.fleet.node_ids
             for directory in ("outbox", "deltas")
-            for name in self._network.nodes[node_id].disk.list_files(directory)[:1]
+            for name in sorted(set(self._network.nodes[node_id].disk.list_files(directory)) - lost_ids)[:1]
         ]
 
 

@@ -3,21 +3,32 @@
 import re
 from collections.abc import Container
 
+from cellcascade.config.fleet import Hub
 from cellcascade.core.quorum.writer import CONDITION_NAME as QUORUM_CONDITION
 from cellcascade.core.recovery.coordinator import HUBS_CONDITION
 from cellcascade.hub.deltas.replica import RECOVERY_CONDITION
 from cellcascade.hub.deltas.store import VERDICTS_NAME
-from cellcascade.lab.simulation.network import VirtualNetwork, VirtualNode
+from cellcascade.hub.generations import register
+from cellcascade.lab.simulation.network import VirtualNetwork
 
 
-def list_hub_waits(site: VirtualNode) -> list[str]:
+def list_hub_waits(network: VirtualNetwork) -> list[str]:
     """Return the explanations of the conditions in which a core site waits for hubs."""
-    return list(filter(None, map(site.context.conditions.get, (HUBS_CONDITION, QUORUM_CONDITION))))
+    conditions = [network.nodes[site_id].context.conditions for site_id in network.fleet.site_ids]
+    return [item[name] for item in conditions for name in (HUBS_CONDITION, QUORUM_CONDITION) if name in item]
 
 
-def list_awaited_removed_hubs(network: VirtualNetwork) -> list[str]:
-    explanations = [item for site_id in network.fleet.site_ids for item in list_hub_waits(network.nodes[site_id])]
-    return sorted(set(re.findall(r"hub-\d+", " ".join(explanations))).difference(network.fleet.hubs_by_id))
+def list_awaited_hubs(network: VirtualNetwork) -> set[str]:
+    return set(re.findall(r"hub-\d+", " ".join(list_hub_waits(network))))
+
+
+def delete_unreadable_records(network: VirtualNetwork, hub: Hub) -> None:
+    """Follow the runbook for each machine of the awaited `hub` that reports an unreadable register."""
+    for node in (network.nodes[machine.id] for machine in hub.machines):
+        if register.UNREADABLE_CONDITION in node.context.conditions:
+            node.process.kill()
+            node.disk.delete_file(register.FILE_NAME)
+            node.restart()
 
 
 def delete_unreadable_deltas(network: VirtualNetwork, decided_ids: Container[str]) -> None:

@@ -2,18 +2,20 @@
 
 import asyncio
 from collections import Counter
+from types import SimpleNamespace
 
 import msgspec
 import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from cellcascade.config.fleet import CoreNode, Fleet, Hub, HubMachine, Tower
-from cellcascade.core.move_registry import add_move_handler
+from cellcascade.core.registry_service import add_registry_handlers
+from cellcascade.core.store.state import CoreState
 from cellcascade.delta.codec import encode_update
 from cellcascade.delta.patch import apply_patch
 from cellcascade.generation.chain import ManifestChain
 from cellcascade.generation.load_report import LoadReport
-from cellcascade.generation.manifest import Manifest, ModelRef, Release
+from cellcascade.generation.manifest import FLEET_FORMAT, Manifest, ModelRef, Release
 from cellcascade.generation.messages import CORE_WATCH_S, POLL_CORE, READ_BLOB, WATCH_CORE, CoreRelease
 from cellcascade.generation.model_store import load_model, save_model
 from cellcascade.generation.signing import compute_manifest_hash, sign_record
@@ -53,6 +55,19 @@ class ScriptedCore:
         self.release = Release(sequence=0, head=0, released=0)
         self.signed_release = None
         self.release_changed = Notifier()
+        self.tower_registry = CoreState().tower_registry
+
+    @property
+    def snapshot(self):
+        """With the next two methods, this stands in for the core's Replica."""
+        state = CoreState(release=self.release, min_generation=self.min_generation, tower_registry=self.tower_registry)
+        return SimpleNamespace(state=state)
+
+    async def read_snapshot(self):
+        return self.snapshot
+
+    async def commit_state(self, base, state):
+        self.tower_registry = state.tower_registry
 
     async def run(self, node):
         async def handle_poll(peer, poll):
@@ -64,7 +79,7 @@ class ScriptedCore:
 
         node.router.add_handler(WATCH_CORE, handle_watch)
         node.router.add_handler(POLL_CORE, handle_poll)
-        add_move_handler(node.context, node.router)
+        add_registry_handlers(node.context, node.router, self, SimpleNamespace(check_can_commit=lambda: None))
         add_blob_handler(node.router, self.blobs)
         add_manifest_handler(node.router, self.chain.signed_manifests.get)
 
@@ -99,6 +114,7 @@ class ScriptedCore:
             canary=number if canary_rank_limit else None,
             canary_rank_limit=canary_rank_limit,
             min_generation=self.min_generation,
+            fleet_format=FLEET_FORMAT,
             rollback_target=None
             if self.chain.build_graph().is_rolled_back(previous.released)
             else previous.released or None,
@@ -158,6 +174,7 @@ class SyncCluster:
         self.active = {}
         """The generation that each tower's current process runs, or None."""
         self.loaded = {}
+        self.events = []
         self._highest_activated = Counter()
         fleet = Fleet(
             format_version=1,
@@ -256,7 +273,11 @@ class SyncCluster:
         node.sync = TowerGenerationSync(node.context, transport, KEYRING, prepare_generation)
         await node.sync.run()
 
+    def list_events(self, name):
+        return [event for event in self.events if event["event"] == name]
+
     def _check_event(self, event):
+        self.events.append(event)
         if event["event"] in ("generation_activated", "generation_loaded"):
             assert event["content_hash"] == self.core.chain.manifests[event["generation"]].content_hash
         if event["event"] == "generation_activated":

@@ -225,11 +225,11 @@ class FleetStatus:
         hub_id = fleet.get_hub(peer.node_id).id
         self._store_report(self._connected_machines, peer.node_id, report.machine, now_s)
         for tower_id, tower_report in report.towers.items():
-            if not fleet.is_tower_of_hub(tower_id, hub_id):
+            if not (fleet.is_tower_of_hub(tower_id, hub_id) or fleet.is_guest_of_hub(tower_id, hub_id)):
                 continue
             if (known := self._reports.get(tower_id)) is None or known.boot_id != tower_report.boot_id:
                 if known:
-                    self._update_totals(hub_id, [tower_id])
+                    self._update_totals(fleet.get_hub(tower_id).id, [tower_id])
                 self._counted_reports[tower_id] = msgspec.msgpack.encode(tower_report)
             self._store_report(self._connected_towers, tower_id, tower_report, now_s)
         return Empty()

@@ -1,6 +1,5 @@
 """Serves the release and the manifests to hubs."""
 
-from cellcascade.core.move_registry import add_move_handler
 from cellcascade.core.recovery.hub_reports import HubReports
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.state import NO_RELEASE
@@ -41,5 +40,4 @@ def add_release_handlers(
         return CoreRelease(snapshot.signed_release)
 
     router.add_handler(POLL_CORE, handle_poll)
-    add_move_handler(context, router)
     add_manifest_handler(router, lambda number: replica.snapshot.signed_manifests.get(number))

@@ -13,6 +13,7 @@ from cellcascade.core.recovery.coordinator import RecoveryCoordinator
 from cellcascade.core.recovery.hub_reports import HubReports
 from cellcascade.core.recovery.inventory_service import InventoryService
 from cellcascade.core.recovery.pending_imports import PendingImports
+from cellcascade.core.registry_service import add_registry_handlers
 from cellcascade.core.relay import add_relay_handlers
 from cellcascade.core.release.importer import Importer
 from cellcascade.core.release.releaser import Releaser
@@ -58,6 +59,7 @@ class CoreService:
             add_release_handlers(context, router, replica, reports, keyring)
             add_archive_handlers(context, router, replica, keyring)
             add_relay_handlers(context, transport, router)
+            add_registry_handlers(context, router, replica, leadership)
             BackupService(context, router, replica, leadership, reports, keyring)
             coordinator = RecoveryCoordinator(context, transport, router, replica, leadership, reports, keyring)
             importer.skip_numbers = coordinator.skip_first_numbers

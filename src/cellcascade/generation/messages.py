@@ -16,8 +16,6 @@ from cellcascade.storage.watermarked_file import Freshness
 ACTIVATION_QUORUM = 2
 """The number of hub machines that store a tower's next generation before the tower activates it."""
 CORE_WATCH_S = 30.0
-MOVE_REPORT_LIFETIME_S = 25.0
-"""How long a site takes a hub machine's REPORT_MOVES call as current."""
 
 
 class CorePoll(msgspec.Struct, frozen=True):
@@ -48,17 +46,18 @@ class CoreRelease(msgspec.Struct, frozen=True):
     """Instead of `release`, while a rebooted core waits for other hubs: the sequence of the release on its disks."""
 
 
-class MoveStatus(msgspec.Struct, frozen=True):
-    rehome_counts: dict[str, int]
-    """By ID, for those of the caller's towers that the site or any hub machine lists with a higher count."""
-    is_complete: bool
-    """Whether the site has current reports from two machines of every other hub."""
+StandbyId = Annotated[str, msgspec.Meta(max_length=40)]
+"""The standby hub in the tower's own settings. It is empty without one, and from releases up to 0.4.3."""
 
 
 class Activation(msgspec.Struct, frozen=True, array_like=True):
     generation: int
     rehome_count: int
     """Here and in polls and records, a tower with a persistent watermark sends the bitwise complement."""
+    standby_id: StandbyId = ""
+
+    def get_move_count(self) -> int:
+        return max(self.rehome_count, ~self.rehome_count)
 
 
 class ActivationRecord(msgspec.Struct, frozen=True, array_like=True):
@@ -67,6 +66,20 @@ class ActivationRecord(msgspec.Struct, frozen=True, array_like=True):
     """A record from before the tower's last move does not cover what the tower activated at another hub."""
     is_current: bool
     """Whether the machine cannot have forgotten a higher generation that it acknowledged."""
+    standby_id: str = ""
+    registered_epoch: int | None = 0
+    """The core's `min_generation` when it last registered the move; None before an activation with `rehome_count`."""
+
+    def to_activation(self) -> Activation:
+        return Activation(self.generation, self.rehome_count, self.standby_id)
+
+
+class CoreBound(msgspec.Struct, frozen=True, array_like=True):
+    """From the core's registry: bounds of the tower's activations that the hubs' records may not cover."""
+
+    with_standby: int
+    """Applies if the tower also has its standby's records, or has no standby."""
+    without_standby: int
 
 
 class HubPoll(msgspec.Struct, frozen=True, array_like=True):
@@ -81,6 +94,9 @@ class HubPoll(msgspec.Struct, frozen=True, array_like=True):
     rehome_count: int = 0
     hold_ms: Annotated[int, msgspec.Meta(ge=0, le=1000)] = 0
     """How long the machine waits for a newer release, or for an awaited generation to become available or ready."""
+    standby_id: StandbyId = ""
+    takes_release: bool = True
+    """False if the hub is not the tower's parent."""
 
 
 class HubStatus(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
@@ -99,6 +115,11 @@ class HubStatus(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     reserved_age_s: float = math.inf
     reserved_flag: bool = False
     """With these two values, a tower of release 0.3 also ignores the records that are not current."""
+    core_bound: CoreBound | None = None
+    """With the home hub's `activation`, unless the hub has lost the core."""
+    has_live_peer: bool = True
+    urgent_generation: int = 0
+    """The tower's target if it must roll back or runs no generation, and otherwise 0."""
 
 
 class MachinePoll(msgspec.Struct, frozen=True):
@@ -153,8 +174,6 @@ class BlobChunk(msgspec.Struct, frozen=True, array_like=True):
 POLL_CORE = Method("core.poll.v1", CorePoll, CoreRelease, (Role.HUB,))
 WATCH_CORE = Method("core.watch.v1", int, int, (Role.HUB,))
 """Returns the site's release sequence once it exceeds the request's, or after CORE_WATCH_S. It is only a hint."""
-REPORT_MOVES = Method("core.moves.v1", dict[str, int], MoveStatus, (Role.HUB,))
-"""The request has the `rehome_count` of each tower in the machine's settings, by ID."""
 POLL_HUB = Method("hub.poll.v2", HubPoll, HubStatus, (Role.TOWER,))
 WATCH_HUB = dataclasses.replace(POLL_HUB, priority=Priority.LONG_POLL)
 """POLL_HUB with a `hold_ms`."""

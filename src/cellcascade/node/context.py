@@ -7,7 +7,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from random import Random
 
-from cellcascade.config.fleet import Fleet
+from cellcascade.config.fleet import Fleet, Hub
 from cellcascade.node.log import EventLog
 from cellcascade.storage.disk import Disk
 
@@ -35,6 +35,8 @@ class NodeContext:
     """The version of the signed settings in `fleet`; 0 while the node runs its own fleet file."""
     offered_settings_version: int = 0
     """The version of the signed settings that a hub machine offers to towers, or that a tower has been offered."""
+    is_parent_standby: bool = False
+    """Whether a tower takes releases and settings from its standby hub, and reports to it."""
     revocations_version: int = 0
     """The highest version of signed settings whose revocations are in `fleet`, even if the node has reverted it."""
     unlisted_hub_ids: frozenset[str] = frozenset()
@@ -62,6 +64,11 @@ class NodeContext:
         self.fleet = fleet
         for event in self._fleet_events:
             event.set()
+
+    def get_parent_hub(self) -> Hub:
+        """Return the parent of this tower."""
+        standby = self.fleet.get_standby_hub(self.node_id) if self.is_parent_standby else None
+        return standby or self.fleet.get_hub(self.node_id)
 
     def set_condition(self, name: str, explanation: str | None) -> None:
         """Set the condition `name`, or remove it if `explanation` is None."""

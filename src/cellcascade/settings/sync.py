@@ -33,6 +33,8 @@ class SettingsSync:
         self._start_time = asyncio.get_running_loop().time()
         self._install_lock = asyncio.Lock()
         self._installed = asyncio.Event()
+        self._is_home_on_trial = False
+        """Set during a tower's trial that began at its home hub. Contact with the standby must not pass that one."""
         router.add_handler(LIST_SETTINGS, self._list_versions)
         router.add_handler(READ_SETTINGS, self._read_package)
 
@@ -59,6 +61,8 @@ class SettingsSync:
         if peer.role is not Role.TOWER:
             return package
         package = next((other for other in package.forwarded if peer.node_id in other.certificates), package)
+        if package is self._store.package and not self._context.fleet.is_tower_of_hub(peer.node_id, scope):
+            raise RetryLaterError(f"{self._context.node_id} holds no settings for its guest {peer.node_id}")
         return Package(package.body, package.signatures, {peer.node_id: package.certificates.get(peer.node_id, b"")})
 
     def _list_source_ids(self) -> list[str]:
@@ -68,7 +72,11 @@ class SettingsSync:
             return [core.id for core in fleet.cores if core.id != node_id]
         machine_ids = [machine.id for machine in fleet.get_hub(node_id).machines if machine.id != node_id]
         if self._store.role is Role.TOWER:
-            return machine_ids
+            return (
+                machine_ids
+                if self._is_home_on_trial
+                else [machine.id for machine in self._context.get_parent_hub().machines]
+            )
         return [*itertools.chain(*zip(itertools.cycle(fleet.site_ids), machine_ids))]
 
     async def _poll_sources(self) -> None:
@@ -167,8 +175,10 @@ class SettingsSync:
                     start_time
                 )
                 backoff_factor = 2 * backoff_factor if store.repeat_trial() and is_suspect else 1
+            self._is_home_on_trial = not context.is_parent_standby
             while store.needs_trial():
                 await self._run_trial(trial_s)
+            self._is_home_on_trial = False
 
     async def _run_trial(self, trial_s: float) -> None:
         """Confirm the settings once a node of each role that this node was in contact with is in contact again."""

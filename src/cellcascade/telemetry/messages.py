@@ -95,6 +95,12 @@ class NodeReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The node's FLEET_FORMAT."""
     oldest_retained_base: Unsigned = 0
     """The oldest base generation of the deltas in the tower's outbox, acknowledged ones included."""
+    is_parent_standby: bool = False
+    is_escalating_to_standby: bool = False
+    is_standby_usable: bool = False
+    """Whether the standby hub is reachable and near enough for escalations, and has the tower's generation."""
+    standby_round_trip_ms: Unsigned = 0
+    """0 without a measurement."""
 
     def sum_counters(self, names: Iterable[str]) -> int:
         return sum(self.counters[index] for name in names if (index := _COUNTER_INDICES[name]) < len(self.counters))
@@ -119,7 +125,7 @@ GAUGE_NAMES = NodeReport.__struct_fields__[3 : NodeReport.__struct_fields__.inde
 class HubReport(msgspec.Struct, frozen=True, array_like=True):
     machine: NodeReport
     towers: dict[str, NodeReport]
-    """By tower ID. The core ignores the IDs that are not towers of the sender's hub."""
+    """By tower ID. The core ignores the IDs that are neither towers nor guests of the sender's hub."""
 
 
 REPORT_TOWER = Method("telemetry.tower.v2", NodeReport, Empty, (Role.TOWER,))

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import math
 from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import Any
@@ -39,7 +40,7 @@ _LINK_GAUGES = ("link_round_trip_seconds", "link_loss_ratio", "link_mtu_bytes")
 
 
 class TowerTelemetry:
-    """Reports to one hub machine, and moves to the next one after a failure."""
+    """Reports to one machine of the tower's parent, and moves to the next one after a failure."""
 
     def __init__(
         self,
@@ -93,7 +94,7 @@ class TowerTelemetry:
             self._context.log.emit_event("escalation_account", "info", misses=misses, times=times, **gauges)
 
     async def _send_report(self, report: NodeReport) -> None:
-        machines = self._context.fleet.get_hub(self._context.node_id).machines
+        machines = self._context.get_parent_hub().machines
         machine = machines[self._machine_index % len(machines)]
         round_trip_s, loss_ratio, mtu_bytes = map(self._context.metrics.get, _LINK_GAUGES)
         last = self._last_report
@@ -104,6 +105,10 @@ class TowerTelemetry:
             replayed_baseline=int(self._context.metrics.get("replayed_baseline", 0)),
             is_baseline_loading=bool(self._context.metrics.get("baseline_loading")),
             oldest_retained_base=int(self._context.metrics.get("oldest_retained_base", 0)),
+            is_parent_standby=self._context.is_parent_standby,
+            is_escalating_to_standby=bool(self._context.metrics.get("is_escalating_to_standby")),
+            is_standby_usable=bool(self._context.metrics.get("is_standby_usable")),
+            standby_round_trip_ms=math.ceil(1000 * self._context.metrics.get("standby_round_trip_seconds", 0)),
             round_trip_ms=0 if round_trip_s is None else max(round(1000 * round_trip_s), 1),
             loss_ppm=None if loss_ratio is None else round(1e6 * loss_ratio),
             mtu_bytes=int(mtu_bytes or 0),
@@ -146,7 +151,7 @@ class HubTelemetry:
     async def _handle_report(self, peer: Peer, report: NodeReport) -> Empty:
         fleet = self._context.fleet
         hub_id = fleet.get_hub(self._context.node_id).id
-        if not fleet.is_tower_of_hub(peer.node_id, hub_id):
+        if not (fleet.is_tower_of_hub(peer.node_id, hub_id) or fleet.is_guest_of_hub(peer.node_id, hub_id)):
             raise RejectedError(f"{peer.node_id} is not a tower of hub {hub_id}")
         if report.loads:  # Only hub machines have them, and their texts have no size limit.
             report = replace(report, loads={})

@@ -3,41 +3,15 @@
 import asyncio
 
 import pytest
-from msgspec.structs import replace
 
-from cellcascade.config.fleet import Hub, HubMachine, Tower
+from tests.generation.second_hub import (
+    NEW_MACHINE_IDS,
+    add_second_hub,
+    disconnect_second_hub,
+    move_tower,
+    move_tower_and_advance,
+)
 from tests.generation.sync_cluster import MACHINE_IDS, run_on_cluster, use_cluster
-
-NEW_MACHINE_IDS = ("new-a", "new-b", "new-c")
-
-
-async def add_second_hub(cluster):
-    network = cluster.network
-    hub = Hub("new", tuple(HubMachine(id=node_id, host=node_id) for node_id in NEW_MACHINE_IDS))
-    network.fleet = replace(network.fleet, hubs=(*network.fleet.hubs, hub))
-    for node in cluster.nodes.values():
-        node.context.set_fleet(network.fleet)
-    for node_id in NEW_MACHINE_IDS:
-        network.add_node(node_id, cluster._run_machine)
-    await asyncio.sleep(60)
-
-
-def move_tower(cluster):
-    """Return the tower's files from before the move."""
-    fleet, files = cluster.network.fleet, dict(cluster.nodes["tower-0"].disk.files)
-    moved = replace(fleet, towers=(Tower(id="tower-0", hub="new", rehome_count=1), *fleet.towers[1:]))
-    for node_id in (*NEW_MACHINE_IDS, "tower-0"):
-        cluster.nodes[node_id].context.set_fleet(moved)
-    return files
-
-
-async def move_tower_and_advance(cluster, absent_ids=()):
-    await add_second_hub(cluster)
-    for node_id in absent_ids:
-        cluster.nodes[node_id].lose_power()
-    files = move_tower(cluster)
-    await cluster.wait_for_towers(cluster.core.publish_import(), 100, ["tower-0"])
-    return files
 
 
 @pytest.mark.parametrize("absent_ids", [(), MACHINE_IDS], ids=["running", "down"])
@@ -56,8 +30,8 @@ def test_former_hub_does_not_let_the_restored_tower_go_back(absent_ids):
 @use_cluster
 async def test_former_hub_remembers_the_move_after_a_restart_without_the_core(cluster):
     files = await move_tower_and_advance(cluster)
-    cluster.partition_nodes(["core"])
-    for node_id in MACHINE_IDS:
+    cluster.partition_nodes(["core"], (*MACHINE_IDS, *NEW_MACHINE_IDS))
+    for node_id in (*MACHINE_IDS, *NEW_MACHINE_IDS):
         cluster.restart_node(node_id)
     cluster.restart_node("tower-0", files, keep_watermark=False)
     await asyncio.sleep(60)
@@ -99,12 +73,6 @@ async def test_tower_that_has_not_moved_resumes_during_a_download(cluster):
     await cluster.wait_for_towers(2, 2, ["tower-1"])
 
 
-async def disconnect_second_hub(cluster):
-    await add_second_hub(cluster)
-    cluster.partition_nodes(["core"], NEW_MACHINE_IDS)
-    await asyncio.sleep(60)
-
-
 @pytest.mark.parametrize("is_trial", [False, True])
 def test_absent_hub_does_not_delay_a_tower_that_holds_its_target(is_trial):
     async def check_reboot(cluster):
@@ -119,13 +87,12 @@ def test_absent_hub_does_not_delay_a_tower_that_holds_its_target(is_trial):
 
 
 @use_cluster
-async def test_rollback_ends_the_wait_for_a_target_that_cannot_be_loaded_while_a_hub_is_absent(cluster):
+async def test_absent_hub_does_not_delay_a_tower_whose_target_cannot_be_loaded(cluster):
     await disconnect_second_hub(cluster)
     cluster.unloadable.add(("tower-0", cluster.core.publish_learned()))
     await asyncio.sleep(10)
     cluster.restart_node("tower-0", keep_watermark=False)
-    await asyncio.sleep(60)
-    assert "tower-0" not in cluster.active
+    await cluster.wait_for_towers(1, 3, ["tower-0"])
     await cluster.wait_for_towers(cluster.core.roll_back(1), 10, ["tower-0"])
 
 

@@ -5,15 +5,15 @@ from contextvars import Context
 
 import pytest
 
-from cellcascade.generation.messages import REPORT_MOVES
+from cellcascade.generation.registry_messages import READ_REGISTRY
 from cellcascade.link.datagram.frames import HOLD_TIMES_S, RequestKind
 from cellcascade.link.rpc import Priority, UnreachableError
-from tests.generation.sync_cluster import MACHINE_IDS, run_on_cluster
-from tests.tower.generations.test_move_by_copied_file import (
+from tests.generation.second_hub import (
     add_second_hub,
     disconnect_second_hub,
     move_tower_and_advance,
 )
+from tests.generation.sync_cluster import MACHINE_IDS, run_on_cluster
 
 
 def delay_tower_link(cluster, round_trip_s):
@@ -53,13 +53,13 @@ async def disconnect_core(cluster):
     cluster.partition_nodes(["core"])
 
 
-async def remove_move_handler(cluster):
-    """A core of release 0.4.1 lacks the method."""
-    del cluster.nodes["core"].router._routes[REPORT_MOVES.name]
+async def remove_registry_handler(cluster):
+    """A core of release 0.4.3 lacks the method."""
+    del cluster.nodes["core"].router._routes[READ_REGISTRY.name]
 
 
 @pytest.mark.parametrize("round_trip_s", [0.01, 0.7, 1.5])
-@pytest.mark.parametrize("apply_fault", [disconnect_core, disconnect_second_hub, remove_move_handler])
+@pytest.mark.parametrize("apply_fault", [disconnect_core, disconnect_second_hub, remove_registry_handler])
 def test_tower_resumes_without_a_complete_report(apply_fault, round_trip_s):
     async def check_reboot(cluster):
         await apply_fault(cluster)

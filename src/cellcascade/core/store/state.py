@@ -17,6 +17,7 @@ from cellcascade.core.store.ancestry import apply_rollback
 from cellcascade.core.store.branches import add_branch_tip
 from cellcascade.core.store.interface import Record
 from cellcascade.core.store.ledger import Ledger
+from cellcascade.core.store.tower_registry import TowerRegistry
 from cellcascade.errors import InputError
 from cellcascade.generation.graph import GenerationGraph
 from cellcascade.generation.history import ReleaseRecord, Stage, Verdict
@@ -120,6 +121,7 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
     """If no loss was found at the last skip, the `min_generation` that belongs to `recovered_release`; else 0."""
     skip_offset: int = 0
     """How far the numbers are ahead of the clock since a random skip. Later skips add it, instead of a random count."""
+    tower_registry: TowerRegistry = TowerRegistry()
     is_skip_pending: bool = False
     """The store started from rebooted machines. They may be restored images, so it needs a hub's report or a skip."""
     suspect_ancestors: dict[int, int] = {}

@@ -1,20 +1,32 @@
 """Records the generation that each tower last activated, for towers that lose their watermark in a reboot.
 
 A tower writes to two machines before it activates, and reads two after a reboot (journal/activation-register.md).
+A guest's activation, and a tower's first one after a move, are registered with the core first, from which the home
+hub or the former hub learns of them (journal/standby-activation-bound.md).
 """
 
 import asyncio
 import contextlib
 from functools import partial
 
-from cellcascade.generation.messages import FORWARD_ACTIVATIONS, RECORD_ACTIVATION, Activation, ActivationRecord
+from msgspec.structs import replace
+
+from cellcascade.generation.manifest import FLEET_FORMAT
+from cellcascade.generation.messages import (
+    FORWARD_ACTIVATIONS,
+    RECORD_ACTIVATION,
+    Activation,
+    ActivationRecord,
+    CoreBound,
+)
 from cellcascade.generation.waiting import cancel_tasks, consume_event
 from cellcascade.hub.coalescer import Coalescer
-from cellcascade.hub.generations.move_tracker import MoveTracker
+from cellcascade.hub.generations.registry_client import RegistryClient
 from cellcascade.hub.generations.state import PEER_COUNT, HubGenerationState
-from cellcascade.hub.topology import check_hub_member, list_peer_ids
+from cellcascade.hub.topology import check_hub_member, check_tower_or_guest, list_peer_ids
 from cellcascade.link.rpc import CallError, Peer, RetryLaterError, Router, Transport
 from cellcascade.node.context import NodeContext
+from cellcascade.node.intervals import sleep_interval
 from cellcascade.storage.record_file import read_dispensable_record, write_record
 
 REGISTER_FILE = "activations.v1"
@@ -27,7 +39,7 @@ class ActivationRegister:
     def __init__(self, context: NodeContext, transport: Transport, router: Router, state: HubGenerationState) -> None:
         self._context = context
         self._state = state
-        self._moves = MoveTracker(context, transport, state)
+        self._registry = RegistryClient(context, transport, state)
         self._withheld_ids: set[str] = set()
         """The towers whose last poll did not get their record, because the core has not ruled out a move."""
         self._unverified: dict[str, tuple[int, float]] = {}
@@ -44,30 +56,45 @@ class ActivationRegister:
         """Forget the towers that leave the hub or are moving, and save the records that polls have changed."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._writer.run())
-            tasks.create_task(self._moves.run())
+            tasks.create_task(self._registry.run())
+            tasks.create_task(self._renew_registrations())
             for forwarder in self._forwarders:
                 tasks.create_task(forwarder.run())
             fleet_changed = self._context.create_fleet_event()
             while True:
                 fleet = self._context.fleet
-                towers = fleet.towers_by_hub_id[fleet.get_hub(self._context.node_id).id]
-                self._moves.set_towers(towers)
+                hub_id = fleet.get_hub(self._context.node_id).id
                 self._records = {
                     tower.id: record
-                    for tower in towers
+                    for tower in (*fleet.towers_by_hub_id[hub_id], *fleet.guests_by_hub_id[hub_id])
                     if (record := self._records.get(tower.id)) and not self._precedes_move(tower.id, record)
                 }
                 self._delete_false_records()
                 await self._writer.submit_item(None)
                 await consume_event(fleet_changed, fleet.distribution.poll_interval_s)
 
-    async def fetch_record(self, tower_id: str, rehome_count: int, hold_s: float) -> ActivationRecord | None:
-        """Return the record for a tower that has restarted, unless it may have moved since."""
-        if self.get_record(tower_id, rehome_count) and not await self._moves.refresh_moves(hold_s):
-            self._withheld_ids.add(tower_id)
-            return None
-        self._withheld_ids.discard(tower_id)
-        return self.get_record(tower_id, rehome_count)
+    async def fetch_record(
+        self, tower_id: str, claim: Activation, hold_s: float
+    ) -> tuple[ActivationRecord | None, CoreBound | None]:
+        """Return the record for a restarted home tower with the settings in `claim`, unless it may have moved since.
+
+        A hub that has the core asks it first. Its confirmed release bounds the tower in the meantime.
+        """
+        has_status = self.get_record(tower_id, claim.rehome_count) and await self._registry.refresh_status(hold_s)
+        record = self.get_record(tower_id, claim.rehome_count)
+        (self._withheld_ids.add if record and has_status is None else self._withheld_ids.discard)(tower_id)
+        if record is None or has_status is None:
+            return None, None
+        # A restored tower may name a former standby, or none, whose records omit activations through a later one.
+        status, listed_id = self._registry.status, self._context.fleet.standby_hub_ids.get(tower_id, "")
+        is_listed = claim.standby_id == listed_id and tower_id not in status.placements
+        is_standby_current = claim.standby_id == record.standby_id and (is_listed or not claim.standby_id)
+        if not has_status:
+            return record if is_standby_current else None, None
+        bound = max(status.min_generation, status.guest_generation)
+        if not claim.standby_id and not is_standby_current:  # A tower of release 0.4.3 ignores the CoreBound.
+            record = replace(record, generation=max(record.generation, status.guest_generation))
+        return record, CoreBound(status.min_generation if is_standby_current else bound, bound)
 
     def is_record_withheld(self, tower_id: str) -> bool:
         return tower_id in self._withheld_ids
@@ -80,17 +107,59 @@ class ActivationRegister:
     def _precedes_move(self, tower_id: str, record: ActivationRecord) -> bool:
         """A restored tower repeats its old `rehome_count`, although it may have activated more at another hub."""
         tower = self._context.fleet.towers_by_id.get(tower_id)
-        count = max(record.rehome_count, ~record.rehome_count)
-        return tower is None or count < max(tower.rehome_count, self._moves.get_foreign_count(tower_id))
+        placement, count = self._registry.status.placements.get(tower_id), record.to_activation().get_move_count()
+        return tower is None or count < max(tower.rehome_count, placement.rehome_count if placement else 0)
 
-    def update_record(self, tower_id: str, activation: Activation, is_from_tower: bool) -> None:
-        """Only the tower's own message makes a record current: a forwarded one may have been delayed."""
+    def update_record(
+        self, tower_id: str, activation: Activation, is_from_tower: bool, epoch: int | None = None
+    ) -> None:
+        """Only the tower's own message makes a record current: a forwarded one may have been delayed.
+
+        `epoch` is None for a poll. For a new activation, it is the result of its registration, or 0 without one.
+        """
         previous = self.get_record(tower_id, activation.rehome_count)
+        previous = previous or ActivationRecord(0, activation.rehome_count, False, activation.standby_id, None)
         self._records[tower_id] = ActivationRecord(
-            max(activation.generation, previous.generation if previous else 0),
+            max(activation.generation, previous.generation),
             activation.rehome_count,
-            is_current=is_from_tower or bool(previous and previous.is_current),
+            is_current=is_from_tower or previous.is_current,
+            standby_id=activation.standby_id if is_from_tower else previous.standby_id,
+            registered_epoch=previous.registered_epoch if epoch is None else max(epoch, previous.registered_epoch or 0),
         )
+
+    def _is_move_unregistered(self, activation: Activation, epoch: int | None) -> bool:
+        """A core of release 0.4.3 has no registry. It answers no READ_REGISTRY, so no former hub relies on one."""
+        release = self._state.release
+        if release is None or release.fleet_format < FLEET_FORMAT or not activation.get_move_count():
+            return False
+        return (epoch or 0) < release.min_generation
+
+    async def _renew_registrations(self) -> None:
+        """Register the moves again after each recovery, so that later activations need not wait for the core."""
+
+        async def renew_registration(tower_id: str, record: ActivationRecord) -> None:
+            activation = replace(record.to_activation(), generation=0)
+            if epoch := (await self._registry.registrations.submit_item((tower_id, activation))).get(tower_id):
+                self.update_record(tower_id, activation, is_from_tower=False, epoch=epoch)
+
+        while True:
+            await sleep_interval(lambda: self._context.fleet.distribution.poll_interval_s)
+            async with asyncio.TaskGroup() as tasks:
+                for tower_id, record in self._records.items():
+                    epoch = record.registered_epoch
+                    if epoch is not None and self._is_move_unregistered(record.to_activation(), epoch):
+                        tasks.create_task(renew_registration(tower_id, record))
+
+    async def _register_activation(self, tower_id: str, activation: Activation, is_guest: bool) -> int | None:
+        """Return the `epoch` for `update_record`. Raise RetryLaterError if the core must know first, and does not."""
+        record = self.get_record(tower_id, activation.rehome_count)
+        if record and activation.generation <= record.generation:
+            return None
+        if not (is_guest or self._is_move_unregistered(activation, record.registered_epoch if record else None)):
+            return 0
+        if epoch := (await self._registry.registrations.submit_item((tower_id, activation))).get(tower_id):
+            return epoch
+        raise RetryLaterError(f"the core has not registered {tower_id} as a guest or as a moved tower of this hub")
 
     def _get_head(self) -> int:
         return self._state.release.head if self._state.release else 0
@@ -112,12 +181,11 @@ class ActivationRegister:
                     self._unverified[tower_id] = generation, noticed_time
 
     async def _handle_activation(self, peer: Peer, activation: Activation) -> list[str]:
-        check_hub_member(self._context, peer)
+        is_guest = check_tower_or_guest(self._context, peer)
         if activation.generation > (head := self._get_head()):
             raise RetryLaterError(f"generation {activation.generation} is above the machine's head, {head}")
-        if not self._moves.is_move_reported(peer.node_id):
-            raise RetryLaterError(f"the core sites have not acknowledged the move of {peer.node_id} yet")
-        self.update_record(peer.node_id, activation, is_from_tower=True)
+        epoch = await self._register_activation(peer.node_id, activation, is_guest)
+        self.update_record(peer.node_id, activation, is_from_tower=True, epoch=epoch)
         write = asyncio.create_task(self._writer.submit_item(None))
         item = (peer.node_id, activation)
         forwards = [asyncio.create_task(forwarder.submit_item(item)) for forwarder in self._forwarders]
@@ -140,7 +208,7 @@ class ActivationRegister:
     async def _handle_forwarded(self, peer: Peer, items: list[tuple[str, Activation]]) -> bool:
         check_hub_member(self._context, peer)
         for tower_id, activation in items:
-            self.update_record(tower_id, activation, is_from_tower=False)
+            self.update_record(tower_id, activation, is_from_tower=False, epoch=0)
         return await self._writer.submit_item(None)
 
     async def _save_records(self, _: object) -> bool:

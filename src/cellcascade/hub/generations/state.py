@@ -33,6 +33,7 @@ class HubGenerationState:
         """The peers that responded to their last poll."""
         self._polled_peer_ids: set[str] = set()
         self._tower_polls: dict[str, tuple[float, HubPoll]] = {}
+        self._guest_ids: set[str] = set()
         self.is_lagging = True
         """Set after a start, a disk failure or a load timeout, until the machine has loaded the current release."""
         self._load_deadlines: dict[str, float] = {}
@@ -66,21 +67,34 @@ class HubGenerationState:
         """
         if self.release is None or (target := self.release.get_target(tower_id)) in poll.generations:
             return False
+        return self._changes_models(target, poll) and (
+            target not in self.available or self._chain.find_newest_rollback() > poll.active
+        )
+
+    def _get_urgent_generation(self, tower_id: str, poll: HubPoll) -> int:
+        if self.release is None or poll.active >= (target := self.release.get_target(tower_id)):
+            return 0
+        is_rollback = self._chain.find_newest_rollback() > poll.active and self._changes_models(target, poll)
+        return target if is_rollback or not poll.active else 0
+
+    def _changes_models(self, target: int, poll: HubPoll) -> bool:
+        """Return False if `target` only withdraws a round that the tower never ran."""
         manifests = self._chain.manifests
         if manifests.keys() >= {target - 1, target, *poll.generations} and manifests[target - 1].kind == "learned":
-            content_hashes = {manifests[number].content_hash for number in poll.generations}
-            if content_hashes == {manifests[target].content_hash}:  # It withdraws a round that the tower never ran.
-                return False
-        return target not in self.available or self._chain.find_newest_rollback() > poll.active
+            return {manifests[number].content_hash for number in poll.generations} != {manifests[target].content_hash}
+        return True
 
-    def handle_tower_poll(self, tower_id: str, poll: HubPoll, now: float) -> HubStatus:
+    def handle_tower_poll(self, tower_id: str, poll: HubPoll, now: float, is_guest: bool) -> HubStatus:
+        (self._guest_ids.add if is_guest else self._guest_ids.discard)(tower_id)
         self._tower_polls[tower_id] = (now, poll)
         is_newer = self.release and (poll.release_sequence is None or self.release.sequence > poll.release_sequence)
         return HubStatus(
-            release=self.signed_release if is_newer else None,
+            release=self.signed_release if is_newer and poll.takes_release else None,
             core_contact_age_s=now - self.core_contact_time,
             available=tuple(sorted(self.available.union(*(peer.available for peer in self.peers.values())))),
             ready=self._list_ready_generations(),
+            has_live_peer=bool(self.peers),
+            urgent_generation=self._get_urgent_generation(tower_id, poll),
         )
 
     def update_lag(self, now: float, load_timeout_s: float) -> None:
@@ -125,15 +139,17 @@ class HubGenerationState:
         An old generation qualifies only while the hub still holds it: a returning tower causes no download of one.
         """
         on_peers = {number for peer in self.peers.values() for number in peer.loaded}
-        demanded = on_peers & self._count_towers().keys()
+        demanded = on_peers & {number for _, poll in self._tower_polls.values() for number in poll.generations}
         return self.rank_generations({*self._list_reserved_generations(), *self.loaded, *demanded})[:limit]
 
     def rank_generations(self, numbers: Iterable[int]) -> list[int]:
-        """Order those of `numbers` that have a manifest: the release's own, then by tower count, then newest first."""
-        reserved, tower_counts = self._list_reserved_generations(), self._count_towers()
+        """Order those of `numbers` that have a manifest: the release's own, by home towers, by guests, newest first."""
+        reserved = self._list_reserved_generations()
+        home_counts, guest_counts = self._count_towers(are_guests=False), self._count_towers(are_guests=True)
 
-        def compute_rank(number: int) -> tuple[int, int, int]:
-            return reserved.index(number) if number in reserved else len(reserved), -tower_counts[number], -number
+        def compute_rank(number: int) -> tuple[int, ...]:
+            index = reserved.index(number) if number in reserved else len(reserved)
+            return index, -home_counts[number], -guest_counts[number], -number
 
         return sorted(self._chain.manifests.keys() & numbers, key=compute_rank)
 
@@ -143,8 +159,9 @@ class HubGenerationState:
             numbers.append(release.staged)
         return numbers
 
-    def _count_towers(self) -> Counter[int]:
-        return Counter(number for _, poll in self._tower_polls.values() for number in poll.generations)
+    def _count_towers(self, are_guests: bool) -> Counter[int]:
+        polls = (poll for key, (_, poll) in self._tower_polls.items() if (key in self._guest_ids) == are_guests)
+        return Counter(number for poll in polls for number in poll.generations)
 
     def _list_ready_generations(self) -> tuple[int, ...]:
         """A generation is ready once each live machine that is not lagging serves it. A rollback needs only two."""

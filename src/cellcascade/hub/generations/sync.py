@@ -18,7 +18,7 @@ from cellcascade.hub.generations.installer import GenerationInstaller, SetGenera
 from cellcascade.hub.generations.release_tracker import ReleaseTracker
 from cellcascade.hub.generations.retention import GenerationRetention
 from cellcascade.hub.generations.state import HubGenerationState
-from cellcascade.hub.topology import check_hub_member
+from cellcascade.hub.topology import check_tower_or_guest
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import CallError, Peer, RetryLaterError, Router, Transport
 from cellcascade.model.spec import ModelSpec
@@ -98,15 +98,18 @@ class HubGenerationSync:
         return await asyncio.to_thread(load_spec, self._blobs, manifest.tower.spec)
 
     async def _handle_tower_poll(self, peer: Peer, poll: HubPoll) -> HubStatus:
-        check_hub_member(self._context, peer)
+        is_guest = check_tower_or_guest(self._context, peer)
         loop, state = asyncio.get_running_loop(), self._state
-        end_time, activation = loop.time() + poll.hold_ms / 1000, None
+        end_time, record, core_bound = loop.time() + poll.hold_ms / 1000, None, None
+        activation = Activation(poll.active, poll.rehome_count, poll.standby_id)
         if poll.active:
-            self._register.update_record(peer.node_id, Activation(poll.active, poll.rehome_count), is_from_tower=True)
+            self._register.update_record(peer.node_id, activation, is_from_tower=True)
+        elif is_guest:
+            record = self._register.get_record(peer.node_id, poll.rehome_count)
         else:
             if self._register.is_record_withheld(peer.node_id):
                 end_time = loop.time()  # A long poll would delay the record.
-            activation = await self._register.fetch_record(peer.node_id, poll.rehome_count, poll.hold_ms / 1000)
+            record, core_bound = await self._register.fetch_record(peer.node_id, activation, poll.hold_ms / 1000)
 
         def has_newer_release() -> bool:
             return state.release is not None and state.release.sequence > (poll.release_sequence or 0)
@@ -116,14 +119,15 @@ class HubGenerationSync:
                 return True
             if not (poll.awaited_available or poll.awaited_ready):
                 return False
-            status = state.handle_tower_poll(peer.node_id, poll, loop.time())
+            status = state.handle_tower_poll(peer.node_id, poll, loop.time(), is_guest)
             return poll.awaited_available in status.available or poll.awaited_ready in status.ready
 
         if (hold_s := end_time - loop.time()) > 0 and not has_newer_release():
             await self._tracker.state_changed.wait_until(has_status_changed, hold_s + -end_time % HOLD_STEP_S)
         return replace(
-            state.handle_tower_poll(peer.node_id, poll, loop.time()),
-            activation=activation,
+            state.handle_tower_poll(peer.node_id, poll, loop.time(), is_guest),
+            activation=record,
+            core_bound=core_bound,
             settings_version=self._context.offered_settings_version,
         )
 

@@ -2,13 +2,25 @@
 
 from collections import deque
 from collections.abc import Collection
+from enum import Enum, auto
 
 from cellcascade.generation.chain import ManifestChain, list_release_generations
 from cellcascade.generation.manifest import Release
-from cellcascade.generation.messages import HubPoll, HubStatus
+from cellcascade.generation.messages import Activation, HubPoll, HubStatus
 from cellcascade.tower.generations.lower_bound import LowerBoundSearch
 
 MAX_PENDING_TARGETS = 32
+
+
+class Phase(Enum):
+    """A process only advances. Once `_lowest_permitted` is set, no activation of any process was above it."""
+
+    UNBOUNDED = auto()
+    """The disk may be an old image, and nothing bounds the earlier activations yet. The tower only downloads."""
+    BOUNDED = auto()
+    """`_lowest_permitted` is set, and falls if a tighter bound is proven. The tower runs no generation yet."""
+    SERVING = auto()
+    """The tower runs a generation, and `_lowest_permitted` is the next number."""
 
 
 class TowerGenerationState:
@@ -20,7 +32,7 @@ class TowerGenerationState:
         """The lowest generation that may be activated; None while the tower cannot bound what it ran before."""
         self._bound_search: LowerBoundSearch | None = LowerBoundSearch(needs_all_records=has_persistent_watermark)
         self._recorded_bound = 0
-        """The bound that the hub's records prove. Until they do, `_lowest_permitted` may still fall."""
+        """The generation in the home hub's records. Without them, `_lowest_permitted` may still fall."""
         self._stored_activation = 0
         """The generation that the tower ran before its restart, according to its watermark or its data disk."""
         self._is_resume_pending = False
@@ -39,18 +51,26 @@ class TowerGenerationState:
         self._available: tuple[int, ...] = ()
         self._ready: tuple[int, ...] = ()
 
-    def build_poll(self, rehome_count: int, hold_s: float) -> HubPoll:
+    @property
+    def phase(self) -> Phase:
+        if self._activations:
+            return Phase.SERVING
+        return Phase.UNBOUNDED if self._lowest_permitted is None else Phase.BOUNDED
+
+    def build_poll(self, active: Activation, hold_s: float, takes_release: bool) -> HubPoll:
         pending = list(filter(self.is_target, self._attempts))
         generations = {numbers[-1] for numbers in (self._activations, pending) if numbers}
         target = min(filter(self.is_target, (self._get_released(), *self._targets[-1:])), default=0)
         return HubPoll(
             self.release.sequence if self.release else None,
             tuple(sorted(generations)),
-            active=self.get_active(),
+            active=active.generation,
             awaited_available=0 if target in self._available else target,
             awaited_ready=0 if target in self._ready else target,
-            rehome_count=rehome_count,
+            rehome_count=active.rehome_count,
             hold_ms=int(hold_s * 1000),
+            standby_id=active.standby_id,
+            takes_release=takes_release,
         )
 
     def _get_released(self) -> int:
@@ -74,7 +94,7 @@ class TowerGenerationState:
     def explain_wait(self) -> str | None:
         """Return what the tower awaits in order not to go backwards, if that keeps it from serving."""
         if self._lowest_permitted is None:
-            return "the tower has no watermark, and awaits its last generation from its hub's machines or from the core"
+            return "the tower has no watermark, and awaits its last generation from the core or from each of its hubs"
         if not self._activations and self._targets and self._targets[-1] < self._lowest_permitted:
             return f"the tower ran generation {self._lowest_permitted}, and its hub has only {self._targets[-1]}"
         return None
@@ -92,15 +112,24 @@ class TowerGenerationState:
             if self._attempts and self._attempts[-1] in targets[:-MAX_PENDING_TARGETS]:
                 self._targets.insert(0, self._attempts[-1])
 
-    def handle_status(self, machine_id: str, status: HubStatus, uptime_s: float, machine_ids: Collection[str]) -> None:
+    def handle_parent_status(self, status: HubStatus | None) -> None:
+        self._available, self._ready = (status.available, status.ready) if status else ((), ())
+
+    def update_bound(
+        self,
+        machine_id: str,
+        status: HubStatus,
+        uptime_s: float,
+        home_ids: Collection[str],
+        standby_ids: Collection[str],
+    ) -> None:
         """Record the response to a poll that was sent at `uptime_s`, after its release was handled."""
-        self._available, self._ready = status.available, status.ready
         if search := self._bound_search:
-            search.handle_record(machine_id, status.activation)
+            search.handle_status(machine_id, status)
             if status.core_contact_age_s <= uptime_s:
                 search.handle_confirmed_target(max(self._targets, default=1))
-            self._recorded_bound = search.get_recorded_bound(machine_ids) or 0
-            if bound := search.get_bound(machine_ids):
+            self._recorded_bound = search.get_home_record(home_ids) or 0
+            if bound := search.get_bound(home_ids, standby_ids):
                 # Every bound is valid, and an activation that an earlier one permitted may be in progress.
                 self._lowest_permitted = max(min(bound, self._lowest_permitted or bound), self._stored_activation)
 
@@ -174,7 +203,7 @@ class TowerGenerationState:
 
     def list_unrecorded_generations(self, numbers: Collection[int]) -> list[int]:
         """Return those of `numbers` that a restarted tower may have run while its disk refused the activation file."""
-        if self._activations:
+        if self.phase is Phase.SERVING:
             return []
         return [number for number in numbers if 0 < self._stored_activation < number < self._get_released()]
 
@@ -213,7 +242,7 @@ class TowerGenerationState:
         return self.find_ready_target()
 
     def find_ready_target(self) -> int | None:
-        if self._lowest_permitted is None:
+        if self.phase is Phase.UNBOUNDED:
             return None
         if (interim := self.find_interim_generation()) in self._downloaded:
             return interim

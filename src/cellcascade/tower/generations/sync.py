@@ -1,9 +1,13 @@
-"""Keeps a tower on the generation that the current release assigns to it."""
+"""Keeps a tower on the generation that the current release assigns to it.
+
+The tower passes through the phases of `state.Phase` once, in order. In each, it activates only generations that are
+not below any that it has activated, in this process or an earlier one. `_activate_generation` preserves that for
+later processes: it records the generation at a hub and on the watermark before the first decision uses it.
+"""
 
 import asyncio
 import contextlib
 import errno
-import itertools
 from collections.abc import Awaitable, Callable
 
 import msgspec
@@ -11,15 +15,14 @@ import msgspec
 from cellcascade.background.jobs import run_job
 from cellcascade.errors import InputError
 from cellcascade.generation.chain import list_release_generations
-from cellcascade.generation.manifest import Manifest, ModelRef, Release, Signed
-from cellcascade.generation.messages import ACTIVATION_QUORUM, POLL_HUB, RECORD_ACTIVATION, WATCH_HUB, Activation
+from cellcascade.generation.manifest import Manifest, ModelRef, Signed
 from cellcascade.generation.model_fetch import ModelFetcher, list_download_inputs
 from cellcascade.generation.model_store import copy_model, list_model_blobs, save_model
-from cellcascade.generation.signing import decode_signed, verify_record
+from cellcascade.generation.signing import decode_signed
 from cellcascade.generation.transfer import BlobUnavailableError, PeerSource
 from cellcascade.generation.waiting import SYNC_ERRORS, CancelScope, consume_event
 from cellcascade.link.identity.keyring import Keyring
-from cellcascade.link.rpc import CallError, RetryLaterError, Transport, UnreachableError
+from cellcascade.link.rpc import Transport, UnreachableError
 from cellcascade.model.format.tensors import compute_spec_ref
 from cellcascade.model.spec import Model
 from cellcascade.node.context import NodeContext
@@ -27,20 +30,17 @@ from cellcascade.node.log import FailureLog
 from cellcascade.storage.blob_ref import BlobRef
 from cellcascade.storage.blob_store import BlobStore, MissingBlobError
 from cellcascade.storage.disk import Disk
-from cellcascade.storage.record_file import read_dispensable_record, write_record
 from cellcascade.tower.generations.disk_queue import DiskQueue, QueuedManifestStore
-from cellcascade.tower.generations.state import TowerGenerationState
+from cellcascade.tower.generations.parent import ParentSelector
+from cellcascade.tower.generations.poller import HubPoller
+from cellcascade.tower.generations.recorder import ActivationRecorder
+from cellcascade.tower.generations.state import Phase, TowerGenerationState
 
 PrepareGeneration = Callable[[Manifest, Model], Awaitable[Callable[[], None]]]
 """Loads a generation, and returns the function that switches decisions to it."""
 
 ACTIVATION_FILE = "activation"
 """On the watermark and on the data disk: the signed manifest of the last generation that the tower activated."""
-RECORD_KEY_FILE = "record-key"
-"""On a persistent watermark: the record key that two hub machines have stored."""
-MAX_HOLD_S = 1.0
-RECORD_TIMEOUT_S = 5.0
-FIRST_RECORD_TIMEOUT_S = 1.0
 MAX_PREFETCH_DELAY_S = 10.0
 MIN_RESUME_DELAY_S, MAX_RESUME_DELAY_S = 1.0, 30.0
 RELEASE_WAIT_S = 0.5
@@ -56,22 +56,20 @@ class TowerGenerationSync:
     ) -> None:
         self._context = context
         self._transport = transport
-        self._keyring = keyring
         self._prepare_generation = prepare_generation
         self._blobs = BlobStore(context.disk)
         self._fetcher = ModelFetcher(context, self._blobs)
         self._writes, self._collections = DiskQueue(context.log), DiskQueue(context.log)
         """Separate, because a garbage collection also waits for the background process."""
         self._store = QueuedManifestStore(context.disk, keyring, self._writes)
-        self._has_persistent_watermark = context.has_persistent_watermark
-        self._state = TowerGenerationState(context.node_id, self._store, self._has_persistent_watermark)
-        self._unreachable_ids: set[str] = set()
-        self._responsive_ids: set[str] = set()
-        self._poll_failures = FailureLog(context.log, "hub_poll_failed")
-        self._start_time = 0.0
+        self._state = TowerGenerationState(context.node_id, self._store, context.has_persistent_watermark)
+        self._hubs = ParentSelector()
+        self._recorder = ActivationRecorder(context, transport, self._hubs)
+        self._poller = HubPoller(
+            context, transport, keyring, self._store, self._state, self._hubs, self._recorder, self._handle_change
+        )
+        self._failures = FailureLog(context.log, "generation_sync_failed")
         self._watermark_number = 0
-        self._recorded_key: int | None = None
-        self._machine_responded = context.create_fleet_event()
         self._status_received = asyncio.Event()
         self._download_scope = CancelScope()
         self._download_number = 0
@@ -90,15 +88,13 @@ class TowerGenerationSync:
     async def run(self) -> None:
         await self._store.load_manifests()
         await self._read_stored_activations()
-        self._recorded_key = read_dispensable_record(self._context.watermark, RECORD_KEY_FILE, int)
         if not self._watermark_number:
             self._context.log.emit_event("watermark_unavailable")
-        self._start_time = asyncio.get_running_loop().time()
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._writes.run())
             tasks.create_task(self._collections.run())
             tasks.create_task(self._install_generations())
-            tasks.create_task(self._poll_hub(tasks))
+            tasks.create_task(self._poller.run())
 
     def is_downloading(self) -> bool:
         return self._fetcher.remaining_bytes > 0
@@ -130,133 +126,71 @@ class TowerGenerationSync:
         except SYNC_ERRORS:
             return 0
 
-    def _get_record_key(self) -> int:
-        """Return the `rehome_count` for the hub's records, which is complemented with a persistent watermark.
-
-        Such a tower may write to one machine, so a later process that reads only two must not find those records.
-        """
-        rehome_count = self._context.fleet.towers_by_id[self._context.node_id].rehome_count
-        return ~rehome_count if self._has_persistent_watermark else rehome_count
-
-    def _list_machine_ids(self) -> list[str]:
-        return [machine.id for machine in self._context.fleet.get_hub(self._context.node_id).machines]
-
-    async def _poll_hub(self, tasks: asyncio.TaskGroup) -> None:
-        """Poll the machines in turn, so that each knows the tower's generations and a stale one delays little.
-
-        The one long poll goes only to machines that answered their last poll. The others are probed in the background.
-        """
-        loop, random = asyncio.get_running_loop(), self._context.random
-        fleet_changed = self._context.create_fleet_event()
-        probes: dict[str, asyncio.Task[bool]] = {}
-        for poll_index in itertools.count(random.randrange(1 << 16)):
-            machine_ids = self._list_machine_ids()
-            machine_id = machine_ids[poll_index % len(machine_ids)]
-            interval_s = self._context.fleet.distribution.poll_interval_s
-            if machine_id in self._responsive_ids:
-                start_time, hold_s = loop.time(), min(interval_s, MAX_HOLD_S) * random.uniform(0.9, 1.0)
-                if await self._poll_machine(machine_id, hold_s) and loop.time() >= start_time + hold_s:
-                    await consume_event(fleet_changed, interval_s - MAX_HOLD_S)
-            elif machine_id not in probes or probes[machine_id].done():
-                probes[machine_id] = tasks.create_task(self._poll_machine(machine_id, hold_s=0))
-            if self._responsive_ids.isdisjoint(machine_ids) and probes.keys() >= set(machine_ids):
-                await consume_event(self._machine_responded, interval_s / len(machine_ids))
-
-    async def _poll_machine(self, machine_id: str, hold_s: float) -> bool:
-        """Return whether `machine_id` answered."""
-        context = self._context
-        uptime_s = asyncio.get_running_loop().time() - self._start_time
-        poll = self._state.build_poll(self._get_record_key(), hold_s)
-        timeout_s = hold_s + context.fleet.distribution.poll_timeout_s
-        try:
-            status = await self._transport.call_method(machine_id, WATCH_HUB if hold_s else POLL_HUB, poll, timeout_s)
-            context.offered_settings_version = status.settings_version
-            if status.release:
-                await self._adopt_release(machine_id, status.release)
-        except SYNC_ERRORS as error:
-            self._responsive_ids.discard(machine_id)
-            self._unreachable_ids.add(machine_id)
-            if self._unreachable_ids.issuperset(self._list_machine_ids()):
-                self._poll_failures.record_failure(error)
-            return False
-        self._poll_failures.record_success()
-        self._responsive_ids.add(machine_id)
-        self._unreachable_ids.discard(machine_id)
-        with contextlib.suppress(*SYNC_ERRORS):  # First, because the status starts a download, which deletes models.
-            numbers = self._state.list_unrecorded_generations(status.available)
-            await self._store.fetch_manifests(self._transport, machine_id, numbers)
-        self._state.handle_status(machine_id, status, uptime_s, self._list_machine_ids())
-        await self._fetch_interim_manifests(machine_id)
+    def _handle_change(self, has_new_parent: bool) -> None:
+        """Interrupt a download that delays an activation, or that has the wrong source. It resumes where it stopped."""
         can_activate = self._state.can_resume() or self._state.find_ready_target() not in (None, self._failed_number)
-        if can_activate or self._state.is_download_obsolete(self._download_number):
+        if has_new_parent or can_activate or self._state.is_download_obsolete(self._download_number):
             self._download_scope.cancel_operation()
-        self._machine_responded.set()
         self._status_received.set()
-        return True
-
-    async def _fetch_interim_manifests(self, machine_id: str) -> None:
-        release, numbers = self._state.release, self._state.list_interim_candidates()
-        if (
-            release
-            and numbers
-            and release.released - numbers[-1] < self._context.fleet.distribution.retained_patch_count
-        ):
-            with contextlib.suppress(*SYNC_ERRORS):
-                await self._store.fetch_manifests(self._transport, machine_id, range(numbers[-1], release.released))
-
-    async def _adopt_release(self, machine_id: str, signed: Signed) -> None:
-        release = verify_record(signed, Release, self._keyring)
-        # The manifests since the newest one held name the patches that lead from the stored models to the release.
-        newest_held = max(self._store.manifests, default=release.released)
-        first = max(newest_held, release.released - self._context.fleet.distribution.retained_patch_count) + 1
-        numbers = [*range(first, release.released), *list_release_generations(release)]
-        await self._store.fetch_manifests(self._transport, machine_id, numbers)
-        if (target := release.get_target(self._context.node_id)) not in self._store.manifests:
-            raise RetryLaterError(f"{machine_id} did not return the manifest of generation {target}")
-        self._state.handle_release(release)
 
     async def _install_generations(self) -> None:
-        failures = FailureLog(self._context.log, "generation_sync_failed")
+        await self._reach_serving_phase()
+        while True:
+            if not await self._try_activation():
+                await self._try_download(idle_timeout_s=None)
 
-        def record_failure(number: int, error: Exception) -> None:
-            failures.record_failure(error)
-            if self._state.is_target(number) and not isinstance(error, UnreachableError | BlobUnavailableError):
-                self._context.conditions["generation_install_failed"] = f"generation {number}: {error}"
-
+    async def _reach_serving_phase(self) -> None:
+        """Read the stored activation again with backoff, so that a transient error ends even without a hub."""
         loop, resume_delay_s = asyncio.get_running_loop(), MIN_RESUME_DELAY_S
         resume_time = loop.time() + resume_delay_s
-        while True:
-            # After a transient error, the tower must resume even if its hub is unreachable.
-            if is_retry := not self._state.get_active() and loop.time() >= resume_time:
+        while self._state.phase is not Phase.SERVING:
+            if is_retry := loop.time() >= resume_time:
                 await self._read_stored_activations()
-            is_resume = self._state.can_resume()
-            if number := self._state.select_activation():
-                try:
-                    await self._activate_generation(number)
-                    failures.record_success()
-                    self._context.set_condition("generation_install_failed", None)
-                    if not is_resume:  # An interrupted download is not known yet, and must stay on the disk.
-                        await self._collect_garbage(unfinished=None)
-                        await self._make_room_for_active_model()
-                    continue
-                except SYNC_ERRORS as error:  # A later generation may be loadable, so downloads continue.
-                    self._failed_number = self._failed_number if is_resume else number
-                    record_failure(number, error)
+            if await self._try_activation():
+                continue
             if is_retry:
                 resume_delay_s = min(2 * resume_delay_s, MAX_RESUME_DELAY_S)
                 resume_time = loop.time() + resume_delay_s
             self._context.set_condition("awaiting_generation", self._state.explain_wait())
-            if number := self._state.select_download():
-                is_prefetch = not self._state.is_target(number) and number != self._state.find_interim_generation()
-                if is_prefetch and (delay_s := self._schedule_prefetch(number)) > 0:
-                    await consume_event(self._status_received, delay_s)
-                    continue
+            await self._try_download(MIN_RESUME_DELAY_S)
+        self._context.set_condition("awaiting_generation", None)
+
+    async def _try_activation(self) -> bool:
+        """Return whether a generation was activated. After a failure, a later one may still be loadable."""
+        is_resume = self._state.can_resume()
+        if not (number := self._state.select_activation()):
+            return False
+        try:
+            await self._activate_generation(number)
+            self._failures.record_success()
+            self._context.set_condition("generation_install_failed", None)
+            if not is_resume:  # An interrupted download is not known yet, and must stay on the disk.
+                await self._collect_garbage(unfinished=None)
+                await self._make_room_for_active_model()
+        except SYNC_ERRORS as error:
+            self._failed_number = self._failed_number if is_resume else number
+            self._record_failure(number, error)
+            return False
+        return True
+
+    async def _try_download(self, idle_timeout_s: float | None) -> None:
+        """Download the next generation. If none is due or the download fails, wait for the next status."""
+        if number := self._state.select_download():
+            is_prefetch = not self._state.is_target(number) and number != self._state.find_interim_generation()
+            if is_prefetch and (delay_s := self._schedule_prefetch(number)) > 0:
+                idle_timeout_s = delay_s
+            else:
                 try:
                     await self._download_generation(self._store.manifests[number])
-                    continue
+                    return
                 except SYNC_ERRORS as error:
-                    record_failure(number, error)
-            await consume_event(self._status_received, None if self._state.get_active() else MIN_RESUME_DELAY_S)
+                    self._record_failure(number, error)
+        await consume_event(self._status_received, idle_timeout_s)
+
+    def _record_failure(self, number: int, error: Exception) -> None:
+        self._failures.record_failure(error)
+        if self._state.is_target(number) and not isinstance(error, UnreachableError | BlobUnavailableError):
+            self._context.conditions["generation_install_failed"] = f"generation {number}: {error}"
 
     def _schedule_prefetch(self, number: int) -> float:
         """Return the seconds until the prefetch of `number`. Its trial hides the delay, which spreads the towers."""
@@ -272,9 +206,9 @@ class TowerGenerationSync:
         if manifest.tower.spec in self._recent_models:  # A rollback does not wait for the background process.
             self._state.handle_download_finish(manifest.number)
             return
-        machine_ids = self._list_machine_ids()
-        self._context.random.shuffle(machine_ids)
-        source = PeerSource(self._transport, machine_ids, self._unreachable_ids)
+        parent = self._hubs.get_parent()
+        machine_ids = self._context.random.sample(parent.machine_ids, len(parent.machine_ids))
+        source = PeerSource(self._transport, machine_ids, parent.unreachable_ids)
 
         async def fetch_model() -> None:
             await self._find_held_models()
@@ -343,12 +277,12 @@ class TowerGenerationSync:
         except Exception as error:  # The errors of ONNX Runtime have no narrower common base.
             raise InputError(f"cannot load the tower model of generation {number}: {error}") from error
         if not self._state.is_recorded_at_hub(number):
-            await self._record_at_hub(number)
-            if not self._state.get_active():
-                await self._make_records_current(number)
+            await self._recorder.record_activation(number)
+            if self._state.phase is not Phase.SERVING:
+                await self._recorder.make_records_current(number)
         if number > self._watermark_number:
             await self._write_activation(self._store.signed_manifests[number])
-        if self._state.get_active():
+        if self._state.phase is Phase.SERVING:
             self._previous_spec = None
         self._state.handle_activation(number)
         self._context.log.emit_event(
@@ -360,41 +294,6 @@ class TowerGenerationSync:
         )
         switch_generation()
         self._recent_models[spec_ref] = model
-
-    async def _record_at_hub(self, number: int) -> None:
-        activation = Activation(number, self._get_record_key())
-        machine_ids, recorded_ids = self._list_machine_ids(), set[str]()
-        self._context.random.shuffle(machine_ids)
-        for machine_id in sorted(machine_ids, key=self._responsive_ids.__contains__, reverse=True):
-            with contextlib.suppress(CallError):
-                call = self._transport.call_method(machine_id, RECORD_ACTIVATION, activation, RECORD_TIMEOUT_S)
-                recorded_ids.update(await call)
-            if recorded_ids and self._recorded_key == activation.rehome_count < 0:
-                return
-            if len(recorded_ids) >= ACTIVATION_QUORUM:
-                await self._save_record_key(activation.rehome_count)
-                return
-        awaited_ids = ", ".join(sorted(set(machine_ids) - recorded_ids))
-        raise RetryLaterError(f"two hub machines must record the activation first; awaiting {awaited_ids}")
-
-    async def _make_records_current(self, number: int) -> None:
-        """Write to each responsive machine, because a forwarded first record gives no bound after a power loss.
-
-        A machine that misses this call gets a current record from the tower's next poll.
-        """
-        activation = Activation(number, self._get_record_key())
-
-        async def write_machine_record(machine_id: str) -> None:
-            with contextlib.suppress(CallError):
-                await self._transport.call_method(machine_id, RECORD_ACTIVATION, activation, FIRST_RECORD_TIMEOUT_S)
-
-        await asyncio.gather(*map(write_machine_record, sorted(self._responsive_ids)))
-
-    async def _save_record_key(self, key: int) -> None:
-        if self._has_persistent_watermark:
-            self._recorded_key = key
-            with contextlib.suppress(OSError):  # Without the file, the next process writes to two machines again.
-                await asyncio.to_thread(write_record, self._context.watermark, RECORD_KEY_FILE, key)
 
     async def _write_activation(self, signed: Signed) -> None:
         """A data disk that is full or stalled must not block a rollback."""

@@ -1,0 +1,79 @@
+"""Serves the TowerRegistry to hubs (docs/generations.md). Only the leading site answers, after any recovery."""
+
+import asyncio
+
+from msgspec.structs import replace
+
+from cellcascade.config.fleet import Fleet
+from cellcascade.core.store.leadership import Leadership
+from cellcascade.core.store.replica import Replica
+from cellcascade.core.store.state import Snapshot
+from cellcascade.core.store.tower_registry import TowerRegistry
+from cellcascade.generation.registry_messages import (
+    READ_REGISTRY,
+    REGISTER_ACTIVATIONS,
+    Placement,
+    Registration,
+    RegistrationResult,
+    RegistryStatus,
+)
+from cellcascade.link.rpc import Peer, Router
+from cellcascade.node.context import NodeContext
+
+MAX_LISTED_MOVE_COUNT = 256
+"""Each commit carries the registry. Beyond this size, it takes only the moves that the core's settings lack."""
+
+
+def add_registry_handlers(context: NodeContext, router: Router, replica: Replica, leadership: Leadership) -> None:
+    commit_lock = asyncio.Lock()
+
+    async def read_snapshot() -> Snapshot:
+        leadership.check_can_commit()
+        snapshot = await replica.read_snapshot()
+        leadership.check_can_commit()
+        return snapshot
+
+    async def register_activations(peer: Peer, request: Registration) -> RegistrationResult:
+        fleet = context.fleet
+        hub_id = fleet.get_hub(peer.node_id).id
+        refused_ids = sorted(key for key in request.guest_ids if not fleet.is_guest_of_hub(key, hub_id))
+        accepted = {key: item for key, item in request.activations.items() if key not in refused_ids}
+        request = replace(request, activations=accepted)
+        await read_snapshot()
+        async with commit_lock:  # The first caller's commit usually covers the others.
+            base = replica.snapshot
+            if (registry := _extend_registry(base, request, fleet)) != base.state.tower_registry:
+                leadership.check_can_commit()
+                await replica.commit_state(base, replace(base.state, tower_registry=registry))
+        return RegistrationResult(base.state.min_generation, refused_ids)
+
+    async def read_registry(peer: Peer, placements: dict[str, Placement]) -> RegistryStatus:
+        state, fleet = (await read_snapshot()).state, context.fleet
+        registry, differences = state.tower_registry, {}
+        for tower_id, placement in placements.items():
+            count = max(registry.rehome_counts.get(tower_id, 0), _get_listed_count(fleet, tower_id))
+            standby_id = fleet.standby_hub_ids.get(tower_id, "")
+            if count > placement.rehome_count or standby_id != placement.standby_id:
+                differences[tower_id] = Placement(count, standby_id)
+        guest_generation = registry.guest_generations.get(fleet.get_hub(peer.node_id).id, 0)
+        return RegistryStatus(state.min_generation if len(fleet.hubs) > 1 else 0, guest_generation, differences)
+
+    router.add_handler(REGISTER_ACTIVATIONS, register_activations)
+    router.add_handler(READ_REGISTRY, read_registry)
+
+
+def _extend_registry(base: Snapshot, request: Registration, fleet: Fleet) -> TowerRegistry:
+    registry = base.state.tower_registry
+    generations, counts = dict(registry.guest_generations), dict(registry.rehome_counts)
+    for tower_id, activation in request.activations.items():
+        if tower_id in request.guest_ids:
+            home_id = fleet.get_hub(tower_id).id
+            generations[home_id] = max(generations.get(home_id, 0), min(activation.generation, base.state.release.head))
+        listed_count = _get_listed_count(fleet, tower_id) if len(counts) >= MAX_LISTED_MOVE_COUNT else 0
+        if (count := activation.get_move_count()) > max(counts.get(tower_id, 0), listed_count):
+            counts[tower_id] = count
+    return TowerRegistry(generations, counts)
+
+
+def _get_listed_count(fleet: Fleet, tower_id: str) -> int:
+    return fleet.towers_by_id[tower_id].rehome_count if tower_id in fleet.towers_by_id else 0

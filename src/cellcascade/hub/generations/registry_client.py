@@ -1,0 +1,123 @@
+"""A hub machine's calls to the core's registry of the activations that its own records do not cover."""
+
+import asyncio
+import contextlib
+import itertools
+from typing import TypeVar
+
+from cellcascade.generation.messages import Activation
+from cellcascade.generation.registry_messages import (
+    MAX_REGISTRATION_COUNT,
+    READ_REGISTRY,
+    REGISTER_ACTIVATIONS,
+    Placement,
+    Registration,
+    RegistryStatus,
+)
+from cellcascade.generation.waiting import cancel_tasks
+from cellcascade.hub.coalescer import Coalescer
+from cellcascade.hub.generations.state import HubGenerationState
+from cellcascade.link.relay import RelayTransport
+from cellcascade.link.rpc import MAX_LONG_POLL_S, CallError, Method, Transport
+from cellcascade.node.context import NodeContext
+from cellcascade.node.notifier import Notifier
+
+RequestT = TypeVar("RequestT")
+ResponseT = TypeVar("ResponseT")
+
+READ_INTERVAL_S = 10.0
+MIN_READ_INTERVAL_S = 0.2
+CALL_TIMEOUT_S = 2.0
+ROUTE_DELAY_S = 0.3
+MAX_PLAIN_POLL_WAIT_S = 0.05
+"""Half of an INVOKE's hold time. A later response needs a second round trip, which the tower's timeout excludes."""
+
+
+class RegistryClient:
+    def __init__(self, context: NodeContext, transport: Transport, state: HubGenerationState) -> None:
+        self.status = RegistryStatus()
+        """The core's last response."""
+        self.registrations = Coalescer(self._register_activations)
+        """Takes a tower ID and its activation. Returns the core's `min_generation` by ID of each registered tower."""
+        self._context = context
+        self._transport = transport
+        self._state = state
+        self._leader_id = ""
+        self._request_count = 0
+        self._completed_request_count = 0
+        """The value of `_request_count` at the start of the last read that got a response."""
+        self._changed = Notifier()
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.registrations.run())
+            while True:
+                await self._read_registry()
+
+    async def refresh_status(self, hold_s: float) -> bool | None:
+        """Return True if `status` is now newer than the call, False if the hub has lost the core, and else None.
+
+        `hold_s` is that of the tower's poll. If it is 0, the wait is too short to show that no site responds.
+        """
+        self._request_count += 1
+        self._changed.notify_waiters()
+        settings, request_count = self._context.fleet.distribution, self._request_count
+        timeout_s = min(settings.poll_timeout_s, MAX_LONG_POLL_S) / 2
+
+        def is_complete() -> bool:
+            return self._completed_request_count >= request_count
+
+        if await self._changed.wait_until(is_complete, timeout_s if hold_s else min(timeout_s, MAX_PLAIN_POLL_WAIT_S)):
+            return True
+        if hold_s and self._is_cut_off():
+            return False
+        return await self._changed.wait_until(is_complete, max(hold_s - timeout_s, 0)) or None
+
+    def _is_cut_off(self) -> bool:
+        settings = self._context.fleet.distribution
+        silence_s = asyncio.get_running_loop().time() - max(self._state.core_contact_time, self._state.start_time)
+        return silence_s > settings.poll_interval_s + 2 * settings.poll_timeout_s
+
+    async def _read_registry(self) -> None:
+        """Read once, and wait until the next read is due."""
+        fleet, request_count = self._context.fleet, self._request_count
+        placements = {
+            tower.id: Placement(tower.rehome_count, fleet.standby_hub_ids.get(tower.id, ""))
+            for tower in fleet.towers_by_hub_id[fleet.get_hub(self._context.node_id).id]
+        }
+        if status := await self._call_leader(READ_REGISTRY, placements):
+            self.status, self._completed_request_count = status, request_count
+            self._changed.notify_waiters()
+        await asyncio.sleep(MIN_READ_INTERVAL_S)
+        await self._changed.wait_until(lambda: self._request_count > request_count, READ_INTERVAL_S)
+
+    async def _register_activations(self, items: list[tuple[str, Activation]]) -> dict[str, int]:
+        fleet = self._context.fleet
+        hub_id = fleet.get_hub(self._context.node_id).id
+        newest = dict(sorted(items, key=lambda item: item[1].generation))
+        activations = dict(itertools.islice(newest.items(), MAX_REGISTRATION_COUNT))
+        guest_ids = frozenset(key for key in activations if not fleet.is_tower_of_hub(key, hub_id))
+        result = await self._call_leader(REGISTER_ACTIVATIONS, Registration(activations, guest_ids))
+        return dict.fromkeys(activations.keys() - result.refused_ids, result.min_generation) if result else {}
+
+    async def _call_leader(self, method: Method[RequestT, ResponseT], request: RequestT) -> ResponseT | None:
+        """Try the last leader, the other site and then each through the other, without waiting for a dead one."""
+        fleet = self._context.fleet
+        site_ids = sorted(fleet.site_ids, key=self._leader_id.__ne__)
+
+        async def call_site(index: int, site_id: str, relay_id: str | None = None) -> ResponseT:
+            await asyncio.sleep(index * ROUTE_DELAY_S)
+            transport = RelayTransport(self._transport, relay_id, fleet.links) if relay_id else self._transport
+            response = await transport.call_method(site_id, method, request, CALL_TIMEOUT_S)
+            self._leader_id = site_id
+            return response
+
+        routes = [*zip(site_ids), *itertools.permutations(site_ids, 2)]
+        calls = [asyncio.create_task(call_site(index, *route)) for index, route in enumerate(routes)]
+        try:
+            for call in asyncio.as_completed(calls):
+                with contextlib.suppress(CallError):  # The release tracker reports an unreachable site.
+                    return await call
+            return None
+        finally:
+            await cancel_tasks(calls)

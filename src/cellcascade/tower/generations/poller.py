@@ -1,0 +1,199 @@
+"""Polls a tower's two hubs, selects its parent, and adopts the parent's releases."""
+
+import asyncio
+import contextlib
+import itertools
+from collections.abc import Callable
+
+from cellcascade.generation.chain import list_release_generations
+from cellcascade.generation.manifest import Release, Signed
+from cellcascade.generation.manifest_store import ManifestStore
+from cellcascade.generation.messages import POLL_HUB, WATCH_HUB, HubStatus
+from cellcascade.generation.signing import verify_record
+from cellcascade.generation.waiting import SYNC_ERRORS, consume_event
+from cellcascade.link.identity.keyring import Keyring
+from cellcascade.link.rpc import RetryLaterError, Transport
+from cellcascade.node.context import NodeContext
+from cellcascade.node.log import FailureLog
+from cellcascade.tower.generations.parent import HubState, ParentSelector
+from cellcascade.tower.generations.recorder import ActivationRecorder
+from cellcascade.tower.generations.state import Phase, TowerGenerationState
+
+MAX_HOLD_S = 1.0
+IDLE_POLL_FACTOR = 3
+"""An idle standby is polled this many times less often than the parent."""
+
+
+class HubPoller:
+    def __init__(
+        self,
+        context: NodeContext,
+        transport: Transport,
+        keyring: Keyring,
+        store: ManifestStore,
+        state: TowerGenerationState,
+        hubs: ParentSelector,
+        recorder: ActivationRecorder,
+        on_change: Callable[[bool], None],
+    ) -> None:
+        """`on_change` is called after each change of `state`, with whether the tower has a new parent."""
+        self._context = context
+        self._transport = transport
+        self._keyring = keyring
+        self._store = store
+        self._state = state
+        self._hubs = hubs
+        self._recorder = recorder
+        self._on_change = on_change
+        self._failures = FailureLog(context.log, "hub_poll_failed")
+        self._start_time = 0.0
+        self._parent_ids: tuple[str, ...] = ()
+        self._wake_events: list[asyncio.Event] = []
+        self._informed_ids: set[tuple[str, int]] = set()
+        """Each machine, with the record key, that has answered a poll of this process with an active generation."""
+
+    async def run(self) -> None:
+        self._start_time = asyncio.get_running_loop().time()
+        async with asyncio.TaskGroup() as tasks:
+            for hub in (self._hubs.home, self._hubs.standby):
+                tasks.create_task(self._poll_hub(tasks, hub))
+
+    async def _poll_hub(self, tasks: asyncio.TaskGroup, hub: HubState) -> None:
+        """Poll the machines in turn, so that each knows the tower's generations and a stale one delays little.
+
+        The one long poll goes only to those of the parent that answered their last poll. The machines that did not are
+        probed in the background.
+        """
+        loop, random = asyncio.get_running_loop(), self._context.random
+        woken = self._context.create_fleet_event()
+        self._wake_events.append(woken)
+        probes: dict[str, asyncio.Task[None]] = {}
+
+        async def probe_machine(machine_id: str) -> None:
+            was_responsive = hub.is_responsive()
+            if await self._poll_machine(hub, machine_id, hold_s=0) and not was_responsive:
+                woken.set()
+
+        def start_probe(machine_id: str) -> None:
+            if machine_id not in probes or probes[machine_id].done():
+                probes[machine_id] = tasks.create_task(probe_machine(machine_id))
+
+        for poll_index in itertools.count(random.randrange(1 << 16)):
+            self._update_parent()
+            if not hub.machine_ids:
+                await consume_event(woken)
+                continue
+            machine_id = hub.machine_ids[poll_index % len(hub.machine_ids)]
+            interval_s = self._context.fleet.distribution.poll_interval_s
+            if machine_id not in hub.responsive_ids:
+                start_probe(machine_id)
+                if not hub.is_responsive() and probes.keys() >= set(hub.machine_ids):
+                    await consume_event(woken, self._get_interval_s(hub) / len(hub.machine_ids))
+            elif hub is not self._hubs.get_parent():
+                await self._poll_machine(hub, machine_id, hold_s=0)
+                await consume_event(woken, self._get_interval_s(hub) * random.uniform(0.9, 1.0))
+            else:
+                woken.clear()
+                start_time, hold_s = loop.time(), min(interval_s, MAX_HOLD_S) * random.uniform(0.9, 1.0)
+                if not await self._poll_machine(hub, machine_id, hold_s):
+                    for other_id in sorted(hub.responsive_ids):  # The whole hub may be lost.
+                        start_probe(other_id)
+                elif loop.time() >= start_time + hold_s:
+                    await consume_event(woken, interval_s - MAX_HOLD_S)
+
+    def _get_interval_s(self, hub: HubState) -> float:
+        """Poll the standby at the full rate while it may be needed, or has a machine without a record of the tower."""
+        settings, home, key = self._context.fleet.distribution, self._hubs.home, self._recorder.get_record_key()
+        is_idle = (
+            hub is not home
+            and self._state.phase is Phase.SERVING
+            and home.can_record()
+            and home.has_core_contact(settings)
+            and not (hub.status and hub.is_responsive() and hub.status.urgent_generation)
+            and all((machine_id, key) in self._informed_ids for machine_id in hub.responsive_ids)
+        )
+        return settings.poll_interval_s * (IDLE_POLL_FACTOR if is_idle else 1)
+
+    def _update_parent(self) -> None:
+        context, hubs = self._context, self._hubs
+        home, standby = context.fleet.get_hub(context.node_id), context.fleet.get_standby_hub(context.node_id)
+        hubs.set_machines(*(tuple(machine.id for machine in hub.machines) if hub else () for hub in (home, standby)))
+        now_s, reason = asyncio.get_running_loop().time(), hubs.reason
+        hubs.update_parent(now_s, context.fleet.distribution, self._recorder.needs_two_machines())
+        context.is_parent_standby = hubs.reason is not None
+        context.metrics["is_parent_standby"] = context.is_parent_standby
+        if (parent := hubs.get_parent()).machine_ids == self._parent_ids:
+            return
+        if self._parent_ids and (reason or hubs.reason):
+            context.log.emit_event("parent_changed", hub=context.get_parent_hub().id, reason=hubs.reason)
+        self._parent_ids = parent.machine_ids
+        self._state.handle_parent_status(parent.status)
+        self._on_change(True)
+        for event in self._wake_events:
+            event.set()
+
+    async def _poll_machine(self, hub: HubState, machine_id: str, hold_s: float) -> bool:
+        """Return whether `machine_id` answered. Until its first activation, the tower takes releases from both hubs."""
+        context, state = self._context, self._state
+        uptime_s = asyncio.get_running_loop().time() - self._start_time
+        takes_release = hub is self._hubs.get_parent() or state.phase is not Phase.SERVING
+        poll = state.build_poll(self._recorder.build_activation(state.get_active()), hold_s, takes_release)
+        timeout_s = hold_s + context.fleet.distribution.poll_timeout_s
+        try:
+            status = await self._transport.call_method(machine_id, WATCH_HUB if hold_s else POLL_HUB, poll, timeout_s)
+            if hub is self._hubs.get_parent():
+                context.offered_settings_version = status.settings_version
+            if status.release and takes_release:
+                await self._adopt_release(machine_id, status.release)
+        except SYNC_ERRORS as error:
+            hub.responsive_ids.discard(machine_id)
+            hub.unreachable_ids.add(machine_id)
+            if hub is self._hubs.home and hub.unreachable_ids.issuperset(hub.machine_ids):
+                self._failures.record_failure(error)
+            self._update_parent()
+            return False
+        if machine_id not in hub.machine_ids:  # The settings have changed during the poll.
+            return False
+        if hub is self._hubs.home:
+            self._failures.record_success()
+        if poll.active:
+            self._informed_ids.add((machine_id, poll.rehome_count))
+        hub.responsive_ids.add(machine_id)
+        hub.unreachable_ids.discard(machine_id)
+        await self._handle_status(hub, machine_id, status, uptime_s)
+        return True
+
+    async def _handle_status(self, hub: HubState, machine_id: str, status: HubStatus, uptime_s: float) -> None:
+        state = self._state
+        with contextlib.suppress(*SYNC_ERRORS):  # First, because the status starts a download, which deletes models.
+            numbers = state.list_unrecorded_generations(status.available)
+            await self._store.fetch_manifests(self._transport, machine_id, numbers)
+        hub.status = status
+        self._update_parent()
+        state.update_bound(machine_id, status, uptime_s, self._hubs.home.machine_ids, self._hubs.standby.machine_ids)
+        if is_parent := hub is self._hubs.get_parent():
+            state.handle_parent_status(status)
+            await self._fetch_interim_manifests(machine_id)
+        if is_parent or state.phase is not Phase.SERVING:
+            self._on_change(False)
+
+    async def _fetch_interim_manifests(self, machine_id: str) -> None:
+        release, numbers = self._state.release, self._state.list_interim_candidates()
+        if (
+            release
+            and numbers
+            and release.released - numbers[-1] < self._context.fleet.distribution.retained_patch_count
+        ):
+            with contextlib.suppress(*SYNC_ERRORS):
+                await self._store.fetch_manifests(self._transport, machine_id, range(numbers[-1], release.released))
+
+    async def _adopt_release(self, machine_id: str, signed: Signed) -> None:
+        release = verify_record(signed, Release, self._keyring)
+        # The manifests since the newest one held name the patches that lead from the stored models to the release.
+        newest_held = max(self._store.manifests, default=release.released)
+        first = max(newest_held, release.released - self._context.fleet.distribution.retained_patch_count) + 1
+        numbers = [*range(first, release.released), *list_release_generations(release)]
+        await self._store.fetch_manifests(self._transport, machine_id, numbers)
+        if (target := release.get_target(self._context.node_id)) not in self._store.manifests:
+            raise RetryLaterError(f"{machine_id} did not return the manifest of generation {target}")
+        self._state.handle_release(release)

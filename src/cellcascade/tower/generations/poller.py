@@ -61,8 +61,7 @@ class HubPoller:
     async def _poll_hub(self, tasks: asyncio.TaskGroup, hub: HubState) -> None:
         """Poll the machines in turn, so that each knows the tower's generations and a stale one delays little.
 
-        The one long poll goes only to those of the parent that answered their last poll. The machines that did not are
-        probed in the background.
+        A long poll goes only to a machine that answered its last poll. The others are probed in the background.
         """
         loop, random = asyncio.get_running_loop(), self._context.random
         woken = self._context.create_fleet_event()
@@ -89,7 +88,7 @@ class HubPoller:
                 start_probe(machine_id)
                 if not hub.is_responsive() and probes.keys() >= set(hub.machine_ids):
                     await consume_event(woken, self._get_interval_s(hub) / len(hub.machine_ids))
-            elif hub is not self._hubs.get_parent():
+            elif not self._needs_long_poll(hub):
                 await self._poll_machine(hub, machine_id, hold_s=0)
                 await consume_event(woken, self._get_interval_s(hub) * random.uniform(0.9, 1.0))
             else:
@@ -100,6 +99,10 @@ class HubPoller:
                         start_probe(other_id)
                 elif loop.time() >= start_time + hold_s:
                     await consume_event(woken, interval_s - MAX_HOLD_S)
+
+    def _needs_long_poll(self, hub: HubState) -> bool:
+        """A home hub that has lost the core returns its record only in a long poll."""
+        return hub is self._hubs.get_parent() or (hub is self._hubs.home and self._state.phase is not Phase.SERVING)
 
     def _get_interval_s(self, hub: HubState) -> float:
         """Poll the standby at the full rate while it may be needed, or has a machine without a record of the tower."""

@@ -4,7 +4,8 @@ import asyncio
 import contextlib
 
 from cellcascade.generation.messages import ACTIVATION_QUORUM, RECORD_ACTIVATION, Activation
-from cellcascade.link.rpc import CallError, RetryLaterError, Transport
+from cellcascade.generation.waiting import CancelScope
+from cellcascade.link.rpc import CallError, RetryLaterError, Transport, UnreachableError
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.record_file import read_dispensable_record, write_record
 from cellcascade.tower.generations.parent import ParentSelector
@@ -20,6 +21,8 @@ class ActivationRecorder:
         self._context = context
         self._transport = transport
         self._hubs = hubs
+        self.scope = CancelScope()
+        """Cancelled when the parent changes, because a dead machine would delay a rollback."""
         self._has_persistent_watermark = context.has_persistent_watermark
         self._recorded_key = read_dispensable_record(context.watermark, RECORD_KEY_FILE, int)
 
@@ -40,14 +43,16 @@ class ActivationRecorder:
         return not (self._has_persistent_watermark and self._recorded_key == self.get_record_key())
 
     async def record_activation(self, number: int) -> None:
-        """Raise RetryLaterError unless enough machines of one hub have stored `number`."""
+        """Raise CallError unless enough machines of one hub have stored `number`."""
+        if not await self.scope.run_operation(self._write_records(number)):
+            raise UnreachableError(f"the parent hub changed before it had recorded generation {number}")
+
+    async def _write_records(self, number: int) -> None:
         activation, hub = self.build_activation(number), self._hubs.get_parent()
         quorum = 1 if hub is self._hubs.home and not self.needs_two_machines() else ACTIVATION_QUORUM
         machine_ids, recorded_ids, cause = list(hub.machine_ids), set[str](), ""
         self._context.random.shuffle(machine_ids)
         for machine_id in sorted(machine_ids, key=hub.responsive_ids.__contains__, reverse=True):
-            if hub is not self._hubs.get_parent():
-                break
             try:
                 call = self._transport.call_method(machine_id, RECORD_ACTIVATION, activation, RECORD_TIMEOUT_S)
                 recorded_ids.update(await call)

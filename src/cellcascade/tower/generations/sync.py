@@ -131,6 +131,8 @@ class TowerGenerationSync:
         can_activate = self._state.can_resume() or self._state.find_ready_target() not in (None, self._failed_number)
         if has_new_parent or can_activate or self._state.is_download_obsolete(self._download_number):
             self._download_scope.cancel_operation()
+        if has_new_parent:
+            self._recorder.scope.cancel_operation()
         self._status_received.set()
 
     async def _install_generations(self) -> None:

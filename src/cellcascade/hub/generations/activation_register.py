@@ -130,9 +130,9 @@ class ActivationRegister:
     def _is_move_unregistered(self, activation: Activation, epoch: int | None) -> bool:
         """A core of release 0.4.3 has no registry. It answers no READ_REGISTRY, so no former hub relies on one."""
         release = self._state.release
-        if release is None or release.fleet_format < FLEET_FORMAT or not activation.get_move_count():
+        if release is None or not (release.fleet_format >= FLEET_FORMAT or self._registry.leader_id):
             return False
-        return (epoch or 0) < release.min_generation
+        return activation.get_move_count() > 0 and (epoch or 0) < release.min_generation
 
     async def _renew_registrations(self) -> None:
         """Register the moves again after each recovery, so that later activations need not wait for the core."""

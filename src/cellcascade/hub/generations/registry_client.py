@@ -37,12 +37,13 @@ class RegistryClient:
     def __init__(self, context: NodeContext, transport: Transport, state: HubGenerationState) -> None:
         self.status = RegistryStatus()
         """The core's last response."""
+        self.leader_id = ""
+        """The site that answered last."""
         self.registrations = Coalescer(self._register_activations)
         """Takes a tower ID and its activation. Returns the core's `min_generation` by ID of each registered tower."""
         self._context = context
         self._transport = transport
         self._state = state
-        self._leader_id = ""
         self._request_count = 0
         self._completed_request_count = 0
         """The value of `_request_count` at the start of the last read that got a response."""
@@ -103,13 +104,13 @@ class RegistryClient:
     async def _call_leader(self, method: Method[RequestT, ResponseT], request: RequestT) -> ResponseT | None:
         """Try the last leader, the other site and then each through the other, without waiting for a dead one."""
         fleet = self._context.fleet
-        site_ids = sorted(fleet.site_ids, key=self._leader_id.__ne__)
+        site_ids = sorted(fleet.site_ids, key=self.leader_id.__ne__)
 
         async def call_site(index: int, site_id: str, relay_id: str | None = None) -> ResponseT:
             await asyncio.sleep(index * ROUTE_DELAY_S)
             transport = RelayTransport(self._transport, relay_id, fleet.links) if relay_id else self._transport
             response = await transport.call_method(site_id, method, request, CALL_TIMEOUT_S)
-            self._leader_id = site_id
+            self.leader_id = site_id
             return response
 
         routes = [*zip(site_ids), *itertools.permutations(site_ids, 2)]

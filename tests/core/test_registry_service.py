@@ -1,0 +1,52 @@
+import asyncio
+
+from msgspec.structs import replace
+
+from cellcascade.core import registry_service
+from cellcascade.generation.messages import Activation
+from cellcascade.generation.registry_messages import READ_REGISTRY, REGISTER_ACTIVATIONS, Placement, Registration
+from tests.core.virtual_core import run_on_core
+
+PLACEMENTS = dict.fromkeys(("t0", "t1", "t2"), Placement(0, "other"))
+
+
+async def call_leader(core, machine_id, method, request):
+    return await core.nodes[machine_id].call_method(await core.get_leader_id(), method, request)
+
+
+@run_on_core(hub_ids=("hub", "other"))
+async def test_concurrent_guests_share_one_commit_that_survives_a_failover(core):
+    assert (await call_leader(core, "m0", READ_REGISTRY, PLACEMENTS)).guest_generation == 0
+    await asyncio.sleep(60)
+    version = core.get_snapshot().record.version
+    requests = [Registration({key: Activation(1, 0, "other")}, frozenset([key])) for key in PLACEMENTS]
+
+    await asyncio.gather(*(call_leader(core, "m3", REGISTER_ACTIVATIONS, request) for request in requests))
+
+    assert core.get_snapshot().record.version == version + 1
+    core.nodes[await core.get_leader_id()].power_off()
+    status = await call_leader(core, "m0", READ_REGISTRY, PLACEMENTS)
+    assert (status.guest_generation, status.placements) == (1, {})
+
+
+@run_on_core(hub_ids=("hub", "other"))
+async def test_only_the_standby_of_the_settings_registers_a_guest(core):
+    request = Registration({"t0": Activation(1, 0), "absent": Activation(1, 0)}, frozenset(["t0", "absent"]))
+    assert (await call_leader(core, "m0", REGISTER_ACTIVATIONS, request)).refused_ids == ["absent", "t0"]
+    assert (await call_leader(core, "m0", READ_REGISTRY, PLACEMENTS)).guest_generation == 0
+
+
+@run_on_core(hub_ids=("hub", "other"))
+async def test_full_registry_takes_only_the_moves_that_the_settings_lack(core, monkeypatch):
+    monkeypatch.setattr(registry_service, "MAX_LISTED_MOVE_COUNT", 1)
+    *moved, last = core.network.fleet.towers
+    towers = (*(replace(tower, hub="other", rehome_count=1) for tower in moved), last)
+    core.network.fleet = replace(core.network.fleet, towers=towers)
+    for node in core.nodes.values():
+        node.reload_fleet()
+
+    await call_leader(core, "m3", REGISTER_ACTIVATIONS, Registration(dict.fromkeys(PLACEMENTS, Activation(1, ~1))))
+
+    assert core.get_snapshot().state.tower_registry.rehome_counts == {"t0": 1, "t2": 1}
+    status = await call_leader(core, "m0", READ_REGISTRY, PLACEMENTS)
+    assert [status.placements[key].rehome_count for key in PLACEMENTS] == [1, 1, 1]

@@ -9,6 +9,9 @@ from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
 from cellcascade.node.context import NodeContext
 
+CONDITION_NAME = "fold_not_final"
+MIN_DELAY_S = 60.0
+
 
 class FoldFinalizer:
     def __init__(
@@ -19,6 +22,7 @@ class FoldFinalizer:
         self._leadership = leadership
         self._writer = writer
         self._releaser = releaser
+        self._last_progress_s = asyncio.get_running_loop().time()
 
     async def run(self) -> None:
         await repeat_step(self._context, self._finalize_fold, "finalization_failed", self._wait_for_progress)
@@ -31,7 +35,17 @@ class FoldFinalizer:
         state = self._replica.snapshot.state
         return next((key for key in state.release.pending_folds if self._writer.is_generation_stored(state, key)), None)
 
+    def _report_delay(self) -> None:
+        """Connected hubs may still fail to download a fold, for example with full disks."""
+        now_s, numbers = asyncio.get_running_loop().time(), self._replica.snapshot.state.release.pending_folds
+        if not (numbers and self._leadership.can_commit()):
+            self._last_progress_s = now_s
+        is_late = now_s > self._last_progress_s + max(self._context.fleet.release.generation_period_s, MIN_DELAY_S)
+        explanation = f"learning waits until half of the hubs store generations {list(numbers)}; check their conditions"
+        self._context.set_condition(CONDITION_NAME, explanation if is_late else None)
+
     async def _finalize_fold(self) -> None:
+        self._report_delay()
         if not self._leadership.can_commit() or (number := self._find_stored_fold()) is None:
             return
         base = self._replica.snapshot

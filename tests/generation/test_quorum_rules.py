@@ -50,9 +50,8 @@ def list_successors(state, can_read):
         if not is_complete(state.first_round):
             if all(item[0] != index for item in state.first_round):
                 yield state.replace_machine(index, written, first_round=state.first_round | {answer})
-        elif any(item[:2] == answer[:2] for item in state.first_round):
-            if all(item[0] != index for item in state.second_round):
-                yield state.replace_machine(index, written, second_round=state.second_round | {answer})
+        elif answer[:2] in {item[:2] for item in state.first_round} - {item[:2] for item in state.second_round}:
+            yield state.replace_machine(index, written, second_round=state.second_round | {answer})
 
 
 def advance_refill(state, index, can_read):

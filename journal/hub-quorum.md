@@ -28,6 +28,7 @@ delta was in two retained generations. Fixing them one by one doubled `core/reco
 | Module | Job |
 | --- | --- |
 | `generation/quorum.py` | `Records`, their merge, the quorum rules and the one call, `STORE_RECORDS`. No I/O |
+| `generation/epochs.py` | The blocks of numbers. No I/O |
 | `hub/generations/register.py` | A machine's durable `Records`, and whether they can be trusted |
 | `core/quorum/client.py` | Calls the machines. `store_records` runs the two rounds |
 | `core/quorum/writer.py` | Writes each release, refills machines, changes the set of hubs, and confirms commands |
@@ -51,3 +52,30 @@ or not current.
 **Writes count rebooted machines; recoveries do not.** A rebooted machine may be an old image. If writes did not count it either, a fleet of
 one hub with one machine down would confirm nothing after a reboot of a second. The price is that such an image can miss a fence.
 That matters only if a second core, on other nodes, runs at the same time, and reaches neither machine that remembers the fence.
+
+**Hubs never void a command.** A regular recovery could rewrite every subject, as Paxos does, and so void unconfirmed commands that only absent hubs have.
+That needs a second rule for forced recoveries and backups. With one rule, the newest command wins wherever it comes from, so an unconfirmed rollback can
+take effect late. The towers of that hub had already run it.
+
+**Lost tips are read in the background.** Reading them within the recovery would be simpler, but each can have a 2 GB hub model at 5% of an uplink, and
+no rollback could be committed meanwhile. The release names them in `read_back`, and hubs hold their older deltas until the core has them.
+
+**A fold becomes a tip when it is final, not at its commit.** Otherwise a hub drops the final parent in favour of a child that a recovery then voids, and the parent is
+no longer at a write quorum.
+
+**`exclude` still draws a random epoch.** Two forced recoveries from one image have equal inputs, so only a clock or randomness can separate them. The draw has 25 million
+values. Unlike the clock, it does not order them; the commands of the running core win instead.
+
+**An exclusion is not stored.** The file that kept it across restarts needed 98 lines to tell which recovery it belonged to. The operator now repeats the command.
+
+**`publish` is confirmed by its release, not its weights.** Only the hub machines of its first stage download an import before its verdict, and the operator still has the files.
+
+## What failed
+
+- **A running core fenced itself.** Near the end of its block it began a recovery with a new promise, lost the second of two hubs in between, and could then confirm nothing. A running core now
+  keeps its promise unless it has seen a higher one.
+- **Two restored images overwrote the intact third node.** The first rule waited for an absent core node only if hubs had a later epoch. Any newer release proves that one of the two disks is old.
+- **Deleting the file `unpublished` lost a witness.** If the core and its only hub are destroyed together, everything that answers is empty, while towers run generation 1. A machine without a
+  release now reports the highest number that its towers have seen. It is capped at 2<sup>31</sup>, and counts only while the core has no generation, because it is not signed.
+- **A forced recovery reused the epoch of an earlier regular attempt,** which no quorum had stored. Found by reading; an attempt now draws again when it becomes forced.
+- **An exhaustive search** of one hub with the production rules (`tests/generation/test_quorum_rules.py`) finds a lost write with one round, and with rebooted machines as readers. With both rules it finds none in three faults.

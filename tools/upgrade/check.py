@@ -2,9 +2,9 @@
 
     python -m tools.upgrade.check OLD/bin/python NEW/bin/python OUTPUT_DIRECTORY
 
-The clients stay on the old version, and the old site commits a rollback beside the upgraded one. The exit status is 1 if a phase answers under 99% of escalations on time, a request
-fails outside its tower's restart, an answer changes, or an acknowledged delta or a generation is lost. A restart
-lasts from the SIGTERM to the first escalated answer.
+The clients stay on the old version, and the old site commits a rollback beside the upgraded one. The exit status is 1
+if a phase answers under 99% of escalations on time, a request fails outside its tower's restart, an answer changes, or
+an acknowledged delta or a generation is lost. A restart lasts from the SIGTERM to the first escalated answer.
 """
 
 import argparse

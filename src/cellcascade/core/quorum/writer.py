@@ -31,6 +31,8 @@ CONDITION_NAME = "no_hub_quorum"
 CONFIRMATION_HOLD_S = 1.0
 ABSENCE_POLL_COUNT = 6
 """After a restart or a failover, the hubs need up to this many poll intervals to answer."""
+HEAD_START_S_PER_MACHINE = 0.003
+"""The hubs poll a new release first, so that the TLS handshakes of a write do not delay a rollback."""
 
 
 @dataclass
@@ -165,6 +167,7 @@ class QuorumWriter:
 
         # Hubs download no release that has no generation.
         request = StoreRequest(records, 0, MAX_HOLD_S, release.sequence if release.head else 0, generations)
+        await asyncio.sleep(HEAD_START_S_PER_MACHINE * len(self._context.fleet.machines_by_id))
         await self._client.store_records(request, is_quorum, unfilled or {})
         if state.promise == self._replica.snapshot.state.promise:
             old = self._progress if self._progress.promise == state.promise else _Progress(state.promise)

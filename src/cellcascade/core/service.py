@@ -15,6 +15,7 @@ from cellcascade.core.recovery.backup import BackupService
 from cellcascade.core.recovery.coordinator import RecoveryCoordinator
 from cellcascade.core.recovery.inventory_service import InventoryService
 from cellcascade.core.recovery.pending_imports import PendingImports
+from cellcascade.core.registry_service import add_registry_handlers
 from cellcascade.core.relay import add_relay_handlers
 from cellcascade.core.release.importer import Importer
 from cellcascade.core.release.releaser import Releaser
@@ -66,6 +67,7 @@ class CoreService:
             add_archive_handlers(context, router, replica, keyring)
             add_relay_handlers(context, transport, router)
             BackupService(context, router, replica, leadership, coordinator, keyring)
+            add_registry_handlers(context, router, replica, leadership)
             self._runners += [
                 client.run,
                 writer.run,

@@ -16,6 +16,7 @@ from cellcascade.core.store.ancestry import apply_rollback
 from cellcascade.core.store.branches import add_branch_tip
 from cellcascade.core.store.interface import Record
 from cellcascade.core.store.ledger import Ledger
+from cellcascade.core.store.tower_registry import TowerRegistry
 from cellcascade.errors import InputError
 from cellcascade.generation import commands
 from cellcascade.generation.graph import GenerationGraph
@@ -117,6 +118,7 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
     """An import that waits for the trial of another generation."""
     superseded_request_id: str = ""
     """The last queued import that a later one has removed. Its command may still be running."""
+    tower_registry: TowerRegistry = TowerRegistry()
     suspect_ancestors: dict[int, int] = {}
     """By generation, the import that it is, copies or descends from, and that the outcomes of one tower would fail."""
     interrupted_baseline: int | None = None

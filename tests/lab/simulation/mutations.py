@@ -1,21 +1,35 @@
 """Each function removes one safety mechanism from the production code."""
 
-from cellcascade.core.recovery import adoption
-from cellcascade.core.store.checkpoint import Checkpoint
+from msgspec.structs import replace
+
+from cellcascade.core import registry_service
+from cellcascade.core.quorum.writer import QuorumWriter
+from cellcascade.core.recovery import adoption, survey
+from cellcascade.core.recovery.survey import Survey
+from cellcascade.core.store.checkpoint import CheckpointFile
 from cellcascade.core.store.ledger import Ledger
 from cellcascade.delta.id_set import DeltaIdSet
+from cellcascade.generation import quorum
 from cellcascade.hub.deltas.replica import DeltaReplica
 from cellcascade.hub.deltas.store import COPY_DIRECTORY, DeltaStore
 from cellcascade.hub.escalation.request_server import RequestServer
 from cellcascade.hub.generations.retention import GenerationRetention
-from cellcascade.lab.simulation import faults, site_faults
-from cellcascade.storage.watermarked_file import Freshness, WatermarkedFile
+from cellcascade.lab.simulation import failover_faults, faults, plan, run, site_faults
+from cellcascade.storage.watermarked_file import Freshness
+from cellcascade.tower.deltas.outbox import Outbox
 
 
 def favor_fault(monkeypatch, *kinds):
     """Give the `kinds` of fault that expose a mutation a third of all faults, so that few seeds are needed."""
     repeat_count = len(faults.FAULT_KINDS) // 2 // len(kinds)
     monkeypatch.setattr(faults, "FAULT_KINDS", faults.FAULT_KINDS + kinds * repeat_count)
+
+
+def select_faults(monkeypatch, *kinds, hub_count=None):
+    """Apply only the `kinds` of fault, and start every seed with `hub_count` hubs if that is given."""
+    monkeypatch.setattr(faults, "FAULT_KINDS", kinds)
+    if hub_count:
+        monkeypatch.setattr(plan, "HUB_COUNTS", (hub_count,))
 
 
 def remove_deduplication(monkeypatch):
@@ -61,18 +75,89 @@ def remove_generation_pin(monkeypatch):
     monkeypatch.setattr(RequestServer, "take_call", take_call_with_newest_model)
 
 
-def remove_core_watermark(monkeypatch):
-    """A restarted core trusts its own disks, also after a reboot."""
-    monkeypatch.setattr("cellcascade.core.store.checkpoint.mark_skip_pending", lambda data: data)
-    read_record = WatermarkedFile.read_record
+def remove_recovery_after_reboot(monkeypatch):
+    """A rebooted core continues its epoch from its own disks."""
+    read_checkpoint = CheckpointFile._read_checkpoint
 
-    def trust_record(self):
-        if isinstance(record := read_record(self), Checkpoint):
-            self.freshness = Freshness.CURRENT
-        return record
+    def trust_checkpoint(self):
+        read_checkpoint(self)
+        if self.checkpoint.state.value:
+            state = replace(self.checkpoint.state, freshness=Freshness.CURRENT)
+            self.checkpoint = replace(self.checkpoint, state=state)
 
-    monkeypatch.setattr(WatermarkedFile, "read_record", trust_record)
-    favor_fault(monkeypatch, site_faults.restore_core)
+    monkeypatch.setattr(CheckpointFile, "_read_checkpoint", trust_checkpoint)
+    select_faults(monkeypatch, site_faults.restore_core_images)
+
+
+def remove_epoch_claim(monkeypatch):
+    """A recovery takes the block after those of the releases that it reads."""
+    find_highest_number = Survey.find_highest_number
+    monkeypatch.setattr(Survey, "find_highest_number", lambda self, _=0: find_highest_number(self, self.records.epoch))
+    select_faults(monkeypatch, site_faults.restore_core_images, site_faults.restore_core)
+
+
+def remove_write_quorum(monkeypatch):
+    """One hub confirms a command."""
+    monkeypatch.setattr(quorum, "has_write_quorum", has_any_hub)
+    select_faults(monkeypatch, site_faults.restore_core_images, hub_count=3)
+
+
+def remove_recovery_quorum(monkeypatch):
+    """One hub suffices for a recovery."""
+    monkeypatch.setattr(quorum, "has_recovery_quorum", has_any_hub)
+    select_faults(monkeypatch, site_faults.restore_core_images, hub_count=2)
+
+
+def has_any_hub(hub_ids, present_ids):
+    return any(hub_id in present_ids for hub_id in hub_ids)
+
+
+def remove_refill(monkeypatch):
+    """A machine with an empty disk counts in a recovery."""
+    monkeypatch.setattr(quorum, "is_readable", lambda machines: len(machines) >= 2)
+    select_faults(monkeypatch, site_faults.lose_core_and_hub_site, hub_count=3)
+
+
+def remove_unmerged_releases(monkeypatch):
+    """A hub machine keeps only its newest release, so an excluded hub returns no command."""
+    monkeypatch.setattr(quorum, "has_newer_command", lambda release, other: False)
+    monkeypatch.setattr(Survey, "has_missed_records", lambda self: self.records.promise > self._state.promise)
+    select_faults(monkeypatch, site_faults.restore_core, hub_count=2)
+
+
+def remove_stored_hub_set(monkeypatch):
+    """A recovery takes the set of hubs from the core's fleet file."""
+    monkeypatch.setattr(survey, "get_hub_sets", lambda release, fleet: (tuple(sorted(fleet.hubs_by_id)),))
+    monkeypatch.setattr(Survey, "select_hub_sets", lambda self: self.hub_sets)
+    select_faults(monkeypatch, site_faults.restore_core_images, hub_count=1)
+
+
+def remove_final_folds(monkeypatch):
+    """A fold is final as soon as the core has committed it."""
+    is_stored = QuorumWriter.is_generation_stored
+
+    def is_stored_or_pending(self, state, number):
+        return number in state.release.pending_folds or is_stored(self, state, number)
+
+    monkeypatch.setattr(QuorumWriter, "is_generation_stored", is_stored_or_pending)
+    select_faults(monkeypatch, site_faults.restore_core_images, site_faults.lose_core_and_hub_site, hub_count=3)
+
+
+def remove_kept_deltas(monkeypatch):
+    """A tower deletes a delta once its hub has acknowledged it."""
+
+    async def remove_acknowledged_entry(self, entry, acknowledgement):
+        await self.remove_entry(entry, "acknowledged")
+
+    monkeypatch.setattr(Outbox, "acknowledge_entry", remove_acknowledged_entry)
+    monkeypatch.setattr(run, "CONVERGENCE_LIMIT_S", 120)  # The run would await the lost deltas for 30 minutes.
+    select_faults(monkeypatch, site_faults.destroy_hub_site, hub_count=1)
+
+
+def remove_guest_registry(monkeypatch):
+    """The core does not record which towers take releases from their standby."""
+    monkeypatch.setattr(registry_service, "_extend_registry", lambda base, *_: base.state.tower_registry)
+    select_faults(monkeypatch, failover_faults.restore_tower_after_failover, hub_count=2)
 
 
 def remove_branch_retention(monkeypatch):
@@ -96,7 +181,16 @@ async def read_core_ledger(replica, base, manifest):
 VIOLATED_PROMISES = {
     remove_branch_retention: "exactly_once",
     remove_ledger_transfer: "exactly_once",
-    remove_core_watermark: "content_hash",
+    remove_recovery_after_reboot: "content_hash",
+    remove_epoch_claim: "content_hash",
+    remove_write_quorum: "command_durability",
+    remove_recovery_quorum: "command_durability",
+    remove_refill: "command_durability",
+    remove_unmerged_releases: "command_durability",
+    remove_stored_hub_set: "command_durability",
+    remove_final_folds: "exactly_once",
+    remove_kept_deltas: "exactly_once",
+    remove_guest_registry: "monotonic_generation",
     remove_deduplication: "exactly_once",
     remove_second_fsync: "delta_durability",
     remove_catch_up: "staleness",

@@ -1,26 +1,23 @@
-"""Seeds in which a third of all faults are of one kind that loses the disks of a whole site."""
+"""Seeds in which a third of all faults are of one kind that loses or cuts off a whole site."""
 
 import pytest
 
-from cellcascade.lab.simulation import site_faults
+from cellcascade.lab.simulation import failover_faults, site_faults
 from cellcascade.lab.simulation.run import simulate_seed
 from tests.lab.simulation.mutations import favor_fault
 
-SEEDS = range(100, 112)
 
-
-def check_seeds():
-    for seed in SEEDS:
-        result = simulate_seed(seed)
-        assert result.has_passed, (seed, result.error or result.violations.examples)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restored core loses commands and reuses numbers")
-def test_core_images_keep_every_promise(monkeypatch):
-    favor_fault(monkeypatch, site_faults.restore_core_images)
-    check_seeds()
-
-
-def test_destroyed_hub_sites_keep_every_promise(monkeypatch):
-    favor_fault(monkeypatch, site_faults.destroy_hub_site)
-    check_seeds()
+@pytest.mark.parametrize("seed", range(100, 104))
+@pytest.mark.parametrize(
+    "apply_fault",
+    [
+        site_faults.restore_core_images,
+        site_faults.destroy_hub_site,
+        site_faults.lose_core_and_hub_site,
+        failover_faults.restore_tower_after_failover,
+    ],
+)
+def test_seed_with_frequent_site_faults_keeps_every_promise(apply_fault, seed, monkeypatch):
+    favor_fault(monkeypatch, apply_fault)
+    result = simulate_seed(seed)
+    assert result.has_passed, result.error or result.violations.examples

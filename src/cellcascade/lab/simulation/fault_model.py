@@ -147,6 +147,7 @@ class FaultModel:
         ):
             return False
         self._has_lost_site = self._is_core_incomplete
+        self.operator.handle_hub_loss(hub.id)
         for node in self.list_machines([hub]):
             self._damaged_nodes.add(node)
             self._destroyed_nodes.add(node)

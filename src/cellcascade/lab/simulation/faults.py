@@ -67,6 +67,7 @@ FAULT_KINDS: tuple[Fault, ...] = (
     restore_backup,
     site_faults.restore_core_images,
     site_faults.destroy_hub_site,
+    site_faults.lose_core_and_hub_site,
     fleet_changes.add_hub,
     fleet_changes.remove_hub,
     failover_faults.flap_home_hub,

@@ -15,6 +15,7 @@ LONG_SEED_INTERVAL = 100
 LONG_DURATION_S = 2 * 86_400
 SHORT_PERIOD_COUNT = 16
 MAX_HUB_COUNT = 5
+HUB_COUNTS = (1, 1, 1, 2, 2, 2, 3, 3, 3, 4, MAX_HUB_COUNT)
 HOST = "virtual"
 
 
@@ -47,8 +48,7 @@ def draw_plan(seed: int) -> Plan:
     cores = [
         CoreNode(id=core_id, host=HOST, witness=core_id == "witness") for core_id in ("core-a", "core-b", "witness")
     ]
-    hub_counts = (1, 1, 1, 2, 2, 2, 3, 3, 3, 4, MAX_HUB_COUNT)
-    hubs = [build_hub(index) for index in range(random.choice(hub_counts))]
+    hubs = [build_hub(index) for index in range(random.choice(HUB_COUNTS))]
     towers = [Tower(id=f"tower-{index}", hub=hubs[index % len(hubs)].id) for index in range(random.randint(2, 5))]
     fleet = Fleet(
         format_version=FLEET_FORMAT_VERSION,

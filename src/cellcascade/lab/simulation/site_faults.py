@@ -4,7 +4,7 @@ import asyncio
 
 from cellcascade.config.fleet import Hub, Role
 from cellcascade.lab.simulation.fault_model import FaultModel
-from cellcascade.lab.simulation.fleet_changes import discard_hub
+from cellcascade.lab.simulation.fleet_changes import add_hub, discard_hub
 from cellcascade.lab.simulation.network import VirtualNode
 
 
@@ -74,9 +74,14 @@ async def restore_core(model: FaultModel, node: VirtualNode) -> None:
 
 
 async def restore_core_images(model: FaultModel, node: VirtualNode) -> None:
-    """Boot every core node from an image with its persistent watermark, while the most advanced hubs are cut off."""
-    cores = model.list_nodes(Role.CORE)
+    """Boot every core node from an image, while the most advanced hubs are cut off. Hubs may have been added since.
+
+    An image has the persistent watermark and the fleet file.
+    """
+    cores, fleet = model.list_nodes(Role.CORE), model.network.fleet
     images = [(dict(core.disk.files), dict(core.watermark.files)) for core in cores]
+    for _ in range(model.random.choice((0, 0, 0, 1))):
+        await add_hub(model, node)
     advanced_hubs, other_hubs = _split_hubs(model)
     with model.block_traffic(cores, model.list_machines(other_hubs)):
         await _run_commands_for_periods(model, model.random.uniform(0.5, 3))
@@ -87,7 +92,29 @@ async def restore_core_images(model: FaultModel, node: VirtualNode) -> None:
             for core, (files, watermark_files) in zip(cores, images, strict=True):
                 core.disk.restore_files(files)
                 core.watermark.restore_files(watermark_files if core.has_persistent_watermark else {})
-        await _run_commands_for_periods(model, model.random.uniform(0, 3))
+        try:
+            for core in cores:
+                core.context.fleet = fleet
+            await _run_commands_for_periods(model, model.random.uniform(0, 3))
+        finally:
+            for core in cores:
+                core.reload_fleet()
+
+
+async def lose_core_and_hub_site(model: FaultModel, node: VirtualNode) -> None:
+    """Of the hubs that hear from the core, one returns empty and the others are cut off, and the core loses files."""
+    cores = model.list_nodes(Role.CORE)
+    (lost_hub, *advanced_hubs), other_hubs = _split_hubs(model)
+    with model.block_traffic(cores, model.list_machines(other_hubs)):
+        await _run_commands_for_periods(model, model.random.uniform(0.5, 2))
+    with model.block_traffic(cores, model.list_machines(advanced_hubs)):
+        with model.power_off(cores):
+            if lost_hub in model.network.fleet.hubs and model.admit_destruction(lost_hub):
+                for machine in model.list_machines([lost_hub]):
+                    machine.install_replacement()
+            for core in cores:
+                model.replace_files(core)
+        await model.wait_periods(0, 3)
 
 
 async def destroy_hub_site(model: FaultModel, node: VirtualNode) -> None:
@@ -95,7 +122,6 @@ async def destroy_hub_site(model: FaultModel, node: VirtualNode) -> None:
     hub = model.random.choice(model.network.fleet.hubs)
     if not model.admit_destruction(hub):
         return
-    model.operator.handle_hub_loss(hub.id)
     for machine in (machines := model.list_machines([hub])):
         machine.decommission()
     try:
@@ -110,7 +136,8 @@ async def destroy_hub_site(model: FaultModel, node: VirtualNode) -> None:
 def _split_hubs(model: FaultModel) -> tuple[list[Hub], list[Hub]]:
     """Return one or more random hubs, up to a write quorum, and the others."""
     hubs = model.random.sample(model.network.fleet.hubs, len(model.network.fleet.hubs))
-    count = model.random.randint(1, (len(hubs) + 1) // 2)
+    quorum_size = (len(hubs) + 1) // 2
+    count = model.random.choice((quorum_size, model.random.randint(1, quorum_size)))
     return hubs[:count], hubs[count:]
 
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import shutil
 from functools import partial
+from unittest import mock
 
 import tomlkit
 
@@ -16,14 +17,15 @@ from cellcascade.config.telemetry import TelemetrySettings
 from cellcascade.core.fleet_status import FleetStatus
 from cellcascade.core.settings_service import CoreSettingsService
 from cellcascade.generation.manifest import Release
-from cellcascade.generation.operator_messages import GET_STATUS, CoreStatus
+from cellcascade.generation.operator_messages import COMMIT_REVOCATIONS, GET_STATUS, CoreStatus
+from cellcascade.generation.recovery_messages import CONFIRM_REQUEST
 from cellcascade.generation.waiting import cancel_tasks
 from cellcascade.link.datagram.hub_link import HubLink
 from cellcascade.link.datagram.tower_link import TowerLink
 from cellcascade.link.http.server import HttpServer
 from cellcascade.link.http.transport import HttpTransport
 from cellcascade.link.identity.credentials import load_credentials
-from cellcascade.link.rpc import Router
+from cellcascade.link.rpc import Empty, RejectedError, Router
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import EventLog
 from cellcascade.node.process import run_components
@@ -56,6 +58,8 @@ class SettingsFleet:
         self.directory = directory
         self.fleet_path = directory / "fleet.toml"
         self.contexts, self.stores, self.statuses, self._tasks = {}, {}, {}, {}
+        self.is_core_recovered = self.has_hub_quorum = True
+        self.confirmed_versions = []
 
     def start_node(self, node_id):
         directory = self.directory / "nodes" / node_id
@@ -117,6 +121,12 @@ class SettingsFleet:
         async def get_status(peer, request):
             return CoreStatus("a", RELEASE, False, 0, None)
 
+        async def commit_revocations(peer, request):
+            if not self.has_hub_quorum:
+                raise RejectedError("waiting for east, west")
+            self.confirmed_versions.append(request.settings_version)
+            return Empty()
+
         async with HttpTransport(context, credentials) as transport:
             if store.role is Role.HUB:
                 components = [
@@ -126,10 +136,12 @@ class SettingsFleet:
                 ]
             else:
                 router.add_handler(GET_STATUS, get_status)
+                router.add_handler(COMMIT_REVOCATIONS, commit_revocations)
+                router.add_handler(CONFIRM_REQUEST, mock.AsyncMock(return_value=Empty()))
                 status = self.statuses[context.node_id] = FleetStatus(context, router)
                 components = [
                     CoreTelemetry(context, transport, partial(status.store_core_report, context.node_id)),
-                    CoreSettingsService(context, transport, router, store, status),
+                    CoreSettingsService(context, transport, router, store, status, lambda: self.is_core_recovered),
                 ]
             await run_components(context, HttpServer(context, credentials, router), *components)
 

@@ -1,36 +1,54 @@
-"""A core that is restored from before the revocation of an operator, while the hub that holds it is absent."""
+"""Real daemons: a core that is restored from before the revocation of an operator, while the hub with it is absent."""
 
-import asyncio
 import shutil
 
 import pytest
 
-from cellcascade.link.rpc import Empty, RejectedError
-from cellcascade.settings.messages import GET_PROGRESS
-from tests.settings.settings_fleet import run_fleet
+from tests.local_fleet import LocalFleet
+from tests.waiting import block_until
 
-CORE_IDS = ("a", "b", "witness")
+EAST_IDS, WEST_IDS = ([f"{hub_id}-{name}" for name in "abc"] for hub_id in ("east", "west"))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no running node holds the revocation")
-@pytest.mark.parametrize("connected_ids", [(), ("west-a", "west-b", "west-c")], ids=["no_hub", "outdated_hub"])
-async def test_a_restored_core_refuses_a_revoked_operator_while_the_current_hub_is_absent(tmp_path, connected_ids):
-    async with run_fleet(tmp_path) as fleet:
-        await fleet.push(lambda deployment: deployment.add_operator("old"))
-        for name in "abc":
-            await fleet.stop_node(f"west-{name}")
-        image = shutil.copytree(tmp_path / "nodes", tmp_path / "image", ignore=shutil.ignore_patterns(".tmp"))
-        await fleet.wait_for_reports()
-        await fleet.push(lambda deployment: deployment.revoke_credentials("old"))
-        for node_id in (*CORE_IDS, "east-a", "east-b", "east-c", "mobile", "fixed"):
-            await fleet.stop_node(node_id)
-        for core_id in CORE_IDS:
-            shutil.rmtree(tmp_path / "nodes" / core_id)
-            shutil.copytree(image / core_id, tmp_path / "nodes" / core_id)
-        for node_id in (*CORE_IDS, *connected_ids):
+def read_error_of_old_operator(fleet):
+    """The operator has a fleet file and credentials, but no `authority/`."""
+    with pytest.raises(RuntimeError) as error:
+        fleet.run_command("status", "--fleet=laptop/fleet.toml", "--credentials=laptop/credentials/old")
+    return " ".join(str(error.value).split())
+
+
+def count_recoveries(fleet):
+    return len(fleet.read_events("core_state_recovered") + fleet.read_events("core_state_confirmed"))
+
+
+@pytest.mark.cluster
+def test_a_restored_core_never_serves_a_revoked_operator(tmp_path):
+    with LocalFleet(tmp_path / "fleet") as fleet:
+        directory, image = fleet.directory, tmp_path / "image"
+        fleet.initialize(["core"], {"east": ["tower"], "west": []}, {"distribution": {"poll_interval_s": 0.2}})
+        fleet.start_nodes("core", "hub")
+        fleet.run_command("pause")
+        fleet.run_command("fleet", "add-operator", "old", "--push")
+        shutil.copytree(directory / "credentials" / "old", directory / "laptop" / "credentials" / "old")
+        shutil.copy(directory / "fleet.toml", directory / "laptop")
+        fleet.run_command("status", "--fleet=laptop/fleet.toml", "--credentials=laptop/credentials/old")
+        fleet.stop_nodes("core", *WEST_IDS)
+        for name in ("nodes/core", "data/core"):
+            shutil.copytree(directory / name, image / name)
+        fleet.start_node("core")
+        fleet.run_command("resume")
+        fleet.run_command("fleet", "revoke", "old", "--push")
+        fleet.stop_nodes("core", *EAST_IDS)
+        for name in ("nodes/core", "data/core", "run/core"):
+            shutil.rmtree(directory / name)
+        shutil.copytree(image, directory, dirs_exist_ok=True)
+
+        for node_id in ("core", *WEST_IDS):
             fleet.start_node(node_id)
-        await asyncio.sleep(0)
-        await fleet.wait_for_reports()
+        assert "may lack revocations" in read_error_of_old_operator(fleet)
 
-        with pytest.raises(RejectedError, match="is revoked"):
-            await fleet.call_core("a", GET_PROGRESS, Empty(), "old")
+        recovery_count = count_recoveries(fleet)
+        for node_id in EAST_IDS:
+            fleet.start_node(node_id)
+        block_until(lambda: count_recoveries(fleet) > recovery_count)
+        assert "is revoked" in read_error_of_old_operator(fleet)

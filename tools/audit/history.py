@@ -49,7 +49,7 @@ class History:
         self.events = self._read_events(directory)
         self.towers = {tower["id"]: load_tower_record(directory, tower["id"]) for tower in self.fleet["towers"]}
         self.deltas = {path.name: path.read_bytes() for path in directory.glob("*/archive/*/deltas/*")}
-        manifest_paths = {path.name: path for path in directory.glob("*/archive/*/manifests/*")}
+        manifest_paths = {path.name: path for path in directory.glob("*/archive/*/*manifests/*")}
         self.manifest_names = sorted(manifest_paths)
         generations = sorted(map(load_generation, manifest_paths.values()), key=lambda item: item.number)
         self.generations = {generation.number: generation for generation in generations}

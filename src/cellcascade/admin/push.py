@@ -70,8 +70,6 @@ class Push:
         self._member_ids: set[str] = set()
         self._replaced_ids: set[str] = set()
         """The holders of the certificates that this push revokes. Whatever reports under such an ID cannot confirm."""
-        self._old_core_ids: set[str] = set()
-        """The core nodes whose release ignores group serials."""
 
     async def push_settings(self, force: bool = False) -> PushResult:
         """Send the fleet file, then each further step of a move or a key rotation that all nodes are ready for."""
@@ -202,8 +200,6 @@ class Push:
 
         async def read_settings(core_id: str) -> tuple[CoreSettings, Settings | None]:
             response = await self._transport.call_method(core_id, messages.GET_CORE_SETTINGS, Empty())
-            if not response.nonce:
-                self._old_core_ids.add(core_id)
             if response.package is None:
                 return response, None
             settings = verify_core_package(deployment, response.package)
@@ -211,17 +207,11 @@ class Push:
             return response, settings
 
         results, _ = await call_majority(deployment.fleet, read_settings)
-        # Only a core node of an earlier release states a version without its signed package.
-        signed = [(settings.version, response) for response, settings in results if settings]
         version, newest = max(
-            signed or [(response.newest_version, response) for response, _ in results], key=lambda item: item[0]
+            [(settings.version if settings else 0, response) for response, settings in results],
+            key=lambda item: item[0],
         )
         candidates = [settings for _, settings in results if settings and settings.version == version]
-        if version and not signed:
-            raise InputError(
-                "nothing was sent: every core node that answered runs 0.3.0 or earlier, and cannot show whether this "
-                "directory is out of date. Upgrade the witness or a site first, or push with the old command"
-            )
         unrecorded_ids = []
         if candidates and not any(settings.push_id for settings in candidates):  # An earlier release pushed last.
             certificates = await read_pushed_certificates(deployment, self._transport, upgraded_ids)
@@ -370,13 +360,6 @@ class Push:
             raise InputError(
                 f"settings version {self._version} is in effect, but these connected nodes did not confirm it: "
                 f"{self._describe_nodes(failed_ids)}. See their conditions and logs, and push again"
-            )
-        operator_ids = {record.id for record in self._deployment.list_issued() if record.role is Role.OPERATOR}
-        if self._old_core_ids and (revoked_ids := self._replaced_ids & operator_ids):
-            raise InputError(
-                f"settings version {self._version} is in effect, but until {format_list(self._old_core_ids)} are "
-                f"upgraded, they accept any certificate of {format_list(revoked_ids)} that only another copy of this "
-                "directory has issued"
             )
         confirmed_ids = self._list_confirmed_ids() & self._member_ids
         pending_ids = self._state.key_step_pending_ids if self._deployment.authority.has_overlapping_keys() else ()

@@ -81,14 +81,7 @@ class Transport(ABC):
     ) -> ResponseT:
         """Call `method` on `peer_id`; raise UnreachableError after `timeout_s` without progress."""
         body = msgspec.msgpack.encode(request)
-        try:
-            response = await self.send_request(peer_id, method.name, body, method.priority, timeout_s)
-        except RejectedError as error:
-            if str(error).startswith("unknown method"):  # How version 0.1 reports a version mismatch.
-                raise RetryLaterError(
-                    f"version mismatch: {peer_id} is older than {__version__}, and has no method {method.name!r}"
-                ) from error
-            raise
+        response = await self.send_request(peer_id, method.name, body, method.priority, timeout_s)
         try:
             return msgspec.msgpack.decode(response, type=method.response_type)
         except DECODE_ERRORS as error:

@@ -97,7 +97,7 @@ class CoreSettings(msgspec.Struct, frozen=True):
     adopted_serials: frozenset[str] = frozenset()
     """The revocations in `fleet` that came from other settings than its addresses."""
     nonce: str = ""
-    """Random for each start of the node. Releases up to 0.4.0 have none."""
+    """As from GET_NONCE. The command of release 0.4.3 takes a node without one for an older release."""
 
 
 class VersionQuery(msgspec.Struct, frozen=True, omit_defaults=True):

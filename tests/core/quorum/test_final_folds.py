@@ -7,7 +7,7 @@ import pytest
 from cellcascade.admin.backup import restore_backup, write_backup
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.lab.simulation.disk import VirtualDisk
-from cellcascade.link.rpc import UnreachableError
+from cellcascade.link.rpc import RejectedError, UnreachableError
 from tests.core.recovery.test_core_loss import (
     commit_unconfirmed,
     copy_disks,
@@ -116,6 +116,25 @@ async def test_void_fold_does_not_return_after_its_delta_is_folded_again(core, s
     assert len(folds := list_folds(core, delta)) == 1 and folds != [2]
     assert len(core.get_snapshot().state.release.branch_tips) == 1
     assert await count_folds(core, delta, build_pair()) == 1
+
+
+@pytest.mark.parametrize("has_old_disks", [False, True])
+@run_on_core(run_simulated_hub, hub_ids=HUB_IDS)
+async def test_rollback_restores_no_void_fold_from_the_archive(core, has_old_disks):
+    delta = await commit_fold(core, FIRST + SECOND)
+    disconnect_machines(core, THIRD)
+    restore_disks(core, copy_disks(core) if has_old_disks else None)
+    await wait_until(lambda: not has_deltas(core), timeout_s=200)
+    (final_number,) = list_folds(core, delta)
+    archive = core.nodes[await core.get_leader_id()].archive
+
+    if final_number != 2:
+        with pytest.raises(RejectedError, match="it has 0 manifests with that number"):
+            await core.client.roll_back(2)
+
+    assert final_number == 2 if has_old_disks else final_number > 2
+    assert any(name.startswith("2.") for name in archive.list_files("pending-manifests"))
+    assert any(name.startswith(f"{final_number}.") for name in archive.list_files("manifests"))
 
 
 @pytest.mark.parametrize("event", ["fold_finalized", "deltas deleted"])

@@ -4,10 +4,10 @@ import asyncio
 
 import pytest
 
-from cellcascade.generation.recovery_messages import EXCLUDE_HUBS, Exclusion
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.link.rpc import UnreachableError
-from tests.core.recovery.test_core_loss import disconnect_machines
+from tests.core.recovery.test_core_loss import OTHER_MACHINE_IDS, commit_unconfirmed, disconnect_machines, restore_disks
+from tests.core.recovery.test_delta_survival import TWO_HUBS
 from tests.core.recovery.test_numbering import copy_images, restore_images
 from tests.core.support import CORE_IDS, MACHINE_IDS, build_pair
 from tests.core.virtual_core import run_on_core
@@ -33,47 +33,55 @@ async def test_a_recovery_waits_for_the_revocations_of_the_hubs(core, has_curren
     await core.client.set_paused(True)
 
 
+def set_settings_version(core, node_ids, version):
+    for node_id in node_ids:
+        core.nodes[node_id].context.revocations_version = version
+
+
+def list_serving_ids(core):
+    """Return the core nodes that serve an operator who has not proved the authority's key."""
+    return [core_id for core_id, service in core.services.items() if service.has_confirmed_revocations()]
+
+
+@pytest.mark.parametrize("is_published", [False, True])
+@pytest.mark.parametrize("has_image", [False, True])
+def test_a_restored_core_serves_operators_only_with_the_settings_of_the_confirmed_revocation(has_image, is_published):
+    @run_on_core(run_simulated_hub, is_published=is_published, hub_ids=TWO_HUBS)
+    async def run_test(core):
+        await asyncio.sleep(10)
+        images = copy_images(core)
+        assert list_serving_ids(core) == list(CORE_IDS)
+        disconnect_machines(core, OTHER_MACHINE_IDS)
+        set_settings_version(core, CORE_IDS, 3)
+        await core.client.confirm_revocations(3)
+
+        disconnect_machines(core, MACHINE_IDS)
+        restore_images(core, images) if has_image else restore_disks(core)
+        for _ in range(300):
+            await asyncio.sleep(0.1)
+            assert not list_serving_ids(core)
+        disconnect_machines(core, [])
+        await core.get_leader_id()
+        await asyncio.sleep(5)
+        assert not list_serving_ids(core)
+
+        set_settings_version(core, ["west"], 3)
+        assert list_serving_ids(core) == ["west"]
+
+    run_test()
+
+
 @run_on_core(run_simulated_hub)
-async def test_the_reports_of_a_hub_let_an_operator_without_the_authority_exclude(core):
-    await core.client.publish_models(build_pair(1), skip_canary=True)
-    for node_id in (*CORE_IDS, *MACHINE_IDS):
-        core.nodes[node_id].power_off()
-    for core_id in CORE_IDS:
-        core.nodes[core_id].restart()
-        core.nodes[core_id].context.may_lack_revocations = True
-    await asyncio.sleep(15)
-    with pytest.raises(UnreachableError, match="may lack revocations"):
-        await core.client.call_leader(EXCLUDE_HUBS, Exclusion([], 0.0))
-    for machine_id in MACHINE_IDS[:2]:
-        core.nodes[machine_id].restart()
-    assert (await core.client.call_leader(EXCLUDE_HUBS, Exclusion([], 0.0))).is_recovering
-
-
-@pytest.mark.parametrize("is_hub_connected", [False, True])
-@run_on_core(run_simulated_hub, core_ids=("east",))
-async def test_a_restored_image_with_its_watermark_accepts_no_command_without_the_revocations(core, is_hub_connected):
+async def test_a_revocation_needs_its_settings_on_the_leader_and_a_quorum_of_hubs(core):
+    with pytest.raises(UnreachableError, match="has yet to receive settings 3"):
+        await core.client.confirm_revocations(3)
+    set_settings_version(core, CORE_IDS, 3)
+    disconnect_machines(core, MACHINE_IDS)
+    await commit_unconfirmed(core.client.confirm_revocations(3))
+    disconnect_machines(core, [])
     await asyncio.sleep(5)
-    for machine_id in MACHINE_IDS:
-        core.nodes[machine_id].context.revocations_version = 3
-    disconnect_machines(core, () if is_hub_connected else MACHINE_IDS)
-    restore_images(core, copy_images(core))
-    context, core.client.requires_hub = core.nodes["east"].context, is_hub_connected
-    context.may_lack_revocations = True
-    for run_command in (
-        lambda: core.client.set_paused(True),
-        lambda: core.client.set_pinned(1, True),
-        lambda: core.client.set_validation_rows(None),
-        lambda: core.client.roll_back(1),
-        lambda: core.client.publish_models(build_pair(1), True, True),
-        lambda: core.client.call_leader(EXCLUDE_HUBS, Exclusion([], 0.0)),
-    ):
-        with pytest.raises(UnreachableError, match="may lack revocations"):
-            await run_command()
-    if is_hub_connected:
-        context.revocations_version = 3
-    else:
-        context.may_lack_revocations = False
-    await core.client.set_paused(True)
+    await core.client.confirm_revocations(2)
+    assert (await core.get_release()).revocations_version == 3
 
 
 @run_on_core(run_simulated_hub, core_ids=("east",))

@@ -26,8 +26,17 @@ def favor_fault(monkeypatch, *kinds):
 
 
 def select_faults(monkeypatch, *kinds, hub_count=None):
-    """Apply only the `kinds` of fault, and start every seed with `hub_count` hubs if that is given."""
-    monkeypatch.setattr(faults, "FAULT_KINDS", kinds)
+    """Apply only the `kinds` of fault, one at a time. Start every seed with `hub_count` hubs if that is given."""
+    active_models = set()
+
+    async def apply_unless_active(model, node):
+        if model not in active_models:
+            active_models.add(model)
+            await model.random.choice(kinds)(model, node)
+            await model.wait_periods(1, 1)
+            active_models.remove(model)
+
+    monkeypatch.setattr(faults, "FAULT_KINDS", (apply_unless_active,))
     if hub_count:
         monkeypatch.setattr(plan, "HUB_COUNTS", (hub_count,))
 

@@ -24,6 +24,15 @@ QUEUE_DIRECTORY = "unarchived"
 MIN_FREE_BYTES = 1 << 30
 MIN_FREE_DAY_COUNT = 30
 DAY_S = 86400.0
+_PENDING_PREFIX = "pending-"
+
+
+def _format_name(snapshot: Snapshot, number: int) -> str:
+    """A fold that may be void is archived only for audits, in a directory that no command reads."""
+    state, is_fold = snapshot.state, snapshot.manifests[number].kind == "learned"
+    is_pending = is_fold and (number in state.release.pending_folds or not state.has_retained(number))
+    prefix = _PENDING_PREFIX if is_pending else ""
+    return f"{prefix}{number}.{compute_manifest_hash(snapshot.signed_manifests[number])}"
 
 
 class Archiver:
@@ -60,9 +69,7 @@ class Archiver:
         """Queue the new generations of `snapshot`, and return all those whose blobs the archive may still need."""
         if self._archive is None:
             return []
-        signed_manifests = {
-            f"{number}.{compute_manifest_hash(signed)}": signed for number, signed in snapshot.signed_manifests.items()
-        }
+        signed_manifests = {_format_name(snapshot, number): item for number, item in snapshot.signed_manifests.items()}
         if not self._listed_names:
             self.unreadable_names = set(await asyncio.to_thread(self._context.disk.list_files, QUEUE_DIRECTORY))
             await self._load_queue()
@@ -133,11 +140,13 @@ class Archiver:
         missing = {ref for ref in refs if not local.has_blob(ref)}
         is_retained = manifest.number in self._retained_numbers  # Read once: the event loop replaces the set.
         if missing.issubset(audit_refs) and (not is_retained or missing <= self.unavailable_refs):
-            if archive.disk.get_size(f"manifests/{name}") is None:
+            directory = "pending-manifests" if name.startswith(_PENDING_PREFIX) else "manifests"
+            path = f"{directory}/{name.removeprefix(_PENDING_PREFIX)}"
+            if archive.disk.get_size(path) is None:
                 if refs != list_generation_blobs(local, manifest):  # A spec has just arrived.
                     return False
                 self._copy_blobs(archive, manifest, [ref for ref in refs if ref not in missing])
-                archive.disk.write_file(f"manifests/{name}", msgspec.msgpack.encode(signed))
+                archive.disk.write_file(path, msgspec.msgpack.encode(signed))
             late_refs = [ref for ref in audit_refs if ref not in missing and not archive.has_file(ref.sha256)]
             self._copy_blobs(archive, manifest, late_refs)
         if any(is_retained or local.has_file(ref.sha256) for ref in missing):

@@ -76,7 +76,7 @@ class Archive:
 
     def _read_chain(self, violations: Violations) -> dict[int, Manifest]:
         """Return the manifests in ascending order, and report each fork or gap of their hash chain."""
-        names = [name for name in self._roots if name.startswith("manifests/")]
+        names = [name for name in self._roots if name.startswith(("manifests/", "pending-manifests/"))]
         records = [decode_signed((self._roots[name] / name).read_bytes()) for name in names]
         by_hash = {compute_manifest_hash(item): msgspec.msgpack.decode(item.body, type=Manifest) for item in records}
         self.numbers_by_hash = {key: manifest.number for key, manifest in by_hash.items()}

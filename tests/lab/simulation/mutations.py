@@ -9,12 +9,12 @@ from cellcascade.core.recovery.survey import Survey
 from cellcascade.core.store.checkpoint import CheckpointFile
 from cellcascade.core.store.ledger import Ledger
 from cellcascade.delta.id_set import DeltaIdSet
-from cellcascade.generation import quorum
+from cellcascade.generation import epochs, quorum
 from cellcascade.hub.deltas.replica import DeltaReplica
 from cellcascade.hub.deltas.store import COPY_DIRECTORY, DeltaStore
 from cellcascade.hub.escalation.request_server import RequestServer
 from cellcascade.hub.generations.retention import GenerationRetention
-from cellcascade.lab.simulation import failover_faults, faults, plan, run, site_faults
+from cellcascade.lab.simulation import failover_faults, faults, fleet_changes, plan, run, site_faults
 from cellcascade.storage.watermarked_file import Freshness
 from cellcascade.tower.deltas.outbox import Outbox
 
@@ -26,7 +26,7 @@ def favor_fault(monkeypatch, *kinds):
 
 
 def select_faults(monkeypatch, *kinds, hub_count=None):
-    """Apply only the `kinds` of fault, one at a time. Start every seed with `hub_count` hubs if that is given."""
+    """Apply only the `kinds` of fault, one at a time and with all their steps, and to `hub_count` hubs if given."""
     active_models = set()
 
     async def apply_unless_active(model, node):
@@ -37,8 +37,21 @@ def select_faults(monkeypatch, *kinds, hub_count=None):
             active_models.remove(model)
 
     monkeypatch.setattr(faults, "FAULT_KINDS", (apply_unless_active,))
+    monkeypatch.setattr(site_faults, "STEP_PROBABILITY", 1)
+    monkeypatch.setattr(run, "CONVERGENCE_LIMIT_S", 120)  # A run would await lost deltas for 30 minutes.
     if hub_count:
         monkeypatch.setattr(plan, "HUB_COUNTS", (hub_count,))
+        monkeypatch.setattr(fleet_changes, "MAX_HUB_COUNT", hub_count)
+
+
+def select_advanced_hubs(monkeypatch, indices):
+    """The hubs in the slice `indices` are always those that hear from the core before its loss."""
+
+    def split_hubs(model):
+        hubs = list(model.network.fleet.hubs)
+        return hubs[indices], [hub for hub in hubs if hub not in hubs[indices]]
+
+    monkeypatch.setattr(site_faults, "_split_hubs", split_hubs)
 
 
 def remove_deduplication(monkeypatch):
@@ -98,16 +111,17 @@ def remove_recovery_after_reboot(monkeypatch):
     select_faults(monkeypatch, site_faults.restore_core_images)
 
 
-def remove_epoch_claim(monkeypatch):
-    """A recovery takes the block after those of the releases that it reads."""
-    find_highest_number = Survey.find_highest_number
-    monkeypatch.setattr(Survey, "find_highest_number", lambda self, _=0: find_highest_number(self, self.records.epoch))
-    select_faults(monkeypatch, site_faults.restore_core_images, site_faults.restore_core)
+def remove_number_blocks(monkeypatch):
+    """A recovery continues directly after the highest number that it reads."""
+    monkeypatch.setattr(epochs, "UNSEEN_GENERATION_COUNT", 0)
+    monkeypatch.setattr(epochs, "select_epoch", lambda highest_number: highest_number + 1)
+    select_faults(monkeypatch, site_faults.restore_core_images, hub_count=1)
 
 
 def remove_write_quorum(monkeypatch):
     """One hub confirms a command."""
     monkeypatch.setattr(quorum, "has_write_quorum", has_any_hub)
+    select_advanced_hubs(monkeypatch, slice(1))
     select_faults(monkeypatch, site_faults.restore_core_images, hub_count=3)
 
 
@@ -124,6 +138,7 @@ def has_any_hub(hub_ids, present_ids):
 def remove_refill(monkeypatch):
     """A machine with an empty disk counts in a recovery."""
     monkeypatch.setattr(quorum, "is_readable", lambda machines: len(machines) >= 2)
+    select_advanced_hubs(monkeypatch, slice(2))
     select_faults(monkeypatch, site_faults.lose_core_and_hub_site, hub_count=3)
 
 
@@ -139,6 +154,8 @@ def remove_stored_hub_set(monkeypatch):
     monkeypatch.setattr(survey, "get_hub_sets", lambda release, fleet: (tuple(sorted(fleet.hubs_by_id)),))
     monkeypatch.setattr(Survey, "select_hub_sets", lambda self: self.hub_sets)
     select_faults(monkeypatch, site_faults.restore_core_images, hub_count=1)
+    select_advanced_hubs(monkeypatch, slice(1, None))
+    monkeypatch.setattr(fleet_changes, "MAX_HUB_COUNT", 2)
 
 
 def remove_final_folds(monkeypatch):
@@ -149,7 +166,8 @@ def remove_final_folds(monkeypatch):
         return number in state.release.pending_folds or is_stored(self, state, number)
 
     monkeypatch.setattr(QuorumWriter, "is_generation_stored", is_stored_or_pending)
-    select_faults(monkeypatch, site_faults.restore_core_images, site_faults.lose_core_and_hub_site, hub_count=3)
+    select_faults(monkeypatch, site_faults.lose_core_and_hub_site, hub_count=3)
+    select_advanced_hubs(monkeypatch, slice(1))
 
 
 def remove_kept_deltas(monkeypatch):
@@ -159,7 +177,6 @@ def remove_kept_deltas(monkeypatch):
         await self.remove_entry(entry, "acknowledged")
 
     monkeypatch.setattr(Outbox, "acknowledge_entry", remove_acknowledged_entry)
-    monkeypatch.setattr(run, "CONVERGENCE_LIMIT_S", 120)  # The run would await the lost deltas for 30 minutes.
     select_faults(monkeypatch, site_faults.destroy_hub_site, hub_count=1)
 
 
@@ -191,7 +208,7 @@ VIOLATED_PROMISES = {
     remove_branch_retention: "exactly_once",
     remove_ledger_transfer: "exactly_once",
     remove_recovery_after_reboot: "content_hash",
-    remove_epoch_claim: "content_hash",
+    remove_number_blocks: "content_hash",
     remove_write_quorum: "command_durability",
     remove_recovery_quorum: "command_durability",
     remove_refill: "command_durability",

@@ -7,6 +7,9 @@ from cellcascade.lab.simulation.fault_model import FaultModel
 from cellcascade.lab.simulation.fleet_changes import add_hub, discard_hub
 from cellcascade.lab.simulation.network import VirtualNode
 
+STEP_PROBABILITY = 0.5
+"""That of each optional step of a fault, such as an operator's command."""
+
 
 async def cut_group_power(model: FaultModel, node: VirtualNode) -> None:
     with model.power_off(model.list_group(node)):
@@ -66,10 +69,10 @@ async def restore_core(model: FaultModel, node: VirtualNode) -> None:
             for core in cores:
                 model.replace_files(core)
         await model.wait_periods(0, 2)
-        if model.random.random() < 0.5:
+        if model.random.random() < STEP_PROBABILITY:
             await operator.exclude_hubs([hub.id for hub in advanced_hubs])
             await model.wait_periods(0, 2)
-            if model.random.random() < 0.5:
+            if model.random.random() < STEP_PROBABILITY:
                 await operator.restore_backup()
 
 
@@ -80,7 +83,7 @@ async def restore_core_images(model: FaultModel, node: VirtualNode) -> None:
     """
     cores, fleet = model.list_nodes(Role.CORE), model.network.fleet
     images = [(dict(core.disk.files), dict(core.watermark.files)) for core in cores]
-    for _ in range(model.random.choice((0, 0, 0, 1))):
+    if model.random.random() < STEP_PROBABILITY**2:
         await add_hub(model, node)
     advanced_hubs, other_hubs = _split_hubs(model)
     with model.block_traffic(cores, model.list_machines(other_hubs)):
@@ -142,8 +145,8 @@ def _split_hubs(model: FaultModel) -> tuple[list[Hub], list[Hub]]:
 
 
 async def _run_commands_for_periods(model: FaultModel, period_count: float) -> None:
-    """Wait for `period_count` periods. In half of the calls, the operator gives a command meanwhile."""
+    """Wait for `period_count` periods. The operator may give a command meanwhile."""
     async with asyncio.TaskGroup() as tasks:
-        if period_count and model.random.random() < 0.5:
+        if period_count and model.random.random() < STEP_PROBABILITY:
             tasks.create_task(model.operator.run_random_command())
         await asyncio.sleep(model.plan.period_s * period_count)

@@ -112,9 +112,9 @@ def remove_recovery_after_reboot(monkeypatch):
 
 
 def remove_number_blocks(monkeypatch):
-    """A recovery continues directly after the highest number that it reads."""
+    """A recovery skips no numbers beyond those that it reads."""
     monkeypatch.setattr(epochs, "UNSEEN_GENERATION_COUNT", 0)
-    monkeypatch.setattr(epochs, "select_epoch", lambda highest_number: highest_number + 1)
+    monkeypatch.setattr(epochs, "select_epoch", lambda highest_number: max(highest_number, 1))
     select_faults(monkeypatch, site_faults.restore_core_images, hub_count=1)
 
 

@@ -81,7 +81,8 @@ def build_topology(scenario: Scenario, hosts: Sequence[str], address_block: int)
         "peak_decisions_per_s": scenario.load.peak_decisions_per_s,
         "standby_hub": settings.standby_hubs,
     }
-    cores = [describe_node(core, core_ids, next(core_ports)) | {"witness": core == "witness"} for core in core_ids]
+    called_ids = [*core_ids, *itertools.chain(*machine_ids)]
+    cores = [describe_node(core, called_ids, next(core_ports)) | {"witness": core == "witness"} for core in core_ids]
     hubs, towers = [], []
     for index, peer_ids in enumerate(machine_ids):
         machines = [

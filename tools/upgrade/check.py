@@ -100,23 +100,30 @@ class Upgrade:
         fleet.command = (self.options.new, "-m", "cellcascade")
         shutil.copy(fleet.directory / "fleet.toml", fleet.directory / OLD_FLEET_FILE)
         fleet.run_command("fleet", "migrate")
+        node_ids = []
         for hub, tower_ids in self.tower_ids.items():
             half = len(tower_ids) // 2
-            for node_id in (f"{hub}-a", *tower_ids[:half], f"{hub}-b", *tower_ids[half:], f"{hub}-c"):
-                self.upgrade_node(node_id, None if node_id in tower_ids else "generation_loaded")
+            node_ids += [f"{hub}-a", *tower_ids[:half], f"{hub}-b", *tower_ids[half:], f"{hub}-c"]
+        late_count = self.options.late_node_count
+        timely_ids, late_ids = node_ids[: len(node_ids) - late_count], node_ids[len(node_ids) - late_count :]
+        for node_id in timely_ids:
+            self.upgrade_node(node_id)
         for node_id in reversed(self.core_ids):
             if node_id == self.core_ids[0]:
                 self.roll_back_with_old_version()
-            self.upgrade_node(node_id, "node_started")
+            self.upgrade_node(node_id)
             block_until(lambda node_id=node_id: len(self.core_ids) == 1 or self.has_quorum(node_id))
         hashes = {item["number"]: item["content_hash"] for item in fleet.run_command("generations")}
         self.violations["lost generations"] = sum(
             hashes.get(old["number"]) != old["content_hash"] for old in generations
         )
-        block_until(lambda: fleet.read_events("fleet_format_raised"), 120)
         fleet.run_command("resume")
         self.start_phase("new version")
         self.wait_for_generation(max(hashes) + 1)
+        self.violations["early formats"] = len(fleet.read_events("fleet_format_raised")) if late_ids else 0
+        for node_id in late_ids:
+            self.upgrade_node(node_id)
+        block_until(lambda: fleet.read_events("fleet_format_raised"), 120)
 
     def roll_back_with_old_version(self) -> None:
         fleet = self.fleet
@@ -125,8 +132,9 @@ class Upgrade:
         fleet.command = new_command
         self.wait_for_generation(number)
 
-    def upgrade_node(self, node_id: str, ready_event: str | None) -> None:
+    def upgrade_node(self, node_id: str) -> None:
         fleet, start_s = self.fleet, time.monotonic()
+        ready_event = {"core": "node_started", "hub": "generation_loaded"}.get(fleet.list_nodes()[node_id][0])
         fleet.stop_nodes(node_id)
         event_count = len(fleet.read_events(ready_event, node_id))
         fleet.copy_files(node_id)
@@ -232,6 +240,7 @@ def main() -> None:
         parser.add_argument(name, type=lambda text: Path(text).absolute())
     parser.add_argument("--core-count", type=int, choices=(1, 3), default=3)
     parser.add_argument("--towers-per-hub", type=int, default=2)
+    parser.add_argument("--late-node-count", type=int, default=2, help="hub machines and towers to upgrade last")
     parser.add_argument("--min-on-time-share", type=float, default=MIN_ON_TIME_SHARE)
     options = parser.parse_args()
     with LocalFleet(options.output_directory, (options.old, "-m", "cellcascade")) as fleet:

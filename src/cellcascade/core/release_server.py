@@ -2,7 +2,6 @@
 
 from collections.abc import Callable
 
-from cellcascade.core.move_registry import add_move_handler
 from cellcascade.core.quorum.client import QuorumClient
 from cellcascade.core.store.replica import Replica
 from cellcascade.generation.manifest import Release
@@ -34,5 +33,4 @@ def add_release_handlers(
         return CoreRelease(snapshot.signed_release)
 
     router.add_handler(POLL_CORE, handle_poll)
-    add_move_handler(context, router)
     add_manifest_handler(router, lambda number: replica.snapshot.signed_manifests.get(number))

@@ -16,7 +16,7 @@ from tests.core.recovery.test_core_loss import (
     restore_disks,
     upload_delta,
 )
-from tests.core.recovery.test_delta_survival import count_folds, find_generation, has_deltas
+from tests.core.recovery.test_delta_survival import count_folds, find_generation, get_condition, has_deltas
 from tests.core.support import build_delta, build_pair, wait_until
 from tests.core.virtual_core import PERIOD_S, run_on_core
 
@@ -47,6 +47,7 @@ async def test_fold_that_one_of_three_hubs_stores_is_not_used(core):
 
     release = await core.get_release()
     assert (release.head, release.released, release.pending_folds, release.branch_tips) == (2, 1, (2,), ())
+    assert "generations [2]" in await get_condition(core, "fold_not_final")
     assert has_deltas(core) and (await core.client.look_up_delta(delta.id)).state == "queued"
     assert (await write_backup(core.client, VirtualDisk())).generations == [1]
     with pytest.raises(UnreachableError, match="generation 2 is not final"):
@@ -56,6 +57,7 @@ async def test_fold_that_one_of_three_hubs_stores_is_not_used(core):
 
     await wait_until(lambda: not has_deltas(core))
     assert (await core.get_release()).released == await find_generation(core, delta) == 2
+    assert await get_condition(core, "fold_not_final") is None
 
 
 @run_on_core(run_simulated_hub, hub_ids=HUB_IDS)

@@ -1,7 +1,6 @@
 """After any recovery, the operator's newest confirmed command is in force, and open trials continue."""
 
 import asyncio
-import contextlib
 from unittest import mock
 
 import msgspec
@@ -20,7 +19,13 @@ from cellcascade.generation.recovery_record import RecoveryRecord
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.link.rpc import RejectedError, UnreachableError
-from tests.core.recovery.test_core_loss import OTHER_MACHINE_IDS, copy_disks, disconnect_machines, restore_disks
+from tests.core.recovery.test_core_loss import (
+    OTHER_MACHINE_IDS,
+    commit_unconfirmed,
+    copy_disks,
+    disconnect_machines,
+    restore_disks,
+)
 from tests.core.recovery.test_delta_survival import TWO_HUBS, exclude_hub, get_condition
 from tests.core.release.scripted_fleet import ScriptedFleet
 from tests.core.release.test_rollback_ancestry import publish_healthy_pair
@@ -39,12 +44,6 @@ async def lose_state(core, disks=None):
 
 async def assert_served(core, pair):
     assert (await core.client.fetch_models()).hub.spec == pair.hub.spec
-
-
-async def run_unconfirmed(command):
-    with pytest.raises(UnconfirmedError, match="committed, not yet stored by a hub"):
-        async with asyncio.timeout(15):
-            await command
 
 
 class RecoveryFleet(ScriptedFleet):
@@ -73,8 +72,8 @@ async def test_commands_commit_but_fail_without_a_hub_and_a_backup_repeats_them(
     disconnect_machines(core, MACHINE_IDS)
     await asyncio.sleep(5)
     for command in (core.client.set_paused(True), core.client.set_pinned(1, True), core.client.roll_back(1)):
-        await run_unconfirmed(command)
-    await run_unconfirmed(core.client.set_validation_rows(None))
+        await commit_unconfirmed(command)
+    await commit_unconfirmed(core.client.set_validation_rows(None))
     await write_backup(core.client, backup := VirtualDisk())
     restore_disks(core)
     disconnect_machines(core, [])
@@ -90,7 +89,7 @@ async def test_command_is_not_confirmed_by_hubs_that_cannot_write_its_release(co
     await asyncio.sleep(5)
     for machine_id in MACHINE_IDS:
         core.nodes[machine_id].disk.is_full = True
-    with pytest.raises(UnconfirmedError, match="no hub has stored its release"):
+    with pytest.raises(UnconfirmedError, match="not yet stored by a quorum of hubs"):
         await core.client.set_paused(True)
 
 
@@ -391,54 +390,27 @@ async def test_number_that_no_hub_has_seen_is_not_issued_again(core):
     disks = copy_disks(core)
     disconnect_machines(core, MACHINE_IDS)
     await asyncio.sleep(5)
-    assert await core.client.publish_models(build_pair(1), True, True) == 2
+    await commit_unconfirmed(core.client.publish_models(build_pair(1), True, True))
+    assert core.get_snapshot().head.number == 2
     restore_disks(core, disks)
     disconnect_machines(core, [])
 
     assert await core.client.publish_models(build_pair(2), True, True) > BLOCK_SIZE
 
 
+@pytest.mark.parametrize("has_watermark", [False, True])
 @run_on_core(run_simulated_hub, core_ids=("east",))
-async def test_core_with_a_watermark_and_an_empty_disk_accepts_no_first_publish(core):
+async def test_core_with_an_empty_disk_accepts_no_first_publish_without_a_hub(core, has_watermark):
     await asyncio.sleep(5)
-    core.nodes["east"].has_persistent_watermark = True
+    core.nodes["east"].has_persistent_watermark = has_watermark
     disconnect_machines(core, MACHINE_IDS)
     restore_disks(core)
     with pytest.raises(UnreachableError, match="waiting for hub:"):
-        await core.client.publish_models(build_pair(1), may_be_first=True)
+        await core.client.publish_models(build_pair(1))
 
 
 @run_on_core(run_simulated_hub, core_ids=("east",), hub_ids=TWO_HUBS)
-async def test_first_publish_from_an_old_directory_needs_one_hub(core):
-    disconnect_machines(core, (*MACHINE_IDS, *OTHER_MACHINE_IDS))
-    restore_disks(core)
-    with pytest.raises(UnreachableError, match="waiting for hub, other:"):
-        await core.client.publish_models(build_pair(1), is_directory_old=True)
-
-    for node in map(core.nodes.get, MACHINE_IDS):
-        node.power_off()
-        node.disk.restore_files({})
-        node.restart()
-    disconnect_machines(core, OTHER_MACHINE_IDS)
-    assert await core.client.publish_models(build_pair(1), is_directory_old=True) == 1
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a new machine that reaches no hub cannot tell a new fleet from an old one",
-)
-@run_on_core(run_simulated_hub, core_ids=("east",))
-async def test_replaced_core_accepts_no_first_publish_from_a_copy_on_the_first_day(core):
-    await asyncio.sleep(5)
-    disconnect_machines(core, MACHINE_IDS)
-    restore_disks(core)
-    assert await core.client.publish_models(build_pair(1), may_be_first=True) != 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="empty hubs and an empty core equal a new fleet")
-@run_on_core(run_simulated_hub, core_ids=("east",), hub_ids=TWO_HUBS)
-async def test_first_publish_from_an_old_directory_issues_no_number_again_if_only_empty_hubs_report(core):
+async def test_publish_issues_no_number_again_if_only_empty_hubs_report(core):
     await asyncio.sleep(5)
     disconnect_machines(core, OTHER_MACHINE_IDS)
     for node in map(core.nodes.get, MACHINE_IDS):
@@ -447,22 +419,27 @@ async def test_first_publish_from_an_old_directory_issues_no_number_again_if_onl
         node.restart()
     restore_disks(core)
 
-    with contextlib.suppress(UnreachableError):
-        await core.client.publish_models(build_pair(1), is_directory_old=True)
+    with pytest.raises(UnreachableError, match="waiting for other:"):
+        await core.client.publish_models(build_pair(1))
+    disconnect_machines(core, [])
+    await core.client.publish_models(build_pair(1), True, True)
     await asyncio.sleep(10)
 
     loads = {(event["generation"], event["content_hash"]) for event in core.list_events("generation_loaded")}
-    assert len(dict(loads)) == len(loads)
+    assert len(dict(loads)) == len(loads) > 1
 
 
-@pytest.mark.xfail(strict=True, raises=UnreachableError, reason="the absent hub may hold a confirmed rollback")
-@run_on_core(run_simulated_hub, hub_ids=TWO_HUBS)
-async def test_connected_hubs_get_a_rollback_while_another_hub_is_absent(core):
+@run_on_core(run_simulated_hub, hub_ids=(*TWO_HUBS, "third"))
+async def test_connected_hubs_get_a_rollback_while_one_of_three_is_absent(core):
     await core.client.publish_models(build_pair(1), True, True)
     await asyncio.sleep(5)
     disconnect_machines(core, OTHER_MACHINE_IDS)
     restore_disks(core)
-    await core.client.roll_back()
+
+    number = await core.client.roll_back()
+
+    await assert_served(core, build_pair())
+    await wait_until(lambda: core.nodes["m0"].context.metrics["generation"] == number)
 
 
 @run_on_core(run_simulated_hub, hub_ids=TWO_HUBS)
@@ -485,7 +462,7 @@ async def test_excluded_hub_that_leaves_again_during_its_return_blocks_no_comman
 
     await assert_served(core, build_pair())
     disconnect_machines(core, [])
-    await wait_until(lambda: not core.get_snapshot().state.excluded_hub_ids, timeout_s=300)
+    await wait_until(lambda: not core.get_snapshot().state.unread_hub_ids, timeout_s=300)
     await assert_served(core, build_pair(1))
 
 

@@ -2,6 +2,7 @@ import shutil
 
 import pytest
 
+from cellcascade.generation.epochs import BLOCK_SIZE
 from tests.local_fleet import LocalFleet
 
 
@@ -9,18 +10,18 @@ from tests.local_fleet import LocalFleet
 def test_backup_restores_a_core_that_lost_its_disk_and_its_only_hub(tmp_path):
     with LocalFleet(tmp_path / "fleet") as fleet:
         fleet.initialize(["core"], {"east": ["tower"]}, {"distribution": {"poll_interval_s": 0.1}})
-        fleet.start_nodes("core")
+        fleet.start_nodes("core", "hub")
         models = fleet.run_command("train", "--simulated", "--steps=10", "--hub-widths=32", "--output=models")
         fleet.run_command("publish", "--tower", models["tower"], "--hub", models["hub"])
-        assert not (fleet.directory / "unpublished").exists()
         assert fleet.run_command("backup", "backup")["generations"] == [1]
         with pytest.raises(RuntimeError, match="already contains backup-index"):
             fleet.run_command("backup", "backup")
-        fleet.stop_nodes("core")
+        fleet.stop_nodes("core", "east-a", "east-b", "east-c")
         shutil.rmtree(fleet.directory / "data")
         fleet.start_nodes("core")
 
         assert fleet.run_command("exclude", "east") == {"is_recovering": False, "awaited_hub_ids": []}
+        fleet.start_nodes("hub")
         result = fleet.run_command("restore", "backup")
 
-        assert result["generations"] == [1] and result["released"] > 1_000_000
+        assert result["generations"] == [1] and result["released"] > BLOCK_SIZE

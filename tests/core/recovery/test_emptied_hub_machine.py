@@ -5,9 +5,10 @@ import asyncio
 import pytest
 
 from cellcascade.lab.simulation.daemons import run_simulated_hub
+from cellcascade.link.rpc import UnreachableError
 from tests.core.recovery.test_core_loss import OTHER_MACHINE_IDS, copy_disks, disconnect_machines, restore_disks
 from tests.core.recovery.test_delta_survival import TWO_HUBS, exclude_hub, get_condition
-from tests.core.support import MACHINE_IDS, build_pair, wait_until
+from tests.core.support import CORE_IDS, MACHINE_IDS, build_pair, wait_until
 from tests.core.virtual_core import run_on_core
 
 
@@ -21,28 +22,21 @@ async def lose_copy_of_pause(core, is_machine_empty, is_core_empty):
     for node in (first, third):
         node.power_off()
     first.disk.restore_files({} if is_machine_empty else files)
+    for node in map(core.nodes.get, ("m0", *CORE_IDS)):  # The documented restore empties the watermark.
+        node.power_off()
+        node.watermark.restore_files({})
     restore_disks(core, None if is_core_empty else core_disks)
     for node in (first, second):
         node.restart()
 
 
-@pytest.mark.parametrize(
-    ("is_machine_empty", "is_core_empty"),
-    [
-        (True, True),
-        (False, True),
-        (True, False),
-        pytest.param(
-            False,
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="without watermarks, old disks equal a power loss"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("has_watermarks", [False, True])
+@pytest.mark.parametrize("is_core_empty", [False, True])
+@pytest.mark.parametrize("is_machine_empty", [False, True])
 @run_on_core(run_simulated_hub)
-async def test_command_returns_with_the_third_machine(core, is_machine_empty, is_core_empty):
+async def test_command_returns_with_the_third_machine(core, is_machine_empty, is_core_empty, has_watermarks):
+    for node in core.nodes.values():
+        node.has_persistent_watermark = node.context.has_persistent_watermark = has_watermarks
     await lose_copy_of_pause(core, is_machine_empty, is_core_empty)
     await asyncio.sleep(60)
 
@@ -65,7 +59,6 @@ async def test_exclusion_ends_the_wait_for_the_third_machine(core):
     await wait_until(lambda: core.nodes["m0"].context.metrics["generation"] == number)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its peers' newer release overwrites the only copy")
 @run_on_core(run_simulated_hub)
 async def test_command_returns_after_the_exclusion_of_a_hub_with_two_running_machines(core):
     await lose_copy_of_pause(core, True, True)
@@ -89,16 +82,18 @@ async def test_excluded_hub_returns_its_command_with_the_third_machine(core):
     disconnect_machines(core, [])
     await asyncio.sleep(60)
     explanation = await get_condition(core, "hubs_unread")
-    assert "generations of hub;" in explanation and "all three machines" in explanation and "no release" in explanation
+    assert "generations of hub;" in explanation and "all three machines" in explanation
 
     core.nodes["m2"].restart()
 
     await wait_until(lambda: core.get_snapshot().state.paused, timeout_s=120)
 
 
+@pytest.mark.parametrize("remedy", ["third_machine", "exclude"])
 @pytest.mark.parametrize("has_release", [False, True])
 @run_on_core(run_simulated_hub)
-async def test_rebooted_core_continues_with_two_rebooted_or_new_machines(core, has_release):
+async def test_rebooted_core_with_two_rebooted_or_new_machines_needs_the_third_or_exclude(core, has_release, remedy):
+    """The third machine may hold the only copy of a confirmed command."""
     await asyncio.sleep(5)
     for node in map(core.nodes.get, MACHINE_IDS):
         node.power_off()
@@ -106,7 +101,13 @@ async def test_rebooted_core_continues_with_two_rebooted_or_new_machines(core, h
     restore_disks(core, copy_disks(core))
     for machine_id in MACHINE_IDS[:2]:
         core.nodes[machine_id].restart()
+    with pytest.raises(UnreachableError, match="waiting for hub:"):
+        await core.client.set_paused(True)
 
+    if remedy == "exclude":
+        await exclude_hub(core, "hub")
+    else:
+        core.nodes["m2"].restart()
     await core.client.set_paused(True)
 
     assert not (await core.client.get_status()).suspension

@@ -27,7 +27,7 @@ async def test_withheld_fold_of_the_abandoned_lineage_confirms_no_rollback(core,
     rollback = asyncio.create_task(core.client.roll_back(1))
     await core.wait_for_head(3)
     await core.submit_batch(build_batch(build_delta(0, lineage=2)))
-    await core.wait_for_head(4)
+    await core.wait_for_commit(4)
     await asyncio.sleep(30)
     assert core.get_snapshot().state.get_verdict(4) == "withheld" and not rollback.done()
 

@@ -7,6 +7,7 @@ import pytest
 from cellcascade.generation.epochs import BLOCK_SIZE
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.link.rpc import UnreachableError
+from tests.core.recovery.test_core_loss import commit_unconfirmed
 from tests.core.support import CORE_IDS, MACHINE_IDS, build_pair
 from tests.core.virtual_core import run_on_core
 
@@ -57,6 +58,11 @@ async def test_confirmed_commands_survive_in_the_hubs_when_both_of_their_core_co
     core.nodes["witness"].disk.restore_files(old_files)
     core.nodes["witness"].restart()
     core.nodes["west"].restart()
+    await asyncio.sleep(30)
+    assert "waiting for east:" in (await core.client.get_status()).suspension
+
+    core.nodes["east"].disk.restore_files({})
+    core.nodes["east"].restart()
 
     await core.get_leader_id()
     status = await core.client.get_status()
@@ -65,7 +71,7 @@ async def test_confirmed_commands_survive_in_the_hubs_when_both_of_their_core_co
 
 
 @run_on_core(run_simulated_hub)
-async def test_third_node_with_a_watermark_ends_the_wait_for_the_hubs(core):
+async def test_third_node_that_has_not_rebooted_ends_the_wait_for_a_recovery(core):
     await asyncio.sleep(5)
     core.network.blocked_pairs.update((machine_id, core_id) for machine_id in MACHINE_IDS for core_id in CORE_IDS)
     core.nodes["east"].process.kill()
@@ -74,7 +80,8 @@ async def test_third_node_with_a_watermark_ends_the_wait_for_the_hubs(core):
     with pytest.raises(UnreachableError, match="waiting for hub"):
         await core.client.publish_models(build_pair(1))
     core.nodes["east"].restart()
-    assert await core.client.publish_models(build_pair(1)) == 2
+    await commit_unconfirmed(core.client.publish_models(build_pair(1)))
+    assert core.get_snapshot().head.number == 2
 
 
 @pytest.mark.parametrize("seed", [0, 3])

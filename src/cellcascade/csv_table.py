@@ -44,6 +44,9 @@ class Table:
         self.path, self._aliases = path, aliases or {}
         self._header_index, self.delimiter = _find_header(path, self._lines, required_columns, self._aliases)
 
+    def list_columns(self) -> list[str]:
+        return _normalize_header(_split_line(self._lines[self._header_index], self.delimiter), self._aliases)
+
     def parse_rows(self, parse_row: Callable[[dict[str, str]], RowT]) -> list[RowT]:
         """Return `parse_row` of each row. Its ValueError becomes an InputError that names the file and the line."""
         lines, rows = self._lines[self._header_index :], []
@@ -135,13 +138,16 @@ def _find_header(
     fewest_missing = list(required_columns)
     for index, line in enumerate(lines[: MAX_TITLE_LINE_COUNT + 1]):
         delimiter = max(DELIMITERS, key=line.count)
-        fields = next(csv.reader([line[: csv.field_size_limit()]], delimiter=delimiter, skipinitialspace=True))
-        names = _normalize_header(fields, aliases)
+        names = _normalize_header(_split_line(line, delimiter), aliases)
         missing = [name for name in required_columns if normalize_name(name) not in names]
         if not missing:
             return index, delimiter
         fewest_missing = min(fewest_missing, missing, key=len)
     raise InputError(f"{path} lacks the columns {', '.join(fewest_missing)}")
+
+
+def _split_line(line: str, delimiter: str) -> list[str]:
+    return next(csv.reader([line[: csv.field_size_limit()]], delimiter=delimiter, skipinitialspace=True))
 
 
 def _normalize_header(fields: list[str], aliases: Mapping[str, str]) -> list[str]:

@@ -1,6 +1,7 @@
 """Model files that operators publish and export: ONNX and safetensors."""
 
 import contextlib
+from collections import defaultdict
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -63,6 +64,8 @@ class LoadedModel:
     export_sources: dict[DecisionType, ExportSource] = field(default_factory=dict)
     kept_types: tuple[DecisionType, ...] = ()
     """The decision types whose answers come from the released generation."""
+    order_proofs: dict[DecisionType, set[object]] = field(default_factory=dict)
+    """Two models order the classes of a decision type alike if their sets share an item."""
 
     def check_value_names(self, schema: Schema) -> None:
         """Raise InputError if `schema` has other names for values that the file names."""
@@ -161,9 +164,23 @@ class _ModelSource:
             tuple(metadata.schema.inputs for metadata in self._metadata.values() if metadata.schema),
             {gate.decision_type: item.source for item in self._metadata.values() if item.source for gate in item.gates},
             kept.decision_types if kept else (),
+            self._list_order_proofs(),
         )
         loaded.check_value_names(schema)
         return loaded
+
+    def _list_order_proofs(self) -> dict[DecisionType, set[object]]:
+        """The proofs are class names, the released pair, and the gate that `train` or `export` stored in both files."""
+        proofs: dict[DecisionType, set[object]] = defaultdict(set)
+        for output in (output for schema in self.schemas.values() for output in schema.outputs):
+            if output.has_class_names:
+                proofs[DecisionType[output.name.upper()]].add(output.class_names)
+        for metadata in self._metadata.values():
+            for gate in metadata.gates:
+                proofs[gate.decision_type].add(msgspec.msgpack.encode((gate, metadata.source)))
+        for decision_type in self._kept.decision_types if self._kept else ():
+            proofs[decision_type].add("released")
+        return proofs
 
     def _describe_kept_model(self) -> str:
         return f"the input of the released {'hub' if self._for_hub else 'tower'} model"

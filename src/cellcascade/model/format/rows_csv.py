@@ -26,6 +26,7 @@ from cellcascade.model.schema import (
 from cellcascade.model.spec import DecisionType, Floats, LabelledRows
 
 _REQUIRED_COLUMNS = ("decision_type", "label")
+_PROBABILITY_COLUMN = re.compile(r"(tower|hub)_probability_(.+)")
 _MIN_NAMED_CLASS_ROWS = 5
 """A rarer name is probably a typing error."""
 _NUMBER_OR_BLANK = re.compile(r"[-+.,\d]*|[-+.,\d]+e[-+]?\d+|nan", re.IGNORECASE)
@@ -36,9 +37,11 @@ class RowsFile:
     """A file with the columns `decision_type` (a name), `label` (a class index or name) and the values.
 
     A value that a schema names comes from the column of that name. The other values take the other columns, in order.
+    The optional columns `tower_probability_N` and `hub_probability_N` hold a framework's answers for class index N.
     """
 
     def __init__(self, path: Path) -> None:
+        self.path = path
         self._table = Table(path, _REQUIRED_COLUMNS)
         self._features: dict[tuple[InputSpec, ...] | None, tuple[Floats, tuple[str, ...]]] = {}
 
@@ -55,7 +58,7 @@ class RowsFile:
                 outputs.append(OutputSpec(name, declared_classes.get(name) or _infer_classes(label_counts)))
             except ValueError as error:
                 raise InputError(
-                    f"{self._table.path}: {name} {error}. Correct the labels, or list the classes as "
+                    f"{self.path}: {name} {error}. Correct the labels, or list the classes as "
                     f"outputs.{name}.classes in the --schema file"
                 ) from error
         inputs = (InputSpec(IMPLICIT_INPUT_NAME, "float32", (len(value_names),), value_names=value_names),)
@@ -77,7 +80,7 @@ class RowsFile:
         try:
             indices = {key: _map_labels(item, class_names.get(key.label, ())) for key, item in labels_by_type.items()}
         except ValueError as error:
-            raise InputError(f"{self._table.path}: {error}") from error
+            raise InputError(f"{self.path}: {error}") from error
         labels = np.array([indices[decision_type][label] for decision_type, label in entries], np.uint8)
         return LabelledRows(np.array([decision_type for decision_type, _ in entries], np.uint8), features, labels)
 
@@ -85,6 +88,23 @@ class RowsFile:
         """Return rows whose labels are 0, for a `schema` whose classes are not known yet."""
         decision_types = np.array(self._table.parse_rows(_parse_decision_type), np.uint8)
         return LabelledRows(decision_types, self.parse_features(schema)[0], np.zeros_like(decision_types))
+
+    def parse_probabilities(self, role: str) -> Floats | None:
+        """Return the probabilities of `role` by row and class index, with NaN for empty fields and absent columns."""
+        indices = {}
+        for match in filter(None, map(_PROBABILITY_COLUMN.fullmatch, self._table.list_columns())):
+            if not match[2].isdecimal() or int(match[2]) >= MAX_CLASS_COUNT:
+                raise InputError(f"{self.path}: column {match[0]!r} must end in a class index, such as 0 or 1")
+            if match[1] == role:
+                indices[match[0]] = int(match[2])
+        if not indices:
+            return None
+        values = self._table.parse_numeric_rows(
+            lambda header: list(indices), lambda row: [_parse_probability(name, row[name]) for name in indices]
+        )
+        probabilities = np.full((len(values), max(indices.values()) + 1), np.nan, np.float32)
+        probabilities[:, list(indices.values())] = values
+        return probabilities
 
     def parse_features(self, schema: Schema | None) -> tuple[Floats, tuple[str, ...]]:
         """Return the rows of the inputs of `schema`, and the name of each value's column."""
@@ -117,6 +137,7 @@ def _parse_decision_type(row: dict[str, str]) -> DecisionType:
 def _match_columns(schema: Schema | None, header: tuple[str, ...]) -> list[tuple[InputSpec, list[str]]]:
     """Return each input with the names of its columns."""
     columns = [name for name in header if name and name not in _REQUIRED_COLUMNS]
+    columns = list(itertools.filterfalse(_PROBABILITY_COLUMN.fullmatch, columns))
     if not 1 <= len(columns) <= MAX_VALUE_COUNT:
         raise ValueError(f"expected 1 to {MAX_VALUE_COUNT} feature columns, found {len(columns)}")
     if schema is None:
@@ -209,4 +230,12 @@ def _parse_value(column: str, text: str, dtype: str) -> float:
     if not abs(value) <= limit:
         expected = f"a number whose magnitude is at most {limit:g}" if is_float else f"all digits of an {dtype}"
         raise ValueError(f"column {column!r} is {text!r}; expected {expected}")
+    return value
+
+
+def _parse_probability(column: str, text: str) -> float:
+    if text.lower() in ("", "nan"):
+        return math.nan
+    if not -1e-6 <= (value := _parse_value(column, text, "float32")) <= 1 + 1e-6:
+        raise ValueError(f"column {column!r} is {text!r}; expected a probability from 0 to 1, not a logit")
     return value

@@ -38,7 +38,7 @@ from cellcascade.link.rpc import (
 )
 from cellcascade.model.format.tensors import collect_blobs, compute_spec_ref
 from cellcascade.model.schema import Schema
-from cellcascade.model.spec import Model, ModelPair
+from cellcascade.model.spec import DecisionType, Model, ModelPair
 from cellcascade.settings.messages import REVOCATIONS_UNCONFIRMED
 from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
 from cellcascade.storage.blob_store import BlobStore
@@ -157,6 +157,7 @@ class CoreClient:
         is_directory_old: bool = False,
         before_commit: Callable[[], None] = lambda: None,
         *,
+        unproven_types: tuple[DecisionType, ...] = (),
         label: str = "",
         sources: tuple[PartSource, ...] = (),
     ) -> int:
@@ -176,6 +177,7 @@ class CoreClient:
             skip_canary,
             base_schema,
             may_be_first,
+            unproven_types,
             label,
             sources,
         )

@@ -63,12 +63,15 @@ def evaluate_models(
     settings = load_fleet(fleet).learning if fleet.exists() or fleet != DEFAULT_FLEET_PATH else LearningSettings()
     schema_file, rows_file = read_schema_file(schema), RowsFile(rows_path)
     calibration_file = None if calibration_rows is None else RowsFile(calibration_rows)
-    kept_types = []
+    kept_types, compared_parts = [], []
     if tower or hub:
         arguments = schema_file, calibration_file or rows_file, settings, fetch_schema
         fetch_model = None if tower and hub else released.fetch_model
         loaded = load_model_pair(tower or (), hub or (), *arguments, fetch_model=fetch_model)
         pair, kept_types = loaded.pair, loaded.list_kept_types()
+        compared_parts = sorted(
+            {*loaded.compare_with_frameworks(rows_file), *loaded.compare_with_frameworks(calibration_file)}
+        )
     else:
         pair = declare_schema(
             call_core(fleet, credentials, lambda client: client.fetch_models(generation)), schema_file
@@ -92,6 +95,7 @@ def evaluate_models(
     escalation_share = float(answers.is_escalated.mean())
     print_result(
         as_json,
-        {"escalation_share": escalation_share, **qualities},
-        f"{format_table(lines)}\n\n{escalation_share:.1%} of the {len(rows):,} rows escalate.",
+        {"escalation_share": escalation_share, "compared_parts": compared_parts, **qualities},
+        f"{format_table(lines)}\n\n{escalation_share:.1%} of the {len(rows):,} rows escalate."
+        + (f"\nCompared with the framework's probabilities: {', '.join(compared_parts)}" if compared_parts else ""),
     )

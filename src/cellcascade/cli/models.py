@@ -31,6 +31,7 @@ _MODEL_HELP = "An ONNX or safetensors file. For one ONNX file per decision type,
 _BY_COST = "by measured cost"
 _TRAINABLE_HELP = "The ONNX tensors that keep learning: a name, a module name or a glob. Repeatable."
 _ROWS_HELP = "A CSV file with the columns decision_type, label and then the features."
+_PROBABILITY_HELP = "The models must reproduce its optional columns tower_probability_N and hub_probability_N."
 
 
 class FileFormat(StrEnum):
@@ -40,7 +41,7 @@ class FileFormat(StrEnum):
 
 SchemaOption = Annotated[Path | None, typer.Option(help="A TOML file with names, defaults and action costs.")]
 CalibrationRowsOption = Annotated[
-    Path | None, typer.Option(help=f"Rows that verify the models and set the gates. {_ROWS_HELP}")
+    Path | None, typer.Option(help=f"Rows that verify the models and set the gates. {_ROWS_HELP} {_PROBABILITY_HELP}")
 ]
 _ModelOption = Annotated[
     list[str] | None, typer.Option(metavar="FILE", help=_MODEL_HELP, show_default="the released model")
@@ -177,7 +178,7 @@ def publish_models(
             hub_trainable or (),
             None if tower and hub and allow_breaking_schema else released.fetch_model,
         )
-        pair, current = loaded.pair, loaded.current
+        pair, current, compared_parts = loaded.pair, loaded.current, loaded.compare_with_frameworks(rows_file)
         rows = None if rows_file is None else rows_file.parse_rows(pair.schema)
         if current and not allow_breaking_schema:
             pair = publication.ensure_compatible_schema(pair, current, rows)
@@ -210,6 +211,7 @@ def publish_models(
                     base_schema,
                     is_old,
                     remove_marker,
+                    unproven_types=loaded.list_unproven_types() if rows is None else (),
                     label=label,
                     sources=sources,
                 ),
@@ -230,11 +232,13 @@ def publish_models(
         | {
             "schema": pair.schema,
             "row_encoding_bits": bit_count,
+            "compared_parts": compared_parts,
             "serving": serving,
             "kept_parts": kept_parts,
         },
         f"Published generation {generation}.\n{kept_text}"
         f"Inputs: {'; '.join(map(_format_input, pair.schema.inputs))}\n"
+        f"Compared with the framework's probabilities: {', '.join(compared_parts) or 'none'}\n"
         f"Escalated rows: {bit_count} bits per feature on a full link\n"
         f"Tower model: {serving['tower']}\nHub model: {serving['hub']}\n"
         f"Confidence thresholds: {', '.join(f'{label} {value}' for label, value in thresholds.items())}\n"

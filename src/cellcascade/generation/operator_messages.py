@@ -11,7 +11,7 @@ from cellcascade.generation.manifest import Manifest, Release
 from cellcascade.generation.messages import BlobChunk, BlobRequest
 from cellcascade.generation.provenance import Label, PartSource
 from cellcascade.link.rpc import Empty, Method
-from cellcascade.model.spec import Gate
+from cellcascade.model.spec import DecisionType, Gate
 from cellcascade.storage.blob_ref import BlobRef, Sha256
 
 RequestId = Annotated[str, msgspec.Meta(min_length=1, max_length=64)]
@@ -66,6 +66,8 @@ class PublishRequest(msgspec.Struct, frozen=True):
     """The `compute_schema_hash` from which the pair has inherited. The core refuses the pair if that has changed."""
     may_be_first: bool = True
     """False if the operator's directory may have published before. An empty core then skips generation 1."""
+    unproven_types: tuple[DecisionType, ...] = ()
+    """The decision types for which the core must find evidence that both models order the classes alike."""
     label: Label = ""
     sources: Annotated[tuple[PartSource, ...], msgspec.Meta(max_length=64)] = ()
     """The core refuses the pair if an import or a rollback has replaced one of these parts."""

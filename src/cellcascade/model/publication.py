@@ -12,10 +12,11 @@ from cellcascade.config.learning import LearningSettings
 from cellcascade.errors import InputError
 from cellcascade.model.client_schema import check_announcement_size
 from cellcascade.model.format.files import KeptModel, LoadedModel, read_model_pair
-from cellcascade.model.format.rows import check_rows
+from cellcascade.model.format.rows import check_rows, select_rows
 from cellcascade.model.format.rows_csv import RowsFile
 from cellcascade.model.format.schema_file import SchemaFile
 from cellcascade.model.format.tensors import attach_schema
+from cellcascade.model.framework_check import compare_with_framework
 from cellcascade.model.onnx.adapter import fit_adapter_scaling
 from cellcascade.model.onnx.training import check_trainable_tensors
 from cellcascade.model.schema import Schema
@@ -23,7 +24,7 @@ from cellcascade.model.schema_change import add_missing_defaults, inherit_declar
 from cellcascade.model.serving.mlp import INPUT_OFFSET_NAME
 from cellcascade.model.spec import DecisionType, Gate, LabelledRows, Model, ModelPair
 from cellcascade.model.training.calibration import MIN_CALIBRATION_ROWS, calibrate_gates
-from cellcascade.model.training.class_order import check_class_order
+from cellcascade.model.training.class_order import check_class_order, check_labelled_order
 from cellcascade.model.training.evaluation import PairAnswers, compute_model_probabilities, is_better_than_constant
 from cellcascade.model.training.input_transform import compute_typical_row
 from cellcascade.model.training.pair import check_model_pair
@@ -46,6 +47,19 @@ class LoadedPair(NamedTuple):
     def list_kept_types(self) -> list[DecisionType]:
         """Return the decision types for which neither model changes."""
         return [item for item in self.models["tower"].kept_types if item in self.models["hub"].kept_types]
+
+    def list_unproven_types(self) -> tuple[DecisionType, ...]:
+        """Return the decision types for which the files do not show that both models order the classes alike."""
+        tower, hub = (model.order_proofs for model in self.models.values())
+        types = (gate.decision_type for gate in self.pair.gates)
+        return tuple(item for item in types if tower.get(item, set()).isdisjoint(hub.get(item, ())))
+
+    def compare_with_frameworks(self, rows_file: RowsFile | None) -> list[str]:
+        """Raise InputError if a file disagrees with the probabilities in `rows_file`. Return the compared parts."""
+        if rows_file is None:
+            return []
+        schema, models = self.pair.schema, self.models.items()
+        return [part for role, model in models for part in compare_with_framework(model, role, schema, rows_file)]
 
 
 def load_model_pair(
@@ -169,6 +183,8 @@ def check_predictive_power(pair: ModelPair, rows: LabelledRows) -> None:
                 "--skip-validation omits this test"
             )
     check_class_order(pair, rows, PairAnswers(pair, rows))
+    for head in pair.hub.spec.heads:
+        check_labelled_order(pair, head, select_rows(rows, rows.decision_types == head.decision_type))
 
 
 def _replace_schema(pair: ModelPair, schema: Schema) -> ModelPair:

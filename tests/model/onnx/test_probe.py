@@ -238,18 +238,3 @@ def test_unseen_integers_escalate_only_rows_of_the_tied_confidence(tmp_path, shi
     ).is_escalated
 
     assert not is_escalated[margins > margins.min() + 0.02].any()
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the file does not hold its framework's answers")
-def test_faulty_export_that_is_better_than_a_constant_is_refused(tmp_path):
-    classifier = make_pipeline(StandardScaler(), LogisticRegression())
-    classifier.fit(ROWS.features, np.int64(ROWS.labels))
-    proto = to_onnx(classifier, ROWS.features[:1])
-    scaler = next(node for node in proto.graph.node if node.op_type == "Scaler")
-    scales = next(attribute for attribute in scaler.attribute if attribute.name == "scale")
-    scales.floats[np.abs(classifier[-1].coef_[0]).argsort()[-2]] = 0  # The export drops one feature.
-    pair = calibrate_pair(import_pair(save_model(tmp_path, proto), ROWS), ROWS, SETTINGS)
-    actions = PairAnswers(pair, ROWS).probabilities["tower"].argmax(axis=1)
-    assert (actions != classifier.predict(ROWS.features)).mean() > 0.01
-    with pytest.raises(InputError):
-        check_predictive_power(pair, ROWS)

@@ -19,6 +19,7 @@ from cellcascade.core.store.replica import ConflictError, Replica, Successor, Tr
 from cellcascade.core.store.replicated_blobs import Proposal
 from cellcascade.core.store.state import RESUMED_REQUEST_PREFIX, CoreState, QueuedImport, Snapshot
 from cellcascade.core.validation.child_process import ResultT, run_in_child
+from cellcascade.core.validation.class_evidence import check_class_evidence
 from cellcascade.core.validation.import_precision import validate_import_precision
 from cellcascade.core.validation.model_checks import validate_import
 from cellcascade.errors import InputError
@@ -212,6 +213,9 @@ class Importer:
             current = await blobs.load_pair(base.released) if base.released else None
             arguments = self._replica, base, samples, (current or pair).schema, pair.schema
             trusted_rows, samples = await read_trusted_rows(*arguments)
+            if request.unproven_types:
+                evidence = pair, request.unproven_types, samples, trusted_rows
+                await asyncio.to_thread(lambda: self._evaluate_models(check_class_evidence, *evidence))
         elif base.released and base.state.validation_rows:
             with contextlib.suppress(CallError, InputError):  # This only records the schema of the trusted rows.
                 schema = await read_schema(base.released, blobs.read_blob)

@@ -30,4 +30,4 @@ Of the 11, four were on 32 real rows, and seven on probe rows far from the scale
 **Limit.** A permutation passes if the two models correlate weakly in either order. So it does on most probe rows of a model with unscaled
 inputs. Only labels reveal it then: calibration rows, trusted rows or the deferred validation.
 
-**Test.** `tests/model/test_class_order.py`. Its `xfail` shows the limit.
+**Test.** `tests/model/test_class_order.py`. [class-order-evidence.md](class-order-evidence.md) later closed the limit.

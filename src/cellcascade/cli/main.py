@@ -1,6 +1,7 @@
 """The entry point of the `cellcascade` command."""
 
 import gc
+import io
 import os
 import sys
 
@@ -27,6 +28,8 @@ def main() -> None:
 
             run_daemon(sys.argv[1], DAEMON_HELP[sys.argv[1]], sys.argv[2:])
         else:
+            if isinstance(sys.stdout, io.TextIOWrapper):  # Users' names and labels may not fit the locale.
+                sys.stdout.reconfigure(errors="backslashreplace")
             gc.disable()  # Otherwise it repeatedly scans the imported modules.
             from cellcascade.cli.app import create_app
 

@@ -19,6 +19,7 @@ from cellcascade.cli.options import (
     call_core,
     print_result,
 )
+from cellcascade.cli.tables import remove_control_characters
 from cellcascade.errors import InputError
 
 if TYPE_CHECKING:
@@ -107,7 +108,9 @@ def train_models(
     }
     lists = {"Ignored, because constant": columns["constant_columns"], "Read by rank": columns["ranked_columns"]}
     lists |= {f"Classes of {item.name}": list(item.class_names) for item in pair.schema.outputs if item.has_class_names}
-    lists_text = "".join(f"{title}: {', '.join(items)}\n" for title, items in lists.items() if items)
+    lists_text = "".join(
+        f"{title}: {remove_control_characters(', '.join(items))}\n" for title, items in lists.items() if items
+    )
     print_result(
         as_json,
         {"tower": str(tower_path), "hub": str(hub_path), "quality": quality, "schema": pair.schema} | columns,

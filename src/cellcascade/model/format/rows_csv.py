@@ -4,6 +4,7 @@ import itertools
 import math
 import re
 import reprlib
+import unicodedata
 from collections import Counter, defaultdict
 from collections.abc import Mapping
 from pathlib import Path
@@ -179,8 +180,8 @@ def _infer_classes(label_counts: Counter[str]) -> tuple[str, ...]:
         raise ValueError(f"has {len(names)} distinct labels; expected 2 to {MAX_CLASS_COUNT}")
     spellings: dict[str, str] = {}
     for name in names:
-        if (other := spellings.setdefault(name.casefold(), name)) != name:
-            raise ValueError(f"has the labels {other!r} and {name!r}, which differ only in case")
+        if (other := spellings.setdefault(unicodedata.normalize("NFKC", name).casefold(), name)) != name:
+            raise ValueError(f"has the labels {other!r} and {name!r}, which differ only in case or encoding")
         if label_counts[name] < _MIN_NAMED_CLASS_ROWS:
             raise ValueError(f"label {name!r} has {label_counts[name]} rows; a class needs {_MIN_NAMED_CLASS_ROWS}")
     return tuple(names)

@@ -14,10 +14,12 @@ core decides those, because it may hold labelled rows: a running fleet then need
 | 0.2 | 44 | 82% |
 | 0.5 | 15 | 61% |
 | 0.5, and each model chooses several classes | 2 | 60% |
-| **0.6, and each model chooses several classes** (another draw of the swaps) | **3** | **53%**; 70% of binary pairs |
+| 0.6, likewise (from here, another draw of the swaps) | 2 | 70% of binary pairs, 34% of others |
+| 0.3, likewise | 6 | 88%, 61% |
+| **0.3, and 0.5 on average, likewise** | **2** | **76%, 59%** |
 
 The thresholds were chosen on these pairs. Almost no pair with dBm inputs passes, because synthetic rows saturate it. Requiring unsaturated
-probabilities, or agreeing actions, removed no further error. At 0.5, both errors had mixed units.
+probabilities, or agreeing actions, removed no further error. At 0.5, both errors had mixed units. Another floor for the logarithm changed little.
 
 **Labels.** Comparing the log loss before and after a swap was the first guess. Class weights mislead it, so the ranking of the two classes'
 rows decides, and the loss only where the ranking shows nothing. Weights that equalize two classes then still made a tiny gain significant, so the
@@ -25,7 +27,8 @@ gain must also be 0.5 per row. With 400 rows, 0 of 2,344 correct pairs were refu
 The core's rule accepted no swapped binary pair, and 88 of 1,142 pairs with two of 3 to 8 classes swapped. On calibration rows, 58 of 1,202
 swapped binary pairs passed this test.
 
-**Cost.** A pair of unrelated random models, as in a load test, now needs `--skip-validation`.
+**Cost.** A pair of unrelated random models, as in a load test, now needs `--skip-validation`. A valid pair whose models correlate
+weakly needs `--calibration-rows` for a first import.
 
 ## The framework's answers
 

@@ -36,9 +36,15 @@ def test_scikit_learn_models_from_another_environment_adapt_to_the_fleet(tmp_pat
             features = rows.features[mask, :feature_count]
             onnx.save(to_onnx(classifier.fit(features, rows.labels[mask].astype(int)), features), path)
             options.append(f"--{role}={decision_type.label}={path}")
+    rows = RadioSimulator().draw_evaluation_rows(2000, seed=1, drift=1.0)
+    lines = [",".join(["decision_type", "label", *(f"f{index}" for index in range(32))])]
+    for decision_type, label, features in zip(rows.decision_types, rows.labels, rows.features, strict=True):
+        lines.append(",".join(map(str, [DecisionType(decision_type).label, label, *features])))
+    (tmp_path / "rows.csv").write_text("\n".join(lines))
     (tmp_path / "fleet").mkdir()
     with RunningFleet(tmp_path / "fleet") as fleet:
         fleet.start_fleet()
+        options.append(f"--calibration-rows={tmp_path / 'rows.csv'}")  # The models' answers correlate only weakly.
         assert fleet.run_command("publish", *options)["trainable_parameters"] == {"tower": 17 * 8, "hub": 33 * 8}
         before = export_quality(fleet, 1, "safetensors")
         fleet.wait_for_decision("fixed", lambda result: result.source is Source.ESCALATED and result.generation >= 4)

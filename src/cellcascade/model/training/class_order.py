@@ -18,7 +18,7 @@ _MIN_SWAP_SCORE = 3.0
 """In standard errors."""
 _MIN_SEPARATION_SCORE = 2.0
 _MIN_MEAN_SWAP_GAIN = 0.5
-_MIN_MATCHING_CORRELATION = 0.6
+_MIN_PAIR_CORRELATION, _MIN_MEAN_CORRELATION = 0.3, 0.5
 _MIN_MINORITY_SHARE = 0.02
 _MIN_PERMUTED_CORRELATION = 0.6
 _MAX_UNRELATED_CORRELATION = 0.1
@@ -145,4 +145,5 @@ def are_classes_correlated(tower: NDArray[Any], hub: NDArray[Any]) -> bool:
         (block.diagonal()[:, np.newaxis] + block.diagonal() - block - block.T)[np.triu_indices(count, 1)]
         for block in (covariances[:count, count:], covariances[:count, :count], covariances[count:, count:])
     )
-    return bool((joint > _MIN_MATCHING_CORRELATION * np.sqrt(np.maximum(first * second, _MIN_PROBABILITY**2))).all())
+    correlations = joint / np.sqrt(np.maximum(first * second, _MIN_PROBABILITY**2))
+    return bool(correlations.min() > _MIN_PAIR_CORRELATION and correlations.mean() > _MIN_MEAN_CORRELATION)

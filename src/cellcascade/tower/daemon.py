@@ -60,7 +60,10 @@ async def run_tower(
             SettingsSync(context, link, Router(), settings),
             CertificateMonitor(context, credentials),
             HttpEndpoints(
-                context, InferenceApi(service).list_routes(), telemetry.list_samples, read_clock=service.arrival_clock
+                context,
+                InferenceApi(context, service).list_routes(),
+                telemetry.list_samples,
+                read_clock=service.arrival_clock,
             ),
         ),
         service.drain,

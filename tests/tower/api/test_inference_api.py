@@ -56,7 +56,7 @@ async def tower():
         (await service.prepare_generation(SimpleNamespace(number=7, feature_count=3, gates=GATES), MODEL))()
         async with (
             run_components(service),
-            run_listener(HttpEndpoints(context, InferenceApi(service).list_routes()), port),
+            run_listener(HttpEndpoints(context, InferenceApi(context, service).list_routes()), port),
         ):
             yield SimpleNamespace(address=f"127.0.0.1:{port}", service=service, outcomes=outcomes, context=context)
 

@@ -120,9 +120,11 @@ async def test_local_outcomes_are_refused_with_the_cause_without_socket_diagnost
     with monkeypatch.context() as patch:
         patch.setattr(peer_access, "_find_user_id", Mock(side_effect=error, return_value=None))
         assert (await post_rows(draw_features(1), "outcomes"))[0] == 503 and not tower.outcomes
+        assert "tcp_diag" in tower.context.conditions["socket_diagnostics_unavailable"]
         assert (await post_rows(draw_features(1)))[0] == 200
         assert peer_access.is_peer_permitted(("203.0.113.2", 1), ("203.0.113.1", 8000), tower.socket_path)
     assert (await post_rows(draw_features(1), "outcomes"))[0] == 200
+    assert "socket_diagnostics_unavailable" not in tower.context.conditions
 
 
 def test_peer_is_identified_only_while_its_socket_is_open(tmp_path):

@@ -45,7 +45,7 @@ async def activate_schema(tower, generation, schema):
 async def address(tower):
     port = find_free_port()
     context = create_context(build_fleet(http_port=port), "tower-0-0")
-    routes, read_clock = InferenceApi(tower.service).list_routes(), tower.service.arrival_clock
+    routes, read_clock = InferenceApi(tower.context, tower.service).list_routes(), tower.service.arrival_clock
     endpoints = HttpEndpoints(context, routes, get_time_ns=lambda: tower.now_ns, read_clock=read_clock)
     async with run_listener(endpoints, port):
         yield f"127.0.0.1:{port}"

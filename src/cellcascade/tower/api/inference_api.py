@@ -16,6 +16,7 @@ from cellcascade.model.client_schema import FLAT_ROW_NAME, ClientSchema, count_r
 from cellcascade.model.schema import IMPLICIT_INPUT_NAME, Schema
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import DecisionType
+from cellcascade.node.context import NodeContext
 from cellcascade.protocol.client import DELIVERY_MARGIN_NS, DecisionFlag, ErrorCode, FallbackReason, Source
 from cellcascade.protocol.labelling import unpack_record
 from cellcascade.telemetry.endpoints import HttpError, build_json_response, get_reader, read_body
@@ -35,7 +36,8 @@ REASON_NAMES = {reason.value: reason.name.lower() if reason else "" for reason i
 
 
 class InferenceApi:
-    def __init__(self, service: DecisionService) -> None:
+    def __init__(self, context: NodeContext, service: DecisionService) -> None:
+        self._context = context
         self._service = service
         self._permitted_connections: WeakSet[asyncio.BaseProtocol] = WeakSet()
 
@@ -140,8 +142,10 @@ class InferenceApi:
         try:
             is_permitted = await asyncio.to_thread(is_peer_permitted, peer, local, self._service.socket_path)
         except PeerLookupError as error:
+            self._context.set_condition("socket_diagnostics_unavailable", str(error))
             self._service.count_errors(ErrorCode.INVALID_OUTCOME)
             raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, f"{error}; use the client socket instead") from error
+        self._context.set_condition("socket_diagnostics_unavailable", None)
         if not is_permitted:
             self._service.count_errors(ErrorCode.INVALID_OUTCOME)
             raise HttpError(

@@ -252,6 +252,6 @@ async def test_hub_reports_follow_the_sites_of_the_fleet_file():
 
         context.set_fleet(msgspec.structs.replace(fleet, cores=fleet.cores[1:2]))
 
-        await wait_until(lambda: "hub-0-a" in site.status.get_connected_nodes())
+        await wait_until(lambda: "hub-0-a" in site.status.get_known_nodes())
         await tower.call_method("hub-0-a", REPORT_TOWER, build_report(1, {}))
-        await wait_until(site.status.count_connected_towers)
+        await wait_until(lambda: "tower-0-0" in site.status.get_known_nodes())

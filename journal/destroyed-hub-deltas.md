@@ -26,6 +26,8 @@ above the true one. `test_resubmission.py` runs that history with a retention of
   would have avoided the call, but it turns true `stale` verdicts of a new fleet into `expired`.
 - Hubs store only branch tips. A lineage that was replaced before its first fold has none, so the first form waited forever for weights.
   A machine now fetches the generation that began the lineage.
+- A hub that is rebuilt after more than the retention period would raise its horizon at once, past the deltas that its towers are about to offer.
+  A hub that starts without any accepted delta therefore holds its horizon for one retention period.
 - The core cannot tell a destroyed hub from one that is cut off. `delta show` therefore answers `unknown` for both, and `lost` only when each
   holder and the tower are removed, or connected without the delta.
 

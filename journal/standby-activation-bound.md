@@ -32,4 +32,12 @@ Moves outlive that bound, so hubs register them again.
 **Deleted.** The core's table of reports with its lifetime and completeness rule, and the 31 s after which a moved tower activated without the core's
 knowledge. That activation now waits for the core.
 
-**Results.** RESULTS
+**Results.** Single runs on daemons, on a shared machine:
+
+| Case | Before | After |
+| --- | --- | --- |
+| A tower has missed a 40 MB import, and reboots while the other of two hubs is down | 187 s | 1.6 s from the start of its process |
+| A rollback reaches the 16 towers of a hub that has lost all machines | 42 s, at the hub's return | 1.3 s |
+| Three of those towers reboot, and have missed a generation | No decision until the hub's return | 2.9 s from the start of the process |
+
+With the registry's writes removed, the simulation finds a tower that goes back within two seeds of its failover fault.

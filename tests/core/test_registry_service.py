@@ -31,8 +31,9 @@ async def test_concurrent_guests_share_one_commit_that_survives_a_failover(core)
 
 @run_on_core(hub_ids=("hub", "other"))
 async def test_only_the_standby_of_the_settings_registers_a_guest(core):
-    request = Registration({"t0": Activation(1, 0), "absent": Activation(1, 0)}, frozenset(["t0", "absent"]))
-    assert (await call_leader(core, "m0", REGISTER_ACTIVATIONS, request)).refused_ids == ["absent", "t0"]
+    for machine_id, tower_id, rehome_count in [("m0", "t0", 0), ("m3", "absent", 0), ("m3", "t0", 1)]:
+        request = Registration({tower_id: Activation(1, rehome_count)}, frozenset([tower_id]))
+        assert (await call_leader(core, machine_id, REGISTER_ACTIVATIONS, request)).refused_ids == [tower_id]
     assert (await call_leader(core, "m0", READ_REGISTRY, PLACEMENTS)).guest_generation == 0
 
 

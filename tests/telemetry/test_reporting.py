@@ -136,11 +136,13 @@ async def test_report_of_another_release_contributes_the_shared_counters(counter
 
 
 async def test_nodes_cannot_report_for_another_hub():
-    site = CoreSite(build_fleet())
+    fleet = build_fleet()
+    towers = tuple(msgspec.structs.replace(tower, standby_hub=False) for tower in fleet.towers)
+    site = CoreSite(fleet := msgspec.structs.replace(fleet, towers=towers))
     await site.send_report(build_report(1, {}), tower_id="tower-1-0")
     assert not site.status.count_connected_towers()
     routers = {"hub-0-a": Router()}
-    HubTelemetry(create_context(build_fleet(), "hub-0-a"), None, routers["hub-0-a"])
+    HubTelemetry(create_context(fleet, "hub-0-a"), None, routers["hub-0-a"])
     transport = DirectTransport(Peer("tower-1-0", Role.TOWER), routers)
     with pytest.raises(RejectedError, match="not a tower of hub hub-0"):
         await transport.call_method("hub-0-a", REPORT_TOWER, build_report(1, {}))

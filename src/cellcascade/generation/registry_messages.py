@@ -21,7 +21,7 @@ class RegistrationResult(msgspec.Struct, frozen=True):
     min_generation: int
     """The core's. A registered move must be registered again after this has changed."""
     refused_ids: list[str] = []
-    """The guests for which the core's settings name another standby hub."""
+    """The guests for which the core's settings name another standby hub, or lack a move."""
 
 
 class Placement(msgspec.Struct, frozen=True, array_like=True):

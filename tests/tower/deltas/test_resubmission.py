@@ -142,6 +142,20 @@ async def test_former_hub_and_restored_tower_cause_no_second_fold_after_the_new_
 
 
 @run_on_two_hubs
+async def test_hub_that_is_rebuilt_after_the_retention_period_waits_for_the_deltas_of_its_towers(core):
+    set_fleet(core, deltas=DeltaSettings(verdict_retention_generations=4))
+    delta_id = await seal_delta(core, "t0")
+    destroy_hub(core)
+    core.nodes["t0"].power_off()
+    await advance_head(core, 7)
+    rebuild_hub(core)
+    await advance_head(core, 2)
+    core.nodes["t0"].restart()
+    await wait_for_release(core)
+    assert count_folds(core, delta_id) == 1
+
+
+@run_on_two_hubs
 async def test_acknowledged_deltas_do_not_count_toward_the_outbox_capacity(core):
     set_fleet(core, deltas=DeltaSettings(outbox_capacity=1))
     await core.client.set_paused(True)

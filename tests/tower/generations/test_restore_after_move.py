@@ -31,18 +31,11 @@ def test_records_of_the_former_hub_do_not_bound_a_restored_tower(is_move_reverte
     run_on_cluster(check_restore)
 
 
-@pytest.mark.parametrize(
-    "is_move_pushed",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the former hub knows of no move"),
-        ),
-    ],
-)
-def test_restored_tower_serves_no_older_generation_than_it_did_at_its_new_hub(is_move_pushed):
-    """The three machines act as the new hub, and then return to the files that they had as the former one."""
+def test_restored_tower_serves_no_older_generation_than_it_did_at_its_new_hub():
+    """The three machines act as the new hub, and then return to the files that they had as the former one.
+
+    They keep the settings with the move. Without those and the core, they would see just what a power loss shows.
+    """
 
     async def check_restore(cluster):
         await asyncio.sleep(5)
@@ -58,7 +51,7 @@ def test_restored_tower_serves_no_older_generation_than_it_did_at_its_new_hub(is
             cluster.nodes[node_id].lose_power()
         cluster.network.log_sink = lambda event: None  # Its check of the activations would end the tower.
         for node_id, (files, watermark_files) in images.items():
-            if node_id == "tower-0" or not is_move_pushed:
+            if node_id == "tower-0":
                 cluster.update_towers([node_id], towers)
             cluster.nodes[node_id].watermark.restore_files(watermark_files)
             cluster.restart_node(node_id, files, keep_watermark=node_id in MACHINE_IDS)

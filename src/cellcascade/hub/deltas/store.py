@@ -31,6 +31,8 @@ class DeltaStore:
         self.copies: dict[DeltaId, BlobRef] = {}
         """The durable copies, least recently verified first."""
         self.copies_revision = 0
+        self.was_empty = False
+        """Whether the loaded table listed no accepted delta."""
         self.read_errors: dict[DeltaId, str] = {}
         """The open deltas whose files cannot be read. They are not in `copies`, but may be intact, and are kept."""
         self.lineages: dict[DeltaId, int] = {}
@@ -73,6 +75,7 @@ class DeltaStore:
             old = await asyncio.to_thread(read_record, self._context.disk, VERDICTS_V1_NAME, VerdictTableV1)
             verdicts = old.migrate_table() if old else VerdictTable()
         self.verdicts, self._is_current = verdicts, self.has_watermark()
+        self.was_empty = not (verdicts.open_entries or verdicts.folded.ranges)
 
     def has_watermark(self) -> bool:
         """Return whether a restarted process would take the stored table as current."""

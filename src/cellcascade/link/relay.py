@@ -1,10 +1,11 @@
 """Calls from a hub machine to one core site through the other."""
 
+import itertools
 from typing import Annotated
 
 import msgspec
 
-from cellcascade.config.fleet import Role
+from cellcascade.config.fleet import Fleet, Role
 from cellcascade.config.links import LinkSettings
 from cellcascade.link.budget.http_budget import CORE_CALLER_SHARE, compute_chunk_bytes
 from cellcascade.link.rpc import Method, Priority, Transport
@@ -30,3 +31,11 @@ class RelayTransport(Transport):
     async def send_request(self, peer_id: str, name: str, body: bytes, priority: Priority, timeout_s: float) -> bytes:
         call = RelayedCall(peer_id, name, body, timeout_s)
         return await self._transport.call_method(self._relay_site_id, RELAY_CALL, call, 2 * timeout_s)
+
+
+def list_core_routes(transport: Transport, fleet: Fleet, leader_id: str) -> list[tuple[str, Transport]]:
+    """Return each site with `transport`, starting with `leader_id`, and then each through the other."""
+    site_ids = sorted(fleet.site_ids, key=leader_id.__ne__)
+    pairs = itertools.permutations(site_ids, 2)
+    relayed = [(site_id, RelayTransport(transport, relay_id, fleet.links)) for site_id, relay_id in pairs]
+    return [*((site_id, transport) for site_id in site_ids), *relayed]

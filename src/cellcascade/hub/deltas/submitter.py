@@ -5,7 +5,6 @@ Every machine of a hub does this, because the core rejects duplicates. Staggered
 
 import asyncio
 import contextlib
-import itertools
 from collections import deque
 from collections.abc import Iterable
 
@@ -30,7 +29,7 @@ from cellcascade.hub.coalescer import Coalescer
 from cellcascade.hub.deltas.replica import DeltaReplica
 from cellcascade.hub.deltas.store import DeltaStore
 from cellcascade.hub.deltas.verdicts import Origin
-from cellcascade.link.relay import RelayTransport
+from cellcascade.link.relay import list_core_routes
 from cellcascade.link.rpc import CallError, RetryLaterError, Transport
 from cellcascade.link.upload import UploadChunk, UploadProgress, upload_payload
 from cellcascade.node.context import NodeContext
@@ -113,12 +112,7 @@ class DeltaSubmitter:
         return max(fleet.deltas.offer_interval_s, fleet.release.generation_period_s / 100)
 
     def _list_routes(self) -> list[tuple[str, Transport]]:
-        """Return each site directly, starting with the last leader, and then each through the other."""
-        site_ids = sorted(self._context.fleet.site_ids, key=self._answer_source[0].__ne__)
-        routes = [(site_id, self._direct_transport) for site_id in site_ids]
-        for site_id, relay_id in itertools.permutations(site_ids, 2):
-            routes.append((site_id, RelayTransport(self._direct_transport, relay_id, self._context.fleet.links)))
-        return routes
+        return list_core_routes(self._direct_transport, self._context.fleet, self._answer_source[0])
 
     async def _report_inventory(self, site_id: str, is_due: bool) -> None:
         """Offer the stored generations until the core knows them, and merge the hub's horizon with the core's."""

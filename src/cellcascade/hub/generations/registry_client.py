@@ -17,7 +17,7 @@ from cellcascade.generation.registry_messages import (
 from cellcascade.generation.waiting import cancel_tasks
 from cellcascade.hub.coalescer import Coalescer
 from cellcascade.hub.generations.state import HubGenerationState
-from cellcascade.link.relay import RelayTransport
+from cellcascade.link.relay import list_core_routes
 from cellcascade.link.rpc import MAX_LONG_POLL_S, CallError, Method, Transport
 from cellcascade.node.context import NodeContext
 from cellcascade.node.notifier import Notifier
@@ -102,18 +102,15 @@ class RegistryClient:
         return dict.fromkeys(activations.keys() - result.refused_ids, result.min_generation) if result else {}
 
     async def _call_leader(self, method: Method[RequestT, ResponseT], request: RequestT) -> ResponseT | None:
-        """Try the last leader, the other site and then each through the other, without waiting for a dead one."""
-        fleet = self._context.fleet
-        site_ids = sorted(fleet.site_ids, key=self.leader_id.__ne__)
+        """Start a call on each route in turn, without waiting for a dead site."""
 
-        async def call_site(index: int, site_id: str, relay_id: str | None = None) -> ResponseT:
+        async def call_site(index: int, site_id: str, transport: Transport) -> ResponseT:
             await asyncio.sleep(index * ROUTE_DELAY_S)
-            transport = RelayTransport(self._transport, relay_id, fleet.links) if relay_id else self._transport
             response = await transport.call_method(site_id, method, request, CALL_TIMEOUT_S)
             self.leader_id = site_id
             return response
 
-        routes = [*zip(site_ids), *itertools.permutations(site_ids, 2)]
+        routes = list_core_routes(self._transport, self._context.fleet, self.leader_id)
         calls = [asyncio.create_task(call_site(index, *route)) for index, route in enumerate(routes)]
         try:
             for call in asyncio.as_completed(calls):

@@ -9,8 +9,10 @@ from collections.abc import Callable, Mapping, Sequence
 import msgspec
 
 from cellcascade.link.rpc import Empty, Peer, Router
+from cellcascade.model.training.action_costs import Comparisons
 from cellcascade.model.training.scores import Scores, merge_scores
 from cellcascade.node.context import NodeContext
+from cellcascade.telemetry.actions import list_action_increments
 from cellcascade.telemetry.escalations import Histograms, sum_histogram_increments
 from cellcascade.telemetry.messages import (
     COUNTER_NAMES,
@@ -112,11 +114,16 @@ class HubTotals:
     def __init__(self) -> None:
         self.counters = dict.fromkeys(COUNTER_NAMES, 0)
         self.histograms: Histograms = sum_histogram_increments(())
+        self.cost_comparisons: list[Comparisons] = []
+        """The newest of each connected tower."""
 
     def add_increments(self, pairs: Sequence[tuple[NodeReport, NodeReport]]) -> None:
         """Add the growth within each pair of an earlier and a later report of one boot."""
         for name, increment in zip(COUNTER_NAMES, compute_increments(pairs).sum(axis=0).tolist(), strict=True):
             self.counters[name] += increment
+        for earlier, later in pairs:
+            for name, increment in list_action_increments(earlier.action_counts, later.action_counts):
+                self.counters[name] = self.counters.get(name, 0) + increment
         self.histograms += sum_histogram_increments((earlier.histograms, later.histograms) for earlier, later in pairs)
 
 
@@ -178,7 +185,10 @@ class FleetStatus:
     def compute_hub_totals(self, hub_id: str) -> HubTotals:
         towers = self._context.fleet.towers_by_hub_id.get(hub_id, ())
         self._update_totals(hub_id, [tower.id for tower in towers if tower.id in self._reports])
-        return self._totals_by_hub_id[hub_id]
+        connected = filter(None, (self._connected_towers.get(tower.id) for tower in towers))
+        totals = self._totals_by_hub_id[hub_id]
+        totals.cost_comparisons = [item for reports in connected if (item := reports.newest.cost_comparisons)]
+        return totals
 
     async def get_summary(self, max_age_s: float | None = None) -> FleetSummary:
         """Compute it in short steps on the event loop. A thread would delay each system call of the loop instead."""

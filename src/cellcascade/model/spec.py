@@ -119,14 +119,27 @@ class Gate(msgspec.Struct, frozen=True, array_like=True):
     """An escalated answer is this share of the hub's probabilities, and the rest of the tower's."""
     scorer: bytes = b""
     """Empty, or a float32 weight for each feature and then a bias, which predict where the hub disagrees."""
+    tower_class_weights: tuple[float, ...] = ()
+    """Empty, or the class weights that learning keeps. This field and the following ones affect no answer."""
+    hub_class_weights: tuple[float, ...] = ()
+    has_provisional_weights: bool = False
+    """Whether the fleet's outcomes have yet to show the class weights of the import."""
+    lacks_outcomes: bool = False
+    """Whether the fleet reports almost no outcomes of this decision type, so that learning keeps its answers."""
+
+    def get_class_weights(self, for_hub: bool) -> tuple[float, ...]:
+        return self.hub_class_weights if for_hub else self.tower_class_weights
 
     def summarize_for_log(self) -> "Gate":
         """Return the gate without the fields that grow with the feature count, which may not fit a log line."""
-        return msgspec.structs.replace(self, row_encoding=None, scorer=b"")
+        return msgspec.structs.replace(
+            self, row_encoding=None, scorer=b"", tower_class_weights=(), hub_class_weights=()
+        )
 
     def list_hashed_fields(self) -> list[Any]:
-        """Return the fields without trailing defaults, so that a new field changes no existing content hash."""
-        values, fields = list(msgspec.structs.astuple(self)), msgspec.structs.fields(self)
+        """Return the fields that affect answers, without trailing defaults, so that a new field changes no hash."""
+        fields = msgspec.structs.fields(self)[: self.__struct_fields__.index("tower_class_weights")]
+        values = [getattr(self, field.name) for field in fields]
         while values[-1] == fields[len(values) - 1].default:
             values.pop()
         return values
@@ -151,3 +164,9 @@ class LabelledRows:
 
     def __len__(self) -> int:
         return len(self.labels)
+
+
+@dataclass(frozen=True)
+class SoftLabelledRows(LabelledRows):
+    targets: Floats
+    """The probabilities from which `labels` were drawn. Their gradient has no sampling noise."""

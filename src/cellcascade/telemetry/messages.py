@@ -12,7 +12,9 @@ from numpy.typing import NDArray
 from cellcascade.config.fleet import Role
 from cellcascade.generation.load_report import LoadReport
 from cellcascade.link.rpc import Empty, Method
-from cellcascade.model.training.scores import Scores
+from cellcascade.model.spec import DecisionType
+from cellcascade.model.training.action_costs import Comparisons
+from cellcascade.model.training.scores import ClassCounts, Scores
 from cellcascade.protocol.client import ErrorCode, FallbackReason
 from cellcascade.telemetry.escalations import HISTOGRAM_BYTES, MISS_CAUSES
 
@@ -89,6 +91,10 @@ class NodeReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     replayed_baseline: Unsigned = 0
     """The generation with which the replay compares `generation`, or 0 if that is the tower's previous one."""
     is_baseline_loading: bool = False
+    cost_comparisons: Annotated[Comparisons, msgspec.Meta(max_length=2 * len(DecisionType))] | None = None
+    """Of `generation` with the replay's generation, on the same outcomes. None if the tower cannot compare them."""
+    action_counts: Annotated[tuple[ClassCounts, ...], msgspec.Meta(max_length=len(DecisionType))] = ()
+    """The final decisions since the boot, by decision type and action."""
     fleet_format: Unsigned = 1
     """The node's FLEET_FORMAT."""
 

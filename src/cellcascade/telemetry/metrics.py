@@ -18,8 +18,9 @@ LABEL_NAMES = {
     "escalation_misses_total": "cause",
     "link_bytes_total": "direction",
     "worker_utilization_ratio": "worker",
+    "actions_total": "decision_type:action",
 }
-"""The name of the label whose value follows the colon in a metric's key. The default is `kind`."""
+"""The names of the labels whose values follow the colons in a metric's key. The default is `kind`."""
 _HISTOGRAM_NAME = "escalation_stage_seconds"
 
 
@@ -52,6 +53,10 @@ def list_quality_samples(prefix: str, quality: Quality | None, labels: dict[str,
         yield Sample(f"{prefix}scored_rows", quality.row_count, labels)
         yield Sample(f"{prefix}log_loss", quality.log_loss, labels)
         yield Sample(f"{prefix}accuracy", quality.accuracy, labels)
+        for decision_type, cost in quality.cost.items():
+            cost_labels = labels | {"decision_type": decision_type, "costs": f"{cost.matrix_hash:08x}"}
+            yield Sample(f"{prefix}action_cost", cost.mean, cost_labels)
+            yield Sample(f"{prefix}action_cost_standard_error", cost.standard_error, cost_labels)
         for decision_type, shares in quality.recall.items():
             for index, share in enumerate(shares):
                 if share is not None:
@@ -77,7 +82,8 @@ def format_samples(prefix: str, samples: Iterable[Sample]) -> bytes:
     for key, value, labels in samples:
         name, _, label_value = key.partition(":")
         if label_value:
-            labels = {**labels, LABEL_NAMES.get(name.removeprefix("fleet_"), "kind"): label_value}
+            names = LABEL_NAMES.get(name.removeprefix("fleet_"), "kind").split(":")
+            labels = labels | dict(zip(names, label_value.split(":", len(names) - 1), strict=True))
         family = name.rpartition("_")[0] if _HISTOGRAM_NAME in name else name
         if family not in families:
             description = f"{family.replace('_', ' ').capitalize()}."

@@ -14,9 +14,11 @@ from cellcascade.generation.load_report import LoadReport
 from cellcascade.generation.manifest import FLEET_FORMAT
 from cellcascade.generation.waiting import consume_event
 from cellcascade.link.rpc import CallError, Empty, Peer, RejectedError, RetryLaterError, Router, Transport
+from cellcascade.model.training.action_costs import Comparisons
 from cellcascade.model.training.scores import Scores, summarize_scores
 from cellcascade.node.context import NodeContext
 from cellcascade.node.site_tasks import run_for_each_site
+from cellcascade.telemetry.actions import read_action_counts
 from cellcascade.telemetry.escalations import MISS_CAUSES, STAGES, EscalationAccount
 from cellcascade.telemetry.messages import (
     COUNTER_NAMES,
@@ -47,10 +49,12 @@ class TowerTelemetry:
         transport: Transport,
         get_scores: Callable[[], Scores] = tuple,
         account: EscalationAccount | None = None,
+        get_comparisons: Callable[[], Comparisons | None] = lambda: None,
     ) -> None:
         self._context = context
         self._transport = transport
         self._get_scores = get_scores
+        self._get_comparisons = get_comparisons
         self._account = account or EscalationAccount()
         self._logged_totals = self._account.miss_counts.copy(), self._account.get_histograms()
         self._last_report = NodeReport(0, 0, ())
@@ -103,6 +107,8 @@ class TowerTelemetry:
             previous_scores=last.previous_scores if last.generation == report.generation else last.scores,
             replayed_baseline=int(self._context.metrics.get("replayed_baseline", 0)),
             is_baseline_loading=bool(self._context.metrics.get("baseline_loading")),
+            cost_comparisons=self._get_comparisons(),
+            action_counts=read_action_counts(self._context.metrics),
             round_trip_ms=0 if round_trip_s is None else max(round(1000 * round_trip_s), 1),
             loss_ppm=None if loss_ratio is None else round(1e6 * loss_ratio),
             mtu_bytes=int(mtu_bytes or 0),

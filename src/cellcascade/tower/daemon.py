@@ -44,9 +44,11 @@ async def run_tower(
 
         return switch_generation
 
-    telemetry = TowerTelemetry(context, link, trainer.get_scores, account)
+    telemetry = TowerTelemetry(context, link, trainer.get_scores, account, lambda: trainer.scorer.comparisons)
     sync = TowerGenerationSync(context, link, credentials.keyring, prepare_generation)
     service.replay.load_baseline = sync.load_baseline
+    service.replay.on_earlier_model = trainer.scorer.set_baseline
+    trainer.list_requests = service.replay.recent_rows.list_features
     await drain_before_cancel(
         run_components(
             context,

@@ -1,11 +1,13 @@
 """A low-confidence row on its way through the tower, and the delivery of final records."""
 
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 
 import msgspec
 
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.protocol.client import DELIVERY_MARGIN_NS, ESCALATED_DEADLINE_NS, get_decision_struct
+from cellcascade.telemetry.actions import ACTION_KEYS
 
 ROW_LIFETIME_S = (ESCALATED_DEADLINE_NS - DELIVERY_MARGIN_NS) / 1e9
 
@@ -31,7 +33,9 @@ class UncertainRow(msgspec.Struct, eq=False, gc=False):
     is_delivered: bool = False
 
 
-def deliver_decisions(rows: Sequence[UncertainRow], source: int, reason: int, flags: int) -> None:
+def deliver_decisions(
+    rows: Sequence[UncertainRow], source: int, reason: int, flags: int, metrics: defaultdict[str, float]
+) -> None:
     """Send the current answer of each of `rows` as its final record."""
     records: dict[tuple[DecisionSink, int], list[bytes]] = {}
     sink = model = None
@@ -43,6 +47,7 @@ def deliver_decisions(rows: Sequence[UncertainRow], source: int, reason: int, fl
             generation, class_counts, width = model.generation, model.class_counts, model.gate.class_count
             pack, parts = get_decision_struct(width).pack, records.setdefault((sink, width), [])
         values, action, count = row.probabilities, row.action, class_counts[row.decision_type]
+        metrics[ACTION_KEYS[row.decision_type][action]] += 1
         parts.append(pack(row.request_id, generation, row.confidence, 0, source, reason, action, count, flags, *values))
     for (sink, width), parts in records.items():
         sink(width, b"".join(parts))

@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from cellcascade.core.validation.model_checks import validate_import, validate_served_hub_model
+from cellcascade.core.validation.model_checks import validate_import, validate_served_import
 from cellcascade.core.validation.recent_rows import LearningState, weight_by_traffic
 from cellcascade.delta.sample import Sample, SampleOrigin, encode_sample
 from cellcascade.errors import InputError
@@ -38,7 +38,7 @@ def encode_state(pair, samples):
 def validate_samples(pair, samples, is_stored, tower_count=6):
     queued = [] if is_stored else [encode_sample(sample, pair.schema) for sample in samples]
     state = encode_state(pair, samples) if is_stored else None
-    return validate_served_hub_model(pair, 2, state, queued, SETTINGS, tower_count)
+    return validate_served_import(pair, 2, state, queued, SETTINGS, tower_count)
 
 
 @pytest.mark.parametrize("is_stored", [False, True])

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 from cellcascade.core.fleet_status import HubTotals
 from cellcascade.generation.operator_messages import CoreStatus
+from cellcascade.model.training.action_costs import find_confirmed_regression
 from cellcascade.telemetry.metrics import Sample, list_histogram_samples, list_quality_samples
 from cellcascade.telemetry.problems import has_read_state
 from cellcascade.telemetry.summary import HubSummary
@@ -60,5 +61,8 @@ def list_hub_samples(hub: HubSummary, totals: HubTotals, released: int) -> Itera
         yield Sample("fleet_software_nodes", count, labels | {"version": software_version})
     for settings_version, count in hub.nodes.settings_versions.items():
         yield Sample("fleet_settings_nodes", count, labels | {"version": str(settings_version)})
+    for decision_type in sorted({item.decision_type for part in totals.cost_comparisons for item in part}):
+        regression = find_confirmed_regression(totals.cost_comparisons, decision_type, min_other_row_count=1)
+        yield Sample("fleet_cost_regression", int(bool(regression)), labels | {"decision_type": decision_type.label})
     yield from list_quality_samples("fleet_", hub.towers.quality, labels | {"model": "tower"})
     yield from list_quality_samples("fleet_", hub.towers.hub_quality, labels | {"model": "hub"})

@@ -1,4 +1,4 @@
-"""Validates the hub model of an import that was committed without labelled rows, as soon as hubs submit some."""
+"""Validates an import that was committed without labelled rows, as soon as hubs submit some."""
 
 import asyncio
 
@@ -10,10 +10,12 @@ from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.state import CoreState, Snapshot
 from cellcascade.core.store.suspicion import extend_suspects
 from cellcascade.core.validation.child_process import run_in_child
-from cellcascade.core.validation.model_checks import ServedModelResult, validate_served_hub_model
+from cellcascade.core.validation.model_checks import ServedModelResult, validate_served_import
 from cellcascade.errors import InputError
 from cellcascade.generation.history import Verdict
 from cellcascade.generation.manifest import Manifest
+from cellcascade.link.rpc import CallError
+from cellcascade.model.spec import ModelPair
 from cellcascade.node.context import NodeContext
 
 _DISCARDED_VERDICTS = ("rejected", "withheld", "rolled_back", "replaced")
@@ -49,7 +51,7 @@ class DeferredValidator:
         self._suspicions = {key: text for key, text in self._suspicions.items() if key in state.unvalidated_imports}
         explanation = None
         if suspect := state.suspect_ancestors.get(state.release.released):
-            text = self._suspicions.get(suspect, "the outcomes of one tower contradict its hub model")
+            text = self._suspicions.get(suspect, "the outcomes of one tower contradict it")
             explanation = f"generation {suspect}: {text}; no second tower has confirmed or refuted that"
         self._context.set_condition("import_suspect", explanation)
 
@@ -73,10 +75,11 @@ class DeferredValidator:
         self._attempts[number], queued_samples = attempt, self._intake.list_queued_samples()
         pair = await self._replica.blobs.load_pair(manifest)
         samples, settings = await self._replica.read_samples(base), self._context.fleet.learning
-        arguments = pair, number, samples, queued_samples, settings, len(self._context.fleet.towers)
+        baseline = await self._load_baseline(base, number)
+        arguments = pair, number, samples, queued_samples, settings, len(self._context.fleet.towers), baseline
         try:
             result = await asyncio.to_thread(
-                lambda: run_in_child(self._replica.blobs.local, validate_served_hub_model, *arguments)
+                lambda: run_in_child(self._replica.blobs.local, validate_served_import, *arguments)
             )
         except ChildProcessError as error:  # The rows of one tower can cause that.
             result = ServedModelResult(False, f"the reported outcomes cannot be evaluated: {error}")
@@ -93,6 +96,17 @@ class DeferredValidator:
                 del self._attempts[number]  # The commit may fail.
                 await self._replica.commit_state(base, _mark_suspect(base, number))
                 self._attempts[number] = attempt
+
+    async def _load_baseline(self, base: Snapshot, number: int) -> ModelPair | None:
+        """Return the pair that a failure of the import `number` restores, if the core still has it."""
+        if (baseline := base.state.unvalidated_imports[number]) is None or baseline not in base.state.retained:
+            return None
+        try:
+            return await self._replica.blobs.load_pair(base.manifests[baseline])
+        except CallError as error:
+            if not self._replica.blobs.is_loss(error):
+                raise
+            return None
 
     async def _reject_import(self, base: Snapshot, number: int, reason: str) -> None:
         baseline, state = base.state.unvalidated_imports[number], _remove_import(base.state, number)

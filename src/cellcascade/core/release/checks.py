@@ -12,6 +12,8 @@ from typing import NamedTuple
 from cellcascade.core.fleet_status import NodeReports
 from cellcascade.generation.load_report import LoadReport
 from cellcascade.model.serving.cost import HUB_CALL_S
+from cellcascade.model.spec import DecisionType
+from cellcascade.model.training.action_costs import Comparisons, find_regression
 from cellcascade.model.training.scores import Scores
 from cellcascade.protocol.labelling import FALLBACK_AGE_NS
 from cellcascade.telemetry.messages import FALLBACK_REASONS, NodeReport
@@ -199,6 +201,37 @@ class LossCheck(TowerCheck):
     def _get_default_baseline(self, reports: TrialReports) -> float | None:
         baseline = sum_losses(reports.current.newest.previous_scores)
         return baseline.mean if reports.follows_baseline and baseline.size >= MIN_SAMPLE_SIZE else self.fleet_loss
+
+
+@dataclass(frozen=True)
+class CostCheck(TowerCheck):
+    """The realized cost of the tower model's actions, against that of the baseline's on the same outcomes."""
+
+    decision_type: DecisionType = DecisionType.HANDOFF
+
+    def measure_interval(self, earlier: NodeReport, later: NodeReport) -> Sample:
+        return Sample(0, 0)  # Both generations answer the same rows, so control towers add nothing.
+
+    def find_regression(self, reports: TrialReports, control: ControlGroup | None) -> tuple[float, float] | None:
+        comparisons = tuple(item for item in read_comparisons(reports) if item.decision_type == self.decision_type)
+        if (item := find_regression(comparisons, self.max_increase)) is None:
+            return None
+        return item.cost_sum / max(item.row_count, 1), item.reference_sum / max(item.row_count, 1)
+
+
+def read_comparisons(reports: TrialReports) -> Comparisons:
+    """Return the tower's cost comparisons, if they are with the trial's baseline."""
+    return reports.current.newest.cost_comparisons or () if reports.has_baseline_replay else ()
+
+
+def is_comparison_awaited(reports: TrialReports) -> bool:
+    """Return whether the tower receives outcomes, and has yet to compare both generations on enough of them."""
+    report = reports.current.newest
+    has_outcomes = any(sum_losses(scores).size for scores in (report.scores, report.previous_scores))
+    if report.cost_comparisons is None or not (has_outcomes and reports.has_baseline_replay):
+        return False
+    row_count = sum(item.row_count for item in report.cost_comparisons if not item.uses_reference_costs)
+    return row_count < MIN_SAMPLE_SIZE and reports.current.report_count <= MAX_REPLAY_WAIT_REPORT_COUNT
 
 
 def is_replay_awaited(tower: NodeReports) -> bool:

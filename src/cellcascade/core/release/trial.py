@@ -20,6 +20,8 @@ from cellcascade.core.release.checks import MIN_SAMPLE_SIZE, ControlGroup, Tower
 from cellcascade.core.release.selection import MAX_EXTRA_CANARY_COUNT, count_canaries, rank_towers
 from cellcascade.core.store.state import Snapshot, Trial
 from cellcascade.generation.manifest import Release
+from cellcascade.model.spec import DecisionType
+from cellcascade.model.training.action_costs import MAX_COST_INCREASE, find_confirmed_regression
 from cellcascade.telemetry.messages import ERROR_COUNTERS, REQUEST_COUNTERS
 
 MAX_GROUP_SIZE = 100
@@ -161,6 +163,7 @@ class TrialEvaluator:
                 failure, is_failure_open = None, True
         if self._has_new_hub_model:
             failure = failure or _find_weighted_failure(fleet, regressions, active, machines)
+        failure = failure or _find_pooled_cost_failure(compared.values())
         silent_count = sum(key not in reports and key in fleet.towers_by_id for key in history.member_ids)
         evidence = self._count_votes(len(towers), lost_count, passed, len(failed_ids), failure)
         return evidence._replace(
@@ -304,6 +307,9 @@ class TrialEvaluator:
         if self.trial.stage == "canary" or not self.baseline.was_compared_by_core:
             name = "log loss on reported outcomes"
             result.append(checks.LossCheck(name, MAX_RELATIVE_LOSS_INCREASE, fleet_loss=self.baseline.fleet_loss))
+        for decision_type in (gate.decision_type for gate in manifest.gates):
+            name = f"cost of the {decision_type.label} actions"
+            result.append(checks.CostCheck(name, MAX_COST_INCREASE, decision_type=decision_type))
         return result
 
     def _measure_controls(self, check: TowerCheck, reports: Reports) -> ControlGroup | None:
@@ -327,6 +333,7 @@ class TrialEvaluator:
             tower.report_count >= (2 if is_learned else 3)  # A DeadlineCheck needs two intervals.
             and (tower.newest if is_learned else tower.previous).generation_decisions >= self._min_decision_count
             and not checks.is_replay_awaited(tower)
+            and (is_learned or not checks.is_comparison_awaited(reports))
             and not (self._has_new_hub_model and _UNANSWERED.measure_generation(tower).mean >= max_share)
         )
 
@@ -380,6 +387,15 @@ def _find_weighted_failure(fleet: Fleet, regressions: Regressions, active: Repor
         excess = sum((actual - expected) * sizes[key] for key, (actual, expected) in by_tower.items())
         if (increase := excess / sum(sizes.values())) > check.max_increase:
             return f"the {check.name} rose by {increase:.3f} in total, on {len(by_tower)} of {len(active)} towers"
+    return None
+
+
+def _find_pooled_cost_failure(towers: Iterable[checks.TrialReports]) -> str | None:
+    """Together, the towers' outcomes show an increase that is within the sampling error of each."""
+    by_tower = list(filter(None, map(checks.read_comparisons, towers)))
+    for decision_type in DecisionType:
+        if regression := find_confirmed_regression(by_tower, decision_type):
+            return f"on {len(by_tower)} towers, {regression.describe_costs('the baseline')}"
     return None
 
 

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cellcascade.config.learning import LearningSettings
+from cellcascade.core.validation.cost_checks import PairedActions, select_cheapest_actions
 from cellcascade.core.validation.model_cost import compute_row_limit
 from cellcascade.core.validation.recent_rows import (
     LearningState,
@@ -25,6 +26,7 @@ from cellcascade.model.format.rows import allocate_rows, check_rows, decode_rows
 from cellcascade.model.format.tensors import compute_spec_ref
 from cellcascade.model.hardware import measure_precision_loss
 from cellcascade.model.spec import Floats, LabelledRows, ModelPair
+from cellcascade.model.training.action_costs import Comparisons, compare_costs, find_regression
 from cellcascade.model.training.calibration import MIN_CALIBRATION_ROWS
 from cellcascade.model.training.class_order import check_class_order
 from cellcascade.model.training.evaluation import PairAnswers, compare_losses
@@ -98,17 +100,19 @@ def validate_import(
     return has_recent_rows or (trusted_rows is not None and has_same_schema)
 
 
-def validate_served_hub_model(
+def validate_served_import(
     pair: ModelPair,
     generation: int,
     state: bytes | None,
     queued_samples: Sequence[bytes],
     settings: LearningSettings,
     tower_count: int,
+    baseline: ModelPair | None = None,
 ) -> ServedModelResult:
-    """Check the hub model of the import `generation` on the samples since then.
+    """Check the import `generation` against `baseline`, and its hub model against its tower model, on later samples.
 
-    It must also choose more wrong classes, because drift and wrong labels raise the more confident model's loss most.
+    A hub model fails only if its actions also cost more, because drift and wrong labels raise the more confident
+    model's loss most.
     If `tower_count` is above 1, the rows of one tower can neither fail nor pass it, so two that disagree need a third.
     """
     stored = LearningState(rounds=[item for item in decode_state(state).rounds if item.generation >= generation])
@@ -118,14 +122,15 @@ def validate_served_hub_model(
         return ServedModelResult(False)
     rows, senders = served.rows, served.senders
     answers, weights = PairAnswers(pair, rows), np.ones(len(rows), np.float32)  # No busy tower may decide it.
-    errors = {
-        name: (values.argmax(axis=1) != rows.labels).astype(np.float32)
-        for name, values in answers.probabilities.items()
-    }
-    excess = errors["hub"] - errors["tower"]
+    hub, tower = answers.choose_actions("hub"), answers.choose_actions("tower")
+    excess = (hub.indices != rows.labels).astype(np.float32) - (tower.indices != rows.labels)
+
+    def compare_models(mask: Mask) -> Comparisons:
+        return compare_costs(select_rows(rows, mask), hub.select_rows(mask), tower.select_rows(mask))
 
     def is_hub_worse(mask: Mask) -> bool:
-        return all(_is_hub_worse(losses, mask, weights, settings) for losses in (answers.losses, errors))
+        is_costlier = find_regression(compare_models(mask), settings.max_import_loss_increase)
+        return is_costlier is not None and _is_hub_worse(answers.losses, mask, weights, settings)
 
     is_disputed, suspicion = False, None
     for gate in pair.gates:
@@ -136,14 +141,16 @@ def validate_served_hub_model(
             is_disputed |= not is_refutable
             if mask.sum() < _MIN_SERVED_ROWS:
                 continue
-            reason = (
-                f"the hub model is wrong on {errors['hub'][mask].mean():.0%} of {mask.sum()} reported "
-                f"{gate.decision_type.label} outcomes, and the tower model on {errors['tower'][mask].mean():.0%}"
-            )
+            reason = f"with the hub model, {compare_models(mask)[0].describe_costs('the tower model')}"
             if tower_count <= 1 or is_hub_worse(exclude_extreme_sender(senders, excess, mask)):
                 raise InputError(reason)
             if not is_refutable:
                 suspicion = suspicion or reason
+    if paired := baseline and _pair_with_baseline(pair, baseline, WeightedRows(rows, weights, senders)):
+        if regression := paired.find_regression(0 if tower_count > 1 else len(rows)):
+            raise InputError(regression.describe_costs("the generation before the import"))
+        if regression := paired.find_regression(_MIN_SERVED_ROWS):
+            is_disputed, suspicion = True, suspicion or regression.describe_costs("the generation before the import")
     has_enough_senders = tower_count <= 1 or count_rows_outside_largest_sender(senders) >= _MIN_SERVED_ROWS
     return ServedModelResult(len(rows) >= MIN_CALIBRATION_ROWS and has_enough_senders and not is_disputed, suspicion)
 
@@ -182,6 +189,7 @@ def validate_on_trusted_rows(
                     f"{losses[name]:.3f}; learning.max_trusted_loss_increase is {max_increase:.0%}"
                 )
             losses[name] = min(losses[name], lowest_loss)
+        state.cheapest_trusted_actions = select_cheapest_actions(rows, answers.choose_actions(), state)
         state.lowest_trusted_losses, state.trusted_losses_key = losses, compute_key(version)
 
     def compute_key(version: ModelPair) -> str:
@@ -189,7 +197,8 @@ def validate_on_trusted_rows(
         return "".join(ref.sha256 for ref in refs)
 
     rows, max_increase = check_trusted_rows(trusted_rows, pair), settings.max_trusted_loss_increase
-    if state.trusted_losses_key != compute_key(parent):
+    if state.trusted_losses_key != compute_key(parent) or not state.cheapest_trusted_actions:
+        state.cheapest_trusted_actions = b""
         record_losses(parent, {})
     record_losses(pair, state.lowest_trusted_losses)
 
@@ -211,6 +220,16 @@ def check_trusted_rows(data: bytes, pair: ModelPair) -> LabelledRows:
 
 def _compute_import_row_limit(pair: ModelPair) -> int:
     return min(max(compute_row_limit(pair.tower, pair.hub), MIN_CALIBRATION_ROWS), _MAX_IMPORT_ROWS)
+
+
+def _pair_with_baseline(pair: ModelPair, baseline: ModelPair, served: WeightedRows) -> PairedActions | None:
+    """Return None if `baseline` cannot answer rows of `pair`."""
+    with contextlib.suppress(InputError):
+        served, converted = convert_rows(served, pair.schema, baseline.schema)
+        if served:
+            actions = PairAnswers(pair, served.rows).choose_actions()
+            return PairedActions(served, actions, PairAnswers(baseline, converted.rows).choose_actions())
+    return None
 
 
 def _is_hub_worse(losses: dict[str, Floats], mask: Mask, weights: Floats, settings: LearningSettings) -> bool:
@@ -299,11 +318,14 @@ def _compare_with_current(
             "Publish it with --skip-validation if that is intended"
         ) from error
     setting_name = "max_trusted_loss_increase" if source == "trusted" else "max_import_loss_increase"
-    losses = PairAnswers(pair, pair_rows.rows).losses["cascade"]
-    current_losses = PairAnswers(current, current_rows.rows).losses["cascade"]
+    answers, current_answers = PairAnswers(pair, pair_rows.rows), PairAnswers(current, current_rows.rows)
+    losses, current_losses = answers.losses["cascade"], current_answers.losses["cascade"]
     excess, mask = losses - current_losses * (1 + getattr(settings, setting_name)), np.ones(len(pair_rows), bool)
     if not _has_excess(pair_rows, excess):
         if (disputed := _find_disputed_rows(pair_rows, excess)) is None:
+            paired = PairedActions(pair_rows, answers.choose_actions(), current_answers.choose_actions())
+            if regression := paired.find_regression(_MIN_SERVED_ROWS):
+                raise InputError(f"on the {source} rows, {regression.describe_costs('the current pair')}")
             return pair_rows
         mask = disputed
     loss, current_loss = (np.average(item[mask], weights=pair_rows.weights[mask]) for item in (losses, current_losses))

@@ -23,7 +23,8 @@ from cellcascade.model.format.rows import (
     select_rows,
 )
 from cellcascade.model.schema import Schema
-from cellcascade.model.spec import Floats, LabelledRows, ModelPair
+from cellcascade.model.spec import DecisionType, Floats, LabelledRows, ModelPair
+from cellcascade.model.training.anchors import Anchor
 from cellcascade.model.training.row_filter import mark_trainable_rows
 
 UNKNOWN_SENDER = 0
@@ -66,6 +67,21 @@ class TrustedSchema(msgspec.Struct, frozen=True):
     schema: Schema
 
 
+class StoredAnchor(msgspec.Struct, frozen=True):
+    decision_type: DecisionType
+    row_count: int
+    features: bytes
+    logits: bytes
+
+    @classmethod
+    def encode_anchor(cls, anchor: Anchor) -> "StoredAnchor":
+        return cls(anchor.decision_type, len(anchor.features), *(array.astype("<f4").tobytes() for array in anchor[1:]))
+
+    def decode_anchor(self) -> Anchor:
+        arrays = (np.frombuffer(data, "<f4").reshape(self.row_count, -1) for data in (self.features, self.logits))
+        return Anchor(self.decision_type, *arrays)
+
+
 class LearningState(msgspec.Struct):
     format_version: Literal[2] = 2
     rounds: list[_RoundRows] = []
@@ -77,6 +93,10 @@ class LearningState(msgspec.Struct):
     trusted_losses_key: str = ""
     """Identifies that pair and those rows."""
     trusted_schema: TrustedSchema | None = None
+    cheapest_trusted_actions: bytes = b""
+    """For each of those rows, the action of the ancestor with the lowest cost for its decision type."""
+    anchors: dict[str, list[StoredAnchor]] = {}
+    """By the hash of the spec of the tower or hub model that continues them."""
 
     def is_suspect(self, sample: Sample) -> bool:
         return self.rollback_generation is not None and sample.origin.first_generation <= self.rollback_generation

@@ -6,8 +6,9 @@ import numpy as np
 
 from cellcascade.core.validation.recent_rows import WeightedRows
 from cellcascade.errors import InputError
-from cellcascade.model.schema import OutputSpec, Schema, find_source_input
+from cellcascade.model.schema import Schema, find_source_input
 from cellcascade.model.spec import DecisionType, Floats, LabelledRows
+from cellcascade.model.training.action_costs import map_classes
 
 
 def convert_rows(rows: WeightedRows, source: Schema, target: Schema) -> tuple[WeightedRows, WeightedRows]:
@@ -21,27 +22,13 @@ def convert_rows(rows: WeightedRows, source: Schema, target: Schema) -> tuple[We
     for decision_type in DecisionType:
         for output in source.outputs:
             if output.name == decision_type.label and output.name in target_outputs:
-                indices = _map_classes(output, target_outputs[output.name])
+                indices = map_classes(output, target_outputs[output.name])
                 label_table[decision_type, : len(indices)] = indices
     labels = label_table[rows.rows.decision_types, rows.rows.labels]
     kept = rows[labels >= 0]
     features = _convert_features(kept.rows.features, source, target)
     converted = LabelledRows(kept.rows.decision_types, features, labels[labels >= 0].astype(np.uint8))
     return kept, dataclasses.replace(kept, rows=converted)
-
-
-def _map_classes(source: OutputSpec, target: OutputSpec) -> list[int]:
-    """Return the index in `target` of each class of `source`, or -1. A class that is only renamed keeps its index."""
-
-    def find_index(index: int, name: str) -> int:
-        if source.has_class_names and target.has_class_names:
-            if name in target.class_names:
-                return target.class_names.index(name)
-            if set(target.class_names[index : index + 1]) & set(source.class_names):
-                return -1
-        return index if index < len(target.class_names) else -1
-
-    return [find_index(index, name) for index, name in enumerate(source.class_names)]
 
 
 def _convert_features(features: Floats, source: Schema, target: Schema) -> Floats:

@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from cellcascade.model.spec import DecisionType, Floats, Head, LabelledRows
+from cellcascade.model.spec import DecisionType, Floats, Head, LabelledRows, SoftLabelledRows
 
 _MIN_PROBABILITY = 1e-7
 
@@ -43,7 +43,10 @@ class HeadSoftmax:
     def compute_logit_gradient(self, logits: Floats, rows: LabelledRows) -> Floats:
         """Return the gradient of the mean log loss of `rows` with respect to `logits`, at temperature 1."""
         errors = self.compute_probabilities(logits, rows.decision_types)
-        errors[np.arange(len(rows)), rows.labels] -= 1
+        if isinstance(rows, SoftLabelledRows):
+            errors -= rows.targets
+        else:
+            errors[np.arange(len(rows)), rows.labels] -= 1
         indices = self._compute_flat_indices(rows.decision_types)
         gradient = np.bincount(indices.ravel(), errors.T.ravel(), logits.size) / len(rows)
         return gradient.astype(np.float32).reshape(logits.shape)

@@ -29,6 +29,7 @@ class ServedModel:
         self.generation = generation
         self.feature_count = feature_count
         self.heads = model.spec.heads
+        self.gates = gates
         self.class_counts = {int(head.decision_type): head.class_count for head in self.heads}
         self.schema = model.resolve_schema(feature_count)
         self.row_codec = RowCodec(gates, feature_count)

@@ -9,9 +9,10 @@ from numpy.typing import NDArray
 from cellcascade.errors import InputError
 from cellcascade.model.format.rows import select_rows
 from cellcascade.model.serving.gate import ConfidenceGate
-from cellcascade.model.serving.heads import HeadSoftmax, compute_row_losses
+from cellcascade.model.serving.heads import HeadSoftmax
 from cellcascade.model.serving.runtime import compute_all_logits
 from cellcascade.model.spec import Floats, Gate, LabelledRows, Model, ModelPair
+from cellcascade.model.training.class_weights import compute_losses
 from cellcascade.model.training.evaluation import MIN_COMPARISON_ROWS, compare_losses
 from cellcascade.model.training.mlp import compute_input_scaling
 from cellcascade.model.training.precision import fit_row_encodings
@@ -114,8 +115,8 @@ class _GateFitter:
     def fit_temperatures(self, gate: Gate) -> Gate:
         return replace(
             gate,
-            tower_temperature=self._fit_temperature(self._tower_logits, gate.tower_temperature),
-            hub_temperature=self._fit_temperature(self._hub_logits, gate.hub_temperature),
+            tower_temperature=self._fit_temperature(gate, for_hub=False),
+            hub_temperature=self._fit_temperature(gate, for_hub=True),
         )
 
     def fit_selection(self, gate: Gate, escalation_share: float) -> Gate:
@@ -176,23 +177,24 @@ class _GateFitter:
         tower, hub, confidence = self._evaluate_gate(gate)
         indices = confidence.argsort(kind="stable")[: max(int((confidence < gate.threshold).sum()), _MIN_BLEND_ROWS)]
         rows, tower, hub = select_rows(self._rows, indices), tower[indices], hub[indices]
-        tower_losses, increases = compute_row_losses(tower, rows.labels), {}
+        tower_losses, increases = compute_losses(tower, rows, [gate]), {}
         for weight in HUB_WEIGHTS:
             applied_gate = ConfidenceGate(self._heads, [replace(gate, hub_weight=weight)])
-            losses = compute_row_losses(applied_gate.blend_probabilities(tower, hub, rows.decision_types), rows.labels)
+            losses = compute_losses(applied_gate.blend_probabilities(tower, hub, rows.decision_types), rows, [gate])
             increases[weight] = compare_losses(losses, tower_losses, self._weights[indices]).upper_estimate
         return increases
 
-    def _fit_temperature(self, logits: Floats, previous: float) -> float:
-        """Return the best temperature, unless sampling noise can explain its gain over `previous`."""
-        softmax = HeadSoftmax(self._heads)
+    def _fit_temperature(self, gate: Gate, for_hub: bool) -> float:
+        """Return the best temperature, unless sampling noise can explain its gain over that of `gate`."""
+        softmax, logits = HeadSoftmax(self._heads), self._hub_logits if for_hub else self._tower_logits
+        previous = gate.hub_temperature if for_hub else gate.tower_temperature
 
-        def compute_losses(temperature: float) -> Floats:
+        def evaluate_temperature(temperature: float) -> Floats:
             probabilities = softmax.compute_probabilities(logits / np.float32(temperature), self._rows.decision_types)
-            return compute_row_losses(probabilities, self._rows.labels)
+            return compute_losses(probabilities, self._rows, [gate], for_hub)
 
-        best = min(_TEMPERATURES, key=lambda temperature: float(compute_losses(temperature) @ self._weights))
-        comparison = compare_losses(compute_losses(previous), compute_losses(best), self._weights)
+        best = min(_TEMPERATURES, key=lambda temperature: float(evaluate_temperature(temperature) @ self._weights))
+        comparison = compare_losses(evaluate_temperature(previous), evaluate_temperature(best), self._weights)
         return best if comparison.is_significant else previous
 
     def _evaluate_gate(self, gate: Gate) -> tuple[Floats, Floats, Floats]:

@@ -12,6 +12,8 @@ from cellcascade.model.serving.gate import ConfidenceGate
 from cellcascade.model.serving.heads import HeadSoftmax, compute_row_losses
 from cellcascade.model.serving.runtime import compute_all_logits
 from cellcascade.model.spec import Floats, Gate, LabelledRows, Model, ModelPair
+from cellcascade.model.training.action_costs import Actions
+from cellcascade.model.training.class_weights import compute_losses
 from cellcascade.model.training.scores import Scores, score_answers
 
 MIN_COMPARISON_ROWS = 32
@@ -44,8 +46,8 @@ class PairAnswers:
 
     def __init__(self, pair: ModelPair, rows: LabelledRows) -> None:
         self._rows = rows
-        self._heads = pair.tower.spec.heads
-        self._gate = gate = ConfidenceGate(self._heads, pair.gates, pair.schema)
+        self._pair = pair
+        gate = ConfidenceGate(pair.tower.spec.heads, pair.gates, pair.schema)
         features, decision_types = rows.features, rows.decision_types
         with np.errstate(invalid="ignore", over="ignore"):
             tower, self.confidence, is_low = gate.evaluate_tower(
@@ -56,11 +58,16 @@ class PairAnswers:
         cascade[is_low] = gate.blend_probabilities(tower[is_low], hub[is_low], decision_types[is_low])
         self.is_escalated: NDArray[np.bool_] = is_low
         self.probabilities: dict[str, Floats] = {"tower": tower, "hub": hub, "cascade": cascade}
-        self.losses = {name: compute_row_losses(values, rows.labels) for name, values in self.probabilities.items()}
+        self.losses = {
+            name: compute_losses(values, rows, pair.gates, for_hub=name == "hub")
+            for name, values in self.probabilities.items()
+        }
+
+    def choose_actions(self, name: str = "cascade") -> Actions:
+        return choose_pair_actions(self._pair, self.probabilities[name], self._rows)
 
     def compute_scores(self, name: str) -> Scores:
-        actions = self._gate.choose_actions(self.probabilities[name], self._rows.decision_types)
-        return score_answers(self._heads, self._rows, self.probabilities[name], actions)
+        return score_answers(self._rows, self.losses[name], self.choose_actions(name))
 
 
 def evaluate_pair(pair: ModelPair, rows: LabelledRows) -> PairQuality:
@@ -75,6 +82,12 @@ def compute_model_probabilities(model: Model, gates: Sequence[Gate], rows: Label
     with np.errstate(invalid="ignore", over="ignore"):
         logits = compute_all_logits(model, rows.features, for_hub)
         return HeadSoftmax(model.spec.heads, temperatures).compute_probabilities(logits, rows.decision_types)
+
+
+def choose_pair_actions(pair: ModelPair, probabilities: Floats, rows: LabelledRows) -> Actions:
+    """Return the actions that follow from `probabilities` under the action costs of `pair`."""
+    gate = ConfidenceGate(pair.tower.spec.heads, pair.gates, pair.schema)
+    return Actions(gate.choose_actions(probabilities, rows.decision_types), pair.schema, pair.gates)
 
 
 def mark_held_out_rows(rows: LabelledRows, holdout_interval: int) -> NDArray[np.bool_]:

@@ -21,6 +21,7 @@ from cellcascade.protocol.client import (
     get_request_struct,
 )
 from cellcascade.protocol.labelling import PendingCall, ResultT, get_fallback_reason, label_record, split_records
+from cellcascade.telemetry.actions import ACTION_KEYS
 from cellcascade.telemetry.escalations import EscalationAccount
 from cellcascade.tower.api.arrival_clock import ArrivalClock
 from cellcascade.tower.api.client_listener import ClientListener
@@ -91,6 +92,9 @@ class DecisionService:
                 self._decider.active, self._decider.health = served_model, health
                 self._steps.set_model(served_model)
             self.replay.start_replay(served_model)
+            for decision_type, class_count in served_model.class_counts.items():
+                for key in ACTION_KEYS[decision_type][:class_count]:
+                    self._context.metrics.setdefault(key, 0)
             self._context.metrics.update(
                 generation=manifest.number, generation_decisions=0, generation_low_confidence=0
             )

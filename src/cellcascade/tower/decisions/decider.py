@@ -22,6 +22,7 @@ from cellcascade.protocol.client import (
     get_decision_struct,
     get_request_struct,
 )
+from cellcascade.telemetry.actions import ACTION_KEYS
 from cellcascade.tower.decisions.model_health import ModelHealth
 from cellcascade.tower.decisions.recent_rows import RecentRows
 from cellcascade.tower.decisions.request_queue import Arrival, Chunk, Request, RequestQueue
@@ -121,7 +122,7 @@ class Decider:
         """Send the final and the provisional records of `chunk` in one write, and return their number."""
         model, sink, (earliest_ns, arrival_ns), requests = chunk
         generation, class_counts, width = model.generation, model.class_counts, model.gate.class_count
-        pack, records = get_decision_struct(width).pack, []
+        pack, records, metrics = get_decision_struct(width).pack, [], self._metrics
         failing_types = self.health.suspect_types if model is self.active else ()
         late_ns = self._get_time_ns() - LOCAL_DEADLINE_NS + LOCAL_MARGIN_NS
         for (request_id, issued_ns, decision_type, features), answer in zip(requests, answers, strict=True):
@@ -146,6 +147,8 @@ class Decider:
                 self._metrics["fallbacks_total:local_deadline"] += 1
             else:
                 source, reason, flags = _LOCAL_LABEL
+            if not is_low:
+                metrics[ACTION_KEYS[decision_type][action]] += 1
             if decision_type in failing_types:
                 self.health.record_success(decision_type)
             count = class_counts[decision_type]

@@ -3,6 +3,10 @@
 from collections import deque
 from typing import NamedTuple
 
+import numpy as np
+
+from cellcascade.model.spec import Floats
+
 _MAX_ROW_COUNT = 256
 
 
@@ -24,6 +28,12 @@ class RecentRows:
         self._row_count += len(decision_types)
         while self._row_count - len(self._batches[0][0]) >= _MAX_ROW_COUNT:
             self._row_count -= len(self._batches.popleft()[0])
+
+    def list_features(self) -> dict[int, Floats]:
+        """Return a copy of the rows, by decision type."""
+        types = np.frombuffer(b"".join(batch[0] for batch in self._batches), np.uint8)
+        values = np.frombuffer(b"".join(batch[1] for batch in self._batches), np.float32)
+        return {key: values.reshape(len(types), -1)[types == key] for key in set(types.tolist())}
 
     def take_rows(self) -> list[AnsweredRow]:
         rows = []

@@ -50,6 +50,8 @@ class RequestReplay:
     def __init__(self, context: NodeContext) -> None:
         self.recent_rows = RecentRows()
         self.load_baseline: LoadBaseline | None = None
+        self.on_earlier_model: Callable[[BackgroundObject[ServedModel] | None], None] = lambda model: None
+        """Receives the model with which each replay compares, if it can run on the active generation's rows."""
         self._context = context
         self._active: TowerModel | None = None
         self._previous_number = 0
@@ -76,6 +78,7 @@ class RequestReplay:
 
     def _set_comparison(self, comparison: _Comparison | None, baseline_number: int) -> None:
         self._pending = comparison
+        self.on_earlier_model(comparison.earlier_model if comparison else None)
         self._context.metrics.update(
             replayed_rows=0, replayed_low_confidence_increase=0, replayed_baseline=baseline_number
         )

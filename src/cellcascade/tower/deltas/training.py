@@ -19,17 +19,17 @@ from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest
 from cellcascade.model.format.rows import check_rows, select_rows
 from cellcascade.model.serving.served_model import ServedModel
-from cellcascade.model.spec import LabelledRows, Model
+from cellcascade.model.spec import Floats, LabelledRows, Model
 from cellcascade.model.training.row_filter import select_trainable_rows
 from cellcascade.model.training.scores import Scores
 from cellcascade.model.training.update import (
     compute_update,
-    draw_batches,
     draw_permutation,
     select_trainer,
 )
 from cellcascade.node.context import NodeContext
 from cellcascade.node.intervals import sleep_interval
+from cellcascade.tower.deltas.objective import PLAIN_OBJECTIVE, Objective, prepare_objective
 from cellcascade.tower.deltas.reservoir import OutcomeReservoir
 from cellcascade.tower.deltas.scoring import OutcomeScorer, measure_excess_loss
 from cellcascade.tower.deltas.tower_model import TowerModel
@@ -39,23 +39,27 @@ class TowerTrainer:
     """At the end of each period, trains a copy of the active model on the period's outcomes and seals the change."""
 
     def __init__(self, context: NodeContext, seal_delta: Callable[[DeltaContent], Awaitable[object]]) -> None:
+        self.scorer = OutcomeScorer(context)
+        self.list_requests: Callable[[], dict[int, Floats]] = dict
+        """Returns the features of the active generation's last requests, by decision type."""
         self._context = context
         self._seal_delta = seal_delta
         self._active: tuple[Manifest, Model, TowerModel] | None = None
         self._reservoir: OutcomeReservoir | None = None
         self._first_generation = 0
         """The generation that was active when the reservoir got its first row."""
-        self._scorer = OutcomeScorer(context)
+        self._objective = PLAIN_OBJECTIVE
 
     def set_generation(self, manifest: Manifest, model: Model, served_model: TowerModel) -> None:
         if self._active is not None and self._active[0].lineage != manifest.lineage:
             self._reservoir = None  # An import may have another schema, and these outcomes may have caused a rollback.
+            self._objective = PLAIN_OBJECTIVE
         self._active = manifest, model, served_model
-        self._scorer.set_model(served_model)
+        self.scorer.set_model(served_model)
 
     def get_scores(self) -> Scores:
         """Return the active tower model's scores on a sample of the outcomes since its activation."""
-        return self._scorer.scores
+        return self.scorer.scores
 
     def add_outcomes(self, rows: LabelledRows) -> None:
         """Take ownership of `rows` for the next delta. Raise InputError if they do not fit the active model."""
@@ -70,11 +74,11 @@ class TowerTrainer:
         if feature_count != self._reservoir.feature_count:
             raise InputError(f"outcomes have {feature_count} features; expected {self._reservoir.feature_count}")
         self._reservoir.add_rows(rows)
-        self._scorer.add_outcomes(rows)
+        self.scorer.add_outcomes(rows)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._scorer.run())
+            tasks.create_task(self.scorer.run())
             tasks.create_task(self._produce_deltas())
 
     async def _produce_deltas(self) -> None:
@@ -97,14 +101,17 @@ class TowerTrainer:
         )
         rows, self._reservoir, seed = self._reservoir.get_rows(), None, self._context.random.getrandbits(64)
         arguments = model, manifest.number, manifest.lineage, rows, settings, seed, origin
+        preserved = self.list_requests(), self._objective
         try:
-            content = await run_long_job(
-                settings.training_cpu_share, _train_period, served_model.background_copy, *arguments
+            content, objective = await run_long_job(
+                settings.training_cpu_share, _train_period, served_model.background_copy, *arguments, *preserved
             )
         except Exception as error:  # Divergence or a faulty trainer plug-in must not stop decisions.
             self._context.log.emit_event("training_failed", "error", generation=manifest.number, error=repr(error))
             self._context.metrics["training_failures_total"] += 1
             return
+        if self._active[0].lineage == manifest.lineage:
+            self._objective = objective
         self._context.metrics["trained_rows_total"] += content.row_count
         try:
             await self._seal_delta(content)
@@ -121,15 +128,19 @@ def _train_period(
     settings: LearningSettings,
     seed: int,
     origin: SampleOrigin,
-) -> Generator[None, None, DeltaContent]:
+    requests: dict[int, Floats],
+    previous: Objective,
+) -> Generator[None, None, tuple[DeltaContent, Objective]]:
     served = served_model.value
     rows = yield from select_trainable_rows(served.compute_logits, served.heads, rows, settings.batch_rows)
     if not rows:
         raise InputError(f"generation {generation} can evaluate none of the period's outcomes")
     rows = select_rows(rows, draw_permutation(Random(seed + 1), len(rows)))
+    objective = yield from prepare_objective(served, rows, requests, previous)
     with np.errstate(over="raise", invalid="raise"):
         origin = msgspec.structs.replace(origin, excess_loss=(yield from measure_excess_loss(served, rows)))
-        return (yield from train_delta(model, generation, lineage, rows, settings, seed, origin))
+        content = yield from train_delta(model, generation, lineage, rows, settings, seed, origin, objective)
+    return content, objective
 
 
 def train_delta(
@@ -140,14 +151,15 @@ def train_delta(
     settings: LearningSettings,
     seed: int,
     origin: SampleOrigin = UNKNOWN_ORIGIN,
+    objective: Objective = PLAIN_OBJECTIVE,
 ) -> Generator[None, None, DeltaContent]:
     """Train on the shuffled `rows`. The sample is held out, so that the core validates on unseen rows."""
     sample_count = min(settings.sample_rows, len(rows) // 2)
     sample, rows = select_rows(rows, slice(sample_count)), select_rows(rows, slice(sample_count, None))
     step_count = settings.epoch_count * math.ceil(len(rows) / settings.batch_rows)
-    batches = draw_batches(rows, settings.batch_rows, step_count, seed)
+    batches, rate_factor = objective.draw_batches(rows, model.spec.heads, settings.batch_rows, step_count, seed)
     update = yield from compute_update(
-        model, select_trainer(model, settings.tower_trainer), batches, settings.learning_rate
+        model, select_trainer(model, settings.tower_trainer), batches, settings.learning_rate * rate_factor
     )
     return build_delta_content(
         generation, lineage, update, len(rows), sample, origin, model.resolve_schema(rows.features.shape[1])

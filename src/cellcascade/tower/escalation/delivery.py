@@ -73,7 +73,7 @@ class Delivery:
             else:
                 failed_rows.append(row)
         if rows:
-            deliver_decisions(rows, _ESCALATED, 0, _REDUCED_PRECISION * batch.is_compact)
+            deliver_decisions(rows, _ESCALATED, 0, _REDUCED_PRECISION * batch.is_compact, self._metrics)
             self._metrics["escalated_total"] += len(rows)
             self._metrics["reduced_precision_total"] += len(rows) * batch.is_compact
             row, remote_s = rows[0], exchange.arrival_s - exchange.sent_s
@@ -99,7 +99,7 @@ class Delivery:
             self._account.record_miss(MissCause.FAILOVER if is_failover else MissCause.HUB_UNREACHABLE, len(rows))
 
     def _send_fallbacks(self, rows: list[UncertainRow], reason: FallbackReason) -> None:
-        deliver_decisions(rows, Source.LOCAL_FALLBACK, reason, 0)
+        deliver_decisions(rows, Source.LOCAL_FALLBACK, reason, 0, self._metrics)
         self._metrics[f"fallbacks_total:{reason.name.lower()}"] += len(rows)
 
 

@@ -1,5 +1,6 @@
 """One hub's learning loop in one process: the production training, screening, merge and fold, without the links."""
 
+from collections import defaultdict
 from collections.abc import Sequence
 
 import msgspec
@@ -16,6 +17,7 @@ from cellcascade.model.format.rows import select_rows
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import LabelledRows, ModelPair
 from cellcascade.model.training.evaluation import evaluate_pair
+from cellcascade.tower.deltas.objective import Objective, prepare_objective
 from cellcascade.tower.deltas.scoring import measure_excess_loss
 from cellcascade.tower.deltas.training import train_delta
 
@@ -30,6 +32,7 @@ class LearningFleet:
         """One entry for each refused delta."""
         self._state: bytes | None = None
         self._screening = TowerScreening({})
+        self._objectives: defaultdict[int, Objective] = defaultdict(Objective)
 
     def run_period(self, outcomes: Sequence[LabelledRows]) -> ModelPair:
         """Return the generation that results from each tower's shuffled `outcomes`."""
@@ -41,7 +44,10 @@ class LearningFleet:
                 continue
             excess_loss = run_to_completion(measure_excess_loss(served_model, rows))
             origin = SampleOrigin(f"tower-{index}", len(all_rows), generation, excess_loss)
-            content = run_to_completion(train_delta(pair.tower, generation, 1, rows, _SETTINGS, generation, origin))
+            objective = run_to_completion(prepare_objective(served_model, rows, {}, self._objectives[index]))
+            self._objectives[index] = objective
+            training = train_delta(pair.tower, generation, 1, rows, _SETTINGS, generation, origin, objective)
+            content = run_to_completion(training)
             data = msgspec.msgpack.encode(Delta(DeltaId(origin.tower_id, "0" * 16, generation), content))
             if self._screening.screen_delta(data, now_s=generation, period_s=1):
                 self._refused_tower_indices.append(index)
@@ -55,6 +61,7 @@ class LearningFleet:
 
     def roll_back(self, generation: int) -> None:
         self.pairs.append(self.pairs[generation - 1])
+        self._objectives.clear()
         self._state = roll_back_samples(self._state, generation, len(self.pairs))
 
     def summarize_run(self, test_rows: LabelledRows, faulty_count: int, pre_drift_count: int = 1) -> dict[str, float]:

@@ -1,0 +1,67 @@
+"""Finds the decision types without outcomes, and keeps each model's answers from when their outcomes ended."""
+
+import dataclasses
+
+import numpy as np
+from msgspec.structs import replace
+
+from cellcascade.core.validation.model_cost import compute_row_limit
+from cellcascade.core.validation.recent_rows import StoredAnchor, WeightedRows
+from cellcascade.model.serving.gate import ConfidenceGate
+from cellcascade.model.serving.heads import HeadSoftmax
+from cellcascade.model.serving.runtime import compute_all_logits
+from cellcascade.model.spec import Floats, LabelledRows, Model, ModelPair
+from cellcascade.model.training.action_costs import CostComparison, build_cost_matrix, sum_costs
+from cellcascade.model.training.anchors import MAX_ANCHOR_ROWS, Anchor, extend_anchor
+from cellcascade.model.training.evaluation import MIN_COMPARISON_ROWS
+
+_MIN_OUTCOME_SHARE = 0.01
+
+
+def mark_missing_outcomes(pair: ModelPair, newest: LabelledRows) -> ModelPair:
+    """Set each gate's `lacks_outcomes` from the `newest` labelled rows, if they are enough to tell."""
+    if len(newest) < MIN_COMPARISON_ROWS:
+        return pair
+    min_count = min(_MIN_OUTCOME_SHARE * len(newest), MIN_COMPARISON_ROWS)
+    counts = (int((newest.decision_types == gate.decision_type).sum()) for gate in pair.gates)
+    gates = (replace(gate, lacks_outcomes=count < min_count) for gate, count in zip(pair.gates, counts, strict=True))
+    return dataclasses.replace(pair, gates=tuple(gates))
+
+
+def update_anchors(pair: ModelPair, stored: list[StoredAnchor], recent: WeightedRows, for_hub: bool) -> list[Anchor]:
+    """Return an anchor for each decision type that lacks outcomes. Its `stored` rows bound the total change."""
+    model, anchors = pair.hub if for_hub else pair.tower, []
+    for decision_type in (gate.decision_type for gate in pair.gates if gate.lacks_outcomes):
+        anchor = next((item.decode_anchor() for item in stored if item.decision_type == decision_type), None)
+        row_count = len(anchor.features) if anchor else 0
+        # `recent` is ordered newest first, and its oldest `row_count` rows may be in the anchor already.
+        order = np.argsort(recent.rows.decision_types[: max(len(recent) - row_count, 0)] != decision_type, stable=True)
+        if len(order := order[: max(min(MAX_ANCHOR_ROWS, compute_row_limit(model)) - row_count, 0)]):
+            features = recent.rows.features[order]
+            anchor = extend_anchor(
+                anchor, Anchor(decision_type, features, compute_all_logits(model, features, for_hub))
+            )
+        if anchor and len(anchor.features):
+            anchors.append(anchor)
+    return anchors
+
+
+def compare_with_anchor(model: Model, anchor: Anchor, pair: ModelPair, for_hub: bool) -> CostComparison:
+    """Compare the actions of `model` with those of `anchor`, by their expected cost under its probabilities."""
+    gate = next(gate for gate in pair.gates if gate.decision_type == anchor.decision_type)
+    temperatures = {gate.decision_type: gate.hub_temperature if for_hub else gate.tower_temperature}
+    softmax, types = HeadSoftmax(model.spec.heads, temperatures), np.full(len(anchor.logits), gate.decision_type)
+    choose_actions = ConfidenceGate(model.spec.heads, pair.gates, pair.schema).choose_actions
+
+    def compute_probabilities(logits: Floats) -> Floats:
+        with np.errstate(invalid="ignore", over="ignore"):
+            return np.nan_to_num(softmax.compute_probabilities(logits, types))
+
+    expected = compute_probabilities(anchor.logits)
+    actual = compute_probabilities(compute_all_logits(model, anchor.features, for_hub))
+    # The anchor's probabilities include its class weights.
+    matrix = build_cost_matrix(pair.schema, replace(gate, tower_class_weights=()))
+    sums = sum_costs(
+        matrix, expected[:, : len(matrix)] @ matrix, choose_actions(actual, types), choose_actions(expected, types)
+    )
+    return CostComparison(gate.decision_type, False, len(types), *sums)

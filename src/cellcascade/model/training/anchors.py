@@ -1,0 +1,60 @@
+"""Keeps the answers of a decision type with few outcomes while shared layers learn (journal/anchored-types.md).
+
+Each batch gets further rows of that type, whose targets are an earlier model's probabilities.
+"""
+
+from collections.abc import Iterable, Iterator, Sequence
+from random import Random
+from typing import NamedTuple
+
+import numpy as np
+
+from cellcascade.model.serving.heads import HeadSoftmax
+from cellcascade.model.spec import DecisionType, Floats, Head, LabelledRows, SoftLabelledRows
+from cellcascade.model.training.update import draw_random_integers
+
+MAX_ANCHOR_ROWS = 1024
+_MIN_UNANCHORED_SHARE = 0.1
+
+
+class Anchor(NamedTuple):
+    """An earlier model's logits, of all heads, for rows of `decision_type`."""
+
+    decision_type: DecisionType
+    features: Floats
+    logits: Floats
+
+
+def extend_anchor(anchor: Anchor | None, new: Anchor) -> Anchor:
+    """Return the rows of `anchor`, and then those of `new` that have an answer, up to MAX_ANCHOR_ROWS."""
+    is_answered = (new.logits < np.inf).all(axis=1)
+    parts = [*([anchor[1:]] if anchor else []), (new.features[is_answered], new.logits[is_answered])]
+    return Anchor(new.decision_type, *(np.concatenate(arrays)[:MAX_ANCHOR_ROWS] for arrays in zip(*parts, strict=True)))
+
+
+def compute_anchor_strength(rows: LabelledRows, decision_type: DecisionType) -> float:
+    """Return the anchor rows per labelled row: 1 if `rows` lack `decision_type`, and 0 if it has a tenth of them."""
+    return max(1 - float((rows.decision_types == decision_type).mean()) / _MIN_UNANCHORED_SHARE, 0)
+
+
+def add_anchor_rows(
+    batches: Iterable[LabelledRows], anchor: Anchor, strength: float, heads: Sequence[Head], seed: int
+) -> Iterator[LabelledRows]:
+    """Append `strength` anchor rows per row to each batch. Their labels are drawn from their targets, for plug-ins."""
+    softmax, random = HeadSoftmax(heads), Random(seed)
+    with np.errstate(all="ignore"):
+        targets = softmax.compute_probabilities(anchor.logits, np.full(len(anchor.logits), anchor.decision_type))
+    candidates = np.flatnonzero(np.isfinite(targets).all(axis=1))
+    for batch in batches:
+        if not (len(candidates) and (count := round(strength * len(batch)))):
+            yield batch
+            continue
+        indices = candidates[draw_random_integers(random, count) % len(candidates)]
+        sums = targets[indices].cumsum(axis=1)
+        labels = (sums < sums[:, -1:] * (draw_random_integers(random, count) / 2**63)[:, np.newaxis]).sum(axis=1)
+        yield SoftLabelledRows(
+            np.append(batch.decision_types, np.full(count, anchor.decision_type, np.uint8)),
+            np.concatenate([batch.features, anchor.features[indices]]),
+            np.append(batch.labels, labels.astype(np.uint8)),
+            np.concatenate([np.eye(softmax.class_count, dtype=np.float32)[batch.labels], targets[indices]]),
+        )

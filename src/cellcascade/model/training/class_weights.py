@@ -1,0 +1,119 @@
+"""Measures the class weights with which a model was trained, so that learning keeps them (journal/class-weights.md).
+
+Class weights and resampled classes multiply a model's probabilities by one factor per class. That moves its decision
+thresholds as action costs would. Training on unweighted outcomes would move them back.
+"""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from cellcascade.errors import InputError
+from cellcascade.model.serving.heads import HeadSoftmax, compute_row_losses
+from cellcascade.model.spec import Floats, Gate, Head, LabelledRows
+
+MIN_FLEET_SLOPE = 0.5
+"""A model whose logits must be scaled by less to fit outcomes is outdated, and its shift is no operating point."""
+
+_MIN_WEIGHT_RATIO = 1.5
+_MAX_LOG_WEIGHT = 12.0
+_MIN_STANDARD_ERRORS = 3.5
+_PRIOR_PRECISION = 0.1  # Keeps the fit finite for separable rows, and for a class without rows.
+_MIN_LOGIT = -16.0
+_ITERATION_COUNT = 25
+
+Doubles = NDArray[np.float64]
+
+
+def check_class_weights(gate: Gate, class_count: int) -> None:
+    for weights in filter(None, (gate.tower_class_weights, gate.hub_class_weights)):
+        if len(weights) != class_count or not all(1e-12 <= weight <= 1e12 for weight in weights):
+            raise InputError(f"the {gate.decision_type.label} gate needs {class_count} positive class weights")
+
+
+def compute_row_weights(gates: Sequence[Gate], rows: LabelledRows, for_hub: bool) -> Floats:
+    """Return the weight of each row's label."""
+    weights = np.ones(len(rows), np.float32)
+    for gate in gates:
+        if class_weights := gate.get_class_weights(for_hub):
+            mask = rows.decision_types == gate.decision_type
+            weights[mask] = np.take(class_weights, rows.labels[mask])
+    return weights
+
+
+def compute_losses(probabilities: Floats, rows: LabelledRows, gates: Sequence[Gate], for_hub: bool = False) -> Floats:
+    """Return each row's log loss without the class weights, so that models with different weights are comparable."""
+    for gate in gates:
+        if weights := gate.get_class_weights(for_hub):
+            index = rows.decision_types == gate.decision_type, slice(len(weights))
+            probabilities, unweighted = probabilities.copy(), probabilities[index] / weights
+            probabilities[index] = unweighted / unweighted.sum(axis=1, keepdims=True)
+    return compute_row_losses(probabilities, rows.labels)
+
+
+def measure_class_weights(
+    gate: Gate, heads: Sequence[Head], logits: Floats, rows: LabelledRows, for_hub: bool, min_slope: float
+) -> Gate:
+    """Return `gate` with the class weights that a model's `logits` show, if `rows` contradict those that it has."""
+    logits = logits[:, HeadSoftmax(heads).column_slices[gate.decision_type]].astype(np.float64)
+    mask = (rows.decision_types == gate.decision_type) & np.isfinite(logits.max(axis=1))
+    labels, class_count = rows.labels[mask], logits.shape[1]
+    if not len(labels):
+        return gate
+    logits = np.maximum(logits[mask] - logits[mask].max(axis=1, keepdims=True), _MIN_LOGIT)
+    slope, log_weights, loss = _fit_shift(logits, labels, None)
+    if slope * (gate.hub_temperature if for_hub else gate.tower_temperature) < min_slope:
+        return gate
+
+    def is_consistent(expected: Sequence[float]) -> bool:
+        """A likelihood-ratio test. A steep slope magnifies a shift that hardly moves the model's thresholds."""
+        expected_logs = np.log(expected) if expected else np.zeros(class_count)
+        if np.ptp(log_weights - expected_logs) < math.log(_MIN_WEIGHT_RATIO) * max(slope, 1):
+            return True
+        statistic = 2 * (_fit_shift(logits, labels, expected_logs)[2] - loss)
+        return statistic < (math.sqrt(class_count - 1) - 1 + _MIN_STANDARD_ERRORS) ** 2
+
+    if is_consistent(expected := gate.get_class_weights(for_hub)):
+        return gate
+    weights = np.exp(log_weights.clip(-_MAX_LOG_WEIGHT, _MAX_LOG_WEIGHT))
+    values = tuple(float(f"{weight:.3g}") for weight in weights / weights[labels].mean())
+    field_name = "hub_class_weights" if for_hub else "tower_class_weights"
+    return replace(gate, **{field_name: () if expected and is_consistent(()) else values})
+
+
+def _fit_shift(logits: Doubles, labels: NDArray[np.uint8], fixed: Doubles | None) -> tuple[float, Doubles, float]:
+    """Fit `softmax(slope * logits - log_weights)` to `labels` with Newton's method, and return both and the loss.
+
+    With `fixed` log weights, only the slope is fitted. The slope keeps overconfidence from counting as a shift.
+    """
+    class_count, indices = logits.shape[1], np.arange(len(labels))
+    prior = np.append(1.0, np.zeros(class_count) if fixed is None else fixed)
+    free = slice(None if fixed is None else 1)
+
+    def evaluate_parameters(values: Doubles) -> tuple[float, Doubles]:
+        scores = values[0] * logits - values[1:]
+        scores -= np.logaddexp.reduce(scores, axis=1, keepdims=True)
+        penalty = _PRIOR_PRECISION / 2 * np.square(values - prior).sum()
+        return float(penalty - scores[indices, labels].sum()), np.exp(scores)
+
+    parameters = prior.copy()
+    loss, probabilities = evaluate_parameters(parameters)
+    for _ in range(_ITERATION_COUNT):
+        centered = logits - (probabilities * logits).sum(axis=1, keepdims=True)
+        class_sums, covariances = probabilities.sum(axis=0), probabilities * centered
+        gradient = np.append(-centered[indices, labels].sum(), np.bincount(labels, minlength=class_count) - class_sums)
+        gradient += _PRIOR_PRECISION * (parameters - prior)
+        hessian = np.diag(np.append((covariances * centered).sum(), class_sums) + _PRIOR_PRECISION)
+        hessian[1:, 1:] -= probabilities.T @ probabilities
+        hessian[0, 1:] = hessian[1:, 0] = -covariances.sum(axis=0)
+        step = np.zeros_like(parameters)
+        step[free] = np.linalg.solve(hessian[free, free], gradient[free])
+        if gradient @ step < 1e-3:
+            break
+        while (result := evaluate_parameters(parameters - step))[0] > loss:
+            step /= 2
+        parameters, (loss, probabilities) = parameters - step, result
+    return float(parameters[0]), parameters[1:], loss

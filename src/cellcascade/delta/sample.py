@@ -30,6 +30,8 @@ class SampleOrigin(msgspec.Struct, frozen=True, array_like=True):
     """A lower confidence bound on how much their log loss exceeded the loss that the tower model predicted."""
     end_unix_s: Annotated[float, msgspec.Meta(ge=-(2**53), le=2**53)] | None = None
     """When the tower stopped collecting them, on its wall clock."""
+    requests: bytes = b""
+    """Encoded rows without labels, of the decision types that lack outcomes. The core anchors its models on them."""
 
 
 UNKNOWN_ORIGIN = SampleOrigin()
@@ -42,7 +44,8 @@ class Sample(NamedTuple):
 
 def encode_sample(sample: Sample, schema: Schema | None) -> bytes:
     """Encode the leading rows of `sample` that fit in MAX_SAMPLE_BYTES."""
-    max_rows = (MAX_SAMPLE_BYTES - _MAX_ORIGIN_BYTES) // compute_encoded_rows_bytes(1, sample.rows.features.shape[1])
+    free_bytes = MAX_SAMPLE_BYTES - _MAX_ORIGIN_BYTES - len(sample.origin.requests)
+    max_rows = free_bytes // compute_encoded_rows_bytes(1, sample.rows.features.shape[1])
     return msgspec.msgpack.encode((2, sample.origin, encode_rows(select_rows(sample.rows, slice(max_rows)), schema)))
 
 

@@ -175,3 +175,4 @@ class LabelledRows:
 class SoftLabelledRows(LabelledRows):
     targets: Floats
     """The probabilities from which `labels` were drawn. Their gradient has no sampling noise."""
+    weights: Floats

@@ -1,12 +1,17 @@
 """Finds the decision types without outcomes, and keeps each model's answers from when their outcomes ended."""
 
+import contextlib
 import dataclasses
+from collections.abc import Sequence
 
 import numpy as np
 from msgspec.structs import replace
 
 from cellcascade.core.validation.model_cost import compute_row_limit
-from cellcascade.core.validation.recent_rows import StoredAnchor, WeightedRows
+from cellcascade.core.validation.recent_rows import StoredAnchor
+from cellcascade.delta.sample import Sample
+from cellcascade.errors import InputError
+from cellcascade.model.format.rows import allocate_rows, check_rows, concatenate_rows, decode_rows
 from cellcascade.model.serving.gate import ConfidenceGate
 from cellcascade.model.serving.heads import HeadSoftmax
 from cellcascade.model.serving.runtime import compute_all_logits
@@ -28,19 +33,32 @@ def mark_missing_outcomes(pair: ModelPair, newest: LabelledRows) -> ModelPair:
     return dataclasses.replace(pair, gates=tuple(gates))
 
 
-def update_anchors(pair: ModelPair, stored: list[StoredAnchor], recent: WeightedRows, for_hub: bool) -> list[Anchor]:
-    """Return an anchor for each decision type that lacks outcomes. Its `stored` rows bound the total change."""
+def decode_requests(samples: Sequence[Sample], pair: ModelPair) -> LabelledRows:
+    """Return the valid requests that `samples` carry."""
+    parts = [allocate_rows(0, pair.hub.spec.feature_count)]
+    for data in (sample.origin.requests for sample in samples if sample.origin.requests):
+        with contextlib.suppress(InputError):
+            check_rows(rows := decode_rows(data, pair.schema), pair.hub.spec)
+            parts.append(rows)
+    return concatenate_rows(parts)
+
+
+def update_anchors(
+    pair: ModelPair, stored: list[StoredAnchor], requests: LabelledRows, new_rows: LabelledRows, for_hub: bool
+) -> list[Anchor]:
+    """Return an anchor for each decision type that lacks outcomes. Its `stored` rows bound the total change.
+
+    Labelled rows of other types fill at most a quarter of it, because its `requests` may have other features.
+    """
     model, anchors = pair.hub if for_hub else pair.tower, []
+    row_limit = min(MAX_ANCHOR_ROWS, compute_row_limit(model))
     for decision_type in (gate.decision_type for gate in pair.gates if gate.lacks_outcomes):
         anchor = next((item.decode_anchor() for item in stored if item.decision_type == decision_type), None)
-        row_count = len(anchor.features) if anchor else 0
-        # `recent` is ordered newest first, and its oldest `row_count` rows may be in the anchor already.
-        order = np.argsort(recent.rows.decision_types[: max(len(recent) - row_count, 0)] != decision_type, stable=True)
-        if len(order := order[: max(min(MAX_ANCHOR_ROWS, compute_row_limit(model)) - row_count, 0)]):
-            features = recent.rows.features[order]
-            anchor = extend_anchor(
-                anchor, Anchor(decision_type, features, compute_all_logits(model, features, for_hub))
-            )
+        own_features = requests.features[requests.decision_types == decision_type]
+        for source, limit in ((own_features, row_limit), (new_rows.features, row_limit // 4)):
+            if len(features := source[: max(limit - (len(anchor.features) if anchor else 0), 0)]):
+                logits = compute_all_logits(model, features, for_hub)
+                anchor = extend_anchor(anchor, Anchor(decision_type, features, logits))
         if anchor and len(anchor.features):
             anchors.append(anchor)
     return anchors

@@ -44,7 +44,7 @@ class HeadSoftmax:
         """Return the gradient of the mean log loss of `rows` with respect to `logits`, at temperature 1."""
         errors = self.compute_probabilities(logits, rows.decision_types)
         if isinstance(rows, SoftLabelledRows):
-            errors -= rows.targets
+            errors = (errors - rows.targets) * rows.weights[:, np.newaxis]
         else:
             errors[np.arange(len(rows)), rows.labels] -= 1
         indices = self._compute_flat_indices(rows.decision_types)

@@ -15,6 +15,10 @@ from cellcascade.model.training.update import draw_random_integers
 
 MAX_ANCHOR_ROWS = 1024
 _MIN_UNANCHORED_SHARE = 0.1
+_MAX_TYPE_WEIGHT = 16
+import os
+
+_ANCHOR_WEIGHT = float(os.environ.get("AW", 1))
 
 
 class Anchor(NamedTuple):
@@ -30,6 +34,13 @@ def extend_anchor(anchor: Anchor | None, new: Anchor) -> Anchor:
     is_answered = (new.logits < np.inf).all(axis=1)
     parts = [*([anchor[1:]] if anchor else []), (new.features[is_answered], new.logits[is_answered])]
     return Anchor(new.decision_type, *(np.concatenate(arrays)[:MAX_ANCHOR_ROWS] for arrays in zip(*parts, strict=True)))
+
+
+def compute_type_weights(rows: LabelledRows) -> Floats:
+    """Return row weights, with a mean of 1, under which a rare decision type counts half as much as the commonest."""
+    counts = np.bincount(rows.decision_types, minlength=1)
+    weights = np.clip(counts.max() / 2 / np.maximum(counts, 1), 1, _MAX_TYPE_WEIGHT)
+    return np.asarray(weights * (len(rows) / max(weights @ counts, 1)), np.float32)[rows.decision_types]
 
 
 def compute_anchor_strength(rows: LabelledRows, decision_type: DecisionType) -> float:
@@ -57,4 +68,5 @@ def add_anchor_rows(
             np.concatenate([batch.features, anchor.features[indices]]),
             np.append(batch.labels, labels.astype(np.uint8)),
             np.concatenate([np.eye(softmax.class_count, dtype=np.float32)[batch.labels], targets[indices]]),
+            np.repeat(np.float32([1, _ANCHOR_WEIGHT]), [len(batch), count]),
         )

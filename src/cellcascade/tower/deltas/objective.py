@@ -6,7 +6,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cellcascade.model.format.rows import select_rows
+from cellcascade.delta.sample import MAX_SAMPLE_BYTES
+from cellcascade.model.format.rows import MAX_FEATURE_MAGNITUDE, compute_encoded_rows_bytes, encode_rows, select_rows
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import Floats, Gate, Head, LabelledRows
 from cellcascade.model.training.anchors import (
@@ -14,6 +15,7 @@ from cellcascade.model.training.anchors import (
     Anchor,
     add_anchor_rows,
     compute_anchor_strength,
+    compute_type_weights,
     extend_anchor,
 )
 from cellcascade.model.training.class_weights import MIN_FLEET_SLOPE, compute_row_weights, measure_class_weights
@@ -35,9 +37,9 @@ class Objective(NamedTuple):
         The rows are resampled instead of weighted, so that trainer plug-ins keep the class weights too.
         """
         strengths = [compute_anchor_strength(rows, anchor.decision_type) for anchor in self.anchors]
-        rate_factor = 1.0
-        if any(gate.tower_class_weights for gate in self.gates):
-            bounds = compute_row_weights(self.gates, rows, for_hub=False).cumsum(dtype=np.float64)
+        rate_factor, weights = 1.0, compute_row_weights(self.gates, rows, for_hub=False) * compute_type_weights(rows)
+        if (weights != 1).any():
+            bounds = weights.cumsum(dtype=np.float64)
             rate_factor = float(bounds[-1]) / len(rows)
             positions = (np.arange(len(rows)) + Random(seed).random()) * rate_factor
             rows = select_rows(rows, bounds[:-1].searchsorted(positions))
@@ -48,6 +50,17 @@ class Objective(NamedTuple):
 
 
 PLAIN_OBJECTIVE = Objective()
+
+
+def encode_requests(model: ServedModel, requests: Mapping[int, Floats], max_row_count: int) -> bytes:
+    """Return `SampleOrigin.requests`. They take at most half of a sample."""
+    max_row_count = min(max_row_count, MAX_SAMPLE_BYTES // 2 // compute_encoded_rows_bytes(1, model.feature_count))
+    for gate in model.gates:
+        if gate.lacks_outcomes and (features := requests.get(gate.decision_type)) is not None:
+            features = features[(np.abs(features) <= MAX_FEATURE_MAGNITUDE).all(axis=1)][:max_row_count]
+            types, labels = np.full(len(features), gate.decision_type, np.uint8), np.zeros(len(features), np.uint8)
+            return encode_rows(LabelledRows(types, features, labels), model.schema)
+    return b""
 
 
 def prepare_objective(

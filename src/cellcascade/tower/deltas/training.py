@@ -29,7 +29,7 @@ from cellcascade.model.training.update import (
 )
 from cellcascade.node.context import NodeContext
 from cellcascade.node.intervals import sleep_interval
-from cellcascade.tower.deltas.objective import PLAIN_OBJECTIVE, Objective, prepare_objective
+from cellcascade.tower.deltas.objective import PLAIN_OBJECTIVE, Objective, encode_requests, prepare_objective
 from cellcascade.tower.deltas.reservoir import OutcomeReservoir
 from cellcascade.tower.deltas.scoring import OutcomeScorer, measure_excess_loss
 from cellcascade.tower.deltas.tower_model import TowerModel
@@ -136,6 +136,7 @@ def _train_period(
     if not rows:
         raise InputError(f"generation {generation} can evaluate none of the period's outcomes")
     rows = select_rows(rows, draw_permutation(Random(seed + 1), len(rows)))
+    origin = msgspec.structs.replace(origin, requests=encode_requests(served, requests, settings.sample_rows))
     objective = yield from prepare_objective(served, rows, requests, previous)
     with np.errstate(over="raise", invalid="raise"):
         origin = msgspec.structs.replace(origin, excess_loss=(yield from measure_excess_loss(served, rows)))

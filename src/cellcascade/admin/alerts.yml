@@ -123,9 +123,16 @@ groups:
           summary: "More than 0.1% of the requests to the towers of hub {{ $labels.hub }} fail."
 
       - alert: CellcascadeQualityDrop
-        # Scores restart with each generation, so the medians ignore its first few outcomes.
+        # The first term is the comparison of each generation with its baseline, on the same outcomes. The others also
+        # show drift. Scores restart with each generation, so the medians ignore its first few outcomes.
         expr: |
-          max by (hub, model) (
+          max by (hub, model, decision_type) (cellcascade_core_fleet_cost_regression) == 1
+          or max by (hub, model, decision_type) (
+            quantile_over_time(0.5, cellcascade_core_fleet_action_cost[10m])
+            - 3 * quantile_over_time(0.5, cellcascade_core_fleet_action_cost_standard_error[10m])
+            > 1.25 * quantile_over_time(0.5, cellcascade_core_fleet_action_cost[1d])
+          )
+          or max by (hub, model) (
             quantile_over_time(0.5, cellcascade_core_fleet_log_loss[10m])
             / quantile_over_time(0.5, cellcascade_core_fleet_log_loss[1d])
             and max_over_time(cellcascade_core_fleet_scored_rows[10m]) >= 1000
@@ -133,7 +140,9 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "The {{ $labels.model }} model's log loss at hub {{ $labels.hub }} is over 25% above its daily median."
+          summary: >-
+            At hub {{ $labels.hub }}, the {{ $labels.model }} model's
+            {{ if $labels.decision_type }}{{ $labels.decision_type }} actions cost more{{ else }}log loss is higher{{ end }} than before.
 
       - alert: CellcascadeNodeCondition
         expr: max by (hub, condition) (cellcascade_core_fleet_condition_nodes) or cellcascade_core_condition

@@ -158,6 +158,7 @@ class CoreClient:
         *,
         label: str = "",
         sources: tuple[PartSource, ...] = (),
+        on_action_changes: Callable[[messages.ActionChanges], None] = lambda changes: None,
     ) -> int:
         """Upload the blobs of `pair` that the core lacks, and return the number of the new generation.
 
@@ -198,6 +199,8 @@ class CoreClient:
                 remaining_bytes -= ref.size_bytes
             if has_specs:
                 before_commit()
+            if response.generation and response.action_changes:
+                on_action_changes(response.action_changes)
             return response.generation
 
         while (generation := await self.run_on_leader(advance_import)) is None:

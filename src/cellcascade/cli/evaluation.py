@@ -86,6 +86,8 @@ def evaluate_models(
         {"figure": "accuracy"} | {name: format_share(item.accuracy, 1) for name, item in qualities.items()},
     ]
     for label in qualities["tower"].recall:
+        costs = {name: f"{item.cost[label].mean:.4f}" for name, item in qualities.items()}
+        lines.append({"figure": f"cost of {label}"} | costs)
         for index, class_name in enumerate(pair.schema.get_output(label).class_names):
             recalls = {name: format_share(item.recall[label][index], 1) for name, item in qualities.items()}
             lines.append({"figure": f"recall of {label} {class_name}"} | recalls)

@@ -1,5 +1,6 @@
 """Commands that train, publish and export models."""
 
+import dataclasses
 import functools
 import shlex
 from enum import StrEnum
@@ -65,8 +66,10 @@ def train_models(
     """Train and calibrate a first model pair, and evaluate it on held-out rows."""
     from cellcascade.admin.training_data.dataset import load_dataset
     from cellcascade.model.format.files import get_output_paths, write_model_pair
+    from cellcascade.model.format.rows import concatenate_rows
     from cellcascade.model.publication import name_features
     from cellcascade.model.training.evaluation import evaluate_pair
+    from cellcascade.model.training.operating_point import mark_resampled_types
     from cellcascade.model.training.pair import train_model_pair
 
     if [traces is not None, rows is not None, simulated].count(True) != 1:
@@ -88,6 +91,8 @@ def train_models(
             on_step=lambda: progress.advance(task),
         )
         pair = name_features(pair, dataset.feature_names)
+        file_rows = concatenate_rows([dataset.training_rows, dataset.evaluation_rows])
+        pair = dataclasses.replace(pair, gates=mark_resampled_types(pair.gates, file_rows))
         quality = evaluate_pair(pair, dataset.evaluation_rows)
     tower_path, hub_path = write_model_pair(pair, output_directory, FileFormat.SAFETENSORS)
     print_result(
@@ -131,8 +136,10 @@ def publish_models(
 ) -> None:
     """Publish models as a new generation. Whatever the files do not answer stays as in the released generation."""
     from cellcascade.admin.hardware import describe_hardware, select_pair_hardware
+    from cellcascade.cli.action_report import report_actions
     from cellcascade.cli.released_generation import ReleasedGeneration
     from cellcascade.config.fleet import load_fleet
+    from cellcascade.generation.operator_messages import ActionChanges
     from cellcascade.generation.provenance import MAX_LABEL_LENGTH, SCHEMA_PART
     from cellcascade.generation.schema_fetch import compute_schema_hash
     from cellcascade.model import publication
@@ -177,6 +184,7 @@ def publish_models(
         def show_upload(sent_bytes: int, total_bytes: int) -> None:
             progress.update(task, description="Uploading", completed=sent_bytes, total=total_bytes)
 
+        action_changes: list[ActionChanges] = []
         marker = fleet.with_name(UNPUBLISHED_FILE)
         is_first, base_schema = marker.exists(), compute_schema_hash(current)
         is_old = is_first and is_marker_old(marker)
@@ -195,8 +203,10 @@ def publish_models(
                     remove_marker,
                     label=label,
                     sources=sources,
+                    on_action_changes=action_changes.append,
                 ),
             )
+        action_fields, action_text = report_actions(pair, released, next(iter(action_changes), None), rows)
     thresholds = {gate.decision_type.label: round(gate.threshold, 4) for gate in pair.gates}
     counts = {"tower": pair.tower.spec.parameter_count, "hub": pair.hub.spec.parameter_count}
     bit_count = max((gate.row_encoding.bit_count for gate in pair.gates if gate.row_encoding), default=32)
@@ -210,13 +220,14 @@ def publish_models(
     print_result(
         as_json,
         result
+        | action_fields
         | {
             "schema": pair.schema,
             "row_encoding_bits": bit_count,
             "serving": serving,
             "kept_parts": kept_parts,
         },
-        f"Published generation {generation}.\n{kept_text}"
+        f"Published generation {generation}.\n{kept_text}{action_text}"
         f"Inputs: {'; '.join(map(_format_input, pair.schema.inputs))}\n"
         f"Escalated rows: {bit_count} bits per feature on a full link\n"
         f"Tower model: {serving['tower']}\nHub model: {serving['hub']}\n"

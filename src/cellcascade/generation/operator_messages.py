@@ -70,11 +70,24 @@ class PublishRequest(msgspec.Struct, frozen=True):
     """The core refuses the pair if an import or a rollback has replaced one of these parts."""
 
 
+RowSource = Literal["recent", "trusted", "calibration", "synthetic"]
+
+
+class ActionChanges(msgspec.Struct, frozen=True):
+    """How the actions of an import differ from those of the generation that was released before."""
+
+    source: RowSource
+    counts: dict[str, tuple[int, int]]
+    """By decision type, the rows whose action changes, and all rows."""
+
+
 class PublishProgress(msgspec.Struct, frozen=True):
     """The caller uploads the `missing` blobs, and repeats its request until `generation` is set."""
 
     generation: int | None = None
     missing: list[BlobRef] = []
+    action_changes: ActionChanges | None = None
+    """Set with `generation`, if this site has validated the import and has rows."""
 
 
 class RollbackRequest(msgspec.Struct, frozen=True):

@@ -22,9 +22,11 @@ from cellcascade.model.schema import Schema
 from cellcascade.model.schema_change import add_missing_defaults, inherit_declarations, list_breaking_changes
 from cellcascade.model.serving.mlp import INPUT_OFFSET_NAME
 from cellcascade.model.spec import DecisionType, Gate, LabelledRows, Model, ModelPair
+from cellcascade.model.training.action_costs import check_action_costs
 from cellcascade.model.training.calibration import MIN_CALIBRATION_ROWS, calibrate_gates
 from cellcascade.model.training.class_order import check_class_order
 from cellcascade.model.training.evaluation import PairAnswers, compute_model_probabilities, is_better_than_constant
+from cellcascade.model.training.operating_point import create_weighted_gates
 from cellcascade.model.training.pair import check_model_pair
 
 MAX_TOWER_GRAPH_BYTES = 2 << 20
@@ -84,6 +86,7 @@ def load_model_pair(
         pair = inherit_schema(pair, current, schema_file)
         for loaded in models:
             loaded.check_value_names(pair.schema)
+    check_action_costs(pair.schema)
     return LoadedPair(pair, current, dict(zip(("tower", "hub"), models, strict=True)))
 
 
@@ -123,6 +126,8 @@ def declare_schema(pair: ModelPair, schema_file: SchemaFile) -> ModelPair:
     if any(table.kind or table.hub_kind for table in schema_file.outputs.values()):
         raise InputError("kind and hub_kind in the --schema file apply to model files, not to a generation")
     schema_file.check_names(pair.schema, "the generation's models")
+    if schema_file.outputs:
+        check_action_costs(schema_file.apply_to(pair.schema))
     return _replace_schema(pair, schema_file.apply_to(pair.schema))
 
 
@@ -148,7 +153,8 @@ def calibrate_pair(
     fixed_types = [item for item in kept_types if item not in rows.decision_types]
     _check_calibration_rows(rows, pair, fixed_types)
     tower, hub = (fit_adapter_scaling(model, rows.features) for model in (pair.tower, pair.hub))
-    fitted = calibrate_gates(tower, hub, rows, settings.escalation_share, min_row_count=MIN_CALIBRATION_ROWS)
+    weighted = create_weighted_gates(ModelPair(tower, hub, pair.gates), rows)
+    fitted = calibrate_gates(tower, hub, rows, settings.escalation_share, None, weighted, MIN_CALIBRATION_ROWS)
     gates = (old if old.decision_type in fixed_types else new for old, new in zip(pair.gates, fitted, strict=True))
     return ModelPair(tower, hub, tuple(gates))
 
@@ -190,11 +196,20 @@ def _combine_gates(tower: LoadedModel, hub: LoadedModel, decision_type: Decision
         return gate
     if gate.scorer and len(gate.scorer) != 4 * (hub.model.spec.feature_count + 1):
         gate = msgspec.structs.replace(gate, threshold=_DEFAULT_THRESHOLD, scorer=b"")
-    return Gate(decision_type, gate.threshold, gate.tower_temperature, hub_gate.hub_temperature, scorer=gate.scorer)
+    return msgspec.structs.replace(
+        gate,
+        hub_temperature=hub_gate.hub_temperature,
+        row_encoding=None,
+        hub_weight=1.0,
+        hub_class_weights=hub_gate.hub_class_weights,
+        has_provisional_weights=gate.has_provisional_weights or hub_gate.has_provisional_weights,
+    )
 
 
 def _get_gate(loaded: LoadedModel, decision_type: DecisionType) -> Gate:
-    default = Gate(decision_type, _DEFAULT_THRESHOLD, tower_temperature=1.0, hub_temperature=1.0)
+    default = Gate(
+        decision_type, _DEFAULT_THRESHOLD, tower_temperature=1.0, hub_temperature=1.0, has_provisional_weights=True
+    )
     return next((gate for gate in loaded.gates if gate.decision_type == decision_type), default)
 
 

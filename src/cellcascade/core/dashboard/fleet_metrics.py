@@ -63,6 +63,7 @@ def list_hub_samples(hub: HubSummary, totals: HubTotals, released: int) -> Itera
         yield Sample("fleet_settings_nodes", count, labels | {"version": str(settings_version)})
     for decision_type in sorted({item.decision_type for part in totals.cost_comparisons for item in part}):
         regression = find_confirmed_regression(totals.cost_comparisons, decision_type, min_other_row_count=1)
-        yield Sample("fleet_cost_regression", int(bool(regression)), labels | {"decision_type": decision_type.label})
+        type_labels = labels | {"model": "tower", "decision_type": decision_type.label}
+        yield Sample("fleet_cost_regression", int(regression is not None), type_labels)
     yield from list_quality_samples("fleet_", hub.towers.quality, labels | {"model": "tower"})
     yield from list_quality_samples("fleet_", hub.towers.hub_quality, labels | {"model": "hub"})

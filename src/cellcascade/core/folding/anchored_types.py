@@ -15,21 +15,28 @@ from cellcascade.model.format.rows import allocate_rows, check_rows, concatenate
 from cellcascade.model.serving.gate import ConfidenceGate
 from cellcascade.model.serving.heads import HeadSoftmax
 from cellcascade.model.serving.runtime import compute_all_logits
-from cellcascade.model.spec import Floats, LabelledRows, Model, ModelPair
+from cellcascade.model.spec import DecisionType, Floats, LabelledRows, Model, ModelPair
 from cellcascade.model.training.action_costs import CostComparison, build_cost_matrix, sum_costs
-from cellcascade.model.training.anchors import MAX_ANCHOR_ROWS, Anchor, extend_anchor
+from cellcascade.model.training.anchors import MAX_ANCHOR_ROWS, Anchor, compute_anchor_strength, extend_anchor
 from cellcascade.model.training.evaluation import MIN_COMPARISON_ROWS
 
-_MIN_OUTCOME_SHARE = 0.01
+MIN_TYPE_ROWS = 128
+"""A step is judged on at least this many rows of each decision type, if the core has them."""
+
+_NEGLIGIBLE_SHARE = 0.01
 
 
-def mark_missing_outcomes(pair: ModelPair, newest: LabelledRows) -> ModelPair:
-    """Set each gate's `lacks_outcomes` from the `newest` labelled rows, if they are enough to tell."""
+def mark_missing_outcomes(pair: ModelPair, newest: LabelledRows, recent: LabelledRows) -> ModelPair:
+    """Set `lacks_outcomes` for each decision type whose outcomes have ended, or are rare and too few to judge by."""
+
+    def lacks_outcomes(decision_type: DecisionType) -> bool:
+        newest_count, recent_count = (int((rows.decision_types == decision_type).sum()) for rows in (newest, recent))
+        has_ended = newest_count < min(_NEGLIGIBLE_SHARE * len(newest), MIN_COMPARISON_ROWS)
+        return has_ended or (recent_count < MIN_TYPE_ROWS and compute_anchor_strength(recent, decision_type) > 0)
+
     if len(newest) < MIN_COMPARISON_ROWS:
         return pair
-    min_count = min(_MIN_OUTCOME_SHARE * len(newest), MIN_COMPARISON_ROWS)
-    counts = (int((newest.decision_types == gate.decision_type).sum()) for gate in pair.gates)
-    gates = (replace(gate, lacks_outcomes=count < min_count) for gate, count in zip(pair.gates, counts, strict=True))
+    gates = (replace(gate, lacks_outcomes=lacks_outcomes(gate.decision_type)) for gate in pair.gates)
     return dataclasses.replace(pair, gates=tuple(gates))
 
 

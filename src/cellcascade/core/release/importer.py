@@ -18,19 +18,21 @@ from cellcascade.core.store.ledger import EMPTY_LEDGER, Ledger
 from cellcascade.core.store.replica import ConflictError, Replica, Successor, Transition
 from cellcascade.core.store.replicated_blobs import Proposal
 from cellcascade.core.store.state import RESUMED_REQUEST_PREFIX, CoreState, QueuedImport, Snapshot
+from cellcascade.core.validation.action_changes import count_fleet_changes
 from cellcascade.core.validation.child_process import ResultT, run_in_child
 from cellcascade.core.validation.import_precision import validate_import_precision
 from cellcascade.core.validation.model_checks import validate_import
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.model_store import load_model
-from cellcascade.generation.operator_messages import PUBLISH, PublishProgress, PublishRequest
+from cellcascade.generation.operator_messages import PUBLISH, ActionChanges, PublishProgress, PublishRequest
 from cellcascade.generation.schema_fetch import compute_schema_hash, read_schema
 from cellcascade.generation.transfer_time import check_model_sizes
 from cellcascade.link.rpc import CallError, Peer, RetryLaterError, Router
 from cellcascade.model.format.tensors import compute_spec_ref, decode_spec
 from cellcascade.model.schema import Schema
 from cellcascade.model.spec import Gate, ModelPair
+from cellcascade.model.training.action_costs import check_action_costs
 from cellcascade.model.training.pair import check_model_pair
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.blob_ref import BlobRef
@@ -61,6 +63,8 @@ class Importer:
         self._releaser = releaser
         self._job: _Job | None = None
         self._refused_id: str | None = None
+        self._action_changes: dict[str, ActionChanges | None] = {}
+        """By request ID, of the last validated import."""
         self._is_waiting = False
         """Whether the job sleeps until a trial ends. Clearing it ends the job."""
         self._queue: asyncio.Queue[_Job] = asyncio.Queue(1)
@@ -94,7 +98,7 @@ class Importer:
     async def _handle_publish(self, peer: Peer, request: PublishRequest) -> PublishProgress:
         self._leadership.check_can_commit()
         if generation := (base := await self._replica.read_snapshot()).state.get_request_result(request.request_id):
-            return PublishProgress(generation)
+            return PublishProgress(generation, action_changes=self._action_changes.get(request.request_id))
         job = self._job
         if job is None or job.request != request:
             if request.skip_canary or not (base.state.release.canary or base.state.release.staged):
@@ -120,7 +124,8 @@ class Importer:
             if self._job is job:
                 self._job = None  # A repeated request tries again.
             raise job.error
-        return PublishProgress(self._replica.snapshot.state.get_request_result(request.request_id))
+        generation = self._replica.snapshot.state.get_request_result(request.request_id)
+        return PublishProgress(generation, action_changes=self._action_changes.get(request.request_id))
 
     def _list_blobs(self, request: PublishRequest) -> list[BlobRef]:
         """Return the two specs and, once both are uploaded and within the size limits, the blobs that they name."""
@@ -183,6 +188,7 @@ class Importer:
                 raise InputError(f"blob {ref.sha256} does not have the declared size of {ref.size_bytes} bytes")
         pair = ModelPair(load_model(blobs, request.tower_spec), load_model(blobs, request.hub_spec), request.gates)
         self._evaluate_models(check_model_pair, pair)
+        check_action_costs(pair.schema)
         return pair
 
     def _evaluate_models(self, function: Callable[..., ResultT], *arguments: object) -> ResultT:
@@ -217,7 +223,8 @@ class Importer:
                 schema = await read_schema(base.released, blobs.read_blob)
                 _, samples = await read_trusted_rows(self._replica, base, samples, schema)
         inputs = pair, current, samples, self._context.fleet.learning, trusted_rows, request.skip_validation
-        is_validated, gates = await asyncio.to_thread(lambda: self._evaluate_models(_validate_pair, *inputs))
+        is_validated, gates, changes = await asyncio.to_thread(lambda: self._evaluate_models(_validate_pair, *inputs))
+        self._action_changes = {request.request_id: changes}
         pair = dataclasses.replace(pair, gates=gates)
         ledger = await self._read_inherited_ledger(base, pair)
         lineage = base.state.next_generation
@@ -274,10 +281,11 @@ def _validate_pair(
     settings: LearningSettings,
     trusted_rows: bytes | None,
     skip_validation: bool,
-) -> tuple[bool, tuple[Gate, ...]]:
-    """Return whether `pair` was validated on labelled rows, and its gates with their row encodings."""
+) -> tuple[bool, tuple[Gate, ...], ActionChanges | None]:
+    """Return whether `pair` was validated on labelled rows, its gates with their row encodings, and what it changes."""
     is_validated = not skip_validation and validate_import(pair, current, samples, settings, trusted_rows)
-    return is_validated, validate_import_precision(pair, samples, skip_validation).gates
+    changes = count_fleet_changes(pair, current, samples, trusted_rows) if current else None
+    return is_validated, validate_import_precision(pair, samples, skip_validation).gates, changes
 
 
 def _check_free_queue(state: CoreState, request: PublishRequest) -> None:

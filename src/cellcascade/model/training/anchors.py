@@ -16,9 +16,8 @@ from cellcascade.model.training.update import draw_random_integers
 MAX_ANCHOR_ROWS = 1024
 _MIN_UNANCHORED_SHARE = 0.1
 _MAX_TYPE_WEIGHT = 16
-import os
-
-_ANCHOR_WEIGHT = float(os.environ.get("AW", 1))
+_ANCHOR_WEIGHT = 4.0
+"""At 1, learning stalls at the core's limit on changed actions. At 10, the hub model's training is unstable."""
 
 
 class Anchor(NamedTuple):
@@ -68,5 +67,5 @@ def add_anchor_rows(
             np.concatenate([batch.features, anchor.features[indices]]),
             np.append(batch.labels, labels.astype(np.uint8)),
             np.concatenate([np.eye(softmax.class_count, dtype=np.float32)[batch.labels], targets[indices]]),
-            np.repeat(np.float32([1, _ANCHOR_WEIGHT]), [len(batch), count]),
+            np.repeat(np.array([1, _ANCHOR_WEIGHT], np.float32), [len(batch), count]),
         )

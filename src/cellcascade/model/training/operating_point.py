@@ -18,14 +18,22 @@ _MIN_IMPORT_SLOPE = 0.1
 _MIN_MINORITY_ROWS = 100
 
 
-def create_weighted_gates(pair: ModelPair, rows: LabelledRows) -> list[Gate]:
+def create_weighted_gates(pair: ModelPair, rows: LabelledRows) -> tuple[Gate, ...]:
     """Return uncalibrated gates with the class weights that the operator's calibration `rows` show."""
     gates, initial_gates = [], [Gate(gate.decision_type, 0.0, 1.0, 1.0) for gate in pair.gates]
     for gate in _measure_gates(pair, initial_gates, rows, _MIN_IMPORT_SLOPE):
-        is_resampled = np.ptp(np.bincount(rows.labels[rows.decision_types == gate.decision_type])) == 0
-        is_weighted = gate.tower_class_weights or gate.hub_class_weights
-        gates.append(replace(gate, has_provisional_weights=bool(is_weighted or is_resampled)))
-    return gates
+        gates.append(replace(gate, has_provisional_weights=bool(gate.tower_class_weights or gate.hub_class_weights)))
+    return mark_resampled_types(gates, rows)
+
+
+def mark_resampled_types(gates: Sequence[Gate], rows: LabelledRows) -> tuple[Gate, ...]:
+    """Make the weights provisional where all classes have the same number of `rows`, as they do after resampling."""
+
+    def is_resampled(gate: Gate) -> bool:
+        counts = np.bincount(rows.labels[rows.decision_types == gate.decision_type], minlength=2)
+        return bool(counts.min() == counts.max() > 0)
+
+    return tuple(replace(gate, has_provisional_weights=True) if is_resampled(gate) else gate for gate in gates)
 
 
 def settle_class_weights(pair: ModelPair, outcomes: LabelledRows) -> ModelPair:

@@ -15,6 +15,7 @@ from cellcascade.model.serving.runtime import compute_all_logits, load_runtime
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import Floats, Gate, Head, LabelledRows, Model, ModelPair
 from cellcascade.model.training.calibration import calibrate_gates
+from cellcascade.model.training.class_weights import check_class_weights
 from cellcascade.model.training.fitting import fit_mlp
 
 _MAX_CALIBRATION_ROWS = 16384
@@ -61,7 +62,8 @@ def check_model_pair(pair: ModelPair) -> None:
         )
     if [gate.decision_type for gate in pair.gates] != [head.decision_type for head in tower.heads]:
         raise InputError(f"expected one gate for each of the outputs {_format_heads(tower.heads)}")
-    for gate in pair.gates:
+    for gate, head in zip(pair.gates, tower.heads, strict=True):
+        check_class_weights(gate, head.class_count)
         temperatures = (gate.tower_temperature, gate.hub_temperature)
         if not (gate.threshold >= 0 and all(1e-3 <= temperature <= 1e3 for temperature in temperatures)):
             raise InputError(f"{gate} needs a threshold of at least 0 and temperatures from 0.001 to 1000")

@@ -129,6 +129,8 @@ class Gate(msgspec.Struct, frozen=True, array_like=True):
     hub_class_weights: tuple[float, ...] = ()
     has_provisional_weights: bool = False
     """Whether the fleet's outcomes have yet to show the class weights of the import."""
+    weight_row_count: int = 0
+    """The rows outside the commonest class on which the provisional weights were measured."""
     lacks_outcomes: bool = False
     """Whether the fleet reports almost no outcomes of this decision type, so that learning keeps its answers."""
 

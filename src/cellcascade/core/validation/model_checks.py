@@ -26,7 +26,7 @@ from cellcascade.model.format.rows import allocate_rows, check_rows, decode_rows
 from cellcascade.model.format.tensors import compute_spec_ref
 from cellcascade.model.hardware import measure_precision_loss
 from cellcascade.model.spec import Floats, LabelledRows, ModelPair
-from cellcascade.model.training.action_costs import Comparisons, compare_costs, find_regression
+from cellcascade.model.training.action_costs import compare_costs, find_regression
 from cellcascade.model.training.calibration import MIN_CALIBRATION_ROWS
 from cellcascade.model.training.class_order import check_class_order
 from cellcascade.model.training.evaluation import PairAnswers, compare_losses
@@ -123,14 +123,13 @@ def validate_served_import(
     rows, senders = served.rows, served.senders
     answers, weights = PairAnswers(pair, rows), np.ones(len(rows), np.float32)  # No busy tower may decide it.
     hub, tower = answers.choose_actions("hub"), answers.choose_actions("tower")
-    excess = (hub.indices != rows.labels).astype(np.float32) - (tower.indices != rows.labels)
-
-    def compare_models(mask: Mask) -> Comparisons:
-        return compare_costs(select_rows(rows, mask), hub.select_rows(mask), tower.select_rows(mask))
+    hub_errors, tower_errors = ((item.indices != rows.labels).astype(np.float32) for item in (hub, tower))
+    excess = hub_errors - tower_errors
 
     def is_hub_worse(mask: Mask) -> bool:
-        is_costlier = find_regression(compare_models(mask), settings.max_import_loss_increase)
-        return is_costlier is not None and _is_hub_worse(answers.losses, mask, weights, settings)
+        costs = compare_costs(select_rows(rows, mask), hub.select_rows(mask), tower.select_rows(mask))
+        is_costlier = find_regression(costs, settings.max_import_loss_increase) is not None
+        return is_costlier and _is_hub_worse(answers.losses, mask, weights, settings)
 
     is_disputed, suspicion = False, None
     for gate in pair.gates:
@@ -141,7 +140,10 @@ def validate_served_import(
             is_disputed |= not is_refutable
             if mask.sum() < _MIN_SERVED_ROWS:
                 continue
-            reason = f"with the hub model, {compare_models(mask)[0].describe_costs('the tower model')}"
+            reason = (
+                f"the hub model is wrong on {hub_errors[mask].mean():.0%} of {mask.sum()} reported "
+                f"{gate.decision_type.label} outcomes, and the tower model on {tower_errors[mask].mean():.0%}"
+            )
             if tower_count <= 1 or is_hub_worse(exclude_extreme_sender(senders, excess, mask)):
                 raise InputError(reason)
             if not is_refutable:

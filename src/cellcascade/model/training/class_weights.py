@@ -8,12 +8,11 @@ import math
 from collections.abc import Sequence
 
 import numpy as np
-from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from cellcascade.errors import InputError
 from cellcascade.model.serving.heads import HeadSoftmax, compute_row_losses
-from cellcascade.model.spec import Floats, Gate, Head, LabelledRows
+from cellcascade.model.spec import DecisionType, Floats, Gate, Head, LabelledRows
 
 MIN_FLEET_SLOPE = 0.5
 """A model whose logits must be scaled by less to fit outcomes is outdated, and its shift is no operating point."""
@@ -56,32 +55,40 @@ def compute_losses(probabilities: Floats, rows: LabelledRows, gates: Sequence[Ga
 
 def measure_class_weights(
     gate: Gate, heads: Sequence[Head], logits: Floats, rows: LabelledRows, for_hub: bool, min_slope: float
-) -> Gate:
-    """Return `gate` with the class weights that a model's `logits` show, if `rows` contradict those that it has."""
+) -> tuple[float, ...]:
+    """Return the class weights that a model's `logits` show, with a mean of 1 on `rows`, or () if they show none.
+
+    The weights of `gate` stay if `rows` do not contradict them, unless `rows` measure them more precisely.
+    """
     logits = logits[:, HeadSoftmax(heads).column_slices[gate.decision_type]].astype(np.float64)
     mask = (rows.decision_types == gate.decision_type) & np.isfinite(logits.max(axis=1))
-    labels, class_count = rows.labels[mask], logits.shape[1]
+    labels, class_count, expected = rows.labels[mask], logits.shape[1], gate.get_class_weights(for_hub)
     if not len(labels):
-        return gate
+        return expected
     logits = np.maximum(logits[mask] - logits[mask].max(axis=1, keepdims=True), _MIN_LOGIT)
     slope, log_weights, loss = _fit_shift(logits, labels, None)
     if slope * (gate.hub_temperature if for_hub else gate.tower_temperature) < min_slope:
-        return gate
+        return expected
 
-    def is_consistent(expected: Sequence[float]) -> bool:
+    def is_consistent(weights: Sequence[float]) -> bool:
         """A likelihood-ratio test. A steep slope magnifies a shift that hardly moves the model's thresholds."""
-        expected_logs = np.log(expected) if expected else np.zeros(class_count)
-        if np.ptp(log_weights - expected_logs) < math.log(_MIN_WEIGHT_RATIO) * max(slope, 1):
+        logs = np.log(weights) - np.log(weights).mean() if weights else np.zeros(class_count)
+        if np.ptp(log_weights - logs) < math.log(_MIN_WEIGHT_RATIO) * max(slope, 1):
             return True
-        statistic = 2 * (_fit_shift(logits, labels, expected_logs)[2] - loss)
+        statistic = 2 * (_fit_shift(logits, labels, logs)[2] - loss)
         return statistic < (math.sqrt(class_count - 1) - 1 + _MIN_STANDARD_ERRORS) ** 2
 
-    if is_consistent(expected := gate.get_class_weights(for_hub)):
-        return gate
+    is_shifted = not is_consistent(())
+    is_more_precise = is_shifted and count_minority_rows(rows, gate.decision_type) > gate.weight_row_count
+    if expected and not is_more_precise and is_consistent(expected):
+        return expected
     weights = np.exp(log_weights.clip(-_MAX_LOG_WEIGHT, _MAX_LOG_WEIGHT))
-    values = tuple(float(f"{weight:.3g}") for weight in weights / weights[labels].mean())
-    field_name = "hub_class_weights" if for_hub else "tower_class_weights"
-    return replace(gate, **{field_name: () if expected and is_consistent(()) else values})
+    return tuple(float(f"{weight:.3g}") for weight in weights / weights[labels].mean()) if is_shifted else ()
+
+
+def count_minority_rows(rows: LabelledRows, decision_type: DecisionType) -> int:
+    counts = np.bincount(rows.labels[rows.decision_types == decision_type], minlength=1)
+    return int(counts.sum() - counts.max())
 
 
 def _fit_shift(logits: Doubles, labels: NDArray[np.uint8], fixed: Doubles | None) -> tuple[float, Doubles, float]:

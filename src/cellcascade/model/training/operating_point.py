@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from cellcascade.model.serving.runtime import compute_all_logits
 from cellcascade.model.spec import Gate, LabelledRows, ModelPair
 from cellcascade.model.training.calibration import MIN_CALIBRATION_ROWS
-from cellcascade.model.training.class_weights import MIN_FLEET_SLOPE, measure_class_weights
+from cellcascade.model.training.class_weights import MIN_FLEET_SLOPE, count_minority_rows, measure_class_weights
 
 _MIN_IMPORT_SLOPE = 0.1
 """The gates have no fitted temperature yet, so this excludes only a model that predicts almost nothing."""
@@ -20,9 +20,13 @@ _MIN_MINORITY_ROWS = 100
 
 def create_weighted_gates(pair: ModelPair, rows: LabelledRows) -> tuple[Gate, ...]:
     """Return uncalibrated gates with the class weights that the operator's calibration `rows` show."""
-    gates, initial_gates = [], [Gate(gate.decision_type, 0.0, 1.0, 1.0) for gate in pair.gates]
-    for gate in _measure_gates(pair, initial_gates, rows, _MIN_IMPORT_SLOPE):
-        gates.append(replace(gate, has_provisional_weights=bool(gate.tower_class_weights or gate.hub_class_weights)))
+    initial_gates = [Gate(gate.decision_type, 0.0, 1.0, 1.0) for gate in pair.gates]
+    gates = [
+        replace(gate, has_provisional_weights=True) if gate.tower_class_weights or gate.hub_class_weights else initial
+        for initial, gate in zip(
+            initial_gates, _measure_gates(pair, initial_gates, rows, _MIN_IMPORT_SLOPE), strict=True
+        )
+    ]
     return mark_resampled_types(gates, rows)
 
 
@@ -33,7 +37,10 @@ def mark_resampled_types(gates: Sequence[Gate], rows: LabelledRows) -> tuple[Gat
         counts = np.bincount(rows.labels[rows.decision_types == gate.decision_type], minlength=2)
         return bool(counts.min() == counts.max() > 0)
 
-    return tuple(replace(gate, has_provisional_weights=True) if is_resampled(gate) else gate for gate in gates)
+    return tuple(
+        replace(gate, has_provisional_weights=True, weight_row_count=0) if is_resampled(gate) else gate
+        for gate in gates
+    )
 
 
 def settle_class_weights(pair: ModelPair, outcomes: LabelledRows) -> ModelPair:
@@ -42,15 +49,24 @@ def settle_class_weights(pair: ModelPair, outcomes: LabelledRows) -> ModelPair:
         return pair
     gates = {gate.decision_type: gate for gate in pair.gates}
     for gate in _measure_gates(pair, provisional, outcomes, MIN_FLEET_SLOPE):
-        counts = np.bincount(outcomes.labels[outcomes.decision_types == gate.decision_type], minlength=1)
-        is_final = counts.sum() >= MIN_CALIBRATION_ROWS and counts.sum() - counts.max() >= _MIN_MINORITY_ROWS
+        is_final = (outcomes.decision_types == gate.decision_type).sum() >= MIN_CALIBRATION_ROWS and (
+            count_minority_rows(outcomes, gate.decision_type) >= _MIN_MINORITY_ROWS
+        )
         gates[gate.decision_type] = replace(gate, has_provisional_weights=not is_final)
     return ModelPair(pair.tower, pair.hub, tuple(gates.values()))
 
 
 def _measure_gates(pair: ModelPair, gates: Sequence[Gate], rows: LabelledRows, min_slope: float) -> Sequence[Gate]:
-    for model, for_hub in ((pair.tower, False), (pair.hub, True)):
-        with np.errstate(invalid="ignore", over="ignore"):
-            logits = compute_all_logits(model, rows.features, for_hub)
-        gates = [measure_class_weights(gate, model.spec.heads, logits, rows, for_hub, min_slope) for gate in gates]
-    return gates
+    with np.errstate(invalid="ignore", over="ignore"):
+        tower_logits = compute_all_logits(pair.tower, rows.features)
+        hub_logits = compute_all_logits(pair.hub, rows.features, for_hub=True)
+    heads = pair.tower.spec.heads
+    return [
+        replace(
+            gate,
+            tower_class_weights=measure_class_weights(gate, heads, tower_logits, rows, False, min_slope),
+            hub_class_weights=measure_class_weights(gate, heads, hub_logits, rows, True, min_slope),
+            weight_row_count=max(count_minority_rows(rows, gate.decision_type), gate.weight_row_count),
+        )
+        for gate in gates
+    ]

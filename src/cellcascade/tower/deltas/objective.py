@@ -5,6 +5,7 @@ from random import Random
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from cellcascade.delta.sample import MAX_SAMPLE_BYTES
 from cellcascade.model.format.rows import MAX_FEATURE_MAGNITUDE, compute_encoded_rows_bytes, encode_rows, select_rows
@@ -75,7 +76,9 @@ def prepare_objective(
     if any(gate.has_provisional_weights for gate in gates):
         logits = yield from compute_logits(model, rows.features)
         gates = tuple(
-            measure_class_weights(gate, model.heads, logits, rows, False, MIN_FLEET_SLOPE)
+            replace(
+                gate, tower_class_weights=measure_class_weights(gate, model.heads, logits, rows, False, MIN_FLEET_SLOPE)
+            )
             if gate.has_provisional_weights
             else gate
             for gate in gates

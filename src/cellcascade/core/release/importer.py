@@ -14,7 +14,7 @@ from cellcascade.core.release.part_sources import check_part_sources, derive_pro
 from cellcascade.core.release.releaser import Releaser
 from cellcascade.core.release.trusted_rows import read_trusted_rows
 from cellcascade.core.store.leadership import Leadership
-from cellcascade.core.store.ledger import EMPTY_LEDGER, Ledger
+from cellcascade.core.store.ledger import Ledger
 from cellcascade.core.store.replica import ConflictError, Replica, Successor, Transition
 from cellcascade.core.store.replicated_blobs import Proposal
 from cellcascade.core.store.state import RESUMED_REQUEST_PREFIX, CoreState, QueuedImport, Snapshot
@@ -23,7 +23,7 @@ from cellcascade.core.validation.child_process import ResultT, run_in_child
 from cellcascade.core.validation.import_precision import validate_import_precision
 from cellcascade.core.validation.model_checks import validate_import
 from cellcascade.errors import InputError
-from cellcascade.generation.manifest import Manifest
+from cellcascade.generation.manifest import EMPTY_LEDGER, Manifest
 from cellcascade.generation.model_store import load_model
 from cellcascade.generation.operator_messages import PUBLISH, ActionChanges, PublishProgress, PublishRequest
 from cellcascade.generation.schema_fetch import compute_schema_hash, read_schema
@@ -226,7 +226,7 @@ class Importer:
         is_validated, gates, changes = await asyncio.to_thread(lambda: self._evaluate_models(_validate_pair, *inputs))
         self._action_changes = {request.request_id: changes}
         pair = dataclasses.replace(pair, gates=gates)
-        ledger = await self._read_inherited_ledger(base, pair)
+        repeated, ledger = await self._read_inherited_ledger(base, pair)
         lineage = base.state.next_generation
         if base.released is None or request.skip_canary:
             transition: Transition = partial(CoreState.release_head, lineage=lineage)
@@ -238,6 +238,7 @@ class Importer:
             cause=f"publish{options} by {operator_id}",
             lineage=lineage,
             pair=pair,
+            weights_parent=repeated,
             ledger=ledger,
             samples=samples,
             release_generation=transition,
@@ -263,15 +264,15 @@ class Importer:
                 raise
             return False
 
-    async def _read_inherited_ledger(self, base: Snapshot, pair: ModelPair) -> Ledger:
-        """Return the ledger of a generation that `pair` repeats, or an empty one if no core node holds any."""
+    async def _read_inherited_ledger(self, base: Snapshot, pair: ModelPair) -> tuple[Manifest | None, Ledger]:
+        """Return a generation that `pair` repeats and its ledger, or an empty ledger if no core node holds any."""
         for manifest in _list_repeated_generations(base, pair):
             try:
-                return await self._replica.read_ledger(base, manifest)
+                return manifest, await self._replica.read_ledger(base, manifest)
             except CallError as error:
                 if not self._replica.blobs.is_loss(error):
                     raise
-        return Ledger()
+        return None, Ledger()
 
 
 def _validate_pair(
@@ -306,7 +307,7 @@ def _check_unpaused_canary(state: CoreState) -> None:
 def _list_repeated_generations(base: Snapshot, pair: ModelPair) -> list[Manifest]:
     """Return the retained generations with the tower model of `pair`, whose deltas the import therefore contains.
 
-    A fold into the import replaces every branch tip with that model, so the tips come first.
+    A fold into the import replaces the branch tip whose ledger it inherits, so the tips come first.
     """
     tower_spec, tips = compute_spec_ref(pair.tower.spec), base.state.branch_tips
     candidates = [base.manifests[key] for key in base.state.retained if base.manifests[key].tower.spec == tower_spec]

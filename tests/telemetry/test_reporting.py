@@ -9,12 +9,16 @@ from cellcascade import __version__
 from cellcascade.config.fleet import Role
 from cellcascade.config.links import LinkSettings
 from cellcascade.config.telemetry import TelemetrySettings
+from cellcascade.core.dashboard.fleet_metrics import list_hub_samples
 from cellcascade.core.fleet_status import FleetStatus
 from cellcascade.generation.load_report import LoadReport
 from cellcascade.lab.simulation.loop import VirtualLoop
 from cellcascade.link.rpc import Peer, RejectedError, Router
+from cellcascade.model.spec import DecisionType
+from cellcascade.model.training.action_costs import CostComparison
 from cellcascade.telemetry.escalations import EscalationAccount, MissCause, sum_histogram_increments
 from cellcascade.telemetry.messages import COUNTER_NAMES, REPORT_HUB, REPORT_TOWER, HubReport, NodeReport
+from cellcascade.telemetry.metrics import format_samples
 from cellcascade.telemetry.problems import list_problems
 from cellcascade.telemetry.reporting import CoreTelemetry, HubTelemetry, TowerTelemetry
 from tests.telemetry.support import (
@@ -255,3 +259,18 @@ async def test_hub_reports_follow_the_sites_of_the_fleet_file():
         await wait_until(lambda: "hub-0-a" in site.status.get_connected_nodes())
         await tower.call_method("hub-0-a", REPORT_TOWER, build_report(1, {}))
         await wait_until(site.status.count_connected_towers)
+
+
+async def test_site_exports_the_actions_and_the_cost_regressions_of_a_hub():
+    site = CoreSite(build_fleet())
+    worse = (CostComparison(DecisionType.INTERFERENCE, False, 200, 60, 20, 40),)
+    for tower_id in ("tower-0-0", "tower-0-1"):
+        await site.send_report(build_report(1, {}, action_counts=((5, 1),)), tower_id)
+        await site.send_report(build_report(2, {}, action_counts=((9, 2), (0, 3)), cost_comparisons=worse), tower_id)
+
+    samples = list_hub_samples(site.get_summary().hubs[0], site.status.compute_hub_totals("hub-0"), released=1)
+
+    lines = format_samples("", samples).decode().splitlines()
+    assert 'fleet_actions_total{action="0",decision_type="handoff",hub="hub-0"} 8.0' in lines
+    assert 'fleet_actions_total{action="1",decision_type="interference",hub="hub-0"} 6.0' in lines
+    assert 'fleet_cost_regression{decision_type="interference",hub="hub-0",model="tower"} 1.0' in lines

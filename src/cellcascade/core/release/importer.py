@@ -21,7 +21,8 @@ from cellcascade.core.store.state import RESUMED_REQUEST_PREFIX, CoreState, Queu
 from cellcascade.core.validation.action_changes import count_fleet_changes
 from cellcascade.core.validation.child_process import ResultT, run_in_child
 from cellcascade.core.validation.import_precision import validate_import_precision
-from cellcascade.core.validation.model_checks import validate_import
+from cellcascade.core.validation.model_checks import compute_import_row_limit, validate_import
+from cellcascade.core.validation.recent_rows import decode_state
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import EMPTY_LEDGER, Manifest
 from cellcascade.generation.model_store import load_model
@@ -33,6 +34,7 @@ from cellcascade.model.format.tensors import compute_spec_ref, decode_spec
 from cellcascade.model.schema import Schema
 from cellcascade.model.spec import Gate, ModelPair
 from cellcascade.model.training.action_costs import check_action_costs
+from cellcascade.model.training.operating_point import inherit_class_weights
 from cellcascade.model.training.pair import check_model_pair
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.blob_ref import BlobRef
@@ -223,7 +225,10 @@ class Importer:
                 schema = await read_schema(base.released, blobs.read_blob)
                 _, samples = await read_trusted_rows(self._replica, base, samples, schema)
         inputs = pair, current, samples, self._context.fleet.learning, trusted_rows, request.skip_validation
-        is_validated, gates, changes = await asyncio.to_thread(lambda: self._evaluate_models(_validate_pair, *inputs))
+        released_gates = base.released.gates if base.released else ()
+        is_validated, gates, changes = await asyncio.to_thread(
+            lambda: self._evaluate_models(_validate_pair, *inputs, released_gates)
+        )
         self._action_changes = {request.request_id: changes}
         pair = dataclasses.replace(pair, gates=gates)
         repeated, ledger = await self._read_inherited_ledger(base, pair)
@@ -282,8 +287,11 @@ def _validate_pair(
     settings: LearningSettings,
     trusted_rows: bytes | None,
     skip_validation: bool,
+    released_gates: tuple[Gate, ...],
 ) -> tuple[bool, tuple[Gate, ...], ActionChanges | None]:
     """Return whether `pair` was validated on labelled rows, its gates with their row encodings, and what it changes."""
+    recent = decode_state(samples).get_rows(pair)[: compute_import_row_limit(pair)]
+    pair = inherit_class_weights(pair, released_gates, recent.rows)
     is_validated = not skip_validation and validate_import(pair, current, samples, settings, trusted_rows)
     changes = count_fleet_changes(pair, current, samples, trusted_rows) if current else None
     return is_validated, validate_import_precision(pair, samples, skip_validation).gates, changes

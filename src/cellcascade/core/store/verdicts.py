@@ -49,10 +49,12 @@ def _limit_history(history: tuple[ReleaseRecord, ...], max_detailed_bytes: int) 
 
 
 def _shorten_record(record: ReleaseRecord) -> ReleaseRecord:
-    """Sum the counts of all classes. That keeps the log loss and the accuracy, but not the recall."""
+    """Sum the counts of all classes. That keeps the log loss and the accuracy, but not the recall and the cost."""
     scores = {
         name: tuple(
-            replace(score, label_counts=(sum(score.label_counts),), correct_counts=(sum(score.correct_counts),))
+            replace(
+                score, label_counts=(sum(score.label_counts),), correct_counts=(sum(score.correct_counts),), costs=None
+            )
             for score in getattr(record, name)
         )
         for name in (f"{model}_scores" for model in SCORED_MODELS)

@@ -79,7 +79,7 @@ def validate_import(
         if current is not None:
             is_of_current = has_schema(trusted_rows, current.schema)
             _compare_with_current(pair, current, trusted, is_of_current, "trusted", settings)
-    learning_state, row_limit = decode_state(state), _compute_import_row_limit(pair)
+    learning_state, row_limit = decode_state(state), compute_import_row_limit(pair)
     recent = learning_state.get_rows(pair)[:row_limit]
     if has_recent_rows := len(recent) >= MIN_CALIBRATION_ROWS:
         _check_on_rows(pair, recent, "recent", settings, is_learned)
@@ -117,7 +117,7 @@ def validate_served_import(
     """
     stored = LearningState(rounds=[item for item in decode_state(state).rounds if item.generation >= generation])
     queued = weight_by_traffic(remove_outliers(decode_samples(queued_samples, pair)), pair)
-    stored.add_round(generation, queued, pair, _compute_import_row_limit(pair))
+    stored.add_round(generation, queued, pair, compute_import_row_limit(pair))
     if not (served := stored.get_rows(pair)):
         return ServedModelResult(False)
     rows, senders = served.rows, served.senders
@@ -220,7 +220,7 @@ def check_trusted_rows(data: bytes, pair: ModelPair) -> LabelledRows:
     return select_rows(rows, np.random.default_rng(0).permutation(len(rows))[:row_limit])
 
 
-def _compute_import_row_limit(pair: ModelPair) -> int:
+def compute_import_row_limit(pair: ModelPair) -> int:
     return min(max(compute_row_limit(pair.tower, pair.hub), MIN_CALIBRATION_ROWS), _MAX_IMPORT_ROWS)
 
 
@@ -332,7 +332,9 @@ def _compare_with_current(
         mask = disputed
     loss, current_loss = (np.average(item[mask], weights=pair_rows.weights[mask]) for item in (losses, current_losses))
     description = f"{mask.sum()} {source} rows" + ("" if mask.all() else " of one of two towers")
+    has_unknown_weights = any(gate.has_provisional_weights and not gate.tower_class_weights for gate in pair.gates)
+    hint = ". If a model has class weights or resampled classes, pass --calibration-rows" if has_unknown_weights else ""
     raise InputError(
         f"the pair has log loss {loss:.3f} on {description} and the current pair "
-        f"{current_loss:.3f}; learning.{setting_name} is {getattr(settings, setting_name):.0%}"
+        f"{current_loss:.3f}; learning.{setting_name} is {getattr(settings, setting_name):.0%}{hint}"
     )

@@ -43,9 +43,27 @@ def mark_resampled_types(gates: Sequence[Gate], rows: LabelledRows) -> tuple[Gat
     )
 
 
+def inherit_class_weights(pair: ModelPair, released_gates: Sequence[Gate], outcomes: LabelledRows) -> ModelPair:
+    """Assume that an import without measured weights has those of the released generation, unless `outcomes` differ.
+
+    Where that generation has none, a shift counts as an error of the import until calibration rows confirm it.
+    """
+    gates = {gate.decision_type: gate for gate in pair.gates}
+    class_counts = {head.decision_type: head.class_count for head in pair.tower.spec.heads}
+    for released in released_gates:
+        weights = {name: getattr(released, name) for name in ("tower_class_weights", "hub_class_weights")}
+        if max(map(len, weights.values())) == class_counts.get(released.decision_type):
+            gate = gates[released.decision_type]
+            if gate.has_provisional_weights and not (gate.tower_class_weights or gate.hub_class_weights):
+                (gates[gate.decision_type],) = _measure_gates(
+                    pair, [replace(gate, **weights)], outcomes, MIN_FLEET_SLOPE
+                )
+    return ModelPair(pair.tower, pair.hub, tuple(gates.values()))
+
+
 def settle_class_weights(pair: ModelPair, outcomes: LabelledRows) -> ModelPair:
     """Correct the provisional class weights of `pair`, and make them final once `outcomes` are enough."""
-    if not (outcomes and (provisional := [gate for gate in pair.gates if gate.has_provisional_weights])):
+    if not (provisional := [gate for gate in pair.gates if gate.has_provisional_weights]):
         return pair
     gates = {gate.decision_type: gate for gate in pair.gates}
     for gate in _measure_gates(pair, provisional, outcomes, MIN_FLEET_SLOPE):
@@ -57,6 +75,8 @@ def settle_class_weights(pair: ModelPair, outcomes: LabelledRows) -> ModelPair:
 
 
 def _measure_gates(pair: ModelPair, gates: Sequence[Gate], rows: LabelledRows, min_slope: float) -> Sequence[Gate]:
+    if not rows:
+        return gates
     with np.errstate(invalid="ignore", over="ignore"):
         tower_logits = compute_all_logits(pair.tower, rows.features)
         hub_logits = compute_all_logits(pair.hub, rows.features, for_hub=True)

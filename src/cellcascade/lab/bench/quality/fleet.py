@@ -1,7 +1,7 @@
 """One hub's learning loop in one process: the production training, screening, merge and fold, without the links."""
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import msgspec
 
@@ -15,9 +15,9 @@ from cellcascade.delta.sample import SampleOrigin
 from cellcascade.hub.deltas.screening import TowerScreening
 from cellcascade.model.format.rows import select_rows
 from cellcascade.model.serving.served_model import ServedModel
-from cellcascade.model.spec import LabelledRows, ModelPair
+from cellcascade.model.spec import Floats, LabelledRows, ModelPair
 from cellcascade.model.training.evaluation import evaluate_pair
-from cellcascade.tower.deltas.objective import Objective, prepare_objective
+from cellcascade.tower.deltas.objective import Objective, encode_requests, prepare_objective
 from cellcascade.tower.deltas.scoring import measure_excess_loss
 from cellcascade.tower.deltas.training import train_delta
 
@@ -34,17 +34,18 @@ class LearningFleet:
         self._screening = TowerScreening({})
         self._objectives: defaultdict[int, Objective] = defaultdict(Objective)
 
-    def run_period(self, outcomes: Sequence[LabelledRows]) -> ModelPair:
-        """Return the generation that results from each tower's shuffled `outcomes`."""
+    def run_period(self, outcomes: Sequence[LabelledRows], requests: Mapping[int, Floats] = {}) -> ModelPair:
+        """Return the generation that results from each tower's shuffled `outcomes`, and its last `requests`."""
         pair, generation = self.pairs[-1], len(self.pairs)
         served_model = ServedModel(generation, pair.hub.spec.feature_count, pair.gates, pair.tower, for_hub=False)
+        encoded_requests = encode_requests(served_model, requests, _SETTINGS.sample_rows)
         builder, batch_sum = BatchBuilder(1, "hub", _SETTINGS), BatchSum(pair.tower.spec, 1)
         for index, all_rows in enumerate(outcomes):
             if len(rows := select_rows(all_rows, slice(_SETTINGS.max_outcome_rows))) < _SETTINGS.min_outcome_rows:
                 continue
             excess_loss = run_to_completion(measure_excess_loss(served_model, rows))
-            origin = SampleOrigin(f"tower-{index}", len(all_rows), generation, excess_loss)
-            objective = run_to_completion(prepare_objective(served_model, rows, {}, self._objectives[index]))
+            origin = SampleOrigin(f"tower-{index}", len(all_rows), generation, excess_loss, requests=encoded_requests)
+            objective = run_to_completion(prepare_objective(served_model, rows, requests, self._objectives[index]))
             self._objectives[index] = objective
             training = train_delta(pair.tower, generation, 1, rows, _SETTINGS, generation, origin, objective)
             content = run_to_completion(training)

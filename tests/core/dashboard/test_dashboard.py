@@ -23,7 +23,8 @@ from cellcascade.generation.manifest import Release
 from cellcascade.generation.operator_messages import CoreStatus
 from cellcascade.link.rpc import Peer, Router
 from cellcascade.model.spec import DecisionType
-from cellcascade.model.training.scores import HeadScore
+from cellcascade.model.training.action_costs import CostComparison
+from cellcascade.model.training.scores import CostSums, HeadScore
 from cellcascade.telemetry.escalations import EscalationAccount
 from cellcascade.telemetry.messages import REPORT_HUB, HubReport
 from tests.telemetry.support import (
@@ -41,7 +42,7 @@ requires_prometheus = pytest.mark.skipif(
     not (shutil.which("prometheus") and shutil.which("promtool")), reason="Prometheus is not installed"
 )
 requires_chromium = pytest.mark.skipif(not shutil.which("chromium"), reason="Chromium is not installed")
-SCORES = (HeadScore(DecisionType.HANDOFF, 25.0, (90, 10), (85, 5)),)
+SCORES = (HeadScore(DecisionType.HANDOFF, 25.0, (90, 10), (85, 5), CostSums(0, 100, 10, 10)),)
 HISTORY = [
     ReleaseRecord(generation=5, timestamp_seconds=3, kind="rollback", cause="automatic", restores=3),
     ReleaseRecord(generation=4, timestamp_seconds=2, kind="import", cause="publish", verdict="rejected", reason="<i>"),
@@ -90,6 +91,7 @@ async def site():
             {name: rate * uptime_s for name, rate in rates.items()},
             generation=generation,
             scores=SCORES,
+            cost_comparisons=(CostComparison(DecisionType.HANDOFF, False, 100, 10, 10, 0),),
             software_version="1.0",
             histograms=account.encode_histograms(),
             worker_utilization_percents=(60, None),

@@ -84,7 +84,7 @@ def measure_accuracies(pair, name):
 def learn_drifted_handoffs(fleet, period_count, interference_share=0.0):
     for _ in range(period_count):
         seed = 10 * len(fleet.pairs)
-        requests = {DecisionType.INTERFERENCE: draw_rows(128, seed, interference_share=1).features}
+        requests = [{DecisionType.INTERFERENCE: draw_rows(512, seed + index, 1).features} for index in range(5, 9)]
         fleet.run_period([draw_rows(1000, seed + index, interference_share) for index in range(1, 5)], requests)
     return fleet.pairs[-1]
 

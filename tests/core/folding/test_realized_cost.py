@@ -18,7 +18,7 @@ from cellcascade.delta.sample import Sample, SampleOrigin
 from cellcascade.errors import InputError
 from cellcascade.lab.bench.quality.fleet import LearningFleet
 from cellcascade.model.format.rows import encode_rows
-from cellcascade.model.spec import ModelPair
+from cellcascade.model.format.tensors import split_trainable_vector
 from cellcascade.model.training.evaluation import PairAnswers
 from tests.model.rare_class import declare_costs, draw_rare_rows, import_classifier
 from tests.model.synthetic import draw_rows, get_trained_pair
@@ -55,10 +55,10 @@ def test_import_whose_actions_cost_more_is_refused(source):
         validate_import(worse, current, state, LENIENT_LOSS, trusted_rows)
 
 
-def test_import_with_the_same_log_loss_that_loses_under_both_costs_is_refused():
-    current = import_classifier(None)
+def test_import_that_loses_under_the_old_and_the_new_costs_is_refused():
+    current, worse = get_costly_pair(), declare_costs(get_costly_pair(0.3), [[0, 1], [15, 0]])
     with pytest.raises(InputError, match="handoff actions cost"):
-        validate_import(declare_costs(current, [[0, 1], [1, 0]]), current, encode_state(current), SETTINGS)
+        validate_import(worse, current, encode_state(current), LENIENT_LOSS)
 
 
 @pytest.mark.parametrize("is_reversed", [False, True])
@@ -66,7 +66,8 @@ def test_import_with_the_same_log_loss_that_loses_under_both_costs_is_refused():
 def test_import_that_changes_the_costs_passes_and_its_changed_actions_are_counted(get_pair, is_reversed):
     pair, current = (get_pair(), import_classifier(None))[:: -1 if is_reversed else 1]
 
-    assert validate_import(pair, current, state := encode_state(current), SETTINGS)
+    state = encode_state(current)
+    assert validate_import(pair, current, state, SETTINGS)
     changes = count_fleet_changes(pair, current, state, None)
     changed_count, row_count = changes.counts["handoff"]
     assert changes.source == "recent" and changed_count / row_count == pytest.approx(0.19, abs=0.03)
@@ -97,18 +98,16 @@ def test_deferred_validation_compares_the_import_with_its_baseline(sender_count,
         assert not result.is_valid and "handoff actions cost" in result.suspicion
 
 
-def test_step_that_lowers_the_log_loss_shrinks_if_it_raises_the_cost():
-    """The classifier's shift is not known as class weights, so lowering its bias improves its log loss."""
-    weighted = import_classifier("balanced")
-    pair = ModelPair(weighted.tower, weighted.hub, import_classifier(None).gates)
+@pytest.mark.parametrize(("interference_bias", "max_step"), [(0, 1), (4, 0.25)])
+def test_step_that_lowers_the_log_loss_shrinks_if_it_raises_the_cost_of_one_decision_type(interference_bias, max_step):
+    pair, rows = get_trained_pair(), draw_rows(4000, seed=1)
+    rows.labels[rows.decision_types == 0] = 0
     update = np.zeros(pair.tower.spec.parameter_count, np.float32)
-    update[-2:] = 1.5, -1.5
-    validation = weight_equally(draw_rare_rows(8000, 1))
+    split_trainable_vector(pair.tower.spec, update)["layer1.bias"][:] = 8, 0, 0, interference_bias, 0
 
-    def select_step(pair):
-        return search_step(pair, lambda step: encode_update(update * np.float32(step)), validation, [], False).step
+    result = search_step(pair, lambda step: encode_update(update * np.float32(step)), weight_equally(rows), [], False)
 
-    assert select_step(pair) >= 0.5 > select_step(declare_costs(pair, [[0, 1], [2, 0]]))
+    assert result.harm is None and max_step / 4 <= result.step <= max_step
 
 
 def test_recalibration_that_makes_the_actions_worse_is_dropped(monkeypatch):

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from cellcascade.errors import InputError
+from cellcascade.link.rpc import RejectedError
 from cellcascade.model.format.tensors import attach_schema
 from cellcascade.model.schema import OutputSpec, Schema
 from cellcascade.model.spec import DecisionType, ModelPair
@@ -74,5 +74,5 @@ async def test_core_refuses_inverted_costs_even_without_validation(core):
     pair = build_pair(1)
     schema = Schema(pair.schema.inputs, (OutputSpec("handoff", ("0", "1"), ((1, 0), (0, 1))),))
     pair = ModelPair(attach_schema(pair.tower, schema), attach_schema(pair.hub, schema), pair.gates)
-    with pytest.raises(InputError, match="wrong action cheaper"):
+    with pytest.raises(RejectedError, match="wrong action cheaper"):
         await core.client.publish_models(pair, skip_validation=True, skip_canary=True)

@@ -1,4 +1,4 @@
-"""The import of the chaos scenario is valid whether the core's recent rows precede the drift or follow it."""
+"""The import of the chaos scenario is valid even if faults delay it into the drift, during which no round commits."""
 
 from pathlib import Path
 
@@ -30,12 +30,15 @@ def validate_on_recent_rows(pair, current, drift):
     return validate_import(pair, current, msgspec.msgpack.encode(state), LearningSettings())
 
 
-def test_import_passes_before_and_after_the_drift_and_one_without_drifted_rows_does_not(tmp_path):
+def test_import_is_valid_before_the_drift_and_one_that_partly_follows_the_drift_would_not_be(tmp_path):
     first, imported = create_pair(tmp_path, {}), create_pair(tmp_path, PUBLISH.model)
-    adapted = create_pair(tmp_path, {"seed": 2, "drifted_row_share": 0.5})  # Better than four learned rounds.
+    mixed, adapted = (create_pair(tmp_path, {"seed": 2, "drifted_row_share": share}) for share in (0.33, 0.5))
 
     assert not (PUBLISH.skip_validation or PUBLISH.skip_canary)
+    assert PUBLISH.at_s < SCENARIO.phases[0].duration_s and not SCENARIO.phases[0].drift
     assert validate_on_recent_rows(imported, first, drift=0)
-    assert validate_on_recent_rows(imported, adapted, drift=1)
+    assert validate_on_recent_rows(imported, first, drift=1)
     with pytest.raises(InputError, match="max_import_loss_increase"):
         validate_on_recent_rows(first, adapted, drift=1)
+    with pytest.raises(InputError, match="actions cost"):
+        validate_on_recent_rows(mixed, adapted, drift=1)

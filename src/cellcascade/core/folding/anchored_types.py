@@ -16,8 +16,14 @@ from cellcascade.model.serving.gate import ConfidenceGate
 from cellcascade.model.serving.heads import HeadSoftmax
 from cellcascade.model.serving.runtime import compute_all_logits
 from cellcascade.model.spec import DecisionType, Floats, LabelledRows, Model, ModelPair
-from cellcascade.model.training.action_costs import CostComparison, build_cost_matrix, sum_costs
-from cellcascade.model.training.anchors import MAX_ANCHOR_ROWS, Anchor, compute_anchor_strength, extend_anchor
+from cellcascade.model.training.action_costs import build_cost_matrix
+from cellcascade.model.training.anchors import (
+    MAX_ANCHOR_ROWS,
+    Anchor,
+    compute_anchor_strength,
+    extend_anchor,
+    select_anchor_features,
+)
 from cellcascade.model.training.evaluation import MIN_COMPARISON_ROWS
 
 MIN_TYPE_ROWS = 128
@@ -53,26 +59,26 @@ def decode_requests(samples: Sequence[Sample], pair: ModelPair) -> LabelledRows:
 def update_anchors(
     pair: ModelPair, stored: list[StoredAnchor], requests: LabelledRows, new_rows: LabelledRows, for_hub: bool
 ) -> list[Anchor]:
-    """Return an anchor for each decision type that lacks outcomes. Its `stored` rows bound the total change.
-
-    Labelled rows of other types fill at most a quarter of it, because its `requests` may have other features.
-    """
+    """Return an anchor for each decision type that lacks outcomes. Its `stored` rows bound the total change."""
     model, anchors = pair.hub if for_hub else pair.tower, []
     row_limit = min(MAX_ANCHOR_ROWS, compute_row_limit(model))
     for decision_type in (gate.decision_type for gate in pair.gates if gate.lacks_outcomes):
         anchor = next((item.decode_anchor() for item in stored if item.decision_type == decision_type), None)
         own_features = requests.features[requests.decision_types == decision_type]
-        for source, limit in ((own_features, row_limit), (new_rows.features, row_limit // 4)):
-            if len(features := source[: max(limit - (len(anchor.features) if anchor else 0), 0)]):
-                logits = compute_all_logits(model, features, for_hub)
-                anchor = extend_anchor(anchor, Anchor(decision_type, features, logits))
+        if len(features := select_anchor_features(anchor, own_features, new_rows.features, row_limit)):
+            anchor = extend_anchor(
+                anchor, Anchor(decision_type, features, compute_all_logits(model, features, for_hub))
+            )
         if anchor and len(anchor.features):
             anchors.append(anchor)
     return anchors
 
 
-def compare_with_anchor(model: Model, anchor: Anchor, pair: ModelPair, for_hub: bool) -> CostComparison:
-    """Compare the actions of `model` with those of `anchor`, by their expected cost under its probabilities."""
+def measure_anchor_cost(model: Model, anchor: Anchor, pair: ModelPair, for_hub: bool) -> float:
+    """Return what the changed actions of `model` are expected to cost, under the probabilities of `anchor`.
+
+    The unit is the cost of the best constant action, so that one limit suits rare classes and accurate models.
+    """
     gate = next(gate for gate in pair.gates if gate.decision_type == anchor.decision_type)
     temperatures = {gate.decision_type: gate.hub_temperature if for_hub else gate.tower_temperature}
     softmax, types = HeadSoftmax(model.spec.heads, temperatures), np.full(len(anchor.logits), gate.decision_type)
@@ -86,7 +92,6 @@ def compare_with_anchor(model: Model, anchor: Anchor, pair: ModelPair, for_hub: 
     actual = compute_probabilities(compute_all_logits(model, anchor.features, for_hub))
     # The anchor's probabilities include its class weights.
     matrix = build_cost_matrix(pair.schema, replace(gate, tower_class_weights=()))
-    sums = sum_costs(
-        matrix, expected[:, : len(matrix)] @ matrix, choose_actions(actual, types), choose_actions(expected, types)
-    )
-    return CostComparison(gate.decision_type, False, len(types), *sums)
+    costs, indices = expected[:, : len(matrix)] @ matrix, np.arange(len(types))
+    increase = (costs[indices, choose_actions(actual, types)] - costs.min(axis=1)).sum()
+    return float(increase / max(costs.sum(axis=0).min(), 1e-9))

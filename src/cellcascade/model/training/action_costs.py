@@ -115,6 +115,7 @@ def compare_costs(
 
     A row counts only if both schemas have its label and both of its actions.
     """
+    weights = np.ones(len(rows), np.float32) if weights is None else weights
     comparisons, reference_gates = [], {gate.decision_type: gate for gate in reference.gates}
     for gate in actions.gates:
         if (reference_gate := reference_gates.get(gate.decision_type)) is None:
@@ -129,27 +130,20 @@ def compare_costs(
         columns = np.stack([to_shared[rows.labels], to_shared[actions.indices], reference_to_shared[reference.indices]])
         if not (mask := (rows.decision_types == gate.decision_type) & (columns >= 0).all(axis=0)).any():
             continue
-        (labels, *choices), row_weights = columns[:, mask], None if weights is None else weights[mask]
         for matrix in (costs,) if np.array_equal(costs, reference_costs) else (costs, reference_costs):
-            sums = sum_costs(matrix, matrix[labels], choices[0], choices[1], row_weights)
-            comparisons.append(CostComparison(gate.decision_type, matrix is not costs, len(labels), *sums))
+            sums = _sum_costs(matrix, columns[:, mask], weights[mask])
+            comparisons.append(CostComparison(gate.decision_type, matrix is not costs, int(mask.sum()), *sums))
     return tuple(comparisons)
 
 
-def sum_costs(
-    matrix: CostMatrix,
-    row_costs: NDArray[np.floating],
-    actions: NDArray[np.integer],
-    reference_actions: NDArray[np.integer],
-    weights: Floats | None = None,
-) -> tuple[float, float, float]:
-    """Return the last three fields of a CostComparison. `row_costs` holds the cost of each action in each row.
+def _sum_costs(matrix: CostMatrix, columns: NDArray[np.integer], weights: Floats) -> tuple[float, float, float]:
+    """Return the last three fields of a CostComparison, from the labels, the actions and the reference's actions.
 
     A row's variance is at least that of two equally good actions. The squared differences alone would be far too
     low in a sample that lacks the rare, costly label.
     """
-    weights, indices = np.ones(len(actions), np.float32) if weights is None else weights, np.arange(len(actions))
-    costs, reference_costs = row_costs[indices, actions], row_costs[indices, reference_actions]
+    labels, actions, reference_actions = columns
+    costs, reference_costs = matrix[labels, actions], matrix[labels, reference_actions]
     by_label = matrix[:, actions] - matrix[:, reference_actions]
     variances = np.maximum((costs - reference_costs) ** 2, -by_label.max(axis=0) * by_label.min(axis=0))
     return float(costs @ weights), float(reference_costs @ weights), float(variances @ weights**2)

@@ -16,8 +16,8 @@ from cellcascade.model.training.update import draw_random_integers
 MAX_ANCHOR_ROWS = 1024
 _MIN_UNANCHORED_SHARE = 0.1
 _MAX_TYPE_WEIGHT = 16
-_ANCHOR_WEIGHT = 4.0
-"""At 1, learning stalls at the core's limit on changed actions. At 10, the hub model's training is unstable."""
+_ANCHOR_WEIGHT = 6.0
+"""At 1, learning stalls at the core's limit on changed actions. At 20, training is unstable."""
 
 
 class Anchor(NamedTuple):
@@ -28,11 +28,21 @@ class Anchor(NamedTuple):
     logits: Floats
 
 
+def select_anchor_features(
+    anchor: Anchor | None, requests: Floats, other_features: Floats, max_row_count: int = MAX_ANCHOR_ROWS
+) -> Floats:
+    """Return the rows to add to `anchor`. Those of other decision types only stand in for too few `requests`."""
+    row_count = len(anchor.features) if anchor else 0
+    requests = requests[: max(max_row_count - row_count, 0)]
+    other_count = max_row_count // 8 if len(requests) else max_row_count * 3 // 4
+    return np.concatenate([requests, other_features[: max(other_count - row_count - len(requests), 0)]])
+
+
 def extend_anchor(anchor: Anchor | None, new: Anchor) -> Anchor:
-    """Return the rows of `anchor`, and then those of `new` that have an answer, up to MAX_ANCHOR_ROWS."""
+    """Return the rows of `anchor`, and then those of `new` that have an answer."""
     is_answered = (new.logits < np.inf).all(axis=1)
     parts = [*([anchor[1:]] if anchor else []), (new.features[is_answered], new.logits[is_answered])]
-    return Anchor(new.decision_type, *(np.concatenate(arrays)[:MAX_ANCHOR_ROWS] for arrays in zip(*parts, strict=True)))
+    return Anchor(new.decision_type, *(np.concatenate(arrays) for arrays in zip(*parts, strict=True)))
 
 
 def compute_type_weights(rows: LabelledRows) -> Floats:

@@ -17,6 +17,8 @@ from cellcascade.model.spec import DecisionType, Floats, Gate, Head, LabelledRow
 MIN_FLEET_SLOPE = 0.5
 """A model whose logits must be scaled by less to fit outcomes is outdated, and its shift is no operating point."""
 
+_MIN_EXPLAINED_LOSS_SHARE = 0.03
+"""An untrained model would otherwise look like one with balanced classes."""
 _MIN_WEIGHT_RATIO = 1.5
 _MAX_LOG_WEIGHT = 12.0
 _MIN_STANDARD_ERRORS = 3.5
@@ -67,7 +69,9 @@ def measure_class_weights(
         return expected
     logits = np.maximum(logits[mask] - logits[mask].max(axis=1, keepdims=True), _MIN_LOGIT)
     slope, log_weights, loss = _fit_shift(logits, labels, None)
-    if slope * (gate.hub_temperature if for_hub else gate.tower_temperature) < min_slope:
+    constant_loss = -np.log(np.bincount(labels)[labels] / len(labels)).sum()
+    temperature = gate.hub_temperature if for_hub else gate.tower_temperature
+    if slope * temperature < min_slope or loss > (1 - _MIN_EXPLAINED_LOSS_SHARE) * constant_loss:
         return expected
 
     def is_consistent(weights: Sequence[float]) -> bool:

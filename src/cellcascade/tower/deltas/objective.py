@@ -12,12 +12,12 @@ from cellcascade.model.format.rows import MAX_FEATURE_MAGNITUDE, compute_encoded
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import Floats, Gate, Head, LabelledRows
 from cellcascade.model.training.anchors import (
-    MAX_ANCHOR_ROWS,
     Anchor,
     add_anchor_rows,
     compute_anchor_strength,
     compute_type_weights,
     extend_anchor,
+    select_anchor_features,
 )
 from cellcascade.model.training.class_weights import MIN_FLEET_SLOPE, compute_row_weights, measure_class_weights
 from cellcascade.model.training.update import draw_batches
@@ -53,13 +53,15 @@ class Objective(NamedTuple):
 PLAIN_OBJECTIVE = Objective()
 
 
-def encode_requests(model: ServedModel, requests: Mapping[int, Floats], max_row_count: int) -> bytes:
+def encode_requests(
+    model: ServedModel, objective: Objective, requests: Mapping[int, Floats], max_row_count: int
+) -> bytes:
     """Return `SampleOrigin.requests`. They take at most half of a sample."""
     max_row_count = min(max_row_count, MAX_SAMPLE_BYTES // 2 // compute_encoded_rows_bytes(1, model.feature_count))
-    for gate in model.gates:
-        if gate.lacks_outcomes and (features := requests.get(gate.decision_type)) is not None:
+    for anchor in objective.anchors:
+        if (features := requests.get(anchor.decision_type)) is not None:
             features = features[(np.abs(features) <= MAX_FEATURE_MAGNITUDE).all(axis=1)][:max_row_count]
-            types, labels = np.full(len(features), gate.decision_type, np.uint8), np.zeros(len(features), np.uint8)
+            types, labels = np.full(len(features), anchor.decision_type, np.uint8), np.zeros(len(features), np.uint8)
             return encode_rows(LabelledRows(types, features, labels), model.schema)
     return b""
 
@@ -85,9 +87,10 @@ def prepare_objective(
         )
     for gate in gates:
         if compute_anchor_strength(rows, decision_type := gate.decision_type):
-            kept = [item for item in previous.anchors if item.decision_type == decision_type and gate.lacks_outcomes]
-            features = np.concatenate([requests.get(decision_type, rows.features[:0]), rows.features[:MAX_ANCHOR_ROWS]])
-            features = features[: MAX_ANCHOR_ROWS - sum(len(item.features) for item in kept)]
-            new = Anchor(decision_type, features, (yield from compute_logits(model, features)))
-            anchors.append(extend_anchor(kept[0] if kept else None, new))
+            kept = (item for item in previous.anchors if item.decision_type == decision_type and gate.lacks_outcomes)
+            anchor = next(kept, None)
+            features = select_anchor_features(anchor, requests.get(decision_type, rows.features[:0]), rows.features)
+            anchors.append(
+                extend_anchor(anchor, Anchor(decision_type, features, (yield from compute_logits(model, features))))
+            )
     return Objective(gates, tuple(anchors))

@@ -20,6 +20,7 @@ from cellcascade.generation.manifest import Manifest
 from cellcascade.model.format.rows import check_rows, select_rows
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import Floats, LabelledRows, Model
+from cellcascade.model.training.anchors import MAX_ANCHOR_ROWS
 from cellcascade.model.training.row_filter import select_trainable_rows
 from cellcascade.model.training.scores import Scores
 from cellcascade.model.training.update import (
@@ -33,6 +34,8 @@ from cellcascade.tower.deltas.objective import PLAIN_OBJECTIVE, Objective, encod
 from cellcascade.tower.deltas.reservoir import OutcomeReservoir
 from cellcascade.tower.deltas.scoring import OutcomeScorer, measure_excess_loss
 from cellcascade.tower.deltas.tower_model import TowerModel
+
+_REQUEST_SAMPLES_PER_PERIOD = 8
 
 
 class TowerTrainer:
@@ -49,11 +52,13 @@ class TowerTrainer:
         self._first_generation = 0
         """The generation that was active when the reservoir got its first row."""
         self._objective = PLAIN_OBJECTIVE
+        self._requests: dict[int, Floats] = {}
+        """By decision type, a sample of the recent requests, newest first."""
 
     def set_generation(self, manifest: Manifest, model: Model, served_model: TowerModel) -> None:
         if self._active is not None and self._active[0].lineage != manifest.lineage:
             self._reservoir = None  # An import may have another schema, and these outcomes may have caused a rollback.
-            self._objective = PLAIN_OBJECTIVE
+            self._objective, self._requests = PLAIN_OBJECTIVE, {}
         self._active = manifest, model, served_model
         self.scorer.set_model(served_model)
 
@@ -79,7 +84,18 @@ class TowerTrainer:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.scorer.run())
+            tasks.create_task(self._sample_requests())
             tasks.create_task(self._produce_deltas())
+
+    async def _sample_requests(self) -> None:
+        while True:
+            await sleep_interval(lambda: self._context.fleet.learning.delta_period_s, 1 / _REQUEST_SAMPLES_PER_PERIOD)
+            self._add_requests()
+
+    def _add_requests(self) -> None:
+        for decision_type, features in self.list_requests().items():
+            earlier = self._requests.get(decision_type, features[:0])
+            self._requests[decision_type] = np.concatenate([features, earlier])[:MAX_ANCHOR_ROWS]
 
     async def _produce_deltas(self) -> None:
         loop = asyncio.get_running_loop()
@@ -101,7 +117,8 @@ class TowerTrainer:
         )
         rows, self._reservoir, seed = self._reservoir.get_rows(), None, self._context.random.getrandbits(64)
         arguments = model, manifest.number, manifest.lineage, rows, settings, seed, origin
-        preserved = self.list_requests(), self._objective
+        self._add_requests()
+        preserved = dict(self._requests), self._objective
         try:
             content, objective = await run_long_job(
                 settings.training_cpu_share, _train_period, served_model.background_copy, *arguments, *preserved
@@ -136,8 +153,10 @@ def _train_period(
     if not rows:
         raise InputError(f"generation {generation} can evaluate none of the period's outcomes")
     rows = select_rows(rows, draw_permutation(Random(seed + 1), len(rows)))
-    origin = msgspec.structs.replace(origin, requests=encode_requests(served, requests, settings.sample_rows))
     objective = yield from prepare_objective(served, rows, requests, previous)
+    origin = msgspec.structs.replace(
+        origin, requests=encode_requests(served, objective, requests, settings.sample_rows)
+    )
     with np.errstate(over="raise", invalid="raise"):
         origin = msgspec.structs.replace(origin, excess_loss=(yield from measure_excess_loss(served, rows)))
         content = yield from train_delta(model, generation, lineage, rows, settings, seed, origin, objective)

@@ -34,19 +34,20 @@ class LearningFleet:
         self._screening = TowerScreening({})
         self._objectives: defaultdict[int, Objective] = defaultdict(Objective)
 
-    def run_period(self, outcomes: Sequence[LabelledRows], requests: Mapping[int, Floats] = {}) -> ModelPair:
+    def run_period(self, outcomes: Sequence[LabelledRows], requests: Sequence[Mapping[int, Floats]] = ()) -> ModelPair:
         """Return the generation that results from each tower's shuffled `outcomes`, and its last `requests`."""
         pair, generation = self.pairs[-1], len(self.pairs)
         served_model = ServedModel(generation, pair.hub.spec.feature_count, pair.gates, pair.tower, for_hub=False)
-        encoded_requests = encode_requests(served_model, requests, _SETTINGS.sample_rows)
         builder, batch_sum = BatchBuilder(1, "hub", _SETTINGS), BatchSum(pair.tower.spec, 1)
         for index, all_rows in enumerate(outcomes):
             if len(rows := select_rows(all_rows, slice(_SETTINGS.max_outcome_rows))) < _SETTINGS.min_outcome_rows:
                 continue
             excess_loss = run_to_completion(measure_excess_loss(served_model, rows))
-            origin = SampleOrigin(f"tower-{index}", len(all_rows), generation, excess_loss, requests=encoded_requests)
-            objective = run_to_completion(prepare_objective(served_model, rows, requests, self._objectives[index]))
+            features = requests[index] if requests else {}
+            objective = run_to_completion(prepare_objective(served_model, rows, features, self._objectives[index]))
             self._objectives[index] = objective
+            encoded = encode_requests(served_model, objective, features, _SETTINGS.sample_rows)
+            origin = SampleOrigin(f"tower-{index}", len(all_rows), generation, excess_loss, requests=encoded)
             training = train_delta(pair.tower, generation, 1, rows, _SETTINGS, generation, origin, objective)
             content = run_to_completion(training)
             data = msgspec.msgpack.encode(Delta(DeltaId(origin.tower_id, "0" * 16, generation), content))

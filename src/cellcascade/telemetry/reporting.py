@@ -109,6 +109,7 @@ class TowerTelemetry:
             is_baseline_loading=bool(self._context.metrics.get("baseline_loading")),
             cost_comparisons=self._get_comparisons(),
             action_counts=read_action_counts(self._context.metrics),
+            oldest_retained_base=int(self._context.metrics.get("oldest_retained_base", 0)),
             round_trip_ms=0 if round_trip_s is None else max(round(1000 * round_trip_s), 1),
             loss_ppm=None if loss_ratio is None else round(1e6 * loss_ratio),
             mtu_bytes=int(mtu_bytes or 0),

@@ -22,7 +22,7 @@ def test_publish_refuses_inverted_costs_and_reports_class_weights_and_changed_ac
             return fleet.run_command("publish", "--skip-canary", "--tower", model, "--hub", model, *options)
 
         fleet.initialize(["core"], {"h": ["t"]}, {})
-        fleet.start_nodes(*(node_id for node_id in fleet.list_nodes() if node_id != "t"))
+        fleet.start_nodes("core")
         result = publish(plain, "--calibration-rows=../rows.csv")
         assert (result["action_changes"], result["class_weights"]) == (None, {})
         with pytest.raises(RuntimeError, match="wrong action cheaper"):
@@ -33,10 +33,4 @@ def test_publish_refuses_inverted_costs_and_reports_class_weights_and_changed_ac
         assert result["action_changes"] == {
             "source": "calibration",
             "counts": {"handoff": [pytest.approx(780, abs=80), 4000]},
-        }
-
-        fleet.run_command("validation", "set", "../rows.csv")
-        assert publish(weighted, "--calibration-rows=../rows.csv")["action_changes"] == {
-            "source": "trusted",
-            "counts": {"handoff": [0, 4000]},
         }

@@ -93,14 +93,14 @@ class NodeReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     replayed_baseline: Unsigned = 0
     """The generation with which the replay compares `generation`, or 0 if that is the tower's previous one."""
     is_baseline_loading: bool = False
-    cost_comparisons: Annotated[Comparisons, msgspec.Meta(max_length=2 * len(DecisionType))] | None = None
-    """Of `generation` with the replay's generation, on the same outcomes. None if the tower cannot compare them."""
-    action_counts: Annotated[tuple[ClassCounts, ...], msgspec.Meta(max_length=len(DecisionType))] = ()
-    """The final decisions since the boot, by decision type and action."""
     fleet_format: Unsigned = 1
     """The node's FLEET_FORMAT."""
     oldest_retained_base: Unsigned = 0
     """The oldest base generation of the deltas in the tower's outbox, acknowledged ones included."""
+    cost_comparisons: Annotated[Comparisons, msgspec.Meta(max_length=2 * len(DecisionType))] | None = None
+    """Of `generation` with the replay's generation, on the same outcomes. None if the tower cannot compare them."""
+    action_counts: Annotated[tuple[ClassCounts, ...], msgspec.Meta(max_length=len(DecisionType))] = ()
+    """The final decisions since the boot, by decision type and action."""
 
     def sum_counters(self, names: Iterable[str]) -> int:
         return sum(self.counters[index] for name in names if (index := _COUNTER_INDICES[name]) < len(self.counters))

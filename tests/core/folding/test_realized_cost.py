@@ -8,17 +8,15 @@ import pytest
 from msgspec.structs import replace
 
 from cellcascade.config.learning import LearningSettings
-from cellcascade.core.folding import candidate
-from cellcascade.core.folding.model_updates import search_step
+from cellcascade.core.folding import candidate, model_updates
 from cellcascade.core.validation.action_changes import count_fleet_changes
 from cellcascade.core.validation.model_checks import validate_import, validate_on_trusted_rows, validate_served_import
 from cellcascade.core.validation.recent_rows import LearningState, weight_by_traffic, weight_equally
-from cellcascade.delta.codec import encode_update
 from cellcascade.delta.sample import Sample, SampleOrigin
 from cellcascade.errors import InputError
 from cellcascade.lab.bench.quality.fleet import LearningFleet
 from cellcascade.model.format.rows import encode_rows
-from cellcascade.model.format.tensors import split_trainable_vector
+from cellcascade.model.format.tensors import get_trainable_vector, replace_trainable_vector, split_trainable_vector
 from cellcascade.model.training.evaluation import PairAnswers
 from tests.model.rare_class import declare_costs, draw_rare_rows, import_classifier
 from tests.model.synthetic import draw_rows, get_trained_pair
@@ -98,16 +96,22 @@ def test_deferred_validation_compares_the_import_with_its_baseline(sender_count,
         assert not result.is_valid and "handoff actions cost" in result.suspicion
 
 
-@pytest.mark.parametrize(("interference_bias", "max_step"), [(0, 1), (4, 0.25)])
-def test_step_that_lowers_the_log_loss_shrinks_if_it_raises_the_cost_of_one_decision_type(interference_bias, max_step):
+@pytest.mark.parametrize(("interference_bias", "is_full_step"), [(0, True), (4, False)])
+def test_step_that_lowers_the_log_loss_shrinks_if_it_raises_the_cost_of_one_decision_type(
+    monkeypatch, interference_bias, is_full_step
+):
     pair, rows = get_trained_pair(), draw_rows(4000, seed=1)
     rows.labels[rows.decision_types == 0] = 0
     update = np.zeros(pair.tower.spec.parameter_count, np.float32)
     split_trainable_vector(pair.tower.spec, update)["layer1.bias"][:] = 8, 0, 0, interference_bias, 0
+    vector = get_trainable_vector(pair.tower)
+    monkeypatch.setattr(model_updates, "apply_patch", replace_trainable_vector)  # The codec would blur the update.
 
-    result = search_step(pair, lambda step: encode_update(update * np.float32(step)), weight_equally(rows), [], False)
+    result = model_updates.search_step(
+        pair, lambda step: vector + update * np.float32(step), weight_equally(rows), [], False
+    )
 
-    assert result.harm is None and max_step / 4 <= result.step <= max_step
+    assert result.harm is None and (result.step == 1) == is_full_step
 
 
 def test_recalibration_that_makes_the_actions_worse_is_dropped(monkeypatch):

@@ -4,13 +4,16 @@ import asyncio
 
 import pytest
 
+from cellcascade.generation.operator_messages import ActionChanges
 from cellcascade.link.rpc import RejectedError
+from cellcascade.model.format.rows import encode_rows
 from cellcascade.model.format.tensors import attach_schema
 from cellcascade.model.schema import OutputSpec, Schema
 from cellcascade.model.spec import DecisionType, ModelPair
 from cellcascade.model.training.action_costs import CostComparison
+from cellcascade.model.training.evaluation import PairAnswers
 from tests.core.release.scripted_fleet import ScriptedFleet
-from tests.core.support import build_pair, wait_until
+from tests.core.support import build_pair, build_rows, wait_until
 from tests.core.virtual_core import run_on_core
 
 
@@ -76,3 +79,14 @@ async def test_core_refuses_inverted_costs_even_without_validation(core):
     pair = ModelPair(attach_schema(pair.tower, schema), attach_schema(pair.hub, schema), pair.gates)
     with pytest.raises(RejectedError, match="wrong action cheaper"):
         await core.client.publish_models(pair, skip_validation=True, skip_canary=True)
+
+
+@run_on_core()
+async def test_core_returns_the_actions_that_an_import_changes_on_the_trusted_rows(core):
+    rows, changes = build_rows(2000, seed=5), []
+    old, new = (PairAnswers(build_pair(seed), rows).choose_actions().indices for seed in (0, 1))
+    await core.client.set_validation_rows(encode_rows(rows, build_pair().schema))
+
+    await core.client.publish_models(build_pair(1), on_action_changes=changes.append)
+
+    assert changes == [ActionChanges("trusted", {"handoff": ((old != new).sum(), 2000)})] and (old != new).any()

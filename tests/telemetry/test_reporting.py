@@ -76,6 +76,7 @@ async def test_hub_does_not_forward_the_load_reports_of_a_tower():
     await DirectTransport(Peer("tower-0-0", Role.TOWER), {"hub": router}).call_method("hub", REPORT_TOWER, report)
 
     async with run_components(machine):
+        await wait_until(site.status.count_connected_towers)
         assert not site.status.get_connected_nodes()["tower-0-0"].newest.loads
 
 

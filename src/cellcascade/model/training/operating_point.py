@@ -1,0 +1,92 @@
+"""Decides when the class weights of a pair are measured: at `publish`, and once more on the fleet's first outcomes.
+
+Calibration rows that were resampled show other weights than the fleet's traffic, and some pairs have no such rows.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+from msgspec.structs import replace
+
+from cellcascade.model.serving.runtime import compute_all_logits
+from cellcascade.model.spec import Gate, LabelledRows, ModelPair
+from cellcascade.model.training.calibration import MIN_CALIBRATION_ROWS
+from cellcascade.model.training.class_weights import MIN_FLEET_SLOPE, count_minority_rows, measure_class_weights
+
+_MIN_IMPORT_SLOPE = 0.1
+"""The gates have no fitted temperature yet, so this excludes only a model that predicts almost nothing."""
+_MIN_MINORITY_ROWS = 100
+
+
+def create_weighted_gates(pair: ModelPair, rows: LabelledRows) -> tuple[Gate, ...]:
+    """Return uncalibrated gates with the class weights that the operator's calibration `rows` show."""
+    initial_gates = [Gate(gate.decision_type, 0.0, 1.0, 1.0) for gate in pair.gates]
+    gates = [
+        replace(gate, has_provisional_weights=True) if gate.tower_class_weights or gate.hub_class_weights else initial
+        for initial, gate in zip(
+            initial_gates, _measure_gates(pair, initial_gates, rows, _MIN_IMPORT_SLOPE), strict=True
+        )
+    ]
+    return mark_resampled_types(gates, rows)
+
+
+def mark_resampled_types(gates: Sequence[Gate], rows: LabelledRows) -> tuple[Gate, ...]:
+    """Make the weights provisional where all classes have the same number of `rows`, as they do after resampling."""
+
+    def is_resampled(gate: Gate) -> bool:
+        counts = np.bincount(rows.labels[rows.decision_types == gate.decision_type], minlength=2)
+        return bool(counts.min() == counts.max() > 0)
+
+    return tuple(
+        replace(gate, has_provisional_weights=True, weight_row_count=0) if is_resampled(gate) else gate
+        for gate in gates
+    )
+
+
+def inherit_class_weights(pair: ModelPair, released_gates: Sequence[Gate], outcomes: LabelledRows) -> ModelPair:
+    """Assume that an import without measured weights has those of the released generation, unless `outcomes` differ.
+
+    Where that generation has none, a shift counts as an error of the import until calibration rows confirm it.
+    """
+    gates = {gate.decision_type: gate for gate in pair.gates}
+    class_counts = {head.decision_type: head.class_count for head in pair.tower.spec.heads}
+    for released in released_gates:
+        weights = {name: getattr(released, name) for name in ("tower_class_weights", "hub_class_weights")}
+        if max(map(len, weights.values())) == class_counts.get(released.decision_type):
+            gate = gates[released.decision_type]
+            if gate.has_provisional_weights and not (gate.tower_class_weights or gate.hub_class_weights):
+                (gates[gate.decision_type],) = _measure_gates(
+                    pair, [replace(gate, **weights)], outcomes, MIN_FLEET_SLOPE
+                )
+    return ModelPair(pair.tower, pair.hub, tuple(gates.values()))
+
+
+def settle_class_weights(pair: ModelPair, outcomes: LabelledRows) -> ModelPair:
+    """Correct the provisional class weights of `pair`, and make them final once `outcomes` are enough."""
+    if not (provisional := [gate for gate in pair.gates if gate.has_provisional_weights]):
+        return pair
+    gates = {gate.decision_type: gate for gate in pair.gates}
+    for gate in _measure_gates(pair, provisional, outcomes, MIN_FLEET_SLOPE):
+        is_final = (outcomes.decision_types == gate.decision_type).sum() >= MIN_CALIBRATION_ROWS and (
+            count_minority_rows(outcomes, gate.decision_type) >= _MIN_MINORITY_ROWS
+        )
+        gates[gate.decision_type] = replace(gate, has_provisional_weights=not is_final)
+    return ModelPair(pair.tower, pair.hub, tuple(gates.values()))
+
+
+def _measure_gates(pair: ModelPair, gates: Sequence[Gate], rows: LabelledRows, min_slope: float) -> Sequence[Gate]:
+    if not rows:
+        return gates
+    with np.errstate(invalid="ignore", over="ignore"):
+        tower_logits = compute_all_logits(pair.tower, rows.features)
+        hub_logits = compute_all_logits(pair.hub, rows.features, for_hub=True)
+    heads = pair.tower.spec.heads
+    return [
+        replace(
+            gate,
+            tower_class_weights=measure_class_weights(gate, heads, tower_logits, rows, False, min_slope),
+            hub_class_weights=measure_class_weights(gate, heads, hub_logits, rows, True, min_slope),
+            weight_row_count=max(count_minority_rows(rows, gate.decision_type), gate.weight_row_count),
+        )
+        for gate in gates
+    ]

@@ -9,12 +9,16 @@ from cellcascade import __version__
 from cellcascade.config.fleet import Role
 from cellcascade.config.links import LinkSettings
 from cellcascade.config.telemetry import TelemetrySettings
+from cellcascade.core.dashboard.fleet_metrics import list_hub_samples
 from cellcascade.core.fleet_status import FleetStatus
 from cellcascade.generation.load_report import LoadReport
 from cellcascade.lab.simulation.loop import VirtualLoop
 from cellcascade.link.rpc import Peer, RejectedError, Router
+from cellcascade.model.spec import DecisionType
+from cellcascade.model.training.action_costs import CostComparison
 from cellcascade.telemetry.escalations import EscalationAccount, MissCause, sum_histogram_increments
 from cellcascade.telemetry.messages import COUNTER_NAMES, REPORT_HUB, REPORT_TOWER, HubReport, NodeReport
+from cellcascade.telemetry.metrics import format_samples
 from cellcascade.telemetry.problems import list_problems
 from cellcascade.telemetry.reporting import CoreTelemetry, HubTelemetry, TowerTelemetry
 from tests.telemetry.support import (
@@ -136,11 +140,13 @@ async def test_report_of_another_release_contributes_the_shared_counters(counter
 
 
 async def test_nodes_cannot_report_for_another_hub():
-    site = CoreSite(build_fleet())
+    fleet = build_fleet()
+    towers = tuple(msgspec.structs.replace(tower, standby_hub=False) for tower in fleet.towers)
+    site = CoreSite(fleet := msgspec.structs.replace(fleet, towers=towers))
     await site.send_report(build_report(1, {}), tower_id="tower-1-0")
     assert not site.status.count_connected_towers()
     routers = {"hub-0-a": Router()}
-    HubTelemetry(create_context(build_fleet(), "hub-0-a"), None, routers["hub-0-a"])
+    HubTelemetry(create_context(fleet, "hub-0-a"), None, routers["hub-0-a"])
     transport = DirectTransport(Peer("tower-1-0", Role.TOWER), routers)
     with pytest.raises(RejectedError, match="not a tower of hub hub-0"):
         await transport.call_method("hub-0-a", REPORT_TOWER, build_report(1, {}))
@@ -251,6 +257,21 @@ async def test_hub_reports_follow_the_sites_of_the_fleet_file():
 
         context.set_fleet(msgspec.structs.replace(fleet, cores=fleet.cores[1:2]))
 
-        await wait_until(lambda: "hub-0-a" in site.status.get_connected_nodes())
+        await wait_until(lambda: "hub-0-a" in site.status.get_known_nodes())
         await tower.call_method("hub-0-a", REPORT_TOWER, build_report(1, {}))
-        await wait_until(site.status.count_connected_towers)
+        await wait_until(lambda: "tower-0-0" in site.status.get_known_nodes())
+
+
+async def test_site_exports_the_actions_and_the_cost_regressions_of_a_hub():
+    site = CoreSite(build_fleet())
+    worse = (CostComparison(DecisionType.INTERFERENCE, False, 200, 60, 20, 40),)
+    for tower_id in ("tower-0-0", "tower-0-1"):
+        await site.send_report(build_report(1, {}, action_counts=((5, 1),)), tower_id)
+        await site.send_report(build_report(2, {}, action_counts=((9, 2), (0, 3)), cost_comparisons=worse), tower_id)
+
+    samples = list_hub_samples(site.get_summary().hubs[0], site.status.compute_hub_totals("hub-0"), released=1)
+
+    lines = format_samples("", samples).decode().splitlines()
+    assert 'fleet_actions_total{action="0",decision_type="handoff",hub="hub-0"} 8.0' in lines
+    assert 'fleet_actions_total{action="1",decision_type="interference",hub="hub-0"} 6.0' in lines
+    assert 'fleet_cost_regression{decision_type="interference",hub="hub-0",model="tower"} 1.0' in lines

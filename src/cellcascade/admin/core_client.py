@@ -38,7 +38,7 @@ from cellcascade.link.rpc import (
 )
 from cellcascade.model.format.tensors import collect_blobs, compute_spec_ref
 from cellcascade.model.schema import Schema
-from cellcascade.model.spec import Model, ModelPair
+from cellcascade.model.spec import DecisionType, Model, ModelPair
 from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
 from cellcascade.storage.blob_store import BlobStore
 from cellcascade.storage.file_disk import FileDisk
@@ -155,8 +155,10 @@ class CoreClient:
         progress: ProgressCallback | None = None,
         base_schema: str | None = None,
         *,
+        unproven_types: tuple[DecisionType, ...] = (),
         label: str = "",
         sources: tuple[PartSource, ...] = (),
+        on_action_changes: Callable[[messages.ActionChanges], None] = lambda changes: None,
     ) -> int:
         """Upload the blobs of `pair` that the core lacks, and return the number of the new generation.
 
@@ -171,6 +173,7 @@ class CoreClient:
             skip_validation,
             skip_canary,
             base_schema,
+            unproven_types,
             label,
             sources,
         )
@@ -191,6 +194,8 @@ class CoreClient:
             for ref in response.missing:
                 await upload_blob(self.transport, site_id, ref, contents[ref], report_offset)
                 remaining_bytes -= ref.size_bytes
+            if response.generation and response.action_changes:
+                on_action_changes(response.action_changes)
             return response.generation
 
         while (generation := await self.run_on_leader(advance_import)) is None:

@@ -12,20 +12,23 @@ from cellcascade.config.learning import LearningSettings
 from cellcascade.errors import InputError
 from cellcascade.model.client_schema import check_announcement_size
 from cellcascade.model.format.files import KeptModel, LoadedModel, read_model_pair
-from cellcascade.model.format.rows import check_rows
+from cellcascade.model.format.rows import check_rows, select_rows
 from cellcascade.model.format.rows_csv import RowsFile
 from cellcascade.model.format.schema_file import SchemaFile
 from cellcascade.model.format.tensors import attach_schema
+from cellcascade.model.framework_check import compare_with_framework
 from cellcascade.model.onnx.adapter import fit_adapter_scaling
 from cellcascade.model.onnx.training import check_trainable_tensors
 from cellcascade.model.schema import Schema
 from cellcascade.model.schema_change import add_missing_defaults, inherit_declarations, list_breaking_changes
 from cellcascade.model.serving.mlp import INPUT_OFFSET_NAME
 from cellcascade.model.spec import DecisionType, Gate, LabelledRows, Model, ModelPair
+from cellcascade.model.training.action_costs import check_action_costs
 from cellcascade.model.training.calibration import MIN_CALIBRATION_ROWS, calibrate_gates
-from cellcascade.model.training.class_order import check_class_order
+from cellcascade.model.training.class_order import check_class_order, check_labelled_order
 from cellcascade.model.training.evaluation import PairAnswers, compute_model_probabilities, is_better_than_constant
 from cellcascade.model.training.input_transform import compute_typical_row
+from cellcascade.model.training.operating_point import create_weighted_gates
 from cellcascade.model.training.pair import check_model_pair
 
 MAX_TOWER_GRAPH_BYTES = 2 << 20
@@ -46,6 +49,19 @@ class LoadedPair(NamedTuple):
     def list_kept_types(self) -> list[DecisionType]:
         """Return the decision types for which neither model changes."""
         return [item for item in self.models["tower"].kept_types if item in self.models["hub"].kept_types]
+
+    def list_unproven_types(self) -> tuple[DecisionType, ...]:
+        """Return the decision types for which the files do not show that both models order the classes alike."""
+        tower, hub = (model.order_proofs for model in self.models.values())
+        types = (gate.decision_type for gate in self.pair.gates)
+        return tuple(item for item in types if tower.get(item, set()).isdisjoint(hub.get(item, ())))
+
+    def compare_with_frameworks(self, rows_file: RowsFile | None) -> list[str]:
+        """Raise InputError if a file disagrees with the probabilities in `rows_file`. Return the compared parts."""
+        if rows_file is None:
+            return []
+        schema, models = self.pair.schema, self.models.items()
+        return [part for role, model in models for part in compare_with_framework(model, role, schema, rows_file)]
 
 
 def load_model_pair(
@@ -85,6 +101,7 @@ def load_model_pair(
         pair = inherit_schema(pair, current, schema_file)
         for loaded in models:
             loaded.check_value_names(pair.schema)
+    check_action_costs(pair.schema)
     return LoadedPair(pair, current, dict(zip(("tower", "hub"), models, strict=True)))
 
 
@@ -118,6 +135,8 @@ def declare_schema(pair: ModelPair, schema_file: SchemaFile) -> ModelPair:
     if any(table.kind or table.hub_kind for table in schema_file.outputs.values()):
         raise InputError("kind and hub_kind in the --schema file apply to model files, not to a generation")
     schema_file.check_names(pair.schema, "the generation's models")
+    if schema_file.outputs:
+        check_action_costs(schema_file.apply_to(pair.schema))
     return _replace_schema(pair, schema_file.apply_to(pair.schema))
 
 
@@ -143,7 +162,8 @@ def calibrate_pair(
     fixed_types = [item for item in kept_types if item not in rows.decision_types]
     _check_calibration_rows(rows, pair, fixed_types)
     tower, hub = (fit_adapter_scaling(model, rows.features) for model in (pair.tower, pair.hub))
-    fitted = calibrate_gates(tower, hub, rows, settings.escalation_share, min_row_count=MIN_CALIBRATION_ROWS)
+    weighted = create_weighted_gates(ModelPair(tower, hub, pair.gates), rows)
+    fitted = calibrate_gates(tower, hub, rows, settings.escalation_share, None, weighted, MIN_CALIBRATION_ROWS)
     gates = (old if old.decision_type in fixed_types else new for old, new in zip(pair.gates, fitted, strict=True))
     return ModelPair(tower, hub, tuple(gates))
 
@@ -169,6 +189,8 @@ def check_predictive_power(pair: ModelPair, rows: LabelledRows) -> None:
                 "--skip-validation omits this test"
             )
     check_class_order(pair, rows, PairAnswers(pair, rows))
+    for head in pair.hub.spec.heads:
+        check_labelled_order(pair, head, select_rows(rows, rows.decision_types == head.decision_type))
 
 
 def _replace_schema(pair: ModelPair, schema: Schema) -> ModelPair:
@@ -185,11 +207,20 @@ def _combine_gates(tower: LoadedModel, hub: LoadedModel, decision_type: Decision
         return gate
     if gate.scorer and len(gate.scorer) != 4 * (hub.model.spec.feature_count + 1):
         gate = msgspec.structs.replace(gate, threshold=_DEFAULT_THRESHOLD, scorer=b"")
-    return Gate(decision_type, gate.threshold, gate.tower_temperature, hub_gate.hub_temperature, scorer=gate.scorer)
+    return msgspec.structs.replace(
+        gate,
+        hub_temperature=hub_gate.hub_temperature,
+        row_encoding=None,
+        hub_weight=1.0,
+        hub_class_weights=hub_gate.hub_class_weights,
+        has_provisional_weights=gate.has_provisional_weights or hub_gate.has_provisional_weights,
+    )
 
 
 def _get_gate(loaded: LoadedModel, decision_type: DecisionType) -> Gate:
-    default = Gate(decision_type, _DEFAULT_THRESHOLD, tower_temperature=1.0, hub_temperature=1.0)
+    default = Gate(
+        decision_type, _DEFAULT_THRESHOLD, tower_temperature=1.0, hub_temperature=1.0, has_provisional_weights=True
+    )
     return next((gate for gate in loaded.gates if gate.decision_type == decision_type), default)
 
 

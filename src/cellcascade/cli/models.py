@@ -1,5 +1,6 @@
 """Commands that train, publish and export models."""
 
+import dataclasses
 import functools
 import itertools
 import shlex
@@ -17,6 +18,7 @@ from cellcascade.cli.options import (
     call_core,
     print_result,
 )
+from cellcascade.cli.tables import remove_control_characters
 from cellcascade.errors import InputError
 
 if TYPE_CHECKING:
@@ -29,6 +31,7 @@ _MODEL_HELP = "An ONNX or safetensors file. For one ONNX file per decision type,
 _BY_COST = "by measured cost"
 _TRAINABLE_HELP = "The ONNX tensors that keep learning: a name, a module name or a glob. Repeatable."
 _ROWS_HELP = "A CSV file with the columns decision_type, label and then the features."
+_PROBABILITY_HELP = "The models must reproduce its optional columns tower_probability_N and hub_probability_N."
 
 
 class FileFormat(StrEnum):
@@ -38,7 +41,7 @@ class FileFormat(StrEnum):
 
 SchemaOption = Annotated[Path | None, typer.Option(help="A TOML file with names, defaults and action costs.")]
 CalibrationRowsOption = Annotated[
-    Path | None, typer.Option(help=f"Rows that verify the models and set the gates. {_ROWS_HELP}")
+    Path | None, typer.Option(help=f"Rows that verify the models and set the gates. {_ROWS_HELP} {_PROBABILITY_HELP}")
 ]
 _ModelOption = Annotated[
     list[str] | None, typer.Option(metavar="FILE", help=_MODEL_HELP, show_default="the released model")
@@ -69,6 +72,7 @@ def train_models(
     from cellcascade.model.format.schema_file import read_schema_file
     from cellcascade.model.training.evaluation import evaluate_pair
     from cellcascade.model.training.input_transform import InputTransform
+    from cellcascade.model.training.operating_point import mark_resampled_types
     from cellcascade.model.training.pair import train_model_pair
 
     if [traces is not None, rows is not None, simulated].count(True) != 1:
@@ -96,6 +100,7 @@ def train_models(
         quality = evaluate_pair(pair := train_pair(dataset.training_rows), dataset.evaluation_rows)
         if rows:  # The held-out rows depend on the order of the file, and the written pair must not.
             pair = train_pair(all_rows)
+            pair = dataclasses.replace(pair, gates=mark_resampled_types(pair.gates, all_rows))
     tower_path, hub_path = write_model_pair(pair, output_directory, FileFormat.SAFETENSORS)
     names = dataset.schema.inputs[0].value_names
     columns = {
@@ -104,7 +109,9 @@ def train_models(
     }
     lists = {"Ignored, because constant": columns["constant_columns"], "Read by rank": columns["ranked_columns"]}
     lists |= {f"Classes of {item.name}": list(item.class_names) for item in pair.schema.outputs if item.has_class_names}
-    lists_text = "".join(f"{title}: {', '.join(items)}\n" for title, items in lists.items() if items)
+    lists_text = "".join(
+        f"{title}: {remove_control_characters(', '.join(items))}\n" for title, items in lists.items() if items
+    )
     print_result(
         as_json,
         {"tower": str(tower_path), "hub": str(hub_path), "quality": quality, "schema": pair.schema} | columns,
@@ -146,8 +153,10 @@ def publish_models(
 ) -> None:
     """Publish models as a new generation. Whatever the files do not answer stays as in the released generation."""
     from cellcascade.admin.hardware import describe_hardware, select_pair_hardware
+    from cellcascade.cli.action_report import report_actions
     from cellcascade.cli.released_generation import ReleasedGeneration
     from cellcascade.config.fleet import load_fleet
+    from cellcascade.generation.operator_messages import ActionChanges
     from cellcascade.generation.provenance import MAX_LABEL_LENGTH, SCHEMA_PART
     from cellcascade.generation.schema_fetch import compute_schema_hash
     from cellcascade.model import publication
@@ -175,7 +184,7 @@ def publish_models(
             hub_trainable or (),
             None if tower and hub and allow_breaking_schema else released.fetch_model,
         )
-        pair, current = loaded.pair, loaded.current
+        pair, current, compared_parts = loaded.pair, loaded.current, loaded.compare_with_frameworks(rows_file)
         rows = None if rows_file is None else rows_file.parse_rows(pair.schema)
         if current and not allow_breaking_schema:
             pair = publication.ensure_compatible_schema(pair, current, rows)
@@ -192,12 +201,20 @@ def publish_models(
         def show_upload(sent_bytes: int, total_bytes: int) -> None:
             progress.update(task, description="Uploading", completed=sent_bytes, total=total_bytes)
 
-        base_schema = compute_schema_hash(current)
+        action_changes: list[ActionChanges] = []
         generation = call_core(
             fleet,
             credentials,
             lambda client: client.publish_models(
-                pair, skip_validation, skip_canary, show_upload, base_schema, label=label, sources=sources
+                pair,
+                skip_validation,
+                skip_canary,
+                show_upload,
+                compute_schema_hash(current),
+                unproven_types=loaded.list_unproven_types() if rows is None else (),
+                label=label,
+                sources=sources,
+                on_action_changes=action_changes.append,
             ),
         )
     thresholds = {gate.decision_type.label: round(gate.threshold, 4) for gate in pair.gates}
@@ -213,14 +230,17 @@ def publish_models(
     print_result(
         as_json,
         result
+        | action_fields
         | {
             "schema": pair.schema,
             "row_encoding_bits": bit_count,
+            "compared_parts": compared_parts,
             "serving": serving,
             "kept_parts": kept_parts,
         },
-        f"Published generation {generation}.\n{kept_text}"
+        f"Published generation {generation}.\n{kept_text}{action_text}"
         f"Inputs: {'; '.join(map(_format_input, pair.schema.inputs))}\n"
+        f"Compared with the framework's probabilities: {', '.join(compared_parts) or 'none'}\n"
         f"Escalated rows: {bit_count} bits per feature on a full link\n"
         f"Tower model: {serving['tower']}\nHub model: {serving['hub']}\n"
         f"Confidence thresholds: {', '.join(f'{label} {value}' for label, value in thresholds.items())}\n"

@@ -11,7 +11,7 @@ from cellcascade.generation.manifest import Manifest, Release
 from cellcascade.generation.messages import BlobChunk, BlobRequest
 from cellcascade.generation.provenance import Label, PartSource
 from cellcascade.link.rpc import Empty, Method
-from cellcascade.model.spec import Gate
+from cellcascade.model.spec import DecisionType, Gate
 from cellcascade.storage.blob_ref import BlobRef, Sha256
 
 RequestId = Annotated[str, msgspec.Meta(min_length=1, max_length=64)]
@@ -64,9 +64,22 @@ class PublishRequest(msgspec.Struct, frozen=True):
     skip_canary: bool
     base_schema: Sha256 | None = None
     """The `compute_schema_hash` from which the pair has inherited. The core refuses the pair if that has changed."""
+    unproven_types: tuple[DecisionType, ...] = ()
+    """The decision types for which the core must find evidence that both models order the classes alike."""
     label: Label = ""
     sources: Annotated[tuple[PartSource, ...], msgspec.Meta(max_length=64)] = ()
     """The core refuses the pair if an import or a rollback has replaced one of these parts."""
+
+
+RowSource = Literal["recent", "trusted", "calibration", "synthetic"]
+
+
+class ActionChanges(msgspec.Struct, frozen=True):
+    """How the actions of an import differ from those of the generation that was released before."""
+
+    source: RowSource
+    counts: dict[str, tuple[int, int]]
+    """By decision type, the rows whose action changes, and all rows."""
 
 
 class PublishProgress(msgspec.Struct, frozen=True):
@@ -74,6 +87,8 @@ class PublishProgress(msgspec.Struct, frozen=True):
 
     generation: int | None = None
     missing: list[BlobRef] = []
+    action_changes: ActionChanges | None = None
+    """Set with `generation`, if this site has validated the import and has rows."""
 
 
 class RollbackRequest(msgspec.Struct, frozen=True):

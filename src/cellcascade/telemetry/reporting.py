@@ -15,9 +15,11 @@ from cellcascade.generation.load_report import LoadReport
 from cellcascade.generation.manifest import FLEET_FORMAT
 from cellcascade.generation.waiting import consume_event
 from cellcascade.link.rpc import CallError, Empty, Peer, RejectedError, RetryLaterError, Router, Transport
+from cellcascade.model.training.action_costs import Comparisons
 from cellcascade.model.training.scores import Scores, summarize_scores
 from cellcascade.node.context import NodeContext
 from cellcascade.node.site_tasks import run_for_each_site
+from cellcascade.telemetry.actions import read_action_counts
 from cellcascade.telemetry.escalations import MISS_CAUSES, STAGES, EscalationAccount
 from cellcascade.telemetry.messages import (
     COUNTER_NAMES,
@@ -48,10 +50,12 @@ class TowerTelemetry:
         transport: Transport,
         get_scores: Callable[[], Scores] = tuple,
         account: EscalationAccount | None = None,
+        get_comparisons: Callable[[], Comparisons | None] = lambda: None,
     ) -> None:
         self._context = context
         self._transport = transport
         self._get_scores = get_scores
+        self._get_comparisons = get_comparisons
         self._account = account or EscalationAccount()
         self._logged_totals = self._account.miss_counts.copy(), self._account.get_histograms()
         self._last_report = NodeReport(0, 0, ())
@@ -104,6 +108,8 @@ class TowerTelemetry:
             previous_scores=last.previous_scores if last.generation == report.generation else last.scores,
             replayed_baseline=int(self._context.metrics.get("replayed_baseline", 0)),
             is_baseline_loading=bool(self._context.metrics.get("baseline_loading")),
+            cost_comparisons=self._get_comparisons(),
+            action_counts=read_action_counts(self._context.metrics),
             oldest_retained_base=int(self._context.metrics.get("oldest_retained_base", 0)),
             is_parent_standby=self._context.is_parent_standby,
             is_escalating_to_standby=bool(self._context.metrics.get("is_escalating_to_standby")),

@@ -1,7 +1,6 @@
 """A core of three nodes runs as a single site, and grows again with old or empty disks."""
 
 import asyncio
-import contextlib
 import math
 
 import pytest
@@ -101,9 +100,9 @@ async def test_exclude_lets_no_returning_nodes_outrank_the_single_site(core, has
         core.nodes[core_id].has_persistent_watermark = has_watermarks
     pinned = await start_former_nodes(core, is_reboot=True)
     await asyncio.sleep(30)
-    with contextlib.suppress(UnreachableError):
-        await core.client.call_leader(EXCLUDE_HUBS, Exclusion(["hub"]))
+    await core.client.call_leader(EXCLUDE_HUBS, Exclusion(["hub"]))
     await asyncio.sleep(30)
+    assert "waiting for east:" in (await core.client.get_status()).suspension
 
     core.nodes["east"].restart()
     await asyncio.sleep(30)

@@ -183,9 +183,10 @@ class RecoveryCoordinator:
             )
         if survey.revocations_version > context.revocations_version:
             return f"waiting for settings version {survey.revocations_version}, whose revocations the hubs hold"
-        if self._has_newer_hub and (node_id := await self._find_absent_node(base)):
+        may_be_behind = self._has_newer_hub or (base.head and not base.is_current and survey.is_forced())
+        if may_be_behind and (node_id := await self._find_absent_node(base)):
             return (
-                f"waiting for {node_id}: hubs hold a newer release than the other core nodes, so it may hold newer "
+                f"waiting for {node_id}: hubs may hold a newer release than the other core nodes, so it may hold newer "
                 "data; start it, or a replacement with an empty disk"
             )
         self._quorum_since_s = min(self._quorum_since_s, now_s)

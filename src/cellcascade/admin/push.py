@@ -23,7 +23,7 @@ from cellcascade.link.budget.buckets import TrafficClass, compute_link_rate
 from cellcascade.link.budget.tower_budget import build_tower_limits
 from cellcascade.link.datagram.frames import CHUNK_BYTES
 from cellcascade.link.identity.keyring import encode_signing_key
-from cellcascade.link.rpc import Empty, RejectedError, Transport, UnreachableError
+from cellcascade.link.rpc import CallError, Empty, RejectedError, Transport, UnreachableError
 from cellcascade.settings import messages
 from cellcascade.settings.encoding import decode_fleet, encode_fleet
 from cellcascade.settings.messages import CoreSettings, Settings
@@ -70,8 +70,6 @@ class Push:
         self._member_ids: set[str] = set()
         self._replaced_ids: set[str] = set()
         """The holders of the certificates that this push revokes. Whatever reports under such an ID cannot confirm."""
-        self._old_core_ids: set[str] = set()
-        """The core nodes whose release ignores group serials."""
 
     async def push_settings(self, force: bool = False) -> PushResult:
         """Send the fleet file, then each further step of a move or a key rotation that all nodes are ready for."""
@@ -97,6 +95,7 @@ class Push:
         open_push = state.open_push = await self._open_push(previous)
         previous = decode_fleet(open_push.previous_fleet)
         serials = deployment.fleet.revoked_certificates - previous.revoked_certificates
+        state.has_unconfirmed_revocations |= bool(serials)
         self._replaced_ids = {key for serial, key in deployment.get_holder_ids().items() if serial in serials}
         lost_ids = await self._distribute_fleet(deployment.fleet, previous, open_push.awaited_ids)
         reverted = revert_fleet(previous, deployment.fleet, self._replaced_ids)
@@ -116,6 +115,7 @@ class Push:
         is_rotating = (force or not state.key_step_pending_ids) and deployment.activate_new_keys()
         if moved_ids or is_rotating:
             lost_ids = await self._distribute_fleet(deployment.fleet, deployment.fleet)
+        await self._confirm_revocations()
         return self._summarize(() if force else lost_ids)
 
     async def retire_keys(self, force: bool) -> PushResult:
@@ -136,9 +136,26 @@ class Push:
                 "no key was retired, because the core has no generation, and backups may need the old signing key. "
                 "Run `cellcascade restore` or `cellcascade publish` first"
             )
+        self._state.has_unconfirmed_revocations = True
+        deployment.write_state(STATE_FILE, self._state)
         deployment.retire_old_keys(release.head, release.sequence)
         lost_ids = await self._distribute_fleet(deployment.fleet, deployment.fleet)
+        await self._confirm_revocations()
         return self._summarize(() if force else lost_ids)
+
+    async def _confirm_revocations(self) -> None:
+        """Raise InputError unless a core that is restored from before this push would learn of its revocations."""
+        if not self._state.has_unconfirmed_revocations:
+            return
+        try:
+            await CoreClient(self._deployment.fleet, self._transport).confirm_revocations(self._version)
+        except CallError as error:
+            raise InputError(
+                f"settings version {self._version} is in effect, but its revocations may not survive the loss of the "
+                f"core's machines. Push again once half of the hubs are connected: {error}"
+            ) from error
+        self._state.has_unconfirmed_revocations = False
+        self._deployment.write_state(STATE_FILE, self._state)
 
     async def _open_push(self, running: Fleet) -> OpenPush:
         """If an interrupted push is still unconfirmed, the core runs its settings, and it may have cut nodes off."""
@@ -183,8 +200,6 @@ class Push:
 
         async def read_settings(core_id: str) -> tuple[CoreSettings, Settings | None]:
             response = await self._transport.call_method(core_id, messages.GET_CORE_SETTINGS, Empty())
-            if not response.nonce:
-                self._old_core_ids.add(core_id)
             if response.package is None:
                 return response, None
             settings = verify_core_package(deployment, response.package)
@@ -192,17 +207,11 @@ class Push:
             return response, settings
 
         results, _ = await call_majority(deployment.fleet, read_settings)
-        # Only a core node of an earlier release states a version without its signed package.
-        signed = [(settings.version, response) for response, settings in results if settings]
         version, newest = max(
-            signed or [(response.newest_version, response) for response, _ in results], key=lambda item: item[0]
+            [(settings.version if settings else 0, response) for response, settings in results],
+            key=lambda item: item[0],
         )
         candidates = [settings for _, settings in results if settings and settings.version == version]
-        if version and not signed:
-            raise InputError(
-                "nothing was sent: every core node that answered runs 0.3.0 or earlier, and cannot show whether this "
-                "directory is out of date. Upgrade the witness or a site first, or push with the old command"
-            )
         unrecorded_ids = []
         if candidates and not any(settings.push_id for settings in candidates):  # An earlier release pushed last.
             certificates = await read_pushed_certificates(deployment, self._transport, upgraded_ids)
@@ -351,13 +360,6 @@ class Push:
             raise InputError(
                 f"settings version {self._version} is in effect, but these connected nodes did not confirm it: "
                 f"{self._describe_nodes(failed_ids)}. See their conditions and logs, and push again"
-            )
-        operator_ids = {record.id for record in self._deployment.list_issued() if record.role is Role.OPERATOR}
-        if self._old_core_ids and (revoked_ids := self._replaced_ids & operator_ids):
-            raise InputError(
-                f"settings version {self._version} is in effect, but until {format_list(self._old_core_ids)} are "
-                f"upgraded, they accept any certificate of {format_list(revoked_ids)} that only another copy of this "
-                "directory has issued"
             )
         confirmed_ids = self._list_confirmed_ids() & self._member_ids
         pending_ids = self._state.key_step_pending_ids if self._deployment.authority.has_overlapping_keys() else ()

@@ -65,10 +65,9 @@ FAULT_KINDS: tuple[Fault, ...] = (
     pause_releases,
     back_up_core,
     restore_backup,
-)
-EXTENDED_FAULT_KINDS: tuple[Fault, ...] = (
     site_faults.restore_core_images,
     site_faults.destroy_hub_site,
+    site_faults.lose_core_and_hub_site,
     fleet_changes.add_hub,
     fleet_changes.remove_hub,
     failover_faults.flap_home_hub,
@@ -86,13 +85,12 @@ class FaultInjector:
     async def run(self) -> None:
         """Start faults until cancelled. Each seed weights the kinds differently, so rare combinations occur."""
         plan = self._model.plan
-        kinds = FAULT_KINDS + (EXTENDED_FAULT_KINDS if plan.is_extended else ())
-        weights = [self._random.expovariate(1) ** 2 for _ in kinds]
+        weights = [self._random.expovariate(1) ** 2 for _ in FAULT_KINDS]
         mean_interval_s = plan.period_s * self._random.choice((0.25, 0.5, 1))
         async with asyncio.TaskGroup() as tasks:
             while True:
                 await asyncio.sleep(self._random.expovariate(1 / mean_interval_s))
-                tasks.create_task(self._run_fault(self._random.choices(kinds, weights)[0]))
+                tasks.create_task(self._run_fault(self._random.choices(FAULT_KINDS, weights)[0]))
 
     def handle_event(self, event: dict[str, Any]) -> None:
         self._model.handle_event(event)

@@ -197,14 +197,16 @@ class RecoveryCoordinator:
         return Phase.SURVEY.value + self._last_error if now_s < start_s else None
 
     async def _find_absent_node(self, base: Snapshot) -> str | None:
-        """Return a core node that may hold what hubs do not, such as pinned generations and the validation rows."""
-        for peer_id in list_peer_ids(self._context) if base.record.freshness is not Freshness.OUTDATED else ():
+        """Return a core node that has not offered its checkpoint. It may hold what hubs do not, such as pins."""
+        peer_ids = list_peer_ids(self._context) if base.record.freshness is not Freshness.OUTDATED else []
+        absent_ids = set(peer_ids)
+        for peer_id in peer_ids:
             with contextlib.suppress(CallError):
                 status = (await self._transport.call_method(peer_id, GET_MEMBER_STATUS, Empty())).status
                 if isinstance(status, Running) and status.has_quorum:
-                    continue
-            return peer_id
-        return None
+                    # A member without a bootstrap has joined through a quorum of the other two nodes.
+                    absent_ids.difference_update((status.bootstrap and status.bootstrap.node_ids) or peer_ids)
+        return min(absent_ids, default=None)
 
     async def _recover_state(self, base: Snapshot, survey: Survey) -> None:
         context = self._context

@@ -38,7 +38,9 @@ FLAG = "REDUCED_PRECISION"
 )
 def test_each_answer_is_compared_at_its_own_precision(tmp_path, monkeypatch, answers, expected_count):
     requests = [[1, 0.01, INDEX, [["ESCALATED", 1, values.tolist(), reason]]] for values, reason in answers]
-    upgrade = check.Upgrade(SimpleNamespace(directory=tmp_path), SimpleNamespace(core_count=1, towers_per_hub=1))
+    upgrade = check.Upgrade(
+        SimpleNamespace(directory=tmp_path), SimpleNamespace(core_count=1, hub_count=1, towers_per_hub=1)
+    )
     upgrade.rows, upgrade.tower_ids = LabelledRows(TYPES, FEATURES, TYPES), {"east": ["tower"]}
     upgrade.phase_starts_s, upgrade.restarts_s = {"upgrade": 0}, {"tower": (-2, -1)}
     monkeypatch.setattr(upgrade, "read_requests", lambda tower_id: requests)

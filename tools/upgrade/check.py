@@ -31,6 +31,7 @@ from tests.waiting import block_until
 from tools.upgrade.expected_answers import compute_escalated_answers, load_archived_pair
 
 SETTINGS = {"learning": {"delta_period_s": 8.0}, "release": {"generation_period_s": 8.0, "canary_duration_s": 2.0}}
+HUB_IDS = ("east", "west", "central")
 MIN_ON_TIME_SHARE = 0.99
 METRICS_PORT = 9500
 DEADLINE_S = 0.06
@@ -43,7 +44,7 @@ class Upgrade:
         self.options = options
         self.core_ids = ["north", "south", "witness"][: options.core_count]
         self.tower_ids = {
-            hub: [f"{hub}-t{index}" for index in range(options.towers_per_hub)] for hub in ("east", "west")
+            hub: [f"{hub}-t{index}" for index in range(options.towers_per_hub)] for hub in HUB_IDS[: options.hub_count]
         }
         self.rows = RadioSimulator().draw_evaluation_rows(1010, seed=0)
         self.phase_starts_s: dict[str, float] = {}
@@ -239,6 +240,7 @@ def main() -> None:
     for name in ("old", "new", "output_directory"):
         parser.add_argument(name, type=lambda text: Path(text).absolute())
     parser.add_argument("--core-count", type=int, choices=(1, 3), default=3)
+    parser.add_argument("--hub-count", type=int, choices=(1, 2, 3), default=2)
     parser.add_argument("--towers-per-hub", type=int, default=2)
     parser.add_argument("--late-node-count", type=int, default=2, help="hub machines and towers to upgrade last")
     parser.add_argument("--min-on-time-share", type=float, default=MIN_ON_TIME_SHARE)

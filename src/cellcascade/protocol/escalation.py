@@ -14,6 +14,8 @@ REQUEST_OVERHEAD_BYTES, MESSAGE_OVERHEAD_BYTES = 13, 16
 RESPONSE_OVERHEAD_BYTES, ANSWER_OVERHEAD_BYTES = 17, 3
 """Upper bounds on the bytes around the rows and the probabilities."""
 MAX_RATE_LIMIT = 0xFFFF
+NO_GUEST_ROWS = 1
+"""A guest that gets this rate limit sends the worker no rows."""
 PROBE_INTERVAL_S = 0.8
 """A tower probes each machine of its hub at least this often."""
 DRAIN_TIME_S = 3 * PROBE_INTERVAL_S

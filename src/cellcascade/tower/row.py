@@ -29,6 +29,8 @@ class UncertainRow(msgspec.Struct, eq=False, gc=False):
     confidence: float
     action: int
     is_delivered: bool = False
+    is_overflow: bool = False
+    """The home hub has shed the row or has stalled, so the standby has it."""
 
 
 def deliver_decisions(rows: Sequence[UncertainRow], source: int, reason: int, flags: int) -> None:

@@ -1,13 +1,16 @@
 """Turns a worker's queueing delay and utilization into its advice to towers. This module performs no I/O.
 
 As load grows, a worker asks for fewer datagrams, then for no backup copies, and only then limits rows
-(journal/hub-overload.md).
+(journal/hub-overload.md). Guests have their own, earlier limit, which keeps them to the time that home towers leave.
 """
 
 import math
 from collections.abc import Collection
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
+from cellcascade.hub.escalation.guest_limit import GuestLimit
 from cellcascade.hub.escalation.requests import TowerState
 from cellcascade.model.serving.cost import HUB_CALL_S
 from cellcascade.protocol.escalation import MAX_RATE_LIMIT, Advice
@@ -21,6 +24,7 @@ _DELAY_GAIN = 0.5
 _TARGET_SEND_SHARE, _MAX_SEND_INTERVAL_MS = 0.06, 20
 """Sending a response is about a third of the cost of a datagram, and the only part without a fixed cost."""
 _MAX_UTILIZATION_WITH_BACKUPS = 0.7
+_MIN_LOAD, _MIN_ROW_TIME_SHARE = 0.001, 0.25
 _POLL_SLACK_SHARE, _MIN_POLL_INTERVAL_S = 0.12, 0.001
 
 
@@ -38,6 +42,7 @@ class IntervalTotals:
     """Both are summed over the requests that have left the queue."""
     answered_row_count: int = 0
     shed_row_count: int = 0
+    """Of home towers, like the two sums."""
     datagram_count: int = 0
     dropped_datagram_count: int = 0
     first_shed_s: float = -math.inf
@@ -47,7 +52,7 @@ class LoadController:
     def __init__(self, core_share: float, now_s: float) -> None:
         """`core_share` is the part of one core that the machine's CPU quota leaves to this worker."""
         self.totals = IntervalTotals(now_s)
-        self.advice = Advice()
+        self.advice = self.guest_advice = Advice()
         self.utilization = 0.0
         self.is_overloaded = False
         self.fixed_cost_s = 0.0
@@ -59,6 +64,7 @@ class LoadController:
         self._core_share = core_share
         self._send_interval_ms = 0.0
         self._rate_limit = self._capacity_rows_per_s = self._backup_utilization = 0.0
+        self._guest_limit = GuestLimit()
 
     def record_shed_rows(self, row_count: int, now_s: float) -> None:
         if row_count and not self.totals.shed_row_count:
@@ -82,18 +88,27 @@ class LoadController:
             max(self._send_interval_ms, _MAX_SEND_INTERVAL_MS / 4) if send_ratio > 1 else self._send_interval_ms
         )
         self._send_interval_ms = min(interval_ms * send_ratio, _MAX_SEND_INTERVAL_MS)
-        self._update_rate_limit(totals, [tower.row_count / elapsed_s for tower in towers], elapsed_s)
+        home_towers = [tower for tower in towers if not tower.is_guest]
+        home_rates = [tower.row_count / elapsed_s for tower in home_towers]
+        self._update_rate_limit(totals, home_rates, elapsed_s)
+        guest_rates = [tower.row_count / elapsed_s for tower in towers if tower.is_guest]
+        load = max(utilization, _MIN_LOAD) / max(1 - self.fixed_cost_s / self.max_call_s, _MIN_ROW_TIME_SHARE)
+        self._guest_limit.record_interval(totals.answered_row_count / elapsed_s, load, sum(home_rates), guest_rates)
+        if self._rate_limit or self.is_overloaded:
+            self._guest_limit.close()
         for tower in towers:
             tower.rows_per_s += gain * (tower.row_count / elapsed_s - tower.rows_per_s)
             tower.row_count = 0
-        if slacks_s := [tower.slack_s for tower in towers if tower.slack_s < math.inf]:
+        is_limited = bool(self._rate_limit or self.is_overloaded or (self._guest_limit.rows_per_s and guest_rates))
+        accepts_backups = self._backup_utilization < _MAX_UTILIZATION_WITH_BACKUPS and not is_limited
+        # The short calls that a distant guest needs would lower the capacity of a busy worker.
+        timed_towers = towers if accepts_backups else home_towers or towers
+        if slacks_s := [tower.slack_s for tower in timed_towers if tower.slack_s < math.inf]:
             self._update_call_times(min(slacks_s), sum(slacks_s) / len(slacks_s))
-        accepts_backups = self._backup_utilization < _MAX_UTILIZATION_WITH_BACKUPS and not (
-            self._rate_limit or self.is_overloaded
-        )
         self.advice = Advice(
             round(100 * self.utilization), int(self._send_interval_ms), accepts_backups, math.ceil(self._rate_limit)
         )
+        self.guest_advice = replace(self.advice, rate_limit=math.ceil(self._guest_limit.rows_per_s))
         return True
 
     def _update_call_times(self, min_slack_s: float, mean_slack_s: float) -> None:

@@ -37,6 +37,8 @@ class RequestServer:
         """Whether the caller's last read left datagrams in the socket."""
         self.is_stopping = False
         self.answered_row_count = self.backup_row_count = self.shed_row_count = self.rejected_request_count = 0
+        self.guest_answered_row_count = self.guest_shed_row_count = 0
+        """Both are also part of the totals above."""
         self._throttling_s = (1 - core_share) * _QUOTA_PERIOD_S / 2
         self._is_contended = False
         self._models: Mapping[int, ServedModel] = {}
@@ -54,6 +56,8 @@ class RequestServer:
         if controller.update_advice(towers.values(), now_s):
             for session in [key for key, tower in towers.items() if tower.active_s < now_s - _IDLE_TOWER_TIMEOUT_S]:
                 del towers[session]
+            for session, state in towers.items():
+                state.is_guest = session.is_guest
         # The head of a standing backlog is about to expire. Opening it only to refuse it would keep the worker behind.
         has_backlog = self.has_backlog and arrivals and arrivals[0][2] < now_s - controller.max_call_s
         sample_count = 2 if has_backlog else len(arrivals)  # Their refusals carry the advice.
@@ -74,16 +78,19 @@ class RequestServer:
                 self.responses.append((envelope, b""))
                 continue
             if (tower := towers.get(envelope.session)) is None and request.messages:
-                tower = towers[envelope.session] = TowerState(active_s=now_s)
+                tower = towers[envelope.session] = TowerState(envelope.session.is_guest, active_s=now_s)
             if request.part_count > 1 and tower:
                 tower.join_parts(request)
             if (model := models.get(request.generation)) is None or tower is None:
                 reason = FallbackReason.NONE if model else FallbackReason.GENERATION_UNAVAILABLE
-                response = Response(request.generation, reason, self._get_advice(), [])
+                response = Response(request.generation, reason, self._get_advice(envelope.session.is_guest), [])
                 self.responses.append((envelope, encode_payload(response)))
                 continue
             queued = tower.add_request(envelope, request, model)
-            if queued.row_count or None in [computation.answer for computation in queued.computations]:
+            if tower.is_guest and controller.advice.rate_limit:
+                self._refuse_request(queued, now_s)
+                answered.append(queued)
+            elif queued.row_count or None in [computation.answer for computation in queued.computations]:
                 queue.append(queued)
             else:
                 answered.append(queued)
@@ -100,16 +107,14 @@ class RequestServer:
         delay_s = slack_s = 0.0
         for request in call.requests + refused:
             arrival_s = request.envelope.arrival_s
-            if request.row_count and (request_slack_s := request.deadline_s - arrival_s) > controller.fixed_cost_s:
+            request_slack_s = request.deadline_s - arrival_s
+            if request.row_count and request_slack_s > controller.fixed_cost_s and not request.tower.is_guest:
                 delay_s += request.row_count * (now_s - arrival_s)
                 slack_s += request.row_count * max(request_slack_s, HUB_CALL_S)  # Less slack is due to the link.
         for request in refused:
-            self.shed_row_count += request.row_count
-            controller.record_shed_rows(request.row_count, now_s)
-            delay_s += request.row_count * max(request.deadline_s - now_s - controller.fixed_cost_s, 0)
-            for computation in request.computations:
-                if computation.counter == request.envelope.counter:
-                    computation.body = computation.answer = b""
+            self._refuse_request(request, now_s)
+            if not request.tower.is_guest:
+                delay_s += request.row_count * max(request.deadline_s - now_s - controller.fixed_cost_s, 0)
         controller.totals.queueing_delay_s += delay_s
         controller.totals.slack_s += slack_s
         if refused:
@@ -123,6 +128,8 @@ class RequestServer:
             cost, totals = self.scheduler.record_call(call, elapsed_s), self.controller.totals
             row_count = min(sum([request.row_count for request in call.requests]), call.row_count)
             self.answered_row_count += row_count
+            guest_row_count = sum([request.row_count for request in call.requests if request.tower.is_guest])
+            self.guest_answered_row_count += min(guest_row_count, row_count)
             self.backup_row_count += call.row_count - row_count
             self.controller.fixed_cost_s = cost.fixed_s
             totals.answered_row_count += row_count
@@ -130,16 +137,29 @@ class RequestServer:
             totals.row_s += row_count * cost.row_s
             totals.backup_s += (call.row_count - row_count) * cost.row_s
 
-    def _get_advice(self) -> Advice | None:
-        return None if self.is_stopping else self.controller.advice
+    def _refuse_request(self, request: QueuedRequest, now_s: float) -> None:
+        self.shed_row_count += request.row_count
+        if request.tower.is_guest:
+            self.guest_shed_row_count += request.row_count
+        else:
+            self.controller.record_shed_rows(request.row_count, now_s)
+        for computation in request.computations:
+            if computation.counter == request.envelope.counter:
+                computation.body = computation.answer = b""
+
+    def _get_advice(self, is_guest: bool) -> Advice | None:
+        if self.is_stopping:
+            return None
+        return self.controller.guest_advice if is_guest else self.controller.advice
 
     def _add_responses(self, requests: list[QueuedRequest]) -> None:
-        advice = self._get_advice()
+        home_advice, guest_advice = self._get_advice(is_guest=False), self._get_advice(is_guest=True)
         is_busy = self._is_contended or not self.controller.advice.accepts_backups
         reason = int(FallbackReason.HUB_OVERLOADED if is_busy else FallbackReason.TIMEOUT)
         for request in requests:
             answers = []
             for computation in request.computations:  # In Python 3.11, a comprehension costs a function call.
                 answers.append(computation.answer)
+            advice = guest_advice if request.tower.is_guest else home_advice
             response = Response(request.model.generation, reason, advice, answers)
             self.responses.append((request.envelope, encode_payload(response)))

@@ -45,6 +45,7 @@ class QueuedRequest(msgspec.Struct, gc=False, eq=False):
 class TowerState:
     """Of one session."""
 
+    is_guest: bool = False
     slack_s: float = math.inf
     """The smoothed time from the arrival of a first transmission to its deadline."""
     row_count: int = 0

@@ -12,6 +12,8 @@ from cellcascade.model.serving.served_model import ServedModel
 _COST_GAIN, _DEVIATION_GAIN = 0.2, 0.02
 _MARGIN_DEVIATIONS = 2
 """A call is planned to meet its deadlines even if it overruns its prediction by this many mean deviations."""
+_GUEST_MARGIN_SHARE = 0.5
+"""Of the longest call. Guests leave this much time to the home towers' rows that have not arrived yet."""
 
 _Costs = dict[ServedModel, ModelCost]
 _get_tower_rate = attrgetter("tower.rows_per_s")
@@ -79,9 +81,15 @@ class Scheduler:
     def _take_contended_call(
         self, now_s: float, max_call_s: float, has_idle_time: bool
     ) -> tuple[ModelCall, list[QueuedRequest]]:
-        queue = sorted(self.queue, key=attrgetter("deadline_s"))
+        """Guests wait, and may be refused, unless the rows of home towers and guests can all be answered in time."""
+        all_requests = queue = sorted(self.queue, key=attrgetter("deadline_s"))
         costs = {model: self._get_safe_cost(model) for model in dict.fromkeys(map(attrgetter("model"), queue))}
         timely = self._filter_timely(queue, now_s)
+        home = [request for request in timely if not request.tower.is_guest]
+        is_shared = len(home) < len(timely) and any(request.row_count for request in home)
+        start_s = now_s + _GUEST_MARGIN_SHARE * max_call_s
+        if is_shared and self._predict_finish_s(timely, costs, start_s, max_call_s) == math.inf:
+            queue, timely = [request for request in queue if not request.tower.is_guest], home
         selected, end_s = self._fill_call(timely, costs, now_s, max_call_s)
         finish_s = self._predict_finish_s(_exclude_requests(timely, selected), costs, end_s, max_call_s)
         quiet, busy = _split_by_rate(timely) if finish_s == math.inf else ([], [])
@@ -103,7 +111,7 @@ class Scheduler:
         finish_s += sum([request.backup_row_count for request in selected]) * costs[selected[0].model].row_s
         call = ModelCall(selected, has_idle_time and finish_s < now_s + max_call_s, max_row_count)
         call.requests = [request for request in selected if not request.is_waiting_copy()]
-        remaining = _exclude_requests(queue, call.requests)
+        remaining = _exclude_requests(all_requests, call.requests)
         self.queue = self._filter_timely(remaining, now_s + self.costs[call.model].predict_duration_s(call.row_count))
         return call, _exclude_requests(remaining, self.queue)
 

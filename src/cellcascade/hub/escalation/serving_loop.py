@@ -58,6 +58,8 @@ class ServingLoop:
             "escalations_answered_total": self._server.answered_row_count,
             "escalation_backups_total": self._server.backup_row_count,
             "escalations_shed_total": self._server.shed_row_count,
+            "guest_rows_answered_total": self._server.guest_answered_row_count,
+            "guest_rows_shed_total": self._server.guest_shed_row_count,
             "escalation_requests_rejected_total": self._server.rejected_request_count,
             "busy_seconds_total": self._busy_s,
             "model_seconds_total": self._model_time_s,

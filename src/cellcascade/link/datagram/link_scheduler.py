@@ -96,6 +96,9 @@ class LinkScheduler:
         standby.budget = NestedBudget(limits, settings.budget_per_direction, GUEST_RATE_BYTES_PER_S, self.budget, now_s)
         return standby
 
+    def is_escalating(self, now_s: float) -> bool:
+        return now_s < self._escalating_until_s
+
     def is_active(self, now_s: float) -> bool:
         """Return whether the path has recently carried rows, or carries a transfer."""
         return now_s < self._escalating_until_s or self.sync_call_count > 0

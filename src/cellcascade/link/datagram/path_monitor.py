@@ -38,8 +38,9 @@ class PathMonitor:
                 self._change_source_port(machine)
                 for flow in flows:
                     flow.unanswered_since_s = math.inf
-        if self._is_standby and (home := self._scheduler.sibling) and not self._scheduler.is_active(now_s):
-            self._scheduler.model.copy_rates(home.model)  # Heartbeats and probes are too small to measure the link.
+        sibling = self._scheduler.sibling
+        if sibling and not self._scheduler.is_active(now_s) and (self._is_standby or sibling.is_active(now_s)):
+            self._scheduler.model.copy_rates(sibling.model)  # Heartbeats and probes are too small to measure the link.
         self._probe_mtu(now_s)
         self._update_metrics()
 

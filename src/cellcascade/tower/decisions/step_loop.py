@@ -17,7 +17,7 @@ from cellcascade.node.context import NodeContext
 from cellcascade.node.timer import TIMER_RESOLUTION_S, Timer
 from cellcascade.telemetry.escalations import EscalationAccount
 from cellcascade.tower.decisions.decider import Decider
-from cellcascade.tower.escalation.escalator import Escalator
+from cellcascade.tower.escalation.hub_router import HubRouter
 
 _SLOW_MODEL_TICK_S = 0.004
 """A slow model shortens the tick down to this, because a row waits for the tick and then for the model."""
@@ -48,7 +48,7 @@ class StepLoop:
         account: EscalationAccount,
         get_time_ns: Callable[[], int],
     ) -> None:
-        self.escalator = Escalator(context, link.scheduler, account, self._handle_response)
+        self.escalator = HubRouter(context, link.scheduler, account, self._handle_response)
         self.polls: deque[Callable[[], None]] = deque()
         """Each runs once, at the start of the next tick. The caller of `run_step` appends to them."""
         self._link = link

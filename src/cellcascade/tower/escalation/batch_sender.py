@@ -67,6 +67,7 @@ class BatchSender:
         self.batches: list[Batch] = []
         """Those that have been sent, and have a row without a decision."""
         self.copy_count = self.retry_count = 0
+        """The caller adds them to its metrics, and resets them."""
         self._scheduler = scheduler
         self._selector = selector
         self._utilization = utilization
@@ -242,7 +243,8 @@ class BatchSender:
 
     def _skip_attempt(self, batch: Batch, now_s: float) -> None:
         if batch.refusal and all(exchange.arrival_s < math.inf for _, exchange in batch.attempts):
-            self._expire_rows(batch, math.inf)
+            self._delivery.release_refused_rows(batch, now_s)
+            self.batches.remove(batch)
         else:
             self._schedule_attempt(batch, batch.overdue_s if batch.overdue_s > now_s else math.inf, now_s)
 

@@ -3,6 +3,7 @@
 import math
 import struct
 from collections import defaultdict, deque
+from collections.abc import Callable
 
 from cellcascade.link.datagram.flow import Exchange
 from cellcascade.link.datagram.schedule import MAX_TICK_S
@@ -28,7 +29,11 @@ _CAUSES = {
 
 
 class Delivery:
-    def __init__(self, metrics: defaultdict[str, float], account: EscalationAccount) -> None:
+    def __init__(self, metrics: defaultdict[str, float], account: EscalationAccount, is_standby: bool = False) -> None:
+        self.offer_rows: Callable[[list[UncertainRow], float], list[UncertainRow]] = lambda rows, now_s: rows
+        """Passes rows that the hub sheds to another hub, and returns those that it does not take."""
+        self.fallback_count = 0
+        self._is_standby = is_standby
         self.unexplained_misses: deque[tuple[Batch, list[UncertainRow], float]] = deque()
         """Each has the time of its fallback."""
         self.has_high_jitter = False
@@ -40,7 +45,7 @@ class Delivery:
 
     def deliver_fallbacks(self, rows: list[UncertainRow], reason: FallbackReason) -> None:
         """Let `rows` fall back for a cause that needs no evidence from their attempts."""
-        if rows:
+        if rows := self._fail_overflow(rows):
             self._send_fallbacks(rows, reason)
             cause = _CAUSES[reason]
             if cause in _PREDICTED_CAUSES and rows[0].read_s - rows[0].issued_s > 2 * MAX_TICK_S:
@@ -51,10 +56,18 @@ class Delivery:
 
     def expire_rows(self, batch: Batch, now_s: float) -> None:
         """Let the open rows of `batch` whose deadline is at most `now_s` fall back."""
-        if rows := [row for row in batch.rows if not row.is_delivered and row.deadline_s <= now_s]:
+        if rows := self._fail_overflow([row for row in batch.rows if not row.is_delivered and row.deadline_s <= now_s]):
             self._send_fallbacks(rows, batch.refusal or FallbackReason.TIMEOUT)
             self.unexplained_misses.append((batch, rows, now_s))
         _update_expiry(batch)
+
+    def release_refused_rows(self, batch: Batch, now_s: float) -> None:
+        """End `batch`, all of whose attempts have been refused."""
+        rows = [row for row in batch.rows if not row.is_delivered]
+        if batch.refusal == FallbackReason.HUB_OVERLOADED:
+            rows = self.offer_rows(rows, now_s)
+        batch.rows = rows
+        self.expire_rows(batch, math.inf)
 
     def deliver_answer(self, batch: Batch, answer: bytes, exchange: Exchange, now_s: float) -> None:
         """`answer` holds the hub's probabilities for a prefix of the rows of `batch`."""
@@ -75,6 +88,9 @@ class Delivery:
         if rows:
             deliver_decisions(rows, _ESCALATED, 0, _REDUCED_PRECISION * batch.is_compact)
             self._metrics["escalated_total"] += len(rows)
+            if self._is_standby:
+                self._metrics["standby_escalated_total"] += len(rows)
+                self._metrics["overflow_rows_total"] += sum(row.is_overflow for row in rows)
             self._metrics["reduced_precision_total"] += len(rows) * batch.is_compact
             row, remote_s = rows[0], exchange.arrival_s - exchange.sent_s
             local_times_s = row.read_s - row.issued_s, now_s - row.read_s - remote_s
@@ -98,7 +114,16 @@ class Delivery:
             is_failover = find_miss_cause(batch, rows[0], fallback_s, tick_s, hub_answered_s) == MissCause.FAILOVER
             self._account.record_miss(MissCause.FAILOVER if is_failover else MissCause.HUB_UNREACHABLE, len(rows))
 
+    def _fail_overflow(self, rows: list[UncertainRow]) -> list[UncertainRow]:
+        """Let the overflow among `rows` fall back as it would have without a standby, and return the other rows."""
+        if not (self._is_standby and (overflow := [row for row in rows if row.is_overflow])):
+            return rows
+        self._send_fallbacks(overflow, FallbackReason.HUB_OVERLOADED)
+        self._account.record_miss(MissCause.HUB_QUEUE, len(overflow))
+        return [row for row in rows if not row.is_overflow]
+
     def _send_fallbacks(self, rows: list[UncertainRow], reason: FallbackReason) -> None:
+        self.fallback_count += len(rows)
         deliver_decisions(rows, Source.LOCAL_FALLBACK, reason, 0)
         self._metrics[f"fallbacks_total:{reason.name.lower()}"] += len(rows)
 

@@ -1,4 +1,4 @@
-"""Sends each low-confidence row to the hub if its answer can arrive in time. This module performs no I/O.
+"""Sends each low-confidence row to one hub if its answer can arrive in time. This module performs no I/O.
 
 Rows wait here and not in the link's queue, so that a busy link gets large batches of rows that are still useful.
 """
@@ -25,10 +25,10 @@ from cellcascade.tower.escalation.link_utilization import (
     LAST_COPY,
     LinkUtilization,
 )
-from cellcascade.tower.escalation.worker_selector import WorkerSelector
+from cellcascade.tower.escalation.worker_selector import HubWorker, WorkerSelector
 from cellcascade.tower.row import ROW_LIFETIME_S, UncertainRow
 
-_PLAN_INTERVAL_S, _URGENT_PLAN_INTERVAL_S = 0.15, 0.03
+PLAN_INTERVAL_S, _URGENT_PLAN_INTERVAL_S = 0.15, 0.03
 _IDLE_TIMEOUT_S = 30.0
 """A tower that has escalated nothing for this long probes only at this interval."""
 _SHEDDING_MEMORY_S = 0.25
@@ -49,16 +49,26 @@ class Escalator:
         scheduler: LinkScheduler,
         account: EscalationAccount,
         on_response: Callable[[], None],
+        home: "Escalator | None" = None,
     ) -> None:
+        """The escalator of the standby hub gets that of the `home` hub."""
+        self.is_primary = home is None
+        """Whether new rows come here first. The primary's schedule also sizes the fragments of transfers."""
+        self.is_covering_stall = False
+        """Whether the rows come here only because the home hub's workers have stalled. They count as overflow."""
+        self.latency_s = math.inf
+        """Of one row on an idle link."""
+        self._home = home
+        self._probe_interval_s = PROBE_INTERVAL_S
         self.schedule = Schedule()
         self.rows: list[UncertainRow] = []
         """The unsent rows. The caller appends to them."""
         self._context = context
-        self._scheduler = scheduler
-        self._selector = WorkerSelector(context, scheduler)
-        self._utilization = LinkUtilization(scheduler)
-        self._delivery = Delivery(context.metrics, account)
-        self._sender = BatchSender(scheduler, self._selector, self._utilization, self._delivery, on_response)
+        self.scheduler = scheduler
+        self.selector = WorkerSelector(context, scheduler, is_standby=home is not None)
+        self._utilization: LinkUtilization = LinkUtilization(scheduler, home._utilization if home else None)
+        self.delivery = Delivery(context.metrics, account, is_standby=home is not None)
+        self._sender = BatchSender(scheduler, self.selector, self._utilization, self.delivery, on_response)
         self._model: ServedModel | None = None
         self._packers: tuple[BatchPacker, BatchPacker]
         """The exact and the compact one of `_model`."""
@@ -75,6 +85,16 @@ class Escalator:
         self._model, self._packers = model, self._create_packers(model)
         self._idle_plan_due_s = self._plan_due_s = -math.inf
 
+    def can_answer(self, now_s: float) -> bool:
+        """Return whether the hub is near enough, has the tower's generation and responds."""
+        return self.schedule.slack_s > 0 and self.selector.has_responsive_worker(now_s)
+
+    def set_probe_interval(self, interval_s: float) -> None:
+        """Set the time between probes while the tower escalates, but not to this hub."""
+        if interval_s < self._probe_interval_s:
+            self._idle_plan_due_s = -math.inf
+        self._probe_interval_s = interval_s
+
     def has_pending_rows(self) -> bool:
         return bool(self.rows or self._sender.batches)
 
@@ -85,7 +105,7 @@ class Escalator:
     def get_next_step_s(self, is_ticking: bool) -> float:
         """While the tower `is_ticking`, only a full link, a timed attempt and a deadline need a step between ticks."""
         step_s = self._idle_plan_due_s if self._model else math.inf
-        if self._delivery.unexplained_misses and not is_ticking:
+        if self.delivery.unexplained_misses and not is_ticking:
             step_s = self._plan_due_s
         if self.rows and (self._link_ready_s > self._interval_end_s or not is_ticking):
             step_s = max(self._interval_end_s, self._link_ready_s)
@@ -100,14 +120,16 @@ class Escalator:
         """Send what is due, or would be overdue at `next_tick_s`."""
         gap_s = TIMER_RESOLUTION_S if next_tick_s == math.inf else max(next_tick_s - now_s, TIMER_RESOLUTION_S)
         next_step_s = now_s + gap_s - TIMER_RESOLUTION_S / 2
-        is_active = self.rows or self._delivery.unexplained_misses
-        is_plan_due = next_step_s >= (self._plan_due_s if is_active else self._idle_plan_due_s)
-        is_plan_due = is_plan_due or (not self._refusal and self._selector.is_hub_unreachable(now_s))
+        is_active = self.rows or self.delivery.unexplained_misses
+        is_plan_due = next_step_s >= min(self._plan_due_s if is_active else math.inf, self._idle_plan_due_s)
+        is_plan_due = is_plan_due or (not self._refusal and self.selector.is_hub_unreachable(now_s))
         if is_plan_due and self._model:
             self._update_plan(now_s)
         if self.rows:
             oldest_s = min(map(get_deadline_s, self.rows)) - ROW_LIFETIME_S
             self._interval_end_s = min(self._interval_end_s, oldest_s + 2 * self.schedule.send_interval_s)
+            for row in self.rows if self.is_covering_stall else ():
+                row.is_overflow = True
             if self._refusal:
                 self._shed_rows(self._refusal, math.inf)
             elif now_s + gap_s / 2 >= self._interval_end_s:
@@ -116,12 +138,13 @@ class Escalator:
             self._sender.send_attempts(now_s, next_step_s)
         if is_plan_due and self._model:
             self._send_probes(self._model, now_s)
+            self._schedule_idle_plan(now_s)
 
     def _create_packers(self, model: ServedModel) -> tuple[BatchPacker, BatchPacker]:
-        return BatchPacker(self._scheduler, model, False), BatchPacker(self._scheduler, model, True)
+        return BatchPacker(self.scheduler, model, False), BatchPacker(self.scheduler, model, True)
 
     def _update_plan(self, now_s: float) -> None:
-        scheduler, selector, sender = self._scheduler, self._selector, self._sender
+        scheduler, selector = self.scheduler, self.selector
         self._packers[1].expire_estimate([row for row in self.rows[-4:] if row.model is self._model], now_s)
         selector.update_workers(max(self.schedule.slack_s / 3, 4 * HOST_TIME_S))
         workers = selector.list_usable_workers(now_s)
@@ -140,40 +163,61 @@ class Escalator:
             not self._utilization.is_below(EXACT_ROWS, now_s),
             math.inf if now_s < self._shedding_end_s else link_interval_s,
         )
-        self.schedule = plan_schedule(path)
-        scheduler.fragment_time_s = self.schedule.fragment_time_s
+        self.schedule, self.latency_s = plan_schedule(path), latency_s
+        if self.is_primary:
+            scheduler.fragment_time_s = (scheduler.sibling or scheduler).fragment_time_s = self.schedule.fragment_time_s
         if self.schedule.slack_s <= 0:
             self._refusal = FallbackReason.LINK_LATENCY
-            explanation = f"an escalation needs {latency_s * 1000:.0f} ms on this link, so all rows fall back"
-            self._context.conditions.setdefault(_CONDITION, explanation)
         else:
             is_reachable = workers and not selector.is_hub_unreachable(now_s)
             self._refusal = FallbackReason.NONE if is_reachable else FallbackReason.HUB_UNREACHABLE
-            self._context.conditions.pop(_CONDITION, None)
         is_urgent = self._refusal == FallbackReason.HUB_UNREACHABLE
-        self._plan_due_s = now_s + (_URGENT_PLAN_INTERVAL_S if is_urgent else _PLAN_INTERVAL_S)
+        self._plan_due_s = now_s + (_URGENT_PLAN_INTERVAL_S if is_urgent else PLAN_INTERVAL_S)
         self._active_s = now_s if self.rows else min(self._active_s, now_s)
-        is_idle = now_s > self._active_s + _IDLE_TIMEOUT_S
-        self._idle_plan_due_s = now_s + (_IDLE_TIMEOUT_S if is_idle else PROBE_INTERVAL_S)
         answered_s = max([machine.answered_s for machine in scheduler.machines.values()], default=-math.inf)
-        self._delivery.has_high_jitter = scheduler.model.jitter_bound_s > max(path.slack_s / 2, MAX_TICK_S)
-        self._delivery.explain_misses(self.schedule.send_interval_s, answered_s, now_s)
-        self._context.metrics.update(
-            escalation_copies_total=sender.copy_count,
-            hedges_total=sender.retry_count,
-            hub_utilization_ratio=max([worker.advice.utilization_percent for worker in workers], default=0) / 100,
-        )
+        self.delivery.has_high_jitter = scheduler.model.jitter_bound_s > max(path.slack_s / 2, MAX_TICK_S)
+        self.delivery.explain_misses(self.schedule.send_interval_s, answered_s, now_s)
+        self._report_state(workers, now_s)
+
+    def _report_state(self, workers: list[HubWorker], now_s: float) -> None:
+        context, sender = self._context, self._sender
+        context.metrics["escalation_copies_total"] += sender.copy_count
+        context.metrics["hedges_total"] += sender.retry_count
+        sender.copy_count = sender.retry_count = 0
+        if self._home:
+            context.metrics["is_standby_usable"] = int(self.can_answer(now_s))
+            context.metrics["is_escalating_to_standby"] = int(self.is_primary)
+        if self.is_primary:
+            percents = [worker.advice.utilization_percent for worker in workers]
+            context.metrics["hub_utilization_ratio"] = max(percents, default=0) / 100
+            if self._refusal == FallbackReason.LINK_LATENCY:
+                explanation = f"an escalation needs {self.latency_s * 1000:.0f} ms on this link, so all rows fall back"
+                context.conditions.setdefault(_CONDITION, explanation)
+            else:
+                context.conditions.pop(_CONDITION, None)
+
+    def _schedule_idle_plan(self, now_s: float) -> None:
+        """A failover follows the probes of the home hub, so a plan that sends none must not postpone the next ones."""
+        sibling = self.scheduler.sibling
+        if sibling and sibling.is_escalating(now_s):
+            self._active_s = now_s
+        if now_s > self._active_s + _IDLE_TIMEOUT_S and self.is_primary == (self._home is None):
+            self._idle_plan_due_s = now_s + _IDLE_TIMEOUT_S
+        elif sibling and sibling.machines and not self._home:
+            self._idle_plan_due_s = min(now_s, self.selector.get_oldest_probe_s()) + PROBE_INTERVAL_S
+        else:
+            self._idle_plan_due_s = now_s + self._probe_interval_s
 
     def _send_probes(self, model: ServedModel, now_s: float) -> None:
         """Without rows, only a padded probe measures the link's rate. The hub finds no whole row in the padding."""
         is_too_slow = self._refusal == FallbackReason.LINK_LATENCY
-        padding_bytes = is_too_slow * min(model.row_codec.compact_row_bytes, self._scheduler.max_payload_bytes // 2)
-        for worker in self._selector.take_probe_targets(bool(self._refusal), now_s):
+        padding_bytes = is_too_slow * min(model.row_codec.compact_row_bytes, self.scheduler.max_payload_bytes // 2)
+        for worker in self.selector.take_probe_targets(bool(self._refusal), now_s):
             self._sender.send_probe(worker, model.generation, padding_bytes, now_s)
 
     def _send_rows(self, now_s: float, next_step_s: float) -> None:
         """Send batches while the uplink is about to be idle, and shed the rows for which the next one is too late."""
-        link, schedule, row = self._scheduler.model, self.schedule, self.rows[0]
+        link, schedule, row = self.scheduler.model, self.schedule, self.rows[0]
         delay_s = now_s - self.rows[-1].read_s + max(row.read_s - row.issued_s - schedule.tick_s, 0.0)
         self._tower_delay.add_sample(min(delay_s, MAX_TICK_S) if row.read_s > self._link_ready_s else 0.0)
         while self.rows:
@@ -196,15 +240,16 @@ class Escalator:
         if not rows:
             self._shed_late_rows(math.inf, now_s)
             return
-        workers = self._selector.list_usable_workers(now_s)
+        workers = self.selector.list_usable_workers(now_s)
         if any(worker.advice.rate_limit for worker in workers):
             confidence = _get_relative_confidence(rows)
             workers = [worker for worker in workers if worker.has_credit(confidence, now_s)]
         if not workers:
+            self.rows = self.delivery.offer_rows(self.rows, now_s)
             self._shed_rows(FallbackReason.HUB_OVERLOADED, math.inf)
             return
         if self._utilization.is_below(BACKUP_DATAGRAM, now_s):  # Otherwise a batch follows the copies that are due.
-            workers = self._selector.exclude_leaders(workers, len(rows))
+            workers = self.selector.exclude_leaders(workers, len(rows))
         batch = packer.encode_batch(rows)
         batch.remaining_attempt_count = self.schedule.attempt_count
         sent_rows = set(batch.rows) if len(batch.rows) < len(self.rows) else None
@@ -213,22 +258,22 @@ class Escalator:
 
     def _plan_batch(self, rows: list[UncertainRow], now_s: float) -> tuple[BatchPacker, list[UncertainRow]]:
         """A link with capacity carries any row that may be on time. An overloaded one carries those that should be."""
-        link, credit_bytes = self._scheduler.model, self._scheduler.get_escalation_credit_bytes(now_s)
+        link, credit_bytes = self.scheduler.model, self.scheduler.get_escalation_credit_bytes(now_s)
         packer, compact_packer = self._packers if rows[0].model is self._model else self._create_packers(rows[0].model)
         request_bytes, response_bytes = packer.compute_wire_bytes(len(rows))
         is_affordable = request_bytes + response_bytes <= credit_bytes
-        queue_s = 0.0 if self._scheduler.has_transfer() else max(link.uplink_idle_s - now_s, 0.0)
+        queue_s = 0.0 if self.scheduler.has_transfer() else max(link.uplink_idle_s - now_s, 0.0)
         extra_bytes = request_bytes - compact_packer.compute_wire_bytes(len(rows))[0]
         is_short = queue_s + extra_bytes / link.uplink_bytes_per_s <= self.schedule.exact_time_s
         is_whole = (
-            request_bytes <= self._scheduler.mtu.size_bytes or self.schedule.send_interval_s == self.schedule.tick_s
+            request_bytes <= self.scheduler.mtu.size_bytes or self.schedule.send_interval_s == self.schedule.tick_s
         )
         if not (is_affordable and is_short and is_whole and self._utilization.is_below(EXACT_ROWS, now_s)):
             packer = compact_packer
         max_count = packer.count_rows(credit_bytes)
         if len(rows) > 1 and (now_s < self._shedding_end_s or not is_affordable):
             # A short queue is indistinguishable from jitter. The upper bound keeps the batches efficient.
-            workers = self._selector.list_usable_workers(now_s)
+            workers = self.selector.list_usable_workers(now_s)
             bound_s = max([worker.flow.delay.get_bound_s() for worker in workers], default=0)
             delay_s = self._round_trip_s + min(bound_s + link.jitter_bound_s / 2, 0.6 * self.schedule.slack_s)
             if selected := packer.select_rows(rows, max_count, delay_s, get_confidence, now_s):
@@ -238,7 +283,7 @@ class Escalator:
 
     def _shed_late_rows(self, arrival_s: float, now_s: float) -> None:
         """Shed the rows whose deadline precedes `arrival_s`. On an idle link, a stall of the tower is the cause."""
-        scheduler, row_count = self._scheduler, len(self.rows)
+        scheduler, row_count = self.scheduler, len(self.rows)
         has_credit = self._packers[1].count_rows(scheduler.get_escalation_credit_bytes(now_s)) > 0
         is_overloaded = not (has_credit and self._utilization.is_below(LAST_COPY, now_s))
         stalled_rows = [
@@ -253,7 +298,7 @@ class Escalator:
             self._shedding_end_s = now_s + _SHEDDING_MEMORY_S
 
     def _shed_rows(self, reason: FallbackReason, arrival_s: float) -> None:
-        self._delivery.deliver_fallbacks([row for row in self.rows if row.deadline_s <= arrival_s], reason)
+        self.delivery.deliver_fallbacks([row for row in self.rows if row.deadline_s <= arrival_s], reason)
         self.rows = [row for row in self.rows if row.deadline_s > arrival_s]
 
 

@@ -15,7 +15,9 @@ _UPLINK_SHARE = 0.75
 class LinkUtilization:
     """The recent escalation traffic, as a share of the tightest of the budget, the uplink and a policer."""
 
-    def __init__(self, scheduler: LinkScheduler) -> None:
+    def __init__(self, scheduler: LinkScheduler, home: "LinkUtilization | None" = None) -> None:
+        """The traffic with the standby hub also counts in the utilization of `home`, whose budget is the link's."""
+        self._home = home
         self._scheduler = scheduler
         self._utilization, self._updated_s = 0.0, -math.inf
 
@@ -27,8 +29,12 @@ class LinkUtilization:
             request_bytes / scheduler.losses.policed_bytes_per_s,
         )
         self._utilization, self._updated_s = self._get_utilization(now_s) + duration_s / _SMOOTHING_TIME_S, now_s
+        if self._home:
+            self._home.record_exchange(request_bytes, response_bytes, now_s)
 
     def is_below(self, limits: tuple[float, float], now_s: float) -> bool:
+        if self._home and not self._home.is_below(limits, now_s):
+            return False
         return self._get_utilization(now_s) < limits[self._scheduler.has_transfer()]
 
     def _get_utilization(self, now_s: float) -> float:

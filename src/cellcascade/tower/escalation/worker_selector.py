@@ -15,10 +15,13 @@ from cellcascade.link.datagram.link_scheduler import LinkScheduler
 from cellcascade.link.datagram.tower_session import MachineState
 from cellcascade.model.serving.cost import HUB_CALL_S
 from cellcascade.node.context import NodeContext
-from cellcascade.protocol.escalation import PROBE_INTERVAL_S, Advice
+from cellcascade.protocol.escalation import NO_GUEST_ROWS, PROBE_INTERVAL_S, Advice
 
 _FAILED_PROBE_INTERVAL_S = 0.15
 _UNREACHABLE_TIMEOUT_S, _UNREACHABLE_REQUEST_COUNT = 0.3, 6
+_SILENCE_TIMEOUT_S = 0.1
+"""A slow or overloaded worker refuses a request by its deadline, so a longer silence is a stall or an outage."""
+_CONTROL_ANSWER_INTERVAL_S = 1.5
 _MIN_TIMEOUT_S = 0.002
 _MAX_CREDIT_S = 1.0
 """The depth of a worker's token bucket, as time at its rate limit. It absorbs the bursts of a tower below the limit."""
@@ -34,6 +37,7 @@ class HubWorker:
     flow: Flow
     position: float
     """The rows that it has been sent, divided by its idle share. The worker with the lowest value is next."""
+    is_standby: bool = False
     round_trip_s: float = math.inf
     latency_s: float = math.inf
     """High only if both its latest response and its usual ones are slow."""
@@ -55,13 +59,17 @@ class HubWorker:
 
     def has_credit(self, relative_confidence: float, now_s: float) -> bool:
         """Return whether the rate limit admits a batch with `relative_confidence`, from 0 to 1."""
-        return not self.advice.rate_limit or self.credit_start_s <= now_s - _CREDIT_RESERVE_S * relative_confidence
+        if not (rate_limit := self.advice.rate_limit):
+            return True
+        is_closed = self.is_standby and rate_limit == NO_GUEST_ROWS
+        return not is_closed and self.credit_start_s <= now_s - _CREDIT_RESERVE_S * relative_confidence
 
 
 class WorkerSelector:
     """A worker gets rows only while it is ready, about as fast as the others, and has no overdue request."""
 
-    def __init__(self, context: NodeContext, scheduler: LinkScheduler) -> None:
+    def __init__(self, context: NodeContext, scheduler: LinkScheduler, is_standby: bool = False) -> None:
+        self._is_standby = is_standby
         self.candidates: list[HubWorker] = []
         """The workers that get rows unless they are overdue or slow. Empty while the tower has no session."""
         self._context = context
@@ -82,7 +90,7 @@ class WorkerSelector:
                 workers = self._workers[machine] = previous.get(machine, [])[: entry.worker_count]
                 for channel in range(FIRST_WORKER_CHANNEL + len(workers), FIRST_WORKER_CHANNEL + entry.worker_count):
                     position = self._position + self._context.random.random()
-                    workers.append(HubWorker(machine, channel, machine.flows[channel], position))
+                    workers.append(HubWorker(machine, channel, machine.flows[channel], position, self._is_standby))
                 for worker in workers:
                     flow = worker.flow if worker.flow.min_round_trip_s < math.inf else machine.flows[CALL_CHANNEL]
                     worker.round_trip_s = flow.min_round_trip_s
@@ -116,6 +124,28 @@ class WorkerSelector:
             and self._last_unanswered_s - self._first_unanswered_s >= _UNREACHABLE_TIMEOUT_S
             and now_s - self._last_unanswered_s < _FAILED_PROBE_INTERVAL_S
         )
+
+    def has_responsive_worker(self, now_s: float) -> bool:
+        """Return whether a worker has the tower's generation, and its machine has not fallen silent with the others."""
+        return bool(self.candidates) and self.candidates[0].is_ready and not self._are_workers_silent(now_s)
+
+    def are_only_workers_silent(self, since_s: float, now_s: float) -> bool:
+        """Return whether the workers are silent, although a control process still answers after `since_s`."""
+        answered_s = max([machine.answered_s for machine in self._workers], default=-math.inf)
+        return answered_s > max(since_s, now_s - _CONTROL_ANSWER_INTERVAL_S) and self._are_workers_silent(now_s)
+
+    def get_oldest_probe_s(self) -> float:
+        """Return when the machine that has waited longest for a probe had its last one."""
+        return min([max(map(_get_probed_s, workers)) for workers in self._workers.values()], default=math.inf)
+
+    def _are_workers_silent(self, now_s: float) -> bool:
+        """Return whether each machine has left a request unanswered, and no worker has answered any since."""
+        limit_s = now_s - _SILENCE_TIMEOUT_S
+        if not self._unanswered_count or self._first_unanswered_s > limit_s:
+            return False
+        overdue = [worker for worker in self.candidates if worker.is_overdue(1, now_s)]
+        silent = {worker.machine for worker in overdue if worker.unanswered[0][0] <= limit_s}
+        return all(worker.machine in silent for worker in self.candidates)
 
     def take_probe_targets(self, is_urgent: bool, now_s: float) -> list[HubWorker]:
         """Return at most one worker of each machine. A machine with a worker that gets no rows is probed more often."""

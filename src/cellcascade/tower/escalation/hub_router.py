@@ -1,0 +1,125 @@
+"""Chooses the hub that gets a tower's escalations (journal/standby-failover.md). This module performs no I/O.
+
+Rows go to the home hub, except in two cases:
+
+- Failover: the home hub cannot answer and the standby can. All rows go to the standby until the home hub is steady.
+- Overflow: the home hub sheds a row, and the standby admits it.
+
+A row belongs to one escalator at a time, and stays there once it is in flight, so a change of hub loses none.
+"""
+
+import math
+from collections.abc import Callable
+
+from cellcascade.link.datagram.link_scheduler import LinkScheduler
+from cellcascade.link.datagram.schedule import Schedule
+from cellcascade.model.serving.served_model import ServedModel
+from cellcascade.node.context import NodeContext
+from cellcascade.protocol.escalation import PROBE_INTERVAL_S
+from cellcascade.telemetry.escalations import EscalationAccount
+from cellcascade.tower.escalation.escalator import PLAN_INTERVAL_S, Escalator
+from cellcascade.tower.row import UncertainRow
+
+STEADY_TIME_S = 3.0
+"""Rows return to a home hub that has been able to answer for this long."""
+IDLE_STANDBY_PROBE_INTERVAL_S = 3.0
+
+
+class HubRouter:
+    """Has the interface of an Escalator, and one of them for each hub."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        scheduler: LinkScheduler,
+        account: EscalationAccount,
+        on_response: Callable[[], None],
+    ) -> None:
+        self._context = context
+        self._home = self._primary = Escalator(context, scheduler, account, on_response)
+        self._standby: Escalator | None = None
+        if scheduler.sibling:
+            self._standby = Escalator(context, scheduler.sibling, account, on_response, home=self._home)
+            self._home.delivery.offer_rows = self._take_overflow
+        self._failover_s = -math.inf
+        self._return_s = -math.inf
+        """When rows may return to the home hub. A hub that has not served yet has no failure to recover from."""
+        self._standby_fallback_count = 0
+
+    @property
+    def rows(self) -> list[UncertainRow]:
+        """The unsent rows. The caller appends to them."""
+        return self._primary.rows
+
+    @property
+    def schedule(self) -> Schedule:
+        return self._primary.schedule
+
+    def set_model(self, model: ServedModel) -> None:
+        self._home.set_model(model)
+        if self._standby:
+            self._standby.set_model(model)
+
+    def has_pending_rows(self) -> bool:
+        return self._home.has_pending_rows() or (self._standby is not None and self._standby.has_pending_rows())
+
+    def get_deadline_s(self) -> float:
+        standby = self._get_standby()
+        return min(self._home.get_deadline_s(), standby.get_deadline_s() if standby else math.inf)
+
+    def get_next_step_s(self, is_ticking: bool) -> float:
+        standby = self._get_standby()
+        return min(self._home.get_next_step_s(is_ticking), standby.get_next_step_s(is_ticking) if standby else math.inf)
+
+    def run_step(self, now_s: float, next_tick_s: float = math.inf) -> None:
+        if standby := self._get_standby():
+            self._select_primary(standby, now_s)
+            self._home.run_step(now_s, next_tick_s)
+            standby.run_step(now_s, next_tick_s)
+        else:
+            self._home.run_step(now_s, next_tick_s)
+
+    def _get_standby(self) -> Escalator | None:
+        """Return the standby's escalator while the tower has a standby, or has not finished with a former one."""
+        standby = self._standby
+        is_in_use = standby and (
+            standby.scheduler.machines or standby.selector.candidates or standby.has_pending_rows()
+        )
+        return standby if is_in_use or standby is self._primary else None
+
+    def _select_primary(self, standby: Escalator, now_s: float) -> None:
+        home, fallback_count = self._home, standby.delivery.fallback_count
+        has_missed, self._standby_fallback_count = fallback_count > self._standby_fallback_count, fallback_count
+        if not home.can_answer(now_s):
+            can_fail_over = standby.can_answer(now_s)
+            self._set_primary(standby, standby if can_fail_over else home, now_s)
+            standby.set_probe_interval(PROBE_INTERVAL_S if can_fail_over else PLAN_INTERVAL_S)
+            if self._return_s > -math.inf:
+                self._return_s = now_s + STEADY_TIME_S
+            standby.is_covering_stall = home.selector.are_only_workers_silent(self._failover_s, now_s)
+        elif self._primary is home or now_s >= self._return_s or has_missed or not standby.can_answer(now_s):
+            self._set_primary(standby, home, now_s)
+            standby.set_probe_interval(IDLE_STANDBY_PROBE_INTERVAL_S)
+            self._return_s, standby.is_covering_stall = now_s, False
+        else:
+            standby.is_covering_stall = False
+
+    def _set_primary(self, standby: Escalator, primary: Escalator, now_s: float) -> None:
+        if primary is (previous := self._primary):
+            return
+        primary.rows, previous.rows = primary.rows + previous.rows, []
+        self._primary, primary.is_primary, previous.is_primary = primary, True, False
+        self._failover_s = now_s
+        self._context.metrics["escalation_failovers_total"] += int(primary is standby)
+        self._context.log.emit_event("escalations_moved", hub="standby" if primary is standby else "home")
+
+    def _take_overflow(self, rows: list[UncertainRow], now_s: float) -> list[UncertainRow]:
+        """Queue those of `rows` that the standby may still answer in time, and return the others."""
+        standby = self._standby
+        if standby is None or not standby.can_answer(now_s):
+            return rows
+        arrival_s = now_s + standby.latency_s
+        for row in rows:
+            row.is_overflow = row.deadline_s > arrival_s
+        standby.rows += [row for row in rows if row.is_overflow]
+        return [row for row in rows if not row.is_overflow]

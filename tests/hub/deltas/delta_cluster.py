@@ -1,6 +1,7 @@
 """Production delta senders and hub machines on the virtual network, with a stub core and a stub generation view."""
 
 import asyncio
+import dataclasses
 import functools
 import inspect
 from types import SimpleNamespace
@@ -13,11 +14,13 @@ from cellcascade.config.fleet import CoreNode, Fleet, Hub, HubMachine, Tower
 from cellcascade.config.release import ReleaseSettings
 from cellcascade.delta.content import build_delta_content
 from cellcascade.delta.messages import OFFER_BATCH, REPORT_INVENTORY, SUBMIT_BATCH, InventoryStatus, Overlap
-from cellcascade.delta.records import Batch, Delta, DeltaId
+from cellcascade.delta.records import Batch, Delta, DeltaId, RefusalReason
 from cellcascade.delta.upload import UPLOAD_DELTA, DeltaHeader
+from cellcascade.generation.graph import GenerationGraph
 from cellcascade.hub.deltas.service import DeltaService
 from cellcascade.lab.simulation.loop import VirtualLoop
 from cellcascade.lab.simulation.network import VirtualNetwork
+from cellcascade.lab.simulation.signer import SimulatedSigner
 from cellcascade.link.upload import UploadChunk, UploadProgress
 from cellcascade.model.serving.mlp import create_mlp
 from cellcascade.model.spec import DecisionType, Head, LabelledRows
@@ -26,6 +29,8 @@ from cellcascade.tower.deltas.sender import DeltaSender
 
 PERIOD_S = 100
 MACHINE_IDS = ("a", "b", "c")
+UPLOAD_WITHOUT_ACKNOWLEDGEMENT = dataclasses.replace(UPLOAD_DELTA, response_type=UploadProgress[RefusalReason])
+"""The call as a tower of release 0.4.3 makes it."""
 SPEC = create_mlp((4, 4), (Head(DecisionType.HANDOFF, 2),), seed=0).spec
 
 
@@ -51,6 +56,7 @@ class StubView:
         self.rolled_back = set()
         self.imports = [1]
         self.jumps = ()
+        self.unlisted_jumps = ()
         self.missing_manifests = set()
         self.is_head_canary = False
 
@@ -92,13 +98,21 @@ class StubView:
     def get_manifest(self, number):
         if not 1 <= number <= self.head or number in self.missing_manifests:
             return None
-        return SimpleNamespace(number=number, lineage=max(other for other in self.imports if other <= number))
+        height = number - sum(
+            first - last - 1 for last, first in (*self.jumps, *self.unlisted_jumps) if first <= number
+        )
+        return SimpleNamespace(
+            number=number, lineage=max(other for other in self.imports if other <= number), height=height
+        )
 
-    def is_parent(self, number, child):
-        return number == child.number - 1
+    def build_graph(self):
+        numbers = (number for number in range(1, self.head + 1) if self._is_committed(number))
+        graph = GenerationGraph({item.number: item for item in map(self.get_manifest, numbers) if item}, {})
+        graph.is_rolled_back = self.rolled_back.__contains__
+        return graph
 
-    def is_rolled_back(self, number):
-        return number in self.rolled_back
+    def _is_committed(self, number):
+        return not any(last < number < first for last, first in (*self.jumps, *self.unlisted_jumps))
 
     async def fetch_tower_spec(self, number):
         return SPEC
@@ -151,7 +165,7 @@ class DeltaCluster:
 
     async def send_chunk(self, machine_id, chunk, tower_id=None):
         tower = self.nodes[tower_id or chunk.header.id.tower_id]
-        return await tower.call_method(machine_id, UPLOAD_DELTA, chunk, timeout_s=10)
+        return await tower.call_method(machine_id, UPLOAD_WITHOUT_ACKNOWLEDGEMENT, chunk, timeout_s=10)
 
     async def send_header(self, machine_id, chunk):
         return await self.send_chunk(machine_id, UploadChunk(chunk.header))
@@ -167,7 +181,7 @@ class DeltaCluster:
         return [event for event in self.events if event["event"] == name]
 
     async def _run_machine(self, node):
-        await DeltaService(node.context, node, node.router, self.views[node.context.node_id]).run()
+        await DeltaService(node.context, node, node.router, self.views[node.context.node_id], SimulatedSigner()).run()
 
     async def _run_tower(self, node):
         self.senders[node.context.node_id] = sender = DeltaSender(node.context, node, lambda: self.is_downloading)

@@ -4,6 +4,7 @@ from cellcascade.protocol.escalation import MAX_RATE_LIMIT, NO_GUEST_ROWS
 
 MAX_UTILIZATION = 0.85
 """Of the time that is available for rows. The remainder absorbs the bursts of home towers."""
+_MIN_OVERLOAD = 0.6
 _GAIN = 0.25
 _RELEASE_INTERVAL_COUNT = 20
 """The limit ends when it has restricted no guest for this many intervals. That exceeds the time between two probes."""
@@ -18,8 +19,10 @@ class GuestLimit:
         self._goodput = self._load = self._home_rate = 0.0
         self._unrestricted_count = 0
 
-    def close(self) -> None:
-        self.rows_per_s, self._unrestricted_count = NO_GUEST_ROWS, 0
+    def record_overload(self) -> None:
+        """Home towers have lost rows or have a rate limit. At a low load the cause is a stall, and not the guests."""
+        if self._load > _MIN_OVERLOAD:
+            self.rows_per_s, self._unrestricted_count = NO_GUEST_ROWS, 0
 
     def record_interval(self, goodput: float, load: float, home_rate: float, guest_rates: list[float]) -> None:
         """`load` is the share of the time available for rows that the worker has used. Rates are in rows per second."""

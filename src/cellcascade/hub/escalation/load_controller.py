@@ -95,7 +95,7 @@ class LoadController:
         load = max(utilization, _MIN_LOAD) / max(1 - self.fixed_cost_s / self.max_call_s, _MIN_ROW_TIME_SHARE)
         self._guest_limit.record_interval(totals.answered_row_count / elapsed_s, load, sum(home_rates), guest_rates)
         if self._rate_limit or self.is_overloaded:
-            self._guest_limit.close()
+            self._guest_limit.record_overload()
         for tower in towers:
             tower.rows_per_s += gain * (tower.row_count / elapsed_s - tower.rows_per_s)
             tower.row_count = 0

@@ -19,7 +19,7 @@ from cellcascade.model.serving.cost import HUB_CALL_S, ModelCost
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import Floats
 from cellcascade.protocol.client import FallbackReason
-from cellcascade.protocol.escalation import Advice, Response, decode_request, encode_payload
+from cellcascade.protocol.escalation import NO_GUEST_ROWS, Advice, Response, decode_request, encode_payload
 
 _IDLE_TOWER_TIMEOUT_S = 10.0
 _QUOTA_PERIOD_S = 0.01
@@ -87,7 +87,7 @@ class RequestServer:
                 self.responses.append((envelope, encode_payload(response)))
                 continue
             queued = tower.add_request(envelope, request, model)
-            if tower.is_guest and controller.advice.rate_limit:
+            if tower.is_guest and controller.guest_advice.rate_limit == NO_GUEST_ROWS:
                 self._refuse_request(queued, now_s)
                 answered.append(queued)
             elif queued.row_count or None in [computation.answer for computation in queued.computations]:

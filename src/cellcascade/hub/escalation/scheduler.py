@@ -81,15 +81,16 @@ class Scheduler:
     def _take_contended_call(
         self, now_s: float, max_call_s: float, has_idle_time: bool
     ) -> tuple[ModelCall, list[QueuedRequest]]:
-        """Guests wait, and may be refused, unless the rows of home towers and guests can all be answered in time."""
+        """Unless all rows can be answered in time, guests get only the remainder of a call with every home request."""
         all_requests = queue = sorted(self.queue, key=attrgetter("deadline_s"))
         costs = {model: self._get_safe_cost(model) for model in dict.fromkeys(map(attrgetter("model"), queue))}
         timely = self._filter_timely(queue, now_s)
-        home = [request for request in timely if not request.tower.is_guest]
-        is_shared = len(home) < len(timely) and any(request.row_count for request in home)
-        start_s = now_s + _GUEST_MARGIN_SHARE * max_call_s
-        if is_shared and self._predict_finish_s(timely, costs, start_s, max_call_s) == math.inf:
-            queue, timely = [request for request in queue if not request.tower.is_guest], home
+        guests = [request for request in timely if request.tower.is_guest]
+        if guests and any(request.row_count and not request.tower.is_guest for request in timely):
+            start_s = now_s + _GUEST_MARGIN_SHARE * max_call_s
+            if self._predict_finish_s(timely, costs, start_s, max_call_s) == math.inf:
+                timely = _exclude_requests(timely, guests)
+                queue = [request for request in queue if not request.tower.is_guest]
         selected, end_s = self._fill_call(timely, costs, now_s, max_call_s)
         finish_s = self._predict_finish_s(_exclude_requests(timely, selected), costs, end_s, max_call_s)
         quiet, busy = _split_by_rate(timely) if finish_s == math.inf else ([], [])
@@ -104,6 +105,9 @@ class Scheduler:
             groups = [[request for request in candidates if request.model is model] for model in costs]
             calls = [self._fill_call(group, costs, now_s, max_call_s) for group in groups]
             selected, end_s = max([*calls, (selected, end_s)], key=itemgetter(1))
+        if guests and queue is not all_requests and len(selected) == len(timely):
+            joined, _ = self._fill_call(selected + guests[::-1], costs, now_s, max_call_s)  # Late deadlines fill it.
+            selected, finish_s = (joined, math.inf) if joined[: len(selected)] == selected else (selected, finish_s)
         max_row_count = None
         if not selected:  # The worker would be idle, and a call corrects a cost that is overestimated.
             last = max(queue, key=lambda request: (request.row_count > 0, request.deadline_s))

@@ -21,15 +21,23 @@ _SECRET = bytes(32)
 
 
 class InMemoryLink:
-    """An EscalationLink without a budget, which has a session with each machine. A subclass carries its datagrams."""
+    """An EscalationLink without a budget, which has a session with each machine. A subclass carries datagrams."""
 
     def __init__(self, context: NodeContext, now_s: float) -> None:
         links, metrics = context.fleet.links, context.metrics
         self.scheduler = LinkScheduler(links, _RATE_BYTES_PER_S, self.send_datagram, metrics, now_s - 1)
-        for entry in context.fleet.get_hub(context.node_id).machines:
-            grant, address = KeyGrant(context.random.getrandbits(32), _SECRET), (entry.host, entry.port)
+        hubs = {self.scheduler: context.fleet.get_hub(context.node_id)}
+        if standby_hub := context.fleet.get_standby_hub(context.node_id):
+            standby = self.scheduler.create_standby(now_s - 1)
+            standby.budget, hubs[standby] = self.scheduler.budget, standby_hub
+        self._schedulers = {entry.id: scheduler for scheduler, hub in hubs.items() for entry in hub.machines}
+        for machine_id, scheduler in self._schedulers.items():
+            grant, address = (
+                KeyGrant(context.random.getrandbits(32), _SECRET),
+                context.fleet.get_address(None, machine_id),
+            )
             session = TowerSession(grant, None, address, 0.0, math.inf)  # type: ignore[arg-type]
-            machine = self.scheduler.machines[entry.id] = MachineState(entry.id, address, session)
+            machine = scheduler.machines[machine_id] = MachineState(machine_id, address, session)
             machine.flows[CALL_CHANNEL].min_round_trip_s = 0.0
 
     def send_datagram(self, machine: MachineState, datagram: bytes, address: tuple[str, int]) -> None:
@@ -58,7 +66,7 @@ class VirtualEscalationLink(InMemoryLink):
             with contextlib.suppress(CallError):
                 response = await self._node.call_method(machine.machine_id, ESCALATE, datagram)
                 now_s = self._node.network.loop.time()
-                self.scheduler.handle_datagram(response, now_s, now_s)
+                self._schedulers[machine.machine_id].handle_datagram(response, now_s, now_s)
 
         if is_caller_alive():
             self._node.process.spawn_task(exchange_datagram())

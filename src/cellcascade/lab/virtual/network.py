@@ -123,14 +123,14 @@ class VirtualEpoll(Descriptor):
 
 
 class MemoryMeter:
-    """Counts the wire bytes of each tower link, in the time bins of the history."""
+    """Counts the wire bytes of each tower link and access link, in the time bins of the history."""
 
     def __init__(self) -> None:
-        self._counters: dict[tuple[str, bool], int] = {}
+        self._counters: dict[tuple[tuple[str, ...], bool], int] = {}
         self._bins: defaultdict[int, list[int]] = defaultdict(list)
 
     def create_counter(self, link_names: tuple[str, ...], is_upward: bool) -> int:
-        return self._counters.setdefault((link_names[0], is_upward), len(self._counters))
+        return self._counters.setdefault((link_names, is_upward), len(self._counters))
 
     def add_bytes(self, counter: int, time_s: float, size_bytes: int) -> None:
         bins, index = self._bins[counter], int(time_s * _BINS_PER_S)
@@ -140,12 +140,15 @@ class MemoryMeter:
 
     def list_traffic(self) -> Iterator[tuple[str, NDArray[np.void]]]:
         """Yield the name and the TRAFFIC_DTYPE records of each link."""
-        for name in sorted({name for name, _ in self._counters}):
-            up, down = (self._bins[self._counters.get((name, is_upward), -1)] for is_upward in (True, False))
-            records = np.zeros(max(len(up), len(down)), TRAFFIC_DTYPE)
-            records["time_ns"] = np.arange(len(records)) * TRAFFIC_BIN_NS
-            records["up_bytes"][: len(up)], records["down_bytes"][: len(down)] = up, down
-            yield name, records
+        bin_count, by_name = max(map(len, self._bins.values()), default=0), dict[str, NDArray[np.void]]()
+        for (link_names, is_upward), counter in self._counters.items():
+            for name in link_names:
+                records, bins = by_name.setdefault(name, np.zeros(bin_count, TRAFFIC_DTYPE)), self._bins[counter]
+                records["time_ns"] = np.arange(bin_count) * TRAFFIC_BIN_NS
+                records["up_bytes" if is_upward else "down_bytes"][: len(bins)] += np.array(
+                    bins, TRAFFIC_DTYPE["up_bytes"]
+                )
+        yield from sorted(by_name.items())
 
 
 class VirtualNetwork:

@@ -212,7 +212,7 @@ class Escalator:
         """Without rows, only a padded probe measures the link's rate. The hub finds no whole row in the padding."""
         is_too_slow = self._refusal == FallbackReason.LINK_LATENCY
         padding_bytes = is_too_slow * min(model.row_codec.compact_row_bytes, self.scheduler.max_payload_bytes // 2)
-        for worker in self.selector.take_probe_targets(bool(self._refusal), now_s):
+        for worker in self.selector.take_probe_targets(bool(self._refusal), self.is_primary, now_s):
             self._sender.send_probe(worker, model.generation, padding_bytes, now_s)
 
     def _send_rows(self, now_s: float, next_step_s: float) -> None:

@@ -57,12 +57,14 @@ class HubWorker:
     def compute_stride(self, row_count: int) -> float:
         return row_count * 100 / (105 - self.advice.utilization_percent)
 
+    def refuses_guests(self) -> bool:
+        return self.is_standby and self.advice.rate_limit == NO_GUEST_ROWS
+
     def has_credit(self, relative_confidence: float, now_s: float) -> bool:
         """Return whether the rate limit admits a batch with `relative_confidence`, from 0 to 1."""
-        if not (rate_limit := self.advice.rate_limit):
+        if not self.advice.rate_limit:
             return True
-        is_closed = self.is_standby and rate_limit == NO_GUEST_ROWS
-        return not is_closed and self.credit_start_s <= now_s - _CREDIT_RESERVE_S * relative_confidence
+        return not self.refuses_guests() and self.credit_start_s <= now_s - _CREDIT_RESERVE_S * relative_confidence
 
 
 class WorkerSelector:
@@ -147,9 +149,10 @@ class WorkerSelector:
         silent = {worker.machine for worker in overdue if worker.unanswered[0][0] <= limit_s}
         return all(worker.machine in silent for worker in self.candidates)
 
-    def take_probe_targets(self, is_urgent: bool, now_s: float) -> list[HubWorker]:
+    def take_probe_targets(self, is_urgent: bool, is_primary: bool, now_s: float) -> list[HubWorker]:
         """Return at most one worker of each machine. A machine with a worker that gets no rows is probed more often."""
-        usable, targets = self.list_usable_workers(now_s), []
+        usable = [worker for worker in self.list_usable_workers(now_s) if not (is_primary and worker.refuses_guests())]
+        targets = []
         for workers in self._workers.values():
             unused = [worker for worker in workers if not worker.is_ready or worker not in usable]
             interval_s = _FAILED_PROBE_INTERVAL_S if unused else 0.9 * PROBE_INTERVAL_S

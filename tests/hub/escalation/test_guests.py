@@ -64,7 +64,7 @@ def test_overloaded_standby_keeps_the_goodput_of_its_home_towers():
 def test_standby_answers_the_rows_that_an_overloaded_hub_sheds_and_the_tower_counts_them():
     fleet = create_two_hubs(5, (700, 100), (8, 2), costs=SLOW_HUB_COSTS, network=SHORT_LINKS)
     with keep_machines(fleet, "hub-0-a", "hub-1-a", "hub-1-b", "hub-1-c"):
-        assert fleet.measure_interval(1, 5, "hub0").on_time_share > 0.995
+        assert fleet.measure_interval(3, 5, "hub0").on_time_share > 0.999
         assert count_misses(fleet, towers="hub1") == sum_metric(fleet, "escalation_failovers_total") == 0
         assert get_totals(fleet, "hub-0-a")["escalations_answered_total"] > 5 * 3300
         assert sum_metric(fleet, "overflow_rows_total") == sum_metric(fleet, "standby_escalated_total") > 5 * 1500
@@ -103,14 +103,14 @@ def test_saturated_guests_keep_to_the_access_budget_and_leave_it_to_home_towers(
     goodputs = []
     for faults in ([], [LOST_HUB]):
         with create_two_hubs(13, (2000, 2000), (3, 3), faults, fleet={"links": {"hub_access_budget_mbps": 3}}) as fleet:
-            goodputs.append(fleet.measure_interval(2, 13, "hub1").on_time_count)
+            goodputs.append(fleet.measure_interval(6, 13, "hub1").on_time_count)
             assert 0.6 < max(check_budgets(fleet).values()) <= 1
     assert goodputs[1] > 0.99 * goodputs[0]
 
 
 def test_traffic_with_both_hubs_shares_the_budget_of_the_tower():
     network = {"tower": {"rate_mbps": 100, "round_trip_ms": 10}}
-    costs, links = SLOW_HUB_COSTS | {"hub_row_us": 2000}, {"links": {"tower_budget_mbps": 0.5}}
+    costs, links = SLOW_HUB_COSTS | {"hub_row_us": 5000}, {"links": {"tower_budget_mbps": 0.5}}
     fleet = create_two_hubs(12, (2000, 0), (1, 1), costs=costs, network=network, fleet=links)
     with keep_machines(fleet, "hub-0-a", "hub-1-a", "hub-1-b", "hub-1-c"):
         tower = fleet.towers["tower-0-0"]

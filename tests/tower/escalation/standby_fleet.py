@@ -17,7 +17,7 @@ def create_two_hubs(duration_s, rows_per_s, tower_counts=(3, 1), faults=(), stan
         "model": {"low_confidence_share": 1.0},
         "load": {
             "decisions_per_s": 100,
-            
+            "busiest_share": 0.05,
             "burst_factor": 1,
             "rows_per_request": 2,
             "outcomes_per_s": 0,

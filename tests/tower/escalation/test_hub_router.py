@@ -63,7 +63,7 @@ def test_rows_return_at_once_if_the_standby_fails_before_the_home_hub_is_steady(
 
 
 def test_rows_fall_back_at_once_while_both_hubs_are_down_and_use_the_first_that_returns():
-    faults = [describe_fault("partition", "hub-0-*", 1, 9), describe_fault("partition", "hub-1-*", 1, 2.5)]
+    faults = [describe_fault("partition", "hub-0-*", 1, 9), describe_fault("partition", "hub-1-*", 1, 2)]
     with create_two_hubs(6, (100, 0), faults=faults) as fleet:
         interval = fleet.measure_interval(2, 3)
         assert interval.fallback_counts == {"hub_unreachable": interval.low_confidence_count}

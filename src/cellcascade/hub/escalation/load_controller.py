@@ -15,6 +15,8 @@ from cellcascade.hub.escalation.requests import TowerState
 from cellcascade.model.serving.cost import HUB_CALL_S
 from cellcascade.protocol.escalation import MAX_RATE_LIMIT, Advice
 
+CALL_SLACK_SHARE = 0.45
+"""A request can wait for one call of this share of its slack, and then have one of its own."""
 _INTERVAL_S = 0.1
 _SMOOTHING_TIME_S = 2.0
 """All towers weigh workers by the same utilization, so it must change more slowly than they react."""
@@ -114,7 +116,9 @@ class LoadController:
     def _update_call_times(self, min_slack_s: float, mean_slack_s: float) -> None:
         """The tower with the least slack limits the calls, unless they would then consist mostly of fixed cost."""
         efficient_call_s = min(3 * self.fixed_cost_s, mean_slack_s / 2)
-        self.max_call_s = min(max(0.45 * min_slack_s, efficient_call_s, 4 * _MIN_POLL_INTERVAL_S), HUB_CALL_S)
+        self.max_call_s = min(
+            max(CALL_SLACK_SHARE * min_slack_s, efficient_call_s, 4 * _MIN_POLL_INTERVAL_S), HUB_CALL_S
+        )
         spare_slack_s = min_slack_s - HUB_CALL_S if self.advice.send_interval_ms else 0.0
         poll_interval_s = max(_POLL_SLACK_SHARE * min_slack_s, 0.4 * spare_slack_s, _MIN_POLL_INTERVAL_S)
         self.poll_interval_s = min(poll_interval_s, HUB_CALL_S / 2)

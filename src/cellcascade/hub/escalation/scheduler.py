@@ -4,6 +4,7 @@ import math
 from operator import attrgetter, itemgetter
 from weakref import WeakKeyDictionary
 
+from cellcascade.hub.escalation.load_controller import CALL_SLACK_SHARE
 from cellcascade.hub.escalation.model_call import ModelCall
 from cellcascade.hub.escalation.requests import QueuedRequest
 from cellcascade.model.serving.cost import ModelCost
@@ -12,8 +13,6 @@ from cellcascade.model.serving.served_model import ServedModel
 _COST_GAIN, _DEVIATION_GAIN = 0.2, 0.02
 _MARGIN_DEVIATIONS = 2
 """A call is planned to meet its deadlines even if it overruns its prediction by this many mean deviations."""
-_GUEST_MARGIN_SHARE = 0.5
-"""Of the longest call. Guests leave this much time to the home towers' rows that have not arrived yet."""
 
 _Costs = dict[ServedModel, ModelCost]
 _get_tower_rate = attrgetter("tower.rows_per_s")
@@ -81,16 +80,18 @@ class Scheduler:
     def _take_contended_call(
         self, now_s: float, max_call_s: float, has_idle_time: bool
     ) -> tuple[ModelCall, list[QueuedRequest]]:
-        """Unless all rows can be answered in time, guests get only the remainder of a call with every home request."""
+        """While home towers have rows, guests get only the remainder of a call that has all of those."""
         all_requests = queue = sorted(self.queue, key=attrgetter("deadline_s"))
         costs = {model: self._get_safe_cost(model) for model in dict.fromkeys(map(attrgetter("model"), queue))}
         timely = self._filter_timely(queue, now_s)
-        guests = [request for request in timely if request.tower.is_guest]
-        if guests and any(request.row_count and not request.tower.is_guest for request in timely):
-            start_s = now_s + _GUEST_MARGIN_SHARE * max_call_s
-            if self._predict_finish_s(timely, costs, start_s, max_call_s) == math.inf:
-                timely = _exclude_requests(timely, guests)
-                queue = [request for request in queue if not request.tower.is_guest]
+        guests: list[QueuedRequest] = []
+        if any(request.row_count and not request.tower.is_guest for request in timely):
+            guests = [request for request in timely if request.tower.is_guest]
+        if guests:
+            if self._predict_finish_s(timely, costs, now_s, max_call_s) == math.inf:
+                guests.reverse()  # Some must be lost, and late deadlines allow a full call.
+            timely = _exclude_requests(timely, guests)
+            queue = [request for request in queue if not request.tower.is_guest]
         selected, end_s = self._fill_call(timely, costs, now_s, max_call_s)
         finish_s = self._predict_finish_s(_exclude_requests(timely, selected), costs, end_s, max_call_s)
         quiet, busy = _split_by_rate(timely) if finish_s == math.inf else ([], [])
@@ -105,8 +106,9 @@ class Scheduler:
             groups = [[request for request in candidates if request.model is model] for model in costs]
             calls = [self._fill_call(group, costs, now_s, max_call_s) for group in groups]
             selected, end_s = max([*calls, (selected, end_s)], key=itemgetter(1))
-        if guests and queue is not all_requests and len(selected) == len(timely):
-            joined, _ = self._fill_call(selected + guests[::-1], costs, now_s, max_call_s)  # Late deadlines fill it.
+        if guests and len(selected) == len(timely):
+            safe_call_s = CALL_SLACK_SHARE * min([request.tower.slack_s for request in selected])
+            joined, _ = self._fill_call(selected + guests, costs, now_s, min(max_call_s, safe_call_s))
             selected, finish_s = (joined, math.inf) if joined[: len(selected)] == selected else (selected, finish_s)
         max_row_count = None
         if not selected:  # The worker would be idle, and a call corrects a cost that is overestimated.

@@ -88,10 +88,8 @@ class CreditAllocator:
         if not self.plan.pool_rate:
             return int(self.plan.link_rates[tower_id]) if self.plan.is_guest(tower_id) else 0
         _, previous = self._demands.get(tower_id, (0.0, Demand(0, 0, False)))
-        if (
-            self.plan.is_guest(tower_id)
-            and demand.peak_escalation_bytes_per_s > 4 * previous.peak_escalation_bytes_per_s
-        ):
+        has_jumped = demand.peak_escalation_bytes_per_s > 4 * previous.peak_escalation_bytes_per_s
+        if is_failing_over := has_jumped and self.plan.is_guest(tower_id):
             self._allocated_s = -math.inf  # A guest that fails over cannot wait for its next report.
         self._demands[tower_id] = (now_s + CREDIT_LEASE_S, demand)
         if now_s < self._first_grant_s:
@@ -102,9 +100,14 @@ class CreditAllocator:
         free_rate = self.plan.pool_rate / self._machine_count - sum(self._committed_rates.values())
         target_rate = self._allocation.total_rates.get(tower_id, 0.0) / self._machine_count
         escalation_rate = self._allocation.escalation_rates.get(tower_id, 0.0) / self._machine_count
+        if is_failing_over:  # The other towers of its hub are about to ask too.
+            guest_rates = [self._committed_rates.get(key, 0) for key in self.plan.link_rates if self.plan.is_guest(key)]
+            free_rate = min(free_rate, (free_rate + sum(guest_rates)) / len(guest_rates))
         available_rate = committed_rate + free_rate
         # Without this limit, towers that sync once per lease would renew the whole pool and starve escalations.
         priority_limit = max(escalation_rate, available_rate - self._compute_escalation_deficit(tower_id))
+        if self.plan.is_guest(tower_id):
+            available_rate -= self._compute_escalation_deficit(tower_id, includes_guests=False)
         rate = max(0, int(min(target_rate, available_rate, priority_limit)))
         leases = self._leases.setdefault(tower_id, deque())
         if len(leases) >= MAX_LEASES_PER_TOWER:
@@ -113,12 +116,12 @@ class CreditAllocator:
         self._committed_rates[tower_id] = max(committed_rate, rate)
         return rate
 
-    def _compute_escalation_deficit(self, excluded_id: str) -> float:
+    def _compute_escalation_deficit(self, excluded_id: str, includes_guests: bool = True) -> float:
         """Return the rate that towers other than `excluded_id` need for escalations and do not hold yet."""
         return sum(
             max(0.0, rate / self._machine_count - self._committed_rates.get(tower_id, 0))
             for tower_id, rate in self._allocation.escalation_rates.items()
-            if tower_id != excluded_id
+            if tower_id != excluded_id and (includes_guests or not self.plan.is_guest(tower_id))
         )
 
     def _update_allocation(self, now_s: float) -> None:

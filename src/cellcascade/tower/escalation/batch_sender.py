@@ -278,6 +278,7 @@ class BatchSender:
                 if batch.expiry_s == math.inf:
                     self.batches.remove(batch)
                 elif batch.refusal or worker is batch.workers[0]:
+                    self._selector.refusal_count += response.reason == FallbackReason.HUB_OVERLOADED
                     batch.refusal = batch.refusal or _REFUSALS.get(response.reason, FallbackReason.HUB_ERROR)
                     batch.overdue_s = now_s
         if is_changed:

@@ -58,6 +58,8 @@ class Escalator:
         """Whether the rows come here only because the home hub's workers have stalled. They count as overflow."""
         self.latency_s = math.inf
         """Of one row on an idle link."""
+        self.offer_due_rows: Callable[[list[UncertainRow], float], list[UncertainRow]] = lambda rows, now_s: rows
+        """Sees the rows that are about to be sent, and returns those that it does not pass to another hub."""
         self._home = home
         self._probe_interval_s = PROBE_INTERVAL_S
         self.schedule = Schedule()
@@ -220,6 +222,7 @@ class Escalator:
         link, schedule, row = self.scheduler.model, self.schedule, self.rows[0]
         delay_s = now_s - self.rows[-1].read_s + max(row.read_s - row.issued_s - schedule.tick_s, 0.0)
         self._tower_delay.add_sample(min(delay_s, MAX_TICK_S) if row.read_s > self._link_ready_s else 0.0)
+        self.rows = self.offer_due_rows(self.rows, now_s)
         while self.rows:
             if now_s < self._shedding_end_s:
                 ready_s = max(link.uplink_idle_s - schedule.tick_s / 2, link.get_drain_end_s(now_s))

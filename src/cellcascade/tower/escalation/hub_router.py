@@ -3,7 +3,7 @@
 Rows go to the home hub, except in two cases:
 
 - Failover: the home hub cannot answer and the standby can. All rows go to the standby until the home hub is steady.
-- Overflow: the home hub sheds a row, and the standby admits it.
+- Overflow: the home hub sheds a row or is about to, and the standby admits it.
 
 A row belongs to one escalator at a time, and stays there once it is in flight, so a change of hub loses none.
 """
@@ -23,6 +23,8 @@ from cellcascade.tower.row import UncertainRow
 STEADY_TIME_S = 3.0
 """Rows return to a home hub that has been able to answer for this long."""
 IDLE_STANDBY_PROBE_INTERVAL_S = 3.0
+_OVERFLOW_STEP, _OVERFLOW_DECAY_PER_S = 0.08, 0.02
+"""Each refusal moves this share of the home hub's rows to the standby, and they come back at this share per second."""
 
 
 class HubRouter:
@@ -40,11 +42,12 @@ class HubRouter:
         self._standby: Escalator | None = None
         if scheduler.sibling:
             self._standby = Escalator(context, scheduler.sibling, account, on_response, home=self._home)
-            self._home.delivery.offer_rows = self._take_overflow
+            self._home.delivery.offer_rows, self._home.offer_due_rows = self._take_overflow, self._take_excess
         self._failover_s = -math.inf
         self._return_s = -math.inf
         """When rows may return to the home hub. A hub that has not served yet has no failure to recover from."""
         self._standby_fallback_count = 0
+        self._overflow_share = self._overflow_credit = self._overflow_updated_s = 0.0
 
     @property
     def rows(self) -> list[UncertainRow]:
@@ -91,10 +94,11 @@ class HubRouter:
         home, fallback_count = self._home, standby.delivery.fallback_count
         has_missed, self._standby_fallback_count = fallback_count > self._standby_fallback_count, fallback_count
         if not home.can_answer(now_s):
-            can_fail_over = standby.can_answer(now_s)
+            has_served = self._return_s > -math.inf  # At the start, either hub may be the first to answer a probe.
+            can_fail_over = standby.can_answer(now_s) and (has_served or bool(home.rows) or self._primary is standby)
             self._set_primary(standby, standby if can_fail_over else home, now_s)
             standby.set_probe_interval(PROBE_INTERVAL_S if can_fail_over else PLAN_INTERVAL_S)
-            if self._return_s > -math.inf:
+            if has_served:
                 self._return_s = now_s + STEADY_TIME_S
             standby.is_covering_stall = home.selector.are_only_workers_silent(self._failover_s, now_s)
         elif self._primary is home or now_s >= self._return_s or has_missed or not standby.can_answer(now_s):
@@ -112,6 +116,28 @@ class HubRouter:
         self._failover_s = now_s
         self._context.metrics["escalation_failovers_total"] += int(primary is standby)
         self._context.log.emit_event("escalations_moved", hub="standby" if primary is standby else "home")
+
+    def _take_excess(self, rows: list[UncertainRow], now_s: float) -> list[UncertainRow]:
+        """Keep the home hub just below the load at which it refuses rows, because most refusals come too late.
+
+        Its rate limit alone keeps its queue full. Without room at the standby, that gives the most answers.
+        """
+        home, standby = self._home, self._standby
+        if standby is None or not (self._overflow_share or home.selector.refusal_count):
+            return rows
+        elapsed_s, self._overflow_updated_s = now_s - self._overflow_updated_s, now_s
+        has_refusal, home.selector.refusal_count = home.selector.refusal_count > 0, 0
+        is_home_busy = not any(worker.advice.accepts_backups for worker in home.selector.candidates)
+        if not is_home_busy or any(worker.advice.rate_limit for worker in standby.selector.candidates):
+            self._overflow_share = 0.0
+            return rows
+        share = max(self._overflow_share - _OVERFLOW_DECAY_PER_S * elapsed_s, 0.0)
+        self._overflow_share = share + _OVERFLOW_STEP * (1 - share) if has_refusal else share
+        self._overflow_credit += self._overflow_share * len(rows)
+        if self._overflow_credit < len(rows):  # Whole batches need no further datagrams.
+            return rows
+        self._overflow_credit -= len(rows)
+        return self._take_overflow(rows, now_s)
 
     def _take_overflow(self, rows: list[UncertainRow], now_s: float) -> list[UncertainRow]:
         """Queue those of `rows` that the standby may still answer in time, and return the others."""

@@ -71,6 +71,8 @@ class WorkerSelector:
     """A worker gets rows only while it is ready, about as fast as the others, and has no overdue request."""
 
     def __init__(self, context: NodeContext, scheduler: LinkScheduler, is_standby: bool = False) -> None:
+        self.refusal_count = 0
+        """The batches that a busy worker has refused. The caller resets it."""
         self._is_standby = is_standby
         self.candidates: list[HubWorker] = []
         """The workers that get rows unless they are overdue or slow. Empty while the tower has no session."""

@@ -86,7 +86,7 @@ class Delivery:
             else:
                 failed_rows.append(row)
         if rows:
-            deliver_decisions(rows, _ESCALATED, 0, _REDUCED_PRECISION * batch.is_compact)
+            deliver_decisions(rows, _ESCALATED, 0, _REDUCED_PRECISION * batch.is_compact, self._metrics)
             self._metrics["escalated_total"] += len(rows)
             if self._is_standby:
                 self._metrics["standby_escalated_total"] += len(rows)
@@ -124,7 +124,7 @@ class Delivery:
 
     def _send_fallbacks(self, rows: list[UncertainRow], reason: FallbackReason) -> None:
         self.fallback_count += len(rows)
-        deliver_decisions(rows, Source.LOCAL_FALLBACK, reason, 0)
+        deliver_decisions(rows, Source.LOCAL_FALLBACK, reason, 0, self._metrics)
         self._metrics[f"fallbacks_total:{reason.name.lower()}"] += len(rows)
 
 

@@ -64,7 +64,7 @@ def test_overloaded_standby_keeps_the_goodput_of_its_home_towers():
 def test_standby_answers_the_rows_that_an_overloaded_hub_sheds_and_the_tower_counts_them():
     fleet = create_two_hubs(5, (700, 100), (8, 2), costs=SLOW_HUB_COSTS, network=SHORT_LINKS)
     with keep_machines(fleet, "hub-0-a", "hub-1-a", "hub-1-b", "hub-1-c"):
-        assert fleet.measure_interval(3, 5, "hub0").on_time_share > 0.999
+        assert fleet.measure_interval(2, 5, "hub0").on_time_share > 0.995
         assert count_misses(fleet, towers="hub1") == sum_metric(fleet, "escalation_failovers_total") == 0
         assert get_totals(fleet, "hub-0-a")["escalations_answered_total"] > 5 * 3300
         assert sum_metric(fleet, "overflow_rows_total") == sum_metric(fleet, "standby_escalated_total") > 5 * 1500

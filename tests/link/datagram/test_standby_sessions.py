@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+import time
 
 from cellcascade.config.fleet import Tower
 from cellcascade.link.datagram import key_exchange
@@ -11,19 +12,23 @@ from tests.link.network import BULK_ECHO, ECHO, EchoRequest
 from tests.waiting import wait_until
 
 
+def is_reachable(scheduler):
+    return scheduler.is_hub_reachable(time.monotonic())
+
+
 async def test_tower_calls_its_standby_while_calls_to_its_dead_hub_wait(network):
     await network.start_hub_machine("a0")
     standby = await network.start_hub_machine("b0")
     tower = await network.start_tower()
-    await wait_until(lambda: tower.is_hub_reachable("a") and tower.is_hub_reachable("b"))
+    await wait_until(lambda: is_reachable(tower.scheduler) and is_reachable(tower.scheduler.sibling))
     assert [session.is_guest for session in standby.list_sessions()] == [True]
     await network.stop_node("a0")
     calls = [asyncio.create_task(tower.call_method("a0", ECHO, EchoRequest(), 600)) for _ in range(SLOT_COUNT)]
-    await wait_until(lambda: not tower.is_hub_reachable("a"))
+    await wait_until(lambda: not is_reachable(tower.scheduler))
     response = await tower.call_method("b0", BULK_ECHO, EchoRequest(b"x", 200_000), 20)
     assert (response.caller_id, len(response.data)) == ("t0", 200_000)
     assert (await tower.call_method("b0", ECHO, EchoRequest(b"y"), 20)).data == b"y"
-    assert tower.is_hub_reachable("b") and not tower.is_hub_reachable("unknown")
+    assert is_reachable(tower.scheduler.sibling)
     assert all(call.cancel() for call in calls)
 
 
@@ -34,7 +39,7 @@ async def test_unanswered_key_exchanges_with_the_home_hub_do_not_delay_the_stand
     tower = await network.start_tower()
     await asyncio.sleep(0.5)
     await network.start_hub_machine("b0")
-    await wait_until(lambda: tower.is_hub_reachable("b"))
+    await wait_until(lambda: is_reachable(tower.scheduler.sibling))
     assert [event for event in network.events if "key exchange with a" in str(event)] == []
 
 

@@ -1,8 +1,11 @@
 """Failover to the standby hub and back, with production towers and hubs in virtual time."""
 
+import math
+
 import pytest
 
 from cellcascade.protocol.client import FallbackReason
+from cellcascade.protocol.escalation import NO_GUEST_ROWS, Advice
 from tests.tower.escalation.standby_fleet import count_misses, create_two_hubs, describe_fault, sum_metric
 
 OUTAGES = {
@@ -62,12 +65,22 @@ def test_rows_return_at_once_if_the_standby_fails_before_the_home_hub_is_steady(
         assert count_misses(fleet, 4) == 0
 
 
-def test_rows_fall_back_at_once_while_both_hubs_are_down_and_use_the_first_that_returns():
-    faults = [describe_fault("partition", "hub-0-*", 1, 9), describe_fault("partition", "hub-1-*", 1, 2)]
-    with create_two_hubs(6, (100, 0), faults=faults) as fleet:
+def test_brief_outage_of_the_home_hub_ends_as_soon_as_without_a_standby_that_refuses_guests():
+    with create_two_hubs(4, (100, 0), faults=[describe_fault("partition", "hub-0-*", 2, 0.25)]) as fleet:
+        for machine_id in ("hub-1-a", "hub-1-b", "hub-1-c"):
+            controller = fleet.machines[machine_id].workers[0].server.controller
+            controller.guest_advice, controller.totals.start_s = Advice(rate_limit=NO_GUEST_ROWS), math.inf
+        assert count_misses(fleet) < 0.4 * 300
+        assert sum_metric(fleet, "escalation_failovers_total") == 3
+
+
+@pytest.mark.parametrize("outage_s", [2, 45])
+def test_rows_fall_back_at_once_while_both_hubs_are_down_and_use_the_first_that_returns(outage_s):
+    faults = [describe_fault("partition", "hub-0-*", 1, 99), describe_fault("partition", "hub-1-*", 1, outage_s)]
+    with create_two_hubs(outage_s + 4, (200, 0), (1, 1), faults) as fleet:
         interval = fleet.measure_interval(2, 3)
         assert interval.fallback_counts == {"hub_unreachable": interval.low_confidence_count}
-        assert count_misses(fleet, 4) == 0
+        assert count_misses(fleet, outage_s + 2) == 0
 
 
 @pytest.mark.parametrize(("home_generations", "standby_generations"), [([1], [1, 2]), ([1], [1])])

@@ -57,7 +57,6 @@ class TowerLink(Transport):
             context.metrics,
             time.monotonic(),
         )
-        self._context = context
         self._home = _HubConnection(context, credentials, self.scheduler, self._sockets, self._send_frames)
         standby = self.scheduler.create_standby(time.monotonic())
         self._standby = _HubConnection(context, credentials, standby, self._sockets, self._send_frames, self._home)
@@ -79,15 +78,6 @@ class TowerLink(Transport):
     def list_live_machines(self) -> tuple[str, ...]:
         return tuple(machine.machine_id for hub in self._hubs for machine in hub.scheduler.list_live_machines())
 
-    def is_hub_reachable(self, hub_id: str) -> bool:
-        """Return whether `hub_id` is the home or the standby hub, and one of its machines answers calls."""
-        entry = self._context.fleet.hubs_by_id.get(hub_id)
-        hub = self._find_hub(entry.machines[0].id) if entry else None
-        return hub is not None and hub.scheduler.is_hub_reachable(time.monotonic())
-
-    def _find_hub(self, machine_id: str) -> _HubConnection | None:
-        return next((hub for hub in self._hubs if hub.sessions.get_machine(machine_id)), None)
-
     def get_session(self, machine_id: str) -> TowerSession | None:
         """For load generators that seal requests in advance. Datagrams sealed this way bypass the budget."""
         return self.scheduler.machines[machine_id].session
@@ -96,7 +86,8 @@ class TowerLink(Transport):
         message = encode_message(name, body)
         if len(message) > MAX_MESSAGE_BYTES:
             raise RejectedError(f"the {name} request has {len(message)} bytes; the limit is {MAX_MESSAGE_BYTES}")
-        if (hub := self._find_hub(peer_id)) is None:
+        hub = next((hub for hub in self._hubs if hub.sessions.get_machine(peer_id)), None)
+        if hub is None:
             raise UnreachableError(f"{peer_id} is not a machine of this tower's hub or of its standby")
         scheduler, calls, machine = hub.scheduler, hub.calls, hub.scheduler.machines[peer_id]
         is_sync = priority is Priority.SYNC

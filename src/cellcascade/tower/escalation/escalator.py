@@ -28,9 +28,10 @@ from cellcascade.tower.escalation.link_utilization import (
 from cellcascade.tower.escalation.worker_selector import HubWorker, WorkerSelector
 from cellcascade.tower.row import ROW_LIFETIME_S, UncertainRow
 
-PLAN_INTERVAL_S, _URGENT_PLAN_INTERVAL_S = 0.15, 0.03
+PLAN_INTERVAL_S, URGENT_PLAN_INTERVAL_S = 0.15, 0.03
 _IDLE_TIMEOUT_S = 30.0
 """A tower that has escalated nothing for this long probes only at this interval."""
+_IDLE_STANDBY_PROBE_INTERVAL_S = 3.0
 _SHEDDING_MEMORY_S = 0.25
 _HEADER_SHARE = 0.24
 """The share of a busy link's budget that datagram headers may take."""
@@ -61,7 +62,7 @@ class Escalator:
         self.offer_due_rows: Callable[[list[UncertainRow], float], list[UncertainRow]] = lambda rows, now_s: rows
         """Sees the rows that are about to be sent, and returns those that it does not pass to another hub."""
         self._home = home
-        self._probe_interval_s = PROBE_INTERVAL_S
+        self._is_probe_requested = False
         self.schedule = Schedule()
         self.rows: list[UncertainRow] = []
         """The unsent rows. The caller appends to them."""
@@ -79,7 +80,7 @@ class Escalator:
         self._tower_delay = DelayEstimator(1 / 64, 0.0, 0.0)
         """From the end of a row's planned wait until its first transmission."""
         self._round_trip_s = self._active_s = math.inf
-        self._idle_plan_due_s = self._plan_due_s = self._shedding_end_s = -math.inf
+        self._planned_s = self._idle_plan_due_s = self._plan_due_s = self._shedding_end_s = -math.inf
         self._interval_end_s = self._link_ready_s = -math.inf
 
     def set_model(self, model: ServedModel) -> None:
@@ -91,11 +92,9 @@ class Escalator:
         """Return whether the hub is near enough, has the tower's generation and responds."""
         return self.schedule.slack_s > 0 and self.selector.has_responsive_worker(now_s)
 
-    def set_probe_interval(self, interval_s: float) -> None:
-        """Set the time between probes while the tower escalates, but not to this hub."""
-        if interval_s < self._probe_interval_s:
-            self._idle_plan_due_s = -math.inf
-        self._probe_interval_s = interval_s
+    def request_probe(self, interval_s: float) -> None:
+        """Send a probe at most `interval_s` after the last plan, because rows wait for this hub to recover."""
+        self._idle_plan_due_s, self._is_probe_requested = min(self._idle_plan_due_s, self._planned_s + interval_s), True
 
     def has_pending_rows(self) -> bool:
         return bool(self.rows or self._sender.batches)
@@ -174,7 +173,7 @@ class Escalator:
             is_reachable = workers and not selector.is_hub_unreachable(now_s)
             self._refusal = FallbackReason.NONE if is_reachable else FallbackReason.HUB_UNREACHABLE
         is_urgent = self._refusal == FallbackReason.HUB_UNREACHABLE
-        self._plan_due_s = now_s + (_URGENT_PLAN_INTERVAL_S if is_urgent else PLAN_INTERVAL_S)
+        self._plan_due_s = now_s + (URGENT_PLAN_INTERVAL_S if is_urgent else PLAN_INTERVAL_S)
         self._active_s = now_s if self.rows else min(self._active_s, now_s)
         answered_s = max([machine.answered_s for machine in scheduler.machines.values()], default=-math.inf)
         self.delivery.has_high_jitter = scheduler.model.jitter_bound_s > max(path.slack_s / 2, MAX_TICK_S)
@@ -200,7 +199,7 @@ class Escalator:
 
     def _schedule_idle_plan(self, now_s: float) -> None:
         """A failover follows the probes of the home hub, so a plan that sends none must not postpone the next ones."""
-        sibling = self.scheduler.sibling
+        self._planned_s, self._is_probe_requested, sibling = now_s, False, self.scheduler.sibling
         if sibling and sibling.is_escalating(now_s):
             self._active_s = now_s
         if now_s > self._active_s + _IDLE_TIMEOUT_S and self.is_primary == (self._home is None):
@@ -208,13 +207,15 @@ class Escalator:
         elif sibling and sibling.machines and not self._home:
             self._idle_plan_due_s = min(now_s, self.selector.get_oldest_probe_s()) + PROBE_INTERVAL_S
         else:
-            self._idle_plan_due_s = now_s + self._probe_interval_s
+            is_spare = not self.is_primary and self.can_answer(now_s)
+            self._idle_plan_due_s = now_s + (_IDLE_STANDBY_PROBE_INTERVAL_S if is_spare else PROBE_INTERVAL_S)
 
     def _send_probes(self, model: ServedModel, now_s: float) -> None:
         """Without rows, only a padded probe measures the link's rate. The hub finds no whole row in the padding."""
         is_too_slow = self._refusal == FallbackReason.LINK_LATENCY
         padding_bytes = is_too_slow * min(model.row_codec.compact_row_bytes, self.scheduler.max_payload_bytes // 2)
-        for worker in self.selector.take_probe_targets(bool(self._refusal), self.is_primary, now_s):
+        is_urgent = bool(self._refusal) or self._is_probe_requested
+        for worker in self.selector.take_probe_targets(is_urgent, self.is_primary, now_s):
             self._sender.send_probe(worker, model.generation, padding_bytes, now_s)
 
     def _send_rows(self, now_s: float, next_step_s: float) -> None:

@@ -15,15 +15,13 @@ from cellcascade.link.datagram.link_scheduler import LinkScheduler
 from cellcascade.link.datagram.schedule import Schedule
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.node.context import NodeContext
-from cellcascade.protocol.escalation import PROBE_INTERVAL_S
 from cellcascade.telemetry.escalations import EscalationAccount
-from cellcascade.tower.escalation.escalator import PLAN_INTERVAL_S, Escalator
+from cellcascade.tower.escalation.escalator import PLAN_INTERVAL_S, URGENT_PLAN_INTERVAL_S, Escalator
 from cellcascade.tower.row import UncertainRow
 
 STEADY_TIME_S = 3.0
 """Rows return to a home hub that has been able to answer for this long."""
-IDLE_STANDBY_PROBE_INTERVAL_S = 3.0
-_OVERFLOW_STEP, _OVERFLOW_DECAY_PER_S = 0.08, 0.02
+_OVERFLOW_STEP, _OVERFLOW_DECAY_PER_S = 0.08, 0.005
 """Each refusal moves this share of the home hub's rows to the standby, and they come back at this share per second."""
 
 
@@ -84,11 +82,10 @@ class HubRouter:
 
     def _get_standby(self) -> Escalator | None:
         """Return the standby's escalator while the tower has a standby, or has not finished with a former one."""
-        standby = self._standby
-        is_in_use = standby and (
-            standby.scheduler.machines or standby.selector.candidates or standby.has_pending_rows()
-        )
-        return standby if is_in_use or standby is self._primary else None
+        if (standby := self._standby) is None:
+            return None
+        has_workers = standby.scheduler.machines or standby.selector.candidates
+        return standby if has_workers or standby.is_primary or standby.has_pending_rows() else None
 
     def _select_primary(self, standby: Escalator, now_s: float) -> None:
         home, fallback_count = self._home, standby.delivery.fallback_count
@@ -97,13 +94,15 @@ class HubRouter:
             has_served = self._return_s > -math.inf  # At the start, either hub may be the first to answer a probe.
             can_fail_over = standby.can_answer(now_s) and (has_served or bool(home.rows) or self._primary is standby)
             self._set_primary(standby, standby if can_fail_over else home, now_s)
-            standby.set_probe_interval(PROBE_INTERVAL_S if can_fail_over else PLAN_INTERVAL_S)
+            if not standby.can_answer(now_s):
+                standby.request_probe(PLAN_INTERVAL_S)
+            elif has_missed:
+                home.request_probe(URGENT_PLAN_INTERVAL_S)
             if has_served:
                 self._return_s = now_s + STEADY_TIME_S
             standby.is_covering_stall = home.selector.are_only_workers_silent(self._failover_s, now_s)
         elif self._primary is home or now_s >= self._return_s or has_missed or not standby.can_answer(now_s):
             self._set_primary(standby, home, now_s)
-            standby.set_probe_interval(IDLE_STANDBY_PROBE_INTERVAL_S)
             self._return_s, standby.is_covering_stall = now_s, False
         else:
             standby.is_covering_stall = False
@@ -114,6 +113,7 @@ class HubRouter:
         primary.rows, previous.rows = primary.rows + previous.rows, []
         self._primary, primary.is_primary, previous.is_primary = primary, True, False
         self._failover_s = now_s
+        standby.request_probe(0.0)  # Its plan also sets the metrics, and the home hub's follows with the next row.
         self._context.metrics["escalation_failovers_total"] += int(primary is standby)
         self._context.log.emit_event("escalations_moved", hub="standby" if primary is standby else "home")
 

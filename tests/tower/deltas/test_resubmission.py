@@ -10,6 +10,7 @@ from cellcascade.config.deltas import DeltaSettings
 from cellcascade.delta.records import parse_delta_id
 from cellcascade.delta.upload import RESUBMIT_DELTA, Acknowledgement, DeltaHeader
 from cellcascade.lab.simulation.daemons import run_simulated_hub
+from cellcascade.lab.simulation.signer import SimulatedSigner
 from cellcascade.link.rpc import RejectedError
 from cellcascade.link.upload import UploadChunk
 from cellcascade.storage.blob_ref import compute_blob_ref
@@ -151,6 +152,30 @@ async def test_hub_that_is_rebuilt_after_the_retention_period_waits_for_the_delt
     rebuild_hub(core)
     await advance_head(core, 2)
     core.nodes["t0"].restart()
+    await wait_for_release(core)
+    assert count_folds(core, delta_id) == 1
+
+
+@pytest.mark.parametrize("is_tower_stopped", [False, True])
+@run_on_two_hubs
+async def test_acknowledgement_is_renewed_during_a_rotation_of_keys(core, monkeypatch, is_tower_stopped):
+    await core.client.set_paused(True)
+    delta_id = await seal_delta(core, "t0")
+    if is_tower_stopped:
+        core.nodes["t0"].power_off()
+
+    sign_message = SimulatedSigner.sign_message  # From here on, no machine accepts an earlier signature.
+    monkeypatch.setattr(SimulatedSigner, "sign_message", lambda self, message: sign_message(self, b"new" + message))
+    set_fleet(core, retired_authorities=frozenset(["old"]))
+    if is_tower_stopped:
+        core.nodes["t0"].restart()
+    await asyncio.sleep(2)
+
+    destroy_hub(core)
+    core.nodes["t0"].restart()
+    rebuild_hub(core)
+    await wait_until(lambda: core.list_events("delta_readmitted"))
+    await core.client.set_paused(False)
     await wait_for_release(core)
     assert count_folds(core, delta_id) == 1
 

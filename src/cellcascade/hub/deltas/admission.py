@@ -181,7 +181,6 @@ class DeltaAdmission:
         with self._serialize_calls(peer, header):
             upload = self._uploads.get(peer.node_id)
             if upload is None or (upload.header.id, upload.header.payload) != (header.id, header.payload):
-                await self._verify_acknowledgement(header)
                 head = await self._replica.refresh_delta(header)
                 if self._is_below_own_horizon(header):
                     return DeltaProgress()
@@ -202,10 +201,11 @@ class DeltaAdmission:
             self._context.metrics[f"deltas_refused_total:{reason}"] += 1
             return DeltaProgress(result=reason)
         self._context.log.emit_event("delta_saved", delta_id=str(header.id))
-        self._context.metrics["deltas_saved_total"] += 1
+        if upload or not header.acknowledgement:
+            self._context.metrics["deltas_saved_total"] += 1
         if verdict.state is DeltaState.FOLDED:
             return DeltaProgress()
-        return DeltaProgress(acknowledgement=header.acknowledgement or await self._sign_acknowledgement(header))
+        return DeltaProgress(acknowledgement=await self._sign_acknowledgement(header))
 
     async def _sign_acknowledgement(self, header: DeltaHeader) -> Acknowledgement:
         """Sign only what the stored verdict confirms. The other fields of a repeated `header` are not validated."""
@@ -216,11 +216,6 @@ class DeltaAdmission:
         hub_id = entry.origin.hub_id if entry.origin else self._get_hub_id()
         signature = await asyncio.to_thread(self._signer.sign_message, header.encode_statement(hub_id, lineage))
         return Acknowledgement(hub_id, lineage, signature)
-
-    async def _verify_acknowledgement(self, header: DeltaHeader) -> None:
-        if acknowledgement := header.acknowledgement:
-            statement = header.encode_statement(acknowledgement.hub_id, acknowledgement.lineage)
-            await asyncio.to_thread(self._signer.verify_message, statement, acknowledgement.signature, Role.HUB)
 
     def _get_hub_id(self) -> str:
         return self._context.fleet.get_hub(self._context.node_id).id
@@ -285,7 +280,7 @@ class DeltaAdmission:
         if self._store.verdicts.get_entry(header.id).state is not DeltaState.UNKNOWN:
             return self._start_upload(header) if self._store.get_missing_payload(header.id) else None
         if header.acknowledgement:
-            return await self._readmit_delta(header, header.acknowledgement.lineage)
+            return await self._readmit_delta(header, header.acknowledgement)
         fleet = self._context.fleet
         reason = find_refusal_reason(header.base_generation, head, self._view, fleet.release.generation_period_s)
         if reason or header.payload.size_bytes > fleet.deltas.max_delta_bytes:
@@ -310,8 +305,10 @@ class DeltaAdmission:
         upload.spec = await self._view.fetch_tower_spec(manifest.number)
         return upload
 
-    async def _readmit_delta(self, header: DeltaHeader, lineage: int) -> Upload:
+    async def _readmit_delta(self, header: DeltaHeader, acknowledgement: Acknowledgement) -> Upload:
         """Take an acknowledged delta that this hub lacks. Only its first admission judges it."""
+        statement = header.encode_statement(acknowledgement.hub_id, lineage := acknowledgement.lineage)
+        await asyncio.to_thread(self._signer.verify_message, statement, acknowledgement.signature, Role.HUB)
         numbers = [number for number, other in self._view.stored.get_lineages().items() if other == lineage]
         if not numbers or not self._view.is_caught_up():
             self._awaited_lineages[header.id.tower_id] = lineage

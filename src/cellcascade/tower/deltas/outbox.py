@@ -68,11 +68,11 @@ class Outbox:
 
     async def acknowledge_entry(self, entry: OutboxEntry, acknowledgement: Acknowledgement) -> None:
         """Keep `entry` outside the capacity from now on. The hub's `max_unfolded_per_tower` bounds such entries."""
-        entry.is_at_hub = True
-        if entry.header.acknowledgement is None:
-            entry.header = msgspec.structs.replace(entry.header, acknowledgement=acknowledgement)
-            entry.is_acknowledgement_saved = False
-            await self.save_acknowledgements()
+        is_first = entry.header.acknowledgement is None
+        entry.header = msgspec.structs.replace(entry.header, acknowledgement=acknowledgement)
+        entry.is_at_hub, entry.is_acknowledgement_saved = True, False
+        await self.save_acknowledgements()
+        if is_first:
             self._record_outcome(entry, "acknowledged")
 
     async def save_acknowledgements(self) -> None:
@@ -178,10 +178,7 @@ class Outbox:
         else:
             self._clear_read_error(name)
             header = msgspec.structs.replace(record.header, acknowledgement=acknowledgement)
-            is_at_hub = acknowledgement is not None
-            await self._add_entry(
-                OutboxEntry(header, record.hub_id, (), is_at_hub=is_at_hub, is_acknowledgement_saved=is_saved)
-            )
+            await self._add_entry(OutboxEntry(header, record.hub_id, (), is_acknowledgement_saved=is_saved))
 
     async def _record_read_error(self, name: str, error: Exception) -> None:
         if name not in self.read_errors:

@@ -40,7 +40,7 @@ class DeltaSender:
         self._transport = transport
         self._outbox = Outbox(context)
         self._upload_requested = asyncio.Event()
-        self._check_requested = context.create_fleet_event()
+        self._fleet_changed = context.create_fleet_event()
         self._machine_index = context.random.getrandbits(16)
         self._failure_count = 0
 
@@ -55,17 +55,29 @@ class DeltaSender:
             tasks.create_task(self._check_acknowledged_deltas())
 
     async def _check_acknowledged_deltas(self) -> None:
-        """Ask the machines in turn, because one may have an old table. A move takes effect at once."""
+        """Ask the machines in turn, because one may have an old table.
+
+        New settings may move the tower or rotate the hub's keys, so they make it offer each delta for a new signature.
+        """
         context, failures = self._context, FailureLog(self._context.log, "delta_check_failed")
         for check_index in itertools.count(context.random.getrandbits(16)):
-            delay_s = context.fleet.release.generation_period_s / CHECKS_PER_PERIOD
+            fleet = context.fleet
+            delay_s = fleet.release.generation_period_s / CHECKS_PER_PERIOD
             try:
                 await self._check_deltas(check_index)
                 failures.record_success()
             except CallError as error:
                 failures.record_failure(error)
-                delay_s = min(delay_s, context.fleet.deltas.max_retry_delay_s)
-            await consume_event(self._check_requested, delay_s * context.random.uniform(0.5, 1))
+                delay_s = min(delay_s, fleet.deltas.max_retry_delay_s)
+            await consume_event(self._fleet_changed, delay_s * context.random.uniform(0.5, 1))
+            if context.fleet is not fleet:
+                for entry in self._outbox.entries:
+                    self._request_resubmission(entry)
+
+    def _request_resubmission(self, entry: OutboxEntry) -> None:
+        if entry.is_at_hub:
+            entry.is_at_hub, entry.attempt_count, entry.incarnations = False, 0, ()
+            self._upload_requested.set()
 
     async def _check_deltas(self, check_index: int) -> None:
         await self._outbox.save_acknowledgements()
@@ -78,8 +90,7 @@ class DeltaSender:
                 if state is CopyState.FOLDED:
                     await self._outbox.remove_entry(entry, "released")
                 elif state is CopyState.MISSING:
-                    entry.is_at_hub, entry.attempt_count, entry.incarnations = False, 0, ()
-                    self._upload_requested.set()
+                    self._request_resubmission(entry)
 
     async def _upload_deltas(self) -> None:
         failures = FailureLog(self._context.log, "delta_upload_failed")
@@ -89,7 +100,6 @@ class DeltaSender:
                 if not is_loaded:
                     await self._outbox.load_entries()
                     is_loaded = True
-                    self._check_requested.set()
                 while not self._outbox.list_unsent_entries():
                     retry_delay_s = self._context.fleet.deltas.max_retry_delay_s
                     await consume_event(self._upload_requested, retry_delay_s if self._outbox.read_errors else None)

@@ -100,6 +100,7 @@ async def test_import_passes_every_stage_and_a_learned_generation_skips_the_hub_
         ({}, Behavior(fallback="hub_overloaded", fallback_share=0.4), SLOWER_LOAD, "missed escalations"),
         ({}, Behavior(fallback_share=1), FAST_LOAD, "unanswered escalations"),
         ({}, Behavior(fallback_share=0.4, miss_cause="hub_queue"), FAST_LOAD, "hub_queue"),
+        ({}, Behavior(overflow_share=0.4), FAST_LOAD, "hub_queue"),
     ],
 )
 def test_generation_that_fails_on_towers_is_rolled_back(tower_count, pair_options, behavior, load, expected):

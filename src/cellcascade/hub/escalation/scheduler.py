@@ -4,6 +4,7 @@ import math
 from operator import attrgetter, itemgetter
 from weakref import WeakKeyDictionary
 
+from cellcascade.hub.escalation.load_controller import CALL_SLACK_SHARE
 from cellcascade.hub.escalation.model_call import ModelCall
 from cellcascade.hub.escalation.requests import QueuedRequest
 from cellcascade.model.serving.cost import ModelCost
@@ -79,9 +80,18 @@ class Scheduler:
     def _take_contended_call(
         self, now_s: float, max_call_s: float, has_idle_time: bool
     ) -> tuple[ModelCall, list[QueuedRequest]]:
-        queue = sorted(self.queue, key=attrgetter("deadline_s"))
+        """While home towers have rows, guests get only the remainder of a call that has all of those."""
+        all_requests = queue = sorted(self.queue, key=attrgetter("deadline_s"))
         costs = {model: self._get_safe_cost(model) for model in dict.fromkeys(map(attrgetter("model"), queue))}
         timely = self._filter_timely(queue, now_s)
+        guests: list[QueuedRequest] = []
+        if any(request.row_count and not request.tower.is_guest for request in timely):
+            guests = [request for request in timely if request.tower.is_guest]
+        if guests:
+            if self._predict_finish_s(timely, costs, now_s, max_call_s) == math.inf:
+                guests.reverse()  # Some must be lost, and late deadlines allow a full call.
+            timely = _exclude_requests(timely, guests)
+            queue = [request for request in queue if not request.tower.is_guest]
         selected, end_s = self._fill_call(timely, costs, now_s, max_call_s)
         finish_s = self._predict_finish_s(_exclude_requests(timely, selected), costs, end_s, max_call_s)
         quiet, busy = _split_by_rate(timely) if finish_s == math.inf else ([], [])
@@ -96,6 +106,10 @@ class Scheduler:
             groups = [[request for request in candidates if request.model is model] for model in costs]
             calls = [self._fill_call(group, costs, now_s, max_call_s) for group in groups]
             selected, end_s = max([*calls, (selected, end_s)], key=itemgetter(1))
+        if guests and len(selected) == len(timely):
+            safe_call_s = CALL_SLACK_SHARE * min([request.tower.slack_s for request in selected])
+            joined, _ = self._fill_call(selected + guests, costs, now_s, min(max_call_s, safe_call_s))
+            selected, finish_s = (joined, math.inf) if joined[: len(selected)] == selected else (selected, finish_s)
         max_row_count = None
         if not selected:  # The worker would be idle, and a call corrects a cost that is overestimated.
             last = max(queue, key=lambda request: (request.row_count > 0, request.deadline_s))
@@ -103,7 +117,7 @@ class Scheduler:
         finish_s += sum([request.backup_row_count for request in selected]) * costs[selected[0].model].row_s
         call = ModelCall(selected, has_idle_time and finish_s < now_s + max_call_s, max_row_count)
         call.requests = [request for request in selected if not request.is_waiting_copy()]
-        remaining = _exclude_requests(queue, call.requests)
+        remaining = _exclude_requests(all_requests, call.requests)
         self.queue = self._filter_timely(remaining, now_s + self.costs[call.model].predict_duration_s(call.row_count))
         return call, _exclude_requests(remaining, self.queue)
 

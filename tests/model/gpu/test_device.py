@@ -17,6 +17,21 @@ error = (matrix.to(device) @ matrix.to(device)).cpu() - matrix.double() @ matrix
 print(torch.cuda.device_count(), float(error.abs().max()))
 """
 
+READ_PRECISION = """
+import torch
+from cellcascade.model.gpu.device import open_gpu_device
+print(torch.backends.cuda.matmul.fp32_precision)
+open_gpu_device("cpu")
+print(torch.backends.cuda.matmul.fp32_precision, torch.backends.cudnn.allow_tf32)
+"""
+
+
+def test_environment_cannot_enable_tf32():
+    pytest.importorskip("torch")
+    environment = os.environ | {"TORCH_ALLOW_TF32_CUBLAS_OVERRIDE": "1"}
+    output = subprocess.check_output([sys.executable, "-c", READ_PRECISION], env=environment, text=True)
+    assert output.split() == ["tf32", "ieee", "False"]
+
 
 @pytest.mark.parametrize(
     ("device", "visible_devices", "expected"),

@@ -23,12 +23,12 @@ _STREAM_COUNT = 32
 
 def initialize_device(device: str) -> bool:
     """Return whether `device` exists. Loading the CUDA libraries later would stall a worker that is serving."""
+    # TF32 is the default for convolutions, and TORCH_ALLOW_TF32_CUBLAS_OVERRIDE makes it that for products.
+    torch.backends.cudnn.allow_tf32 = torch.backends.cuda.matmul.allow_tf32 = False
     if device == "cpu":
         return True
     if not torch.cuda.is_available():
         return False
-    # TF32 is the default for convolutions, and TORCH_ALLOW_TF32_CUBLAS_OVERRIDE makes it that for products.
-    torch.backends.cudnn.allow_tf32 = torch.backends.cuda.matmul.allow_tf32 = False
     _initialize_cublas(device)
     return True
 

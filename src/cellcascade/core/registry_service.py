@@ -36,11 +36,11 @@ def add_registry_handlers(context: NodeContext, router: Router, replica: Replica
     async def register_activations(peer: Peer, request: Registration) -> RegistrationResult:
         fleet = context.fleet
         hub_id = fleet.get_hub(peer.node_id).id
-        refused_ids = [  # After a move that the settings lack, the core does not know the guest's home hub.
+        refused_ids = [  # With another `rehome_count`, the guest's home hub may not be that of the settings.
             key
             for key, item in request.activations.items()
             if key in request.guest_ids
-            and not (fleet.is_guest_of_hub(key, hub_id) and item.get_move_count() <= _get_listed_count(fleet, key))
+            and not (fleet.is_guest_of_hub(key, hub_id) and item.get_move_count() == _get_listed_count(fleet, key))
         ]
         accepted = {key: item for key, item in request.activations.items() if key not in refused_ids}
         request = replace(request, activations=accepted)

@@ -21,7 +21,7 @@ class RegistrationResult(msgspec.Struct, frozen=True):
     min_generation: int
     """The core's. A registered move must be registered again after this has changed."""
     refused_ids: list[str] = []
-    """The guests for which the core's settings name another standby hub, or lack a move."""
+    """The guests for which the core's settings name another standby hub or another `rehome_count`."""
 
 
 class Placement(msgspec.Struct, frozen=True, array_like=True):

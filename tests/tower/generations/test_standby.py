@@ -248,6 +248,27 @@ async def test_move_that_only_the_standby_has_recorded_keeps_a_restored_tower_fr
     assert "tower-0" not in cluster.active
 
 
+@pytest.mark.parametrize("hub_id", ["new", "third"])
+def test_tower_does_not_go_back_after_a_reverted_move_that_it_never_learned(hub_id):
+    async def check_restore(cluster):
+        await add_third_hub(cluster)
+        old_files, (tower, other) = dict(cluster.nodes["tower-0"].disk.files), cluster.network.fleet.towers
+        moved = replace(tower, hub=hub_id, standby_hub="new" if hub_id == "third" else "third", rehome_count=1)
+        isolate_nodes(cluster, HOME_IDS)
+        cluster.nodes["tower-1"].power_off()
+        set_fleet(cluster, ("core", *STANDBY_IDS, *THIRD_IDS), towers=(moved, other))
+        number = cluster.core.publish_learned()
+        await asyncio.sleep(30)
+        cluster.nodes["tower-0"].power_off()
+        set_fleet(cluster)
+        cluster.heal_partitions()
+        isolate_nodes(cluster, STANDBY_IDS)
+        cluster.restart_node("tower-0", old_files, keep_watermark=False)
+        await cluster.wait_for_towers(number, 30, ["tower-0"])
+
+    run_with_standby(check_restore)
+
+
 @use_standby
 async def test_moved_tower_needs_the_core_only_for_its_first_activation_and_after_a_recovery(cluster):
     move_tower(cluster)

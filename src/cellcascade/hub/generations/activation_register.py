@@ -150,11 +150,12 @@ class ActivationRegister:
                     if epoch is not None and self._is_move_unregistered(record.to_activation(), epoch):
                         tasks.create_task(renew_registration(tower_id, record))
 
-    async def _register_activation(self, tower_id: str, activation: Activation, is_guest: bool) -> int | None:
+    async def _register_activation(self, tower_id: str, activation: Activation) -> int | None:
         """Return the `epoch` for `update_record`. Raise RetryLaterError if the core must know first, and does not."""
         record = self.get_record(tower_id, activation.rehome_count)
         if record and activation.generation <= record.generation:
             return None
+        is_guest = self._registry.is_guest(tower_id, activation)
         if not (is_guest or self._is_move_unregistered(activation, record.registered_epoch if record else None)):
             return 0
         if epoch := (await self._registry.registrations.submit_item((tower_id, activation))).get(tower_id):
@@ -181,10 +182,10 @@ class ActivationRegister:
                     self._unverified[tower_id] = generation, noticed_time
 
     async def _handle_activation(self, peer: Peer, activation: Activation) -> list[str]:
-        is_guest = check_tower_or_guest(self._context, peer)
+        check_tower_or_guest(self._context, peer)
         if activation.generation > (head := self._get_head()):
             raise RetryLaterError(f"generation {activation.generation} is above the machine's head, {head}")
-        epoch = await self._register_activation(peer.node_id, activation, is_guest)
+        epoch = await self._register_activation(peer.node_id, activation)
         self.update_record(peer.node_id, activation, is_from_tower=True, epoch=epoch)
         write = asyncio.create_task(self._writer.submit_item(None))
         item = (peer.node_id, activation)

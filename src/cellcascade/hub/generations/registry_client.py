@@ -74,6 +74,11 @@ class RegistryClient:
             return False
         return await self._changed.wait_until(is_complete, max(hold_s - timeout_s, 0)) or None
 
+    def is_guest(self, tower_id: str, activation: Activation) -> bool:
+        """While a tower moves to or from its standby, its settings and this hub's disagree about that."""
+        hub_id = self._context.fleet.get_hub(self._context.node_id).id
+        return activation.standby_id == hub_id or not self._context.fleet.is_tower_of_hub(tower_id, hub_id)
+
     def _is_cut_off(self) -> bool:
         settings = self._context.fleet.distribution
         silence_s = asyncio.get_running_loop().time() - max(self._state.core_contact_time, self._state.start_time)
@@ -93,11 +98,9 @@ class RegistryClient:
         await self._changed.wait_until(lambda: self._request_count > request_count, READ_INTERVAL_S)
 
     async def _register_activations(self, items: list[tuple[str, Activation]]) -> dict[str, int]:
-        fleet = self._context.fleet
-        hub_id = fleet.get_hub(self._context.node_id).id
         newest = dict(sorted(items, key=lambda item: item[1].generation))
         activations = dict(itertools.islice(newest.items(), MAX_REGISTRATION_COUNT))
-        guest_ids = frozenset(key for key in activations if not fleet.is_tower_of_hub(key, hub_id))
+        guest_ids = frozenset(key for key, item in activations.items() if self.is_guest(key, item))
         result = await self._call_leader(REGISTER_ACTIVATIONS, Registration(activations, guest_ids))
         return dict.fromkeys(activations.keys() - result.refused_ids, result.min_generation) if result else {}
 

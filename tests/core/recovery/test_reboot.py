@@ -52,6 +52,11 @@ async def test_core_nodes_that_reboot_in_turn_need_no_hub(core):
 
 @run_on_core(run_simulated_hub, hub_ids=("hub", "other"))
 async def test_tower_serves_from_the_watermarks_of_its_hub_while_the_core_waits_for_another_hub(core):
+    """The other hub is not the tower's standby, whose records it would need too."""
+    towers = tuple(replace(tower, standby_hub=False) for tower in core.network.fleet.towers)
+    core.network.fleet = replace(core.network.fleet, towers=towers)
+    for node in core.nodes.values():
+        node.reload_fleet()
     for machine_id in ("m0", "m1"):
         core.nodes[machine_id].has_persistent_watermark = True
     core.network.add_node("t0", lambda node: SimulatedTower(node, mock.Mock(), 0).run())

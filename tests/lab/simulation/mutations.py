@@ -75,12 +75,13 @@ def remove_second_fsync(monkeypatch):
 
 
 def remove_catch_up(monkeypatch):
-    """A restarted hub machine trusts its own disk."""
+    """A restarted hub machine trusts its own disk, and asks neither its peers nor the core."""
 
     async def read_no_peer(self):
         return {}
 
     monkeypatch.setattr(DeltaReplica, "_read_both_peers", read_no_peer)
+    monkeypatch.setattr(DeltaReplica, "has_seen_all_offers", lambda self, header: True)
     favor_fault(monkeypatch, site_faults.leave_outdated_majority)
 
 

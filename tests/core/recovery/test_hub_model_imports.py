@@ -165,5 +165,6 @@ async def test_fold_into_an_import_with_an_empty_ledger_replaces_no_later_rollba
     assert list_containing_tips(core, delta) == [rollback]
 
     await core.fold_deltas(build_delta(1, lineage))
+    await core.wait_for_head(rollback + 2)  # It repeats the rollback after the withheld fold.
 
-    assert list_containing_tips(core, delta) == [rollback]
+    assert list_containing_tips(core, delta) == [rollback + 2] and core.get_snapshot().head.restores == rollback

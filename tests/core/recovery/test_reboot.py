@@ -3,6 +3,8 @@
 import asyncio
 from unittest import mock
 
+from msgspec.structs import replace
+
 from cellcascade.admin.backup import restore_backup, write_backup
 from cellcascade.core.folding.batch_intake import BatchIntake
 from cellcascade.generation.epochs import BLOCK_SIZE

@@ -182,9 +182,10 @@ class RecoveryCoordinator:
             )
         if survey.revocations_version > context.revocations_version:
             return f"waiting for settings version {survey.revocations_version}, whose revocations the hubs hold"
-        if self._has_newer_hub and (node_id := await self._find_absent_node(base)):
+        may_be_behind = self._has_newer_hub or (base.head and not base.is_current and survey.is_forced())
+        if may_be_behind and (node_id := await self._find_absent_node(base)):
             return (
-                f"waiting for {node_id}: hubs hold a newer release than the other core nodes, so it may hold newer "
+                f"waiting for {node_id}: hubs may hold a newer release than the other core nodes, so it may hold newer "
                 "data; start it, or a replacement with an empty disk"
             )
         self._quorum_since_s = min(self._quorum_since_s, now_s)
@@ -196,14 +197,16 @@ class RecoveryCoordinator:
         return Phase.SURVEY.value + self._last_error if now_s < start_s else None
 
     async def _find_absent_node(self, base: Snapshot) -> str | None:
-        """Return a core node that may hold what hubs do not, such as pinned generations and the validation rows."""
-        for peer_id in list_peer_ids(self._context) if base.record.freshness is not Freshness.OUTDATED else ():
+        """Return a core node that has not offered its checkpoint. It may hold what hubs do not, such as pins."""
+        peer_ids = list_peer_ids(self._context) if base.record.freshness is not Freshness.OUTDATED else []
+        absent_ids = set(peer_ids)
+        for peer_id in peer_ids:
             with contextlib.suppress(CallError):
                 status = (await self._transport.call_method(peer_id, GET_MEMBER_STATUS, Empty())).status
                 if isinstance(status, Running) and status.has_quorum:
-                    continue
-            return peer_id
-        return None
+                    # A member without a bootstrap has joined through a quorum of the other two nodes.
+                    absent_ids.difference_update((status.bootstrap and status.bootstrap.node_ids) or peer_ids)
+        return min(absent_ids, default=None)
 
     async def _recover_state(self, base: Snapshot, survey: Survey) -> None:
         context = self._context

@@ -40,16 +40,18 @@ MIN_BUSY_WORKER_PERCENT = 50
 STALL_TIMEOUT_SHARE = 0.05
 """Of `canary_timeout_s`. A tower that has not begun to install the generation by then is not expected to."""
 
+_OVERFLOW = "overflow_rows_total"
+"""Rows that only the standby hub has answered count as misses of the home hub, or they would hide a slow model."""
 _HUB_ANSWERS = ("escalated_total", *checks.HUB_FALLBACKS)
 _UNANSWERED = checks.SharedWorkerCheck(
-    "share of unanswered escalations", MAX_OUTAGE_INCREASE, checks.HUB_FALLBACKS, _HUB_ANSWERS
+    "share of unanswered escalations", MAX_OUTAGE_INCREASE, (*checks.HUB_FALLBACKS, _OVERFLOW), _HUB_ANSWERS
 )
 _ESCALATIONS = ("escalated_total", *checks.ESCALATION_FALLBACKS)
 _MISSED = "share of missed escalations"
 _HUB_ERRORS = checks.DeadlineCheck(_MISSED, MAX_MISS_INCREASE, ("fallbacks_total:hub_error",), _ESCALATIONS)
-_ALL_MISSES = checks.DeadlineCheck(_MISSED, MAX_MISS_INCREASE, checks.ESCALATION_FALLBACKS, _ESCALATIONS)
+_ALL_MISSES = checks.DeadlineCheck(_MISSED, MAX_MISS_INCREASE, (*checks.ESCALATION_FALLBACKS, _OVERFLOW), _ESCALATIONS)
 _QUEUE_MISSES = checks.SharedWorkerCheck(
-    f"{_MISSED} (hub_queue)", MAX_MISS_INCREASE, ("escalation_misses_total:hub_queue",), _ESCALATIONS
+    f"{_MISSED} (hub_queue)", MAX_MISS_INCREASE, ("escalation_misses_total:hub_queue", _OVERFLOW), _ESCALATIONS
 )
 
 Reports = Mapping[str, NodeReports]

@@ -4,15 +4,16 @@ import asyncio
 
 from msgspec.structs import replace
 
-from cellcascade.config.fleet import Hub, HubMachine, Tower
+from cellcascade.config.fleet import Hub, HubMachine
 
 NEW_MACHINE_IDS = ("new-a", "new-b", "new-c")
 
 
-async def add_second_hub(cluster):
+async def add_second_hub(cluster, has_standby=True):
     network = cluster.network
     hub = Hub("new", tuple(HubMachine(id=node_id, host=node_id) for node_id in NEW_MACHINE_IDS))
-    network.fleet = replace(network.fleet, hubs=(*network.fleet.hubs, hub))
+    towers = tuple(replace(tower, standby_hub=has_standby) for tower in network.fleet.towers)
+    network.fleet = replace(network.fleet, hubs=(*network.fleet.hubs, hub), towers=towers)
     for node in cluster.nodes.values():
         node.context.set_fleet(network.fleet)
     for node_id in NEW_MACHINE_IDS:
@@ -23,14 +24,14 @@ async def add_second_hub(cluster):
 def move_tower(cluster):
     """Return the tower's files from before the move."""
     fleet, files = cluster.network.fleet, dict(cluster.nodes["tower-0"].disk.files)
-    moved = replace(fleet, towers=(Tower(id="tower-0", hub="new", rehome_count=1), *fleet.towers[1:]))
+    moved = replace(fleet, towers=(replace(fleet.towers[0], hub="new", rehome_count=1), *fleet.towers[1:]))
     for node_id in (*NEW_MACHINE_IDS, "tower-0"):
         cluster.nodes[node_id].context.set_fleet(moved)
     return files
 
 
-async def move_tower_and_advance(cluster, absent_ids=()):
-    await add_second_hub(cluster)
+async def move_tower_and_advance(cluster, absent_ids=(), has_standby=True):
+    await add_second_hub(cluster, has_standby)
     for node_id in absent_ids:
         cluster.nodes[node_id].lose_power()
     files = move_tower(cluster)

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from cellcascade.hub.generations.registry_client import READ_INTERVAL_S
 from tests.generation.second_hub import (
     NEW_MACHINE_IDS,
     add_second_hub,
@@ -14,12 +15,14 @@ from tests.generation.second_hub import (
 from tests.generation.sync_cluster import MACHINE_IDS, run_on_cluster, use_cluster
 
 
+@pytest.mark.parametrize("has_standby", [True, False])
 @pytest.mark.parametrize("absent_ids", [(), MACHINE_IDS], ids=["running", "down"])
-def test_former_hub_does_not_let_the_restored_tower_go_back(absent_ids):
+def test_former_hub_does_not_let_the_restored_tower_go_back(absent_ids, has_standby):
     """The cluster fails a test in which a tower's generation decreases."""
 
     async def check_restore(cluster):
-        cluster.restart_node("tower-0", await move_tower_and_advance(cluster, absent_ids), keep_watermark=False)
+        files = await move_tower_and_advance(cluster, absent_ids, has_standby)
+        cluster.restart_node("tower-0", files, keep_watermark=False)
         for node_id in absent_ids:
             cluster.restart_node(node_id)
         await cluster.wait_for_towers(2, 100, ["tower-0"])
@@ -27,15 +30,21 @@ def test_former_hub_does_not_let_the_restored_tower_go_back(absent_ids):
     run_on_cluster(check_restore)
 
 
-@use_cluster
-async def test_former_hub_remembers_the_move_after_a_restart_without_the_core(cluster):
-    files = await move_tower_and_advance(cluster)
-    cluster.partition_nodes(["core"], (*MACHINE_IDS, *NEW_MACHINE_IDS))
-    for node_id in (*MACHINE_IDS, *NEW_MACHINE_IDS):
-        cluster.restart_node(node_id)
-    cluster.restart_node("tower-0", files, keep_watermark=False)
-    await asyncio.sleep(60)
-    assert "tower-0" not in cluster.active
+@pytest.mark.parametrize("has_standby", [True, False])
+def test_former_hub_remembers_the_move_after_a_restart_without_the_core(has_standby):
+    """Without a standby, only the former hub's deletion of the record keeps the tower from resuming."""
+
+    async def check_restore(cluster):
+        files = await move_tower_and_advance(cluster, has_standby=has_standby)
+        await asyncio.sleep(READ_INTERVAL_S + 2)  # The core learns of the move at the activation.
+        cluster.partition_nodes(["core"], (*MACHINE_IDS, *NEW_MACHINE_IDS))
+        for node_id in (*MACHINE_IDS, *NEW_MACHINE_IDS):
+            cluster.restart_node(node_id)
+        cluster.restart_node("tower-0", files, keep_watermark=False)
+        await asyncio.sleep(60)
+        assert "tower-0" not in cluster.active
+
+    run_on_cluster(check_restore)
 
 
 @use_cluster

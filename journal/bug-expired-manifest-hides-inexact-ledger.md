@@ -16,6 +16,6 @@ directly, and is expected to fail. In a fleet, the first rollback normally repla
 
 **Failed attempt.** A ledger was also no proof if the tip's first ancestor after the suspected duplicate was a fold whose preceding manifest was missing.
 That passed this case, but kept a real second fold in `test_old_disk_loses_its_fold_when_an_excluded_hub_returns_a_larger_one`, so it was undone.
-An exact rule needs the number of a fold's parent, which no manifest has.
+An exact rule needs the number of a fold's parent, which manifests [now state](generation-graph.md).
 
 **Test.** `tests/core/recovery/test_expired_inexact_ledgers.py`.

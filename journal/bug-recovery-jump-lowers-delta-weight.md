@@ -16,4 +16,4 @@ A second list would have to survive the loss of the core's disks, and was not tr
 
 **Cost.** None.
 
-**Test.** `test_jump_of_a_recovery_counts_as_one_generation_after_a_later_jump` in `tests/core/recovery/test_late_deltas.py`. Its case with restarted machines is an expected failure.
+**Test.** `test_jump_of_a_recovery_counts_as_one_generation_after_a_later_jump` in `tests/core/recovery/test_late_deltas.py`. Its case with restarted machines failed until [manifests stated their height](generation-graph.md).

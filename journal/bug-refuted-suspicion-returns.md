@@ -10,6 +10,7 @@ and nothing validated the import again.
 If the core has lost the refutation, a rollback to the import [resumes its validation](bug-old-disk-forgets-rejection.md).
 
 **Cost.** In that second case the import is `unverified` until it is restored and validated again. A release also omits a suspicion whose generations have expired,
-so a missing entry proves no refutation.
+so a missing entry proves no refutation. It does if one core wrote both states, which their equal epoch shows, and the list is not full. The merge now uses that,
+so the suspicion returns only if a recovery lies between the two.
 
-**Tests.** The last three in `tests/core/recovery/test_lost_suspicion.py`. The `xfail` shows the cost.
+**Tests.** The last three in `tests/core/recovery/test_lost_suspicion.py`.

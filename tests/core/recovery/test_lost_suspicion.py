@@ -142,7 +142,6 @@ async def test_towers_can_refute_a_suspicion_again_whose_result_is_lost(core, me
     assert not core.get_snapshot().state.suspect_ancestors
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a release cannot tell a refuted from an expired one")
 @run_on_core(run_simulated_hub)
 async def test_old_disk_does_not_return_the_refuted_suspicion_of_an_unused_import(core):
     await publish_unvalidated(core, pair := build_pair(1))

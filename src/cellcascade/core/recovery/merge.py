@@ -8,7 +8,7 @@ from collections.abc import Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
-from cellcascade.core.store.state import CoreState
+from cellcascade.core.store.state import RELEASED_SUSPECT_COUNT, CoreState
 from cellcascade.core.store.verdicts import extend_suspects
 from cellcascade.generation import commands
 from cellcascade.generation.graph import GenerationGraph
@@ -52,7 +52,7 @@ def merge_states(own: CoreState, others: Sequence[CoreState], newest: CoreState,
     release = commands.merge_commands(own.release, [state.release for state in others])
     suspects, failed, inactive = dict[int, int](), dict[int, int](), set(newest.inactive_validations)
     for state in earlier:
-        suspects |= _omit_ended_suspicions(state.suspect_ancestors, newest, graph.manifests)
+        suspects |= _omit_ended_suspicions(state, newest, graph.manifests)
         failed |= state.failed_ancestors
         unknown = _list_unknown_validations(state.unvalidated_imports, newest, graph.manifests)
         inactive |= {*state.inactive_validations, *unknown}.difference(newest.released_generations)
@@ -104,15 +104,18 @@ def _update_record(
     return replace(record, verdict=verdict)
 
 
-def _omit_ended_suspicions(
-    suspects: Mapping[int, int], newest: CoreState, manifests: Mapping[int, Manifest]
-) -> dict[int, int]:
-    """A suspicion has ended if `newest` uses a generation of the import, and has finished validating it."""
-    suspects = extend_suspects(suspects, manifests)
+def _omit_ended_suspicions(state: CoreState, newest: CoreState, manifests: Mapping[int, Manifest]) -> dict[int, int]:
+    """Return the suspects of `state`, except those of an import that `newest` uses and has finished validating."""
+    is_same_epoch = newest.release.hub_sets and newest.release.min_generation == state.min_generation
+    listed = set(newest.suspect_ancestors.values())
+    if is_same_epoch and state.release.sequence < newest.release.sequence and len(listed) < RELEASED_SUSPECT_COUNT:
+        # One core wrote both, and `newest` omits no suspect import.
+        return {number: ancestor for number, ancestor in state.suspect_ancestors.items() if ancestor in listed}
+    suspects = extend_suspects(state.suspect_ancestors, manifests)
     kept = {*newest.released_generations, *(number for number in newest.retained if number >= newest.min_generation)}
     ended = set(map(suspects.get, kept)).difference(newest.inactive_validations)
     ended.update(map(suspects.get, newest.list_named_generations() if newest.release.recovery else ()))
-    ended.difference_update(newest.suspect_ancestors.values(), newest.unvalidated_imports)
+    ended.difference_update(listed, newest.unvalidated_imports)
     return {number: ancestor for number, ancestor in suspects.items() if ancestor not in ended}
 
 

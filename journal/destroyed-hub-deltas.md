@@ -31,5 +31,7 @@ above the true one. `test_resubmission.py` runs that history with a retention of
 - The core cannot tell a destroyed hub from one that is cut off. `delta show` therefore answers `unknown` for both, and `lost` only when each
   holder and the tower are removed, or connected without the delta.
 
-**Revoked certificates still verify.** Discarding a destroyed hub revokes exactly the machines whose signatures are needed. Whoever has such a
+**Revoked certificates and retired authorities still verify.** Discarding a destroyed hub revokes exactly the machines whose signatures are needed,
+and a stolen site calls for a rotation of the authority too. A first fix only renewed the signature while the hub still ran. On daemons, the deltas of a hub
+that was destroyed before the rotation then stayed on their towers for good, so nodes now keep the retired authorities in a separate file. Whoever has such a
 key and also a valid tower can bypass staleness and screening for that tower, but not validation or clipping.

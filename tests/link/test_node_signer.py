@@ -1,6 +1,6 @@
 import pytest
 
-from cellcascade.admin.authority import create_authority
+from cellcascade.admin.authority import KeyKind, create_authority
 from cellcascade.config.fleet import Role
 from cellcascade.errors import InputError
 from cellcascade.link.identity.credentials import load_credentials
@@ -32,6 +32,25 @@ def test_only_a_hub_machine_of_the_same_authority_signs_as_a_hub(tmp_path):
     ]:
         with pytest.raises(InputError, match="the signature is"):
             verifier.verify_message(message, invalid, Role.HUB)
+
+
+def test_signature_outlives_its_authority_on_running_and_on_new_machines(tmp_path):
+    authority = create_authority(tmp_path / "authority")
+    signature = create_signer(authority, tmp_path / "a", Role.HUB).sign_message(b"message")
+    running = create_signer(authority, tmp_path / "b", Role.HUB)
+    credentials = load_credentials(tmp_path / "b")
+    for _ in range(2):
+        authority.add_key(KeyKind.CA)
+        authority.activate_new_keys()
+        authority.retire_old_keys(0, 0)
+        trust = authority.encode_certificates(), authority.list_verify_keys(), authority.list_retired_names()
+        credentials.install_trust(*trust)
+
+    for verifier in (running, create_signer(authority, tmp_path / "c", Role.HUB)):
+        verifier.verify_message(b"message", signature, Role.HUB)
+    assert (
+        credentials.ca_path.read_bytes() == (tmp_path / "c" / "ca.pem").read_bytes() == authority.encode_certificates()
+    )
 
 
 def test_malformed_identity_file_is_a_transient_error(tmp_path):

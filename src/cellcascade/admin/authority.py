@@ -16,6 +16,7 @@ from cellcascade.config.fleet import Fleet, Role, check_node_id
 from cellcascade.errors import InputError
 from cellcascade.link.identity.credentials import (
     CA_CERTIFICATE_FILE,
+    CA_HISTORY_FILE,
     IDENTITY_FILE,
     SIGNING_KEY_FILE,
     VERIFY_KEY_FILE,
@@ -196,6 +197,9 @@ class Authority:
         """Write the files of the credential directory `directory` that do not name its holder."""
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         write_private_file(directory / CA_CERTIFICATE_FILE, self.encode_certificates(), is_durable=False)
+        if self.list_retired_names():
+            history = self.encode_certificates(include_retired=True)
+            write_private_file(directory / CA_HISTORY_FILE, history, is_durable=False)
         write_private_file(directory / VERIFY_KEY_FILE, encode_verify_keys(self.list_verify_keys()), is_durable=False)
         if is_site:
             # After `adopt_keys`, the newest key stands in for an active one whose private part is missing.

@@ -7,7 +7,7 @@ import os
 import ssl
 import tempfile
 import time
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Iterable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar
@@ -32,6 +32,8 @@ from cellcascade.link.rpc import Peer, RejectedError
 from cellcascade.storage.file_disk import sync_path
 
 CA_CERTIFICATE_FILE = "ca.pem"
+CA_HISTORY_FILE = "ca-history.pem"
+"""After a retirement: all authorities, only to verify what nodes signed earlier. TLS never reads it."""
 IDENTITY_FILE = "identity.pem"
 """The certificate and its private key. They share a file so that one rename renews both."""
 VERIFY_KEY_FILE = "generation.pub"
@@ -122,6 +124,10 @@ def write_private_file(path: Path, data: bytes, is_durable: bool = True) -> None
         sync_path(path.parent)
 
 
+def _encode_certificates(certificates: Iterable[x509.Certificate]) -> bytes:
+    return b"".join(item.public_bytes(Encoding.PEM) for item in certificates)
+
+
 class Credentials:
     def __init__(self, directory: Path, keyring: Keyring) -> None:
         self.directory = directory
@@ -170,8 +176,13 @@ class Credentials:
         with contextlib.suppress(ValueError):
             authorities = x509.load_pem_x509_certificates(self.ca_path.read_bytes()) + authorities
         trusted = [item for item in dict.fromkeys(authorities) if get_common_name(item.subject) not in retired_names]
+        if len(trusted) < len(set(authorities)):  # Written first, so that a crash loses no authority.
+            history_path = self.directory / CA_HISTORY_FILE
+            with contextlib.suppress(FileNotFoundError, ValueError):
+                authorities = x509.load_pem_x509_certificates(history_path.read_bytes()) + authorities
+            write_private_file(history_path, _encode_certificates(dict.fromkeys(authorities)))
         if trusted:
-            write_private_file(self.ca_path, b"".join(item.public_bytes(Encoding.PEM) for item in trusted))
+            write_private_file(self.ca_path, _encode_certificates(trusted))
 
     def install_signing_key(self, signing_key: Ed25519PrivateKey | None) -> None:
         if signing_key is None:

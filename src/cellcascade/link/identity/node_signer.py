@@ -13,7 +13,7 @@ from cryptography.hazmat.primitives.serialization import Encoding, load_pem_priv
 
 from cellcascade.config.fleet import Role
 from cellcascade.errors import DECODE_ERRORS, InputError
-from cellcascade.link.identity.credentials import Credentials
+from cellcascade.link.identity.credentials import CA_HISTORY_FILE, Credentials
 
 _ALGORITHM = ec.ECDSA(hashes.SHA256())
 
@@ -28,7 +28,10 @@ class NodeSigner(Protocol):
 
 
 class CertificateSigner:
-    """Implements NodeSigner. A signature includes the certificate, and outlives its expiry and its revocation."""
+    """Implements NodeSigner. A signature includes the certificate.
+
+    It outlives the certificate's expiry and revocation, and the retirement of its authority.
+    """
 
     def __init__(self, credentials: Credentials) -> None:
         self._credentials = credentials
@@ -45,6 +48,8 @@ class CertificateSigner:
 
     def verify_message(self, message: bytes, signature: bytes, role: Role) -> None:
         authority_certificates = self._credentials.ca_path.read_bytes()
+        with contextlib.suppress(FileNotFoundError):
+            authority_certificates += (self._credentials.directory / CA_HISTORY_FILE).read_bytes()
         try:
             certificate_der, raw_signature = msgspec.msgpack.decode(signature, type=tuple[bytes, bytes])
             certificate = x509.load_der_x509_certificate(certificate_der)
@@ -59,4 +64,6 @@ class CertificateSigner:
                 if has_role and isinstance(key, ec.EllipticCurvePublicKey):
                     key.verify(raw_signature, message, _ALGORITHM)
                     return
-        raise InputError(f"the signature is not that of a {role} node with a certificate from a trusted authority")
+        raise InputError(
+            f"the signature is not that of a {role} node with a certificate from an authority of this fleet"
+        )

@@ -57,7 +57,7 @@ class DeltaSender:
     async def _check_acknowledged_deltas(self) -> None:
         """Ask the machines in turn, because one may have an old table.
 
-        New settings may move the tower or rotate the hub's keys, so they make it offer each delta for a new signature.
+        New settings may move the tower, so they make it offer each delta again at once.
         """
         context, failures = self._context, FailureLog(self._context.log, "delta_check_failed")
         for check_index in itertools.count(context.random.getrandbits(16)):

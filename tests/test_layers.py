@@ -25,7 +25,14 @@ ROLE_LAYERS = {
     "core": [
         {"daemon"},
         {"service", "settings_service", "dashboard"},
-        {"operator_service", "release_server", "registry_service", "confirmed_versions", "format_gate"},
+        {
+            "operator_service",
+            "release_server",
+            "registry_service",
+            "revocation_service",
+            "confirmed_versions",
+            "format_gate",
+        },
         {"recovery"},
         {"quorum"},
         {"folding"},

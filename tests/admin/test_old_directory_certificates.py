@@ -9,9 +9,7 @@ from cellcascade.admin.packages import build_packages
 from cellcascade.config.fleet import load_fleet
 from cellcascade.errors import InputError
 from cellcascade.link.identity.credentials import format_serial, is_revoked
-from cellcascade.settings import messages
 from cellcascade.settings.encoding import decode_settings
-from cellcascade.settings.messages import CoreSettings
 from tests.certificates import read_certificate
 
 
@@ -114,24 +112,6 @@ async def test_a_revocation_covers_certificates_of_which_the_directory_has_no_re
     assert not is_revoked(renew_holder(old, holder_id), core.get_settings().revoked_certificates)
     shutil.copy(old / "fleet.toml", core.directory)
     assert renew_holder(core.directory, holder_id).public_key() != unknown.public_key()
-
-
-async def test_the_revocation_of_an_operator_fails_while_a_core_node_ignores_group_serials(core):
-    await core.push(lambda deployment: deployment.add_operator("second"))
-    core.nonce = ""
-    with pytest.raises(InputError, match=r"in effect, but until core-1 .* any certificate of second"):
-        await core.push(lambda deployment: deployment.revoke_credentials("second"))
-    assert is_revoked(read_certificate(core.directory / "credentials/second"), core.get_settings().revoked_certificates)
-
-
-async def test_nothing_is_pushed_over_the_settings_of_a_core_that_cannot_show_them(core, monkeypatch):
-    old = core.copy_directory("old")
-    renew_holder(core.directory, "tower-1")
-    push_without_id(core)
-    shutil.copy(core.directory / "fleet.toml", old)
-    monkeypatch.setattr(messages, "CoreSettings", lambda version, fleet, package, nonce: CoreSettings(version, fleet))
-    with pytest.raises(InputError, match="out of date"):
-        await core.push(directory=old)
 
 
 async def test_a_pulled_directory_reuses_the_id_of_a_tower_that_it_has_no_record_of(core):

@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from cellcascade.admin.backup import restore_backup, write_backup
+from cellcascade.core.release.rollback import commit_rollback
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.link.rpc import RejectedError, UnreachableError
@@ -157,3 +158,27 @@ async def test_final_fold_survives_the_core_and_the_hub_of_its_delta(core, event
     await wait_until(lambda: core.list_events("read_back_finished"))
     assert await find_generation(core, delta) == 2 and list_folds(core, delta) == [2]
     assert await count_folds(core, delta, build_pair(), 2) == 1
+
+
+@run_on_core(run_simulated_hub, hub_ids=HUB_IDS)
+async def test_other_hub_returns_the_base_of_a_replaced_lineage_without_folds(core):
+    """The first hub has the delta without its base, as after a tower has offered it to a replacement."""
+    await core.client.set_paused(True)
+    await core.client.publish_models(pair := build_pair(1), True, True)
+    await asyncio.sleep(5)
+    await upload_delta(core, delta := build_delta(0, lineage=2))
+    await core.client.roll_back(1)
+    for _ in range(6):  # The hubs unload generation 2.
+        await asyncio.sleep(5)
+        replica = core.services[await core.get_leader_id()].replica
+        await commit_rollback(replica, await replica.read_snapshot(), 3, "test")
+    await asyncio.sleep(PERIOD_S)
+    for node in map(core.nodes.get, FIRST):
+        node.process.kill()
+        node.disk.delete_file(f"blobs/{pair.hub.spec.tensors[0].blob.sha256}")
+        node.restart()
+    restore_disks(core)
+
+    await core.client.set_paused(False)
+
+    assert await count_folds(core, delta, pair, await find_generation(core, delta)) == 1

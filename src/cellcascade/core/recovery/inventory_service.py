@@ -50,6 +50,8 @@ class InventoryService:
         """The machines whose last inventory was complete, and had no generation that the core needs."""
         self._redundant_numbers: set[int] = set()
         """The offered folds that have no delta which the core lacks."""
+        self._missing_lineages: dict[str, set[int]] = {}
+        """By machine, the lineages of its deltas of which the core had no generation."""
         router.add_handler(REPORT_INVENTORY, self._handle_inventory)
 
     async def run(self) -> None:
@@ -126,7 +128,9 @@ class InventoryService:
             set(inventory.lineages) - snapshot.find_lineage_heads().keys(),
             state.get_read_back(),
         )
-        needed = [key for key, lineage in offers.items() if self._is_needed(snapshot, key, lineage in missing_lineages)]
+        self._missing_lineages[peer.node_id] = missing_lineages
+        awaited = set[int]().union(*self._missing_lineages.values()) - snapshot.find_lineage_heads().keys()
+        needed = [key for key, lineage in offers.items() if self._is_needed(snapshot, key, lineage in awaited)]
         known = [key for key in offers if self._is_known(snapshot, key) or not (read_back or key in needed)]
         for number in needed:
             self._holder_ids.setdefault(number, set()).add(peer.node_id)

@@ -23,6 +23,8 @@ READ_ERROR_TIMEOUT_S = 6 * 3600
 """A generation that stays unreadable for this long counts as lost."""
 PEER_READ_ERROR_TIMEOUT_S = 600
 """How long a peer's empty or unreadable disk keeps this machine's inventory incomplete, and so can hold deltas."""
+RECENT_LINEAGE_COUNT = 4
+"""A machine keeps the base of this many lineages if they have no fold, and so no branch tip."""
 
 
 class GenerationRetention:
@@ -184,6 +186,11 @@ class GenerationRetention:
         ranked = sorted(lineages, key=lambda number: (number in self._state.stored, number))
         bases, pending = {lineages[number]: number for number in ranked}, self.list_pending_lineages()
         needed = {number for lineage, number in bases.items() if pending is None or lineage in pending}
+        # Towers offer the deltas of a destroyed hub again. If the core is lost too, only other hubs have their base.
+        recent = sorted(bases.items())[-RECENT_LINEAGE_COUNT:]
+        needed.update(
+            key for _, key in recent if key in self._store.manifests and self._store.manifests[key].kind != "learned"
+        )
         # An import adds no deltas, so it is offered only if the core may have lost it.
         first = self._state.release.min_generation if self._state.release else math.inf
         manifests = self._store.manifests

@@ -32,8 +32,9 @@ def install_old_release(directory):
 @pytest.mark.timeout(900)
 def test_no_answer_changes_and_nothing_is_lost(tmp_path):
     command = [sys.executable, "-m", "tools.upgrade.check", install_old_release(tmp_path / "old"), sys.executable]
+    command += [tmp_path / "fleet", "--towers-per-hub=1", f"--core-count={3 if shutil.which('etcd') else 1}"]
     # The share of timely answers depends on the machine, so only the rehearsal on idle CPUs has a limit for it.
-    command += [tmp_path / "fleet", "--min-on-time-share=0", f"--core-count={3 if shutil.which('etcd') else 1}"]
+    command += ["--min-on-time-share=0"]
 
     result = subprocess.run(command, cwd=Path(__file__).parents[2], capture_output=True, text=True)
 

@@ -101,12 +101,11 @@ class Upgrade:
         fleet.command = (self.options.new, "-m", "cellcascade")
         shutil.copy(fleet.directory / "fleet.toml", fleet.directory / OLD_FLEET_FILE)
         fleet.run_command("fleet", "migrate")
-        node_ids = []
-        for hub, tower_ids in self.tower_ids.items():
+        timely_ids, late_ids = [], []
+        for index, (hub, tower_ids) in enumerate(self.tower_ids.items()):
             half = len(tower_ids) // 2
+            node_ids = late_ids if index == 2 else timely_ids  # The core needs more than half of the hubs.
             node_ids += [f"{hub}-a", *tower_ids[:half], f"{hub}-b", *tower_ids[half:], f"{hub}-c"]
-        late_count = self.options.late_node_count
-        timely_ids, late_ids = node_ids[: len(node_ids) - late_count], node_ids[len(node_ids) - late_count :]
         for node_id in timely_ids:
             self.upgrade_node(node_id)
         for node_id in reversed(self.core_ids):
@@ -240,9 +239,8 @@ def main() -> None:
     for name in ("old", "new", "output_directory"):
         parser.add_argument(name, type=lambda text: Path(text).absolute())
     parser.add_argument("--core-count", type=int, choices=(1, 3), default=3)
-    parser.add_argument("--hub-count", type=int, choices=(1, 2, 3), default=2)
+    parser.add_argument("--hub-count", type=int, choices=(1, 2, 3), default=3)
     parser.add_argument("--towers-per-hub", type=int, default=2)
-    parser.add_argument("--late-node-count", type=int, default=2, help="hub machines and towers to upgrade last")
     parser.add_argument("--min-on-time-share", type=float, default=MIN_ON_TIME_SHARE)
     options = parser.parse_args()
     with LocalFleet(options.output_directory, (options.old, "-m", "cellcascade")) as fleet:

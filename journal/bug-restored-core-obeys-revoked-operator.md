@@ -24,3 +24,20 @@ block the queries, and after a mere reboot every command, for as long as one is 
 
 **Test.** tests/core/recovery/test_revoked_operator.py, test_revocations.py beside it, and tests/settings/test_statements.py. The expected failures in
 tests/settings/test_lost_revocations.py show the open cases.
+
+## The redesign
+
+The open case needed the revocation at a quorum, and a core that serves nobody until it has read that quorum.
+
+| Option | Outcome |
+| --- | --- |
+| The revoked serials in the hubs' records | Up to 10,000 serials in every write to every machine, and unsigned |
+| The settings version in the records, written in the background | A second path to confirm, and hubs could hold a version before its package |
+| The version as a command in the release | **Chosen.** It reuses the merge, the confirmation and the backups. `push` commits it after the connected nodes have the package |
+
+One guard in the router now covers every operator call, and replaces the checks of single commands. A statement admits only its sender. Before, it
+opened the node to everybody, although it may come from an old copy of the directory. The refusal of queries, rejected above, costs little: a command
+that has `authority/` proves it without being asked. Operators without it get no `status` during a recovery.
+
+The expected failures demanded `is revoked` from a core that cannot know it. The test now runs real daemons, and demands that the operator is not
+served before the recovery, and is refused as revoked after it.

@@ -56,3 +56,60 @@ generations while every hub machine was off, and then returned with an old disk 
 first of those numbers again and folded the delta there, as [documented](../docs/guarantees.md#limits). The run ended before the second number was
 replaced, and the checker joined it to the new chain. It now ignores a number that the core has yet to issue, unless a node has served it.
 In seed 1719, a lost rollback that no hub saw was compared in the same way with a new generation of the number that it restored.
+
+## Faults of whole sites
+
+After 10,000 seeds had passed, scripted tests still lost commands and reused numbers. The simulation restored no image with its watermark,
+had at most two hubs, destroyed no site, and never asked whether a command was still in force. These were added before the core was
+redesigned, so that the redesign could be judged by a simulation that fails without it.
+
+Release 0.4.3 failed 28 of 125 extended seeds, with the limit for convergence shortened to 7 minutes. A seed can be in several rows.
+
+| Violation | Seeds | Fault |
+| --- | --- | --- |
+| A number was issued twice. In two, the core never accepted a command again | 3 | Core images |
+| The core showed a state without a confirmed command | 8 | Core images |
+| An acknowledged delta was in no generation, and no site was destroyed | 5 | Core images |
+| The same, after a site was destroyed | 16 | Destroyed site |
+| A folded delta was refused as stale | 3 | Destroyed site |
+| The hubs had not drained | 1 | See below |
+
+47 seeds restored images, and 45 destroyed a site.
+
+### Checking commands
+
+| Option | Outcome |
+| --- | --- |
+| Compare the final state with the last command | Not enough: a later command hides an earlier loss. Kept only for commands from before an `exclude` |
+| Order the commands by the core's log | It trusts the system, and a process can end between a commit and its log line |
+| Linearizability, where a failed command may take effect at any time | One failed `resume` would excuse every lost `pause` |
+| The same, but a failed command ends when the last handler of its requests has ended | **Chosen.** The virtual network knows that time |
+
+The first version took the released lineage from the last proposal with that number. A losing proposal can come last, which gave one false report.
+The operator now asks the core.
+
+### What it found in the redesign
+
+About 2% of the first 530 seeds failed.
+
+| Cause | Change |
+| --- | --- |
+| The core read a rollback back forever. Only its manifest, which was not committed, showed that a tip contained it | It counts as redundant |
+| A forced recovery declared that its jump hid no generation, so hubs refused deltas that the checker held to be fresh | It declares no jump |
+| One unreadable register and a rebooted peer blocked a recovery, and nothing named the file | The condition `records_unreadable` |
+| A second site was destroyed before the first one's registers were refilled, or before the core had read its generations back | Beyond the fault model. The runbook names `register_refilled` |
+| An import reached one hub, and then that hub and the core were lost. Its deltas had no weights left | A stated limit |
+
+Replays also stopped matching. Manifests had gained a part of the operator's random request ID, and their hashes order the transfers of blobs.
+
+### Mutations
+
+Six of the ten new mutations were caught by none of 8 seeds when their one kind of fault ran at the usual rate. The faults overlapped, so that hardly a
+command was confirmed. One fault at a time, with every optional step, catches each in 1 to 5 of 6 seeds. Ignoring the claimed epoch was never caught: it needs
+a second loss within the 0.1 s between a claim and the first release. It was replaced by a recovery that skips no numbers.
+The fence and the second round of a write have no mutation here, because they need two cores or a rare order. The exhaustive search in `tests/core/quorum` covers the rules.
+
+### Cost
+
+A seed takes about 6 CPU-seconds, against 4 with at most two hubs. The profile is still flat: the loop takes about 20%, and the checkers 4%.
+A cache of decoded model specs gained 5%, and a higher threshold of the garbage collector 2%. Neither was kept.

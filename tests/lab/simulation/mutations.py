@@ -82,7 +82,7 @@ def remove_catch_up(monkeypatch):
 
     monkeypatch.setattr(DeltaReplica, "_read_both_peers", read_no_peer)
     monkeypatch.setattr(DeltaReplica, "has_seen_all_offers", lambda self, header: True)
-    favor_fault(monkeypatch, site_faults.leave_outdated_majority)
+    select_faults(monkeypatch, site_faults.leave_outdated_majority, hub_count=1)
 
 
 def remove_generation_pin(monkeypatch):

@@ -63,7 +63,7 @@ After 10,000 seeds had passed, scripted tests still lost commands and reused num
 had at most two hubs, destroyed no site, and never asked whether a command was still in force. These were added before the core was
 redesigned, so that the redesign could be judged by a simulation that fails without it.
 
-Release 0.4.3 failed 28 of 125 extended seeds, with the limit for convergence shortened to 7 minutes. A seed can be in several rows.
+Release 0.4.3 failed 27 of 125 extended seeds, with the limit for convergence shortened to 7 minutes. One more failed only with that limit. A seed can be in several rows.
 
 | Violation | Seeds | Fault |
 | --- | --- | --- |
@@ -72,7 +72,6 @@ Release 0.4.3 failed 28 of 125 extended seeds, with the limit for convergence sh
 | An acknowledged delta was in no generation, and no site was destroyed | 5 | Core images |
 | The same, after a site was destroyed | 16 | Destroyed site |
 | A folded delta was refused as stale | 3 | Destroyed site |
-| The hubs had not drained | 1 | See below |
 
 47 seeds restored images, and 45 destroyed a site.
 
@@ -95,7 +94,7 @@ About 2% of the first 530 seeds failed.
 | Cause | Change |
 | --- | --- |
 | The core read a rollback back forever. Only its manifest, which was not committed, showed that a tip contained it | It counts as redundant |
-| A forced recovery declared that its jump hid no generation, so hubs refused deltas that the checker held to be fresh | It declares no jump |
+| A recovery declared that its jump hid no generation, although an absent hub had served some. Hubs then disagreed on the age of a delta | It declares that only if it has read every hub. Excluding only forced recoveries, the first fix, left 3% of seeds failing |
 | One unreadable register and a rebooted peer blocked a recovery, and nothing named the file | The condition `records_unreadable` |
 | A second site was destroyed before the first one's registers were refilled, or before the core had read its generations back | Beyond the fault model. The runbook names `register_refilled` |
 | An import reached one hub, and then that hub and the core were lost. Its deltas had no weights left | A stated limit |
@@ -107,7 +106,7 @@ Replays also stopped matching. Manifests had gained a part of the operator's ran
 Six of the ten new mutations were caught by none of 8 seeds when their one kind of fault ran at the usual rate. The faults overlapped, so that hardly a
 command was confirmed. One fault at a time, with every optional step, catches each in 1 to 5 of 6 seeds. Ignoring the claimed epoch was never caught: it needs
 a second loss within the 0.1 s between a claim and the first release. It was replaced by a recovery that skips no numbers.
-The fence and the second round of a write have no mutation here, because they need two cores or a rare order. The exhaustive search in `tests/core/quorum` covers the rules.
+The fence and the second round of a write have no mutation here, because they need two cores or a rare order. The exhaustive search in `tests/generation/test_quorum_rules.py` covers the rules.
 
 ### Cost
 

@@ -68,7 +68,11 @@ class HubRecovery:
             state = self._enter_epoch(state, promise, epoch, is_intact=True)
             if stale.head:  # A head that is not released yet is not on a lost branch.
                 state = replace(state, recovered_release=replace(release, released=release.head))
-            if is_consecutive := bool(stale.head) and not survey.is_forced():  # Excluded hubs may hold later ones.
+            # An absent or emptied hub may have served later generations, which count in the age of a delta.
+            if (
+                is_consecutive := bool(stale.head)
+                and survey.coverage.readable_ids >= self._context.fleet.hubs_by_id.keys()
+            ):
                 state = state.update_release(jumps=add_jump(release.jumps, release.head, epoch))
             await self._claim_epoch()
             await self._replica.commit_state(base, state.update_release())

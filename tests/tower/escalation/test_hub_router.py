@@ -3,6 +3,7 @@
 import math
 
 import pytest
+from msgspec.structs import replace
 
 from cellcascade.protocol.client import FallbackReason
 from cellcascade.protocol.escalation import NO_GUEST_ROWS, Advice
@@ -149,3 +150,14 @@ def test_idle_standby_uses_under_one_percent_of_the_budget():
         fleet.run_load()
         assert 0 < sum(sizes_bytes) / 20 < 0.003 * 250_000
         assert sum_metric(fleet, "standby_escalated_total") == 0
+
+
+@pytest.mark.parametrize("rows_per_s", [50, 100])
+def test_tower_that_moves_to_its_standby_gets_no_cached_answer_of_an_earlier_row(rows_per_s):
+    """The sessions survive the move, and a worker answers a repeated message ID of a session from its cache."""
+    with create_two_hubs(8, (rows_per_s, 0), (1, 1), [describe_fault("kill", "hub-0-*", 1, 9)]) as fleet:
+        fleet.run_until(4)
+        context = fleet.towers["tower-0-0"].context
+        moved = replace(context.fleet.towers[0], hub="hub-1", standby_hub="hub-0")
+        context.set_fleet(replace(context.fleet, towers=(moved, *context.fleet.towers[1:])))
+        assert count_misses(fleet, 5, 8) == 0

@@ -6,7 +6,7 @@ them goes to another machine as a backup. They share the datagram of a later bat
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 
 import msgspec
@@ -63,6 +63,7 @@ class BatchSender:
         utilization: LinkUtilization,
         delivery: Delivery,
         on_response: Callable[[], None],
+        message_ids: Iterator[int],
     ) -> None:
         self.batches: list[Batch] = []
         """Those that have been sent, and have a row without a decision."""
@@ -73,7 +74,7 @@ class BatchSender:
         self._utilization = utilization
         self._delivery = delivery
         self._on_response = on_response
-        self._message_id = 0
+        self._message_ids = message_ids
         self._delay = DelayEstimator(1 / 32)
         """What an exchange takes beyond its round trip and its first batch's bytes: queues, other batches, the hub."""
 
@@ -84,7 +85,7 @@ class BatchSender:
 
     def send_batch(self, batch: Batch, workers: list[HubWorker], now_s: float, next_step_s: float) -> None:
         """Send a new `batch` to one of `workers`, together with the attempts that are due."""
-        batch.message_id = self._message_id = self._message_id + 1
+        batch.message_id = next(self._message_ids)
         self._scheduler.record_escalation_demand(batch.request_bytes + batch.response_bytes, now_s)
         self.send_attempts(now_s, next_step_s, _start_datagram(batch, workers))
         if batch.attempts:

@@ -3,8 +3,9 @@
 Rows wait here and not in the link's queue, so that a busy link gets large batches of rows that are still useful.
 """
 
+import itertools
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 from cellcascade.link.datagram.flow import DelayEstimator
 from cellcascade.link.datagram.link_scheduler import LinkScheduler
@@ -71,7 +72,11 @@ class Escalator:
         self.selector = WorkerSelector(context, scheduler, is_standby=home is not None)
         self._utilization: LinkUtilization = LinkUtilization(scheduler, home._utilization if home else None)
         self.delivery = Delivery(context.metrics, account, is_standby=home is not None)
-        self._sender = BatchSender(scheduler, self.selector, self._utilization, self.delivery, on_response)
+        self._message_ids: Iterator[int] = home._message_ids if home else itertools.count(1)
+        """Shared, because a move passes sessions to the other escalator, and workers cache answers by message ID."""
+        self._sender = BatchSender(
+            scheduler, self.selector, self._utilization, self.delivery, on_response, self._message_ids
+        )
         self._model: ServedModel | None = None
         self._packers: tuple[BatchPacker, BatchPacker]
         """The exact and the compact one of `_model`."""

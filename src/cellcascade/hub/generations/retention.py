@@ -187,13 +187,11 @@ class GenerationRetention:
         bases, pending = {lineages[number]: number for number in ranked}, self.list_pending_lineages()
         needed = {number for lineage, number in bases.items() if pending is None or lineage in pending}
         # Towers offer the deltas of a destroyed hub again. If the core is lost too, only other hubs have their base.
-        recent = sorted(bases.items())[-RECENT_LINEAGE_COUNT:]
-        needed.update(
-            key for _, key in recent if key in self._store.manifests and self._store.manifests[key].kind != "learned"
-        )
+        manifests = self._store.manifests
+        recent = {number for _, number in sorted(bases.items())[-RECENT_LINEAGE_COUNT:]} - self._state.unloadable
+        needed.update(number for number in recent & manifests.keys() if manifests[number].kind != "learned")
         # An import adds no deltas, so it is offered only if the core may have lost it.
         first = self._state.release.min_generation if self._state.release else math.inf
-        manifests = self._store.manifests
         imports = {number for number in manifests if number >= first and manifests[number].kind == "import"}
         imports.difference_update(self._list_release_generations())
         return lineages.keys() & (self._superseded | self._known | imports) - needed

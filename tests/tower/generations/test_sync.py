@@ -120,7 +120,7 @@ async def test_a_rollback_ends_long_polls_but_the_promotion_or_withdrawal_of_a_c
         return cluster.loop.time() - start_s
 
     promotions_s, repetitions_s, rollbacks_s = [], [], []
-    for number in range(2, 34, 4):
+    for number in range(2, 82, 4):  # The rest of a long poll is uniform, so a few samples can all be short.
         rank_limit = max(compute_canary_rank(tower_id, number) for tower_id in TOWER_IDS)
         cluster.core.publish_import(canary_rank_limit=rank_limit)
         promotions_s.append(await measure_release_s(cluster.core.release_generation, number))

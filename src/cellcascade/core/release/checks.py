@@ -9,6 +9,8 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from cellcascade.core.fleet_status import NodeReports
 from cellcascade.generation.load_report import LoadReport
 from cellcascade.model.serving.cost import HUB_CALL_S
@@ -208,20 +210,30 @@ class CostCheck(TowerCheck):
     """The realized cost of the tower model's actions, against that of the baseline's on the same outcomes."""
 
     decision_type: DecisionType = DecisionType.HANDOFF
+    tower_deviation: float = 0.0
 
     def measure_interval(self, earlier: NodeReport, later: NodeReport) -> Sample:
         return Sample(0, 0)  # Both generations answer the same rows, so control towers add nothing.
 
     def find_regression(self, reports: TrialReports, control: ControlGroup | None) -> tuple[float, float] | None:
-        comparisons = tuple(item for item in read_comparisons(reports) if item.decision_type == self.decision_type)
+        comparisons = tuple(
+            item for item in read_comparisons(reports, self.tower_deviation) if item.decision_type == self.decision_type
+        )
         if (item := find_regression(comparisons, self.max_increase)) is None:
             return None
         return item.cost_sum / max(item.row_count, 1), item.reference_sum / max(item.row_count, 1)
 
 
-def read_comparisons(reports: TrialReports) -> Comparisons:
-    """Return the tower's cost comparisons, if they are with the trial's baseline."""
-    return reports.current.newest.cost_comparisons or () if reports.has_baseline_replay else ()
+def read_comparisons(reports: TrialReports, tower_deviation: float) -> Comparisons:
+    """Return the tower's cost comparisons, if they are with the trial's baseline.
+
+    `tower_deviation` is the sampling error from the choice of the tower, as a share of the baseline's cost.
+    """
+    comparisons = reports.current.newest.cost_comparisons if reports.has_baseline_replay else None
+    return tuple(
+        replace(item, variance=item.variance + (tower_deviation * item.reference_sum) ** 2)
+        for item in comparisons or ()
+    )
 
 
 def is_comparison_awaited(reports: TrialReports) -> bool:

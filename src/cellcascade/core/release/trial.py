@@ -35,6 +35,8 @@ MAX_OUTAGE_INCREASE = 0.8
 MAX_MISS_INCREASE = 0.05
 MAX_LATE_INCREASE = 0.2
 MAX_RELATIVE_LOSS_INCREASE = 0.2
+CANARY_COST_DEVIATION = 0.1
+"""Two equally good models differ by about this share of the cost on one tower, so a few canaries misjudge the fleet."""
 MIN_BUSY_WORKER_PERCENT = 50
 """A worker with this utilization confirms one tower's report that its rows wait in the hub."""
 STALL_TIMEOUT_SHARE = 0.05
@@ -112,6 +114,7 @@ class TrialEvaluator:
             self.baseline.manifest and self.baseline.manifest.hub.spec == self.manifest.hub.spec
         )
         self._min_decision_count = min(MIN_SAMPLE_SIZE, fleet.release.canary_min_decisions)
+        self._tower_deviation = CANARY_COST_DEVIATION if trial.stage == "canary" else 0.0
         self._control_starts: dict[str, NodeReports] = {}
         """The control towers' reports from when most of the trial's towers activated the generation."""
         self.traffic_start_s = math.inf
@@ -165,7 +168,7 @@ class TrialEvaluator:
                 failure, is_failure_open = None, True
         if self._has_new_hub_model:
             failure = failure or _find_weighted_failure(fleet, regressions, active, machines)
-        failure = failure or _find_pooled_cost_failure(compared.values())
+        failure = failure or _find_pooled_cost_failure(compared.values(), self._tower_deviation)
         silent_count = sum(key not in reports and key in fleet.towers_by_id for key in history.member_ids)
         evidence = self._count_votes(len(towers), lost_count, passed, len(failed_ids), failure)
         return evidence._replace(
@@ -311,7 +314,11 @@ class TrialEvaluator:
             result.append(checks.LossCheck(name, MAX_RELATIVE_LOSS_INCREASE, fleet_loss=self.baseline.fleet_loss))
         for decision_type in (gate.decision_type for gate in manifest.gates):
             name = f"cost of the {decision_type.label} actions"
-            result.append(checks.CostCheck(name, MAX_COST_INCREASE, decision_type=decision_type))
+            result.append(
+                checks.CostCheck(
+                    name, MAX_COST_INCREASE, decision_type=decision_type, tower_deviation=self._tower_deviation
+                )
+            )
         return result
 
     def _measure_controls(self, check: TowerCheck, reports: Reports) -> ControlGroup | None:
@@ -392,9 +399,9 @@ def _find_weighted_failure(fleet: Fleet, regressions: Regressions, active: Repor
     return None
 
 
-def _find_pooled_cost_failure(towers: Iterable[checks.TrialReports]) -> str | None:
+def _find_pooled_cost_failure(towers: Iterable[checks.TrialReports], tower_deviation: float) -> str | None:
     """Together, the towers' outcomes show an increase that is within the sampling error of each."""
-    by_tower = list(filter(None, map(checks.read_comparisons, towers)))
+    by_tower = [item for tower in towers if (item := checks.read_comparisons(tower, tower_deviation))]
     for decision_type in DecisionType:
         if regression := find_confirmed_regression(by_tower, decision_type):
             return f"on {len(by_tower)} towers, {regression.describe_costs('the baseline')}"

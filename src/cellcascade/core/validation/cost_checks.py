@@ -41,6 +41,11 @@ class PairedActions(NamedTuple):
         )
         return next(filter(None, results), None)
 
+    def is_inconclusive(self) -> bool:
+        """Return whether the costs look higher by one standard error, so that more rows may show a regression."""
+        comparisons = compare_costs(self.rows.rows, self.actions, self.reference, self.rows.weights)
+        return find_regression(comparisons, min_standard_errors=1) is not None
+
 
 def check_learned_costs(pair: ModelPair, parent: ModelPair, validation: WeightedRows) -> None:
     """The step search covers each model alone. This also covers the gates, which can change actions too."""

@@ -61,8 +61,8 @@ def validate_import(
     trusted_rows: bytes | None = None,
     is_learned: bool = False,
 ) -> bool:
-    """Check that `pair` can replace `current`, on the trusted and the recent rows. Return whether enough of them
-    have the schema of `pair`.
+    """Check that `pair` can replace `current`, on the trusted and the recent rows. Return whether they suffice, or
+    else a deferred validation must follow.
 
     The hub model of a learned pair may lag its tower model after drift; its gates then limit the hub's weight.
     """
@@ -71,6 +71,7 @@ def validate_import(
         if head.decision_type not in [gate.decision_type for gate in pair.gates]:
             raise InputError(f"the pair has no {head.decision_type.label} output, so those requests would fail")
     has_same_schema = current is None or current.schema.identity == pair.schema.identity
+    comparisons: list[PairedActions] = []
     if trusted_rows is not None:
         trusted = weight_equally(check_trusted_rows(trusted_rows, pair))
         if current is not None and not has_same_schema:
@@ -78,7 +79,7 @@ def validate_import(
         _check_on_rows(pair, trusted, "trusted", settings, is_learned)
         if current is not None:
             is_of_current = has_schema(trusted_rows, current.schema)
-            _compare_with_current(pair, current, trusted, is_of_current, "trusted", settings)
+            comparisons.append(_compare_with_current(pair, current, trusted, is_of_current, "trusted", settings))
     learning_state, row_limit = decode_state(state), compute_import_row_limit(pair)
     recent = learning_state.get_rows(pair)[:row_limit]
     if has_recent_rows := len(recent) >= MIN_CALIBRATION_ROWS:
@@ -86,18 +87,19 @@ def validate_import(
     if current is not None:
         current_rows = recent if has_same_schema else learning_state.get_rows(current)[:row_limit]
         if len(current_rows) >= MIN_CALIBRATION_ROWS:
-            converted = _compare_with_current(pair, current, current_rows, True, "recent", settings)
+            comparisons.append(_compare_with_current(pair, current, current_rows, True, "recent", settings))
             if not has_recent_rows:
-                _check_on_rows(pair, converted, "recent", settings, is_learned)
+                _check_on_rows(pair, comparisons[-1].rows, "recent", settings, is_learned)
         elif has_recent_rows:
-            _compare_with_current(pair, current, recent, False, "recent", settings)
+            comparisons.append(_compare_with_current(pair, current, recent, False, "recent", settings))
     if not has_recent_rows and trusted_rows is None:
         rows = allocate_rows(_PROBE_ROW_COUNT, pair.hub.spec.feature_count)
         rows.features[:] = draw_probe_features(pair, len(rows))
         rows.features[: len(recent)] = recent.rows.features
         rows.decision_types[:] = np.resize([gate.decision_type for gate in pair.gates], len(rows))
         check_class_order(pair, rows, PairAnswers(pair, rows))
-    return has_recent_rows or (trusted_rows is not None and has_same_schema)
+    has_rows = has_recent_rows or (trusted_rows is not None and has_same_schema)
+    return has_rows and not any(item.is_inconclusive() for item in comparisons)
 
 
 def validate_served_import(
@@ -153,6 +155,7 @@ def validate_served_import(
             raise InputError(regression.describe_costs("the generation before the import"))
         if regression := paired.find_regression(_MIN_SERVED_ROWS):
             is_disputed, suspicion = True, suspicion or regression.describe_costs("the generation before the import")
+        is_disputed |= paired.is_inconclusive() and len(rows) < compute_import_row_limit(pair)
     has_enough_senders = tower_count <= 1 or count_rows_outside_largest_sender(senders) >= _MIN_SERVED_ROWS
     return ServedModelResult(len(rows) >= MIN_CALIBRATION_ROWS and has_enough_senders and not is_disputed, suspicion)
 
@@ -305,8 +308,8 @@ def _compare_with_current(
     is_of_current: bool,
     source: str,
     settings: LearningSettings,
-) -> WeightedRows:
-    """Return the compared rows in the schema of `pair`. `validation` has it too, unless `is_of_current`."""
+) -> PairedActions:
+    """Check the log loss and the cost. `validation` has the schema of `pair`, unless `is_of_current`."""
     try:
         if is_of_current:
             current_rows, pair_rows = convert_rows(validation, current.schema, pair.schema)
@@ -328,7 +331,7 @@ def _compare_with_current(
             paired = PairedActions(pair_rows, answers.choose_actions(), current_answers.choose_actions())
             if regression := paired.find_regression(_MIN_SERVED_ROWS):
                 raise InputError(f"on the {source} rows, {regression.describe_costs('the current pair')}")
-            return pair_rows
+            return paired
         mask = disputed
     loss, current_loss = (np.average(item[mask], weights=pair_rows.weights[mask]) for item in (losses, current_losses))
     description = f"{mask.sum()} {source} rows" + ("" if mask.all() else " of one of two towers")

@@ -35,7 +35,7 @@ MAX_OUTAGE_INCREASE = 0.8
 MAX_MISS_INCREASE = 0.05
 MAX_LATE_INCREASE = 0.2
 MAX_RELATIVE_LOSS_INCREASE = 0.2
-CANARY_COST_DEVIATION = 0.1
+CANARY_COST_DEVIATION = 0.05
 """Two equally good models differ by about this share of the cost on one tower, so a few canaries misjudge the fleet."""
 MIN_BUSY_WORKER_PERCENT = 50
 """A worker with this utilization confirms one tower's report that its rows wait in the hub."""

@@ -74,6 +74,14 @@ def settle_class_weights(pair: ModelPair, outcomes: LabelledRows) -> ModelPair:
     return ModelPair(pair.tower, pair.hub, tuple(gates.values()))
 
 
+def has_imprecise_weights(pair: ModelPair) -> bool:
+    """Learning must then be slow. A model would follow the error of its weights, and the next measurement the model."""
+    return any(
+        gate.has_provisional_weights and gate.tower_class_weights and gate.weight_row_count < _MIN_MINORITY_ROWS
+        for gate in pair.gates
+    )
+
+
 def _measure_gates(pair: ModelPair, gates: Sequence[Gate], rows: LabelledRows, min_slope: float) -> Sequence[Gate]:
     if not rows:
         return gates

@@ -20,4 +20,6 @@ The core then accepted the import with all ten seeds.
 **Rejected.** Training only on drifted rows: if the faults delay learning, the core has only earlier rows, and must refuse that pair.
 `skip_validation` would remove the validation from the scenario.
 
+**Later.** Its actions cost more than the learned ones, so the import now [precedes the drift](realized-cost.md).
+
 **Test.** `tests/lab/scenario/test_chaos_import.py`.

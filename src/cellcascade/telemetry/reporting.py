@@ -102,10 +102,13 @@ class TowerTelemetry:
         machine = machines[self._machine_index % len(machines)]
         round_trip_s, loss_ratio, mtu_bytes = map(self._context.metrics.get, _LINK_GAUGES)
         last = self._last_report
+        previous_scores = last.previous_scores
+        if last.generation != report.generation:  # A trial reads only their log loss.
+            previous_scores = tuple(replace(score, costs=None) for score in last.scores)
         report = self._last_report = replace(
             report,
             scores=self._get_scores(),
-            previous_scores=last.previous_scores if last.generation == report.generation else last.scores,
+            previous_scores=previous_scores,
             replayed_baseline=int(self._context.metrics.get("replayed_baseline", 0)),
             is_baseline_loading=bool(self._context.metrics.get("baseline_loading")),
             cost_comparisons=self._get_comparisons(),

@@ -2,10 +2,12 @@
 
 import functools
 import itertools
+from unittest import mock
 
 import numpy as np
 import pytest
 
+from cellcascade.core.folding import candidate
 from cellcascade.lab.bench.quality import fleet as learning_fleet
 from cellcascade.lab.bench.quality.fleet import LearningFleet
 from cellcascade.model.format.rows import select_rows
@@ -51,6 +53,16 @@ def test_towers_with_few_outcomes_keep_the_recall_and_the_weights_become_final()
 
     assert not learned.gates[0].has_provisional_weights
     assert measure_recall(learned) == pytest.approx(measure_recall(pair), abs=0.03)
+
+
+def test_steps_are_small_until_the_weights_of_an_import_without_calibration_rows_are_precise(monkeypatch):
+    search_step = mock.Mock(wraps=candidate.search_step)
+    monkeypatch.setattr(candidate, "search_step", search_step)
+
+    learned = learn_rare_class(import_classifier("balanced", None), tower_count=8, outcome_count=64)
+
+    max_steps = [call.kwargs["steps"][0] for call in search_step.call_args_list]
+    assert (max_steps[2], max_steps[-1], learned.gates[0].has_provisional_weights) == (1 / 16, 1, False)
 
 
 def test_core_keeps_the_recall_while_towers_ignore_the_weights(monkeypatch):

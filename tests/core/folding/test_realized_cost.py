@@ -26,8 +26,8 @@ SETTINGS = LearningSettings()
 LENIENT_LOSS = LearningSettings(max_import_loss_increase=10, max_trusted_loss_increase=10)
 
 
-def encode_state(pair, tower_count=4):
-    samples = [Sample(SampleOrigin(f"t{index}"), draw_rare_rows(2000, 10 + index)) for index in range(tower_count)]
+def encode_state(pair, tower_count=4, row_count=2000):
+    samples = [Sample(SampleOrigin(f"t{index}"), draw_rare_rows(row_count, 10 + index)) for index in range(tower_count)]
     state = LearningState()
     state.add_round(2, weight_by_traffic(samples, pair), pair, 10000)
     return msgspec.msgpack.encode(state)
@@ -70,6 +70,16 @@ def test_import_that_changes_the_costs_passes_and_its_changed_actions_are_counte
     changed_count, row_count = changes.counts["handoff"]
     assert changes.source == "recent" and changed_count / row_count == pytest.approx(0.19, abs=0.03)
     assert count_fleet_changes(current, current, state, None).counts["handoff"] == (0, row_count)
+
+
+def test_import_whose_cost_looks_higher_on_few_rows_awaits_more():
+    current, worse = get_costly_pair(), get_costly_pair(0.4)
+    state = encode_state(current, row_count=200)
+
+    assert validate_import(current, worse, state, LENIENT_LOSS)
+    assert not validate_import(worse, current, state, LENIENT_LOSS)
+    assert validate_served_import(current, 2, state, [], SETTINGS, 4, worse) == (True, None)
+    assert validate_served_import(worse, 2, state, [], SETTINGS, 4, current) == (False, None)
 
 
 def test_small_cost_increases_on_the_trusted_rows_cannot_add_up():

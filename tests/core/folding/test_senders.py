@@ -105,4 +105,6 @@ def test_one_of_two_towers_cannot_hide_a_worse_import():
     with pytest.raises(InputError, match="300 recent rows of one of two towers and the current pair"):
         validate_import(worse, current, state, SETTINGS, is_learned=True)
     retrained = train_model_pair(draw_rows(10000, seed=3), HEADS, 6, hub_widths=(48, 48), step_count=400)
-    assert validate_import(retrained, current, encode_state(current, draw_correct_samples(2)), SETTINGS)
+    state = encode_state(current, draw_correct_samples(2))
+    assert validate_import(current, current, state, SETTINGS)
+    validate_import(retrained, current, state, SETTINGS)  # It is not refused, although its cost needs more rows.

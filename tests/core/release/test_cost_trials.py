@@ -90,3 +90,14 @@ async def test_core_returns_the_actions_that_an_import_changes_on_the_trusted_ro
     await core.client.publish_models(build_pair(1), on_action_changes=changes.append)
 
     assert changes == [ActionChanges("trusted", {"handoff": ((old != new).sum(), 2000)})] and (old != new).any()
+
+
+@pytest.mark.parametrize(("added_count", "expected_stage"), [(80, "canary"), (8, "fleet")])
+@run_on_core(tower_count=50)
+async def test_increase_within_the_differences_between_towers_is_left_to_the_fleet_stage(
+    core, added_count, expected_stage
+):
+    comparisons = (CostComparison(DecisionType.HANDOFF, False, 4000, 100 + added_count, 100, 1),)
+    record = await wait_for_verdict(core, await publish_with_comparisons(core, lambda tower_id: comparisons))
+    await asyncio.sleep(1)
+    assert record.verdict == "rejected" and core.list_events("trial_stage_finished")[-1]["stage"] == expected_stage

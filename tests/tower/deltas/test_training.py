@@ -13,7 +13,7 @@ from cellcascade.delta.content import validate_delta
 from cellcascade.delta.patch import apply_patch
 from cellcascade.delta.sample import decode_sample
 from cellcascade.errors import InputError
-from cellcascade.model.format.rows import allocate_rows, select_rows
+from cellcascade.model.format.rows import allocate_rows, decode_rows, select_rows
 from cellcascade.model.format.tensors import get_trainable_vector, replace_trainable_vector
 from cellcascade.model.spec import Gate
 from cellcascade.model.training.scores import summarize_scores
@@ -135,6 +135,18 @@ async def test_sample_states_its_traffic_and_whether_the_labels_contradict_the_m
         flipped = decode_sample((await results.get()).sample).origin
     assert (healthy.tower_id, healthy.outcome_count, healthy.first_generation) == ("tower-1", 6000, 5)
     assert healthy.excess_loss < 0.05 < 1 < flipped.excess_loss
+
+
+async def test_sample_carries_the_valid_requests_of_a_decision_type_without_outcomes():
+    rows, requests = draw_rows(400), draw_rows(20, seed=1).features
+    requests[0] = np.nan
+    async with run_trainer() as (trainer, results):
+        trainer.list_requests = lambda: {0: rows.features, 1: requests}
+        trainer.add_outcomes(select_rows(rows, rows.decision_types == 0))
+        sent = decode_rows(decode_sample((await results.get()).sample).origin.requests)
+        trainer.add_outcomes(rows)
+        assert decode_sample((await results.get()).sample).origin.requests == b""
+    assert sent.decision_types.all() and np.array_equal(sent.features[:19], requests[1:])
 
 
 def test_reservoir_is_a_bounded_uniform_sample():

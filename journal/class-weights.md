@@ -1,0 +1,41 @@
+# Keeping the imported operating point
+
+## Problem
+
+Learning minimized the plain log loss, which removes the shift of a classifier with `class_weight="balanced"`. Without any drift, its recall
+of a 5% class fell from 88% to about 25% in seven `healthy` generations.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| Remove the shift from the model, and declare equivalent action costs | It changes the probabilities that clients get. The next import would inherit the costs. One matrix cannot serve a weighted tower model and a plain hub model. The gate would escalate near 1/2, far from the threshold. |
+| Subtract the shift from the logits in training | Trainer plug-ins would not |
+| **Store weights in the gate, and resample the outcomes** | |
+
+The weights affect no answer, so they are outside the content hash, and older towers may ignore them. With towers of 0.4.3 and the new core, the
+step search alone kept the recall at 88%.
+
+The shift is fitted together with a slope, because an overconfident model also has the wrong mean probability on a rare class. A first version took
+a constant model for a balanced one, so the fit must also explain 3% of the constant's loss.
+
+## Calibration rows can lie, or be absent
+
+A plain model on rows with equal class counts shows weights of 26:1 the wrong way, and a balanced model on them shows none. Weights are therefore
+provisional until the fleet's outcomes confirm them. The table gives the recall after 40 generations in one process, for imports without calibration
+rows, on 2 to 8 towers.
+
+| Design | Logistic, 84% at first | Forest, 83% | 1% class, 93% | 32 outcomes a period, 84% |
+| --- | --- | --- | --- | --- |
+| Keep the first significant estimate | 75% | 76% | 72% | 81% |
+| Replace it with each more precise one | 83% | 95% | 65% | 74% |
+| **That, with steps of at most 1/16 until 100 rare labels** | **84%** | **88%** | **91%** | **79%** |
+| With 8,000 calibration rows | 84% | 84% | 90% | 84% |
+
+The second design was expected to converge. Instead the model followed each estimate's error, and the next estimate, on mostly the same rows, added
+that error again. Measuring against the import's own weights would avoid the slow steps, but the core may no longer retain them.
+
+## Cost
+
+A small fleet learns 16 times more slowly until the core has 100 rare labels: 31 generations with two towers and a 5% class. Calibration rows
+that hold as many avoid that.

@@ -97,6 +97,8 @@ About 2% of the first 530 seeds failed.
 | A recovery declared that its jump hid no generation, although an absent hub had served some. Hubs then disagreed on the age of a delta | It declares that only if it has read every hub. Excluding only forced recoveries, the first fix, left 3% of seeds failing |
 | One unreadable register and a rebooted peer blocked a recovery, and nothing named the file | The condition `records_unreadable` |
 | A second site was destroyed before the first one's registers were refilled, or before the core had read its generations back | Beyond the fault model. The runbook names `register_refilled` |
+| After a read error of an acknowledgement, a tower counted its delta as undecided, and discarded it from a full outbox | It keeps the delta |
+| A tower offered a destroyed site's delta after the retention period, which is 4 generations in half of the seeds | A stated limit |
 | An import reached one hub, and then that hub and the core were lost. Its deltas had no weights left | A stated limit |
 
 Replays also stopped matching. Manifests had gained a part of the operator's random request ID, and their hashes order the transfers of blobs.

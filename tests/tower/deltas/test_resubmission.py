@@ -180,13 +180,17 @@ async def test_acknowledgement_is_renewed_during_a_rotation_of_keys(core, monkey
     assert count_folds(core, delta_id) == 1
 
 
+@pytest.mark.parametrize("has_read_errors", [False, True])
 @run_on_two_hubs
-async def test_acknowledged_deltas_do_not_count_toward_the_outbox_capacity(core):
+async def test_acknowledged_deltas_do_not_count_toward_the_outbox_capacity(core, has_read_errors):
     set_fleet(core, deltas=DeltaSettings(outbox_capacity=1))
     await core.client.set_paused(True)
     delta_ids = [await seal_delta(core, "t0", seed) for seed in range(3)]
     destroy_hub(core)
+    core.nodes["t0"].disk.is_unreadable = has_read_errors
     core.nodes["t0"].restart()
+    await asyncio.sleep(1)
+    core.nodes["t0"].disk.is_unreadable = False
     rebuild_hub(core)
     await asyncio.sleep(3 * PERIOD_S)
     assert (core.nodes["t0"].context.metrics["outbox_deltas"], len(core.list_events("delta_released"))) == (0, 0)

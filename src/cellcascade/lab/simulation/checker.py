@@ -34,10 +34,10 @@ class SimulationChecker:
         self._base_generations: dict[str, int] = {}
         self._intact_ids: defaultdict[str, set[str]] = defaultdict(set)
         """By tower, the deltas that it has sealed since it last lost files."""
-        self._destroyed_ids: set[str] = set()
-        """The deltas that a destroyed hub site held, and that no hub has saved since."""
+        self._destroyed_ids: dict[str, int] = {}
+        """The deltas that a destroyed site held, and that no hub has saved since, with the commit count then."""
         self._uncopied_ids: set[str] = set()
-        """Those of `_destroyed_ids` whose tower has lost files too."""
+        """Those of `_destroyed_ids` whose tower has lost files too, or has offered them after the retention period."""
         self._loading_hub_ids: defaultdict[int, set[str]] = defaultdict(set)
         self._has_core_lost_files = False
         self._add_violation = self.violations.add_violation
@@ -77,17 +77,22 @@ class SimulationChecker:
                 self.acknowledged_ids.add(event["delta_id"])
             case "delta_saved":
                 self.saved_ids.add(event["delta_id"])
-                self._destroyed_ids.discard(event["delta_id"])
+                self._destroyed_ids.pop(event["delta_id"], None)
+            case "delta_released" if event["delta_id"] in self._destroyed_ids:
+                commit_count = len(self._committed_numbers) - self._destroyed_ids[event["delta_id"]]
+                if commit_count >= self._history.fleet.deltas.verdict_retention_generations:
+                    self._uncopied_ids.add(event["delta_id"])
             case "delta_sealed":
                 self._intact_ids[node_id].add(event["delta_id"])
             case "delta_admitted":
                 self._base_generations[event["delta_id"]] = event["base_generation"]
             case "disk_damaged":
-                self._uncopied_ids |= self._intact_ids.pop(node_id, set()) & self._destroyed_ids
+                self._uncopied_ids |= self._intact_ids.pop(node_id, set()).intersection(self._destroyed_ids)
                 self._has_core_lost_files |= node_id in self._history.fleet.cores_by_id
             case "machine_destroyed":
-                self._destroyed_ids.update(self._nodes[node_id].disk.list_files("deltas"))
-                self._uncopied_ids |= self._destroyed_ids.difference(*self._intact_ids.values())
+                delta_ids = self._nodes[node_id].disk.list_files("deltas")
+                self._destroyed_ids |= dict.fromkeys(delta_ids, len(self._committed_numbers))
+                self._uncopied_ids |= set(self._destroyed_ids).difference(*self._intact_ids.values())
             case "delta_refused":
                 self.refused_ids.add(event["delta_id"])
 

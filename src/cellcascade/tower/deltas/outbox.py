@@ -49,8 +49,8 @@ class Outbox:
         """Oldest base generation first."""
         self.read_errors: dict[str, str] = {}
         """By file name, the deltas that are not in `entries` until their files can be read."""
-        self._deferred_acknowledgements: dict[str, Acknowledgement] = {}
-        """By file name, for the acknowledged deltas in `read_errors`."""
+        self._deferred_acknowledgements: dict[str, Acknowledgement | None] = {}
+        """By file name, for the acknowledged deltas in `read_errors`. None if the acknowledgement is unreadable."""
         self._context = context
         self._boot_id = f"{context.random.getrandbits(64):016x}"
         self._next_sequence = 0
@@ -165,10 +165,12 @@ class Outbox:
         is_saved = acknowledgement is None
         try:
             if acknowledgement is None:
-                path = f"{ACKNOWLEDGEMENT_DIRECTORY}/{name}"
+                path, self._deferred_acknowledgements[name] = f"{ACKNOWLEDGEMENT_DIRECTORY}/{name}", None
                 acknowledgement = await asyncio.to_thread(read_record, disk, path, Acknowledgement)
             if acknowledgement:
                 self._deferred_acknowledgements[name] = acknowledgement
+            else:
+                self._deferred_acknowledgements.pop(name, None)
             record = await asyncio.to_thread(read_record, disk, f"{OUTBOX_DIRECTORY}/{name}", OutboxRecord)
         except (OSError, InputError) as error:  # InputError: a later release wrote the file.
             await self._record_read_error(name, error)

@@ -194,6 +194,7 @@ async def test_acknowledged_deltas_do_not_count_toward_the_outbox_capacity(core,
     rebuild_hub(core)
     await asyncio.sleep(3 * PERIOD_S)
     assert (core.nodes["t0"].context.metrics["outbox_deltas"], len(core.list_events("delta_released"))) == (0, 0)
+    assert core.nodes["t0"].context.metrics["retained_deltas"] == 3
     await core.client.set_paused(False)
     await wait_for_release(core)
     assert [count_folds(core, delta_id) for delta_id in delta_ids] == [1] * 3

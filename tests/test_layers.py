@@ -38,6 +38,7 @@ ROLE_LAYERS = {
         {"folding"},
         {"release"},
         {"store", "validation"},
+        {"policy"},
         {"fleet_status", "polling", "relay", "heap_trimmer", "http_server"},
     ],
     "tower": [{"daemon"}, {"api", "generations"}, {"decisions"}, {"escalation", "deltas"}, {"row"}],

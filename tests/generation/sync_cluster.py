@@ -9,8 +9,8 @@ import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from cellcascade.config.fleet import CoreNode, Fleet, Hub, HubMachine, Tower
+from cellcascade.core.policy.state import CoreState
 from cellcascade.core.registry_service import add_registry_handlers
-from cellcascade.core.store.state import CoreState
 from cellcascade.delta.codec import encode_update
 from cellcascade.delta.patch import apply_patch
 from cellcascade.generation.chain import ManifestChain

@@ -9,10 +9,10 @@ import asyncio
 from collections.abc import Iterable
 
 from cellcascade.core.fleet_status import DISCONNECT_INTERVAL_COUNT, FleetStatus
+from cellcascade.core.policy.state import STATE_FORMAT_VERSION
 from cellcascade.core.polling import repeat_step
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
-from cellcascade.core.store.state import STATE_FORMAT_VERSION
 from cellcascade.generation.manifest import FLEET_FORMAT
 from cellcascade.link.rpc import RetryLaterError
 from cellcascade.node.context import NodeContext

@@ -6,6 +6,7 @@ import msgspec
 from msgspec.structs import replace
 
 from cellcascade.core.folding.batch_intake import BatchIntake
+from cellcascade.core.release.branch_limit import find_branch_state
 from cellcascade.core.release.releaser import Releaser
 from cellcascade.core.release.rollback import (
     StoredGeneration,
@@ -13,10 +14,9 @@ from cellcascade.core.release.rollback import (
     load_archived_generation,
     select_rollback_target,
 )
-from cellcascade.core.store.branch_limit import find_branch_state
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import ConflictError, Replica
-from cellcascade.core.store.state import Snapshot
+from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.delta.records import DeltaId, Receipt
 from cellcascade.errors import InputError
 from cellcascade.generation import commands

@@ -5,10 +5,10 @@ import asyncio
 from msgspec.structs import replace
 
 from cellcascade.config.fleet import Fleet
+from cellcascade.core.policy.tower_registry import TowerRegistry
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
-from cellcascade.core.store.state import Snapshot
-from cellcascade.core.store.tower_registry import TowerRegistry
+from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.generation.registry_messages import (
     READ_REGISTRY,
     REGISTER_ACTIVATIONS,

@@ -17,6 +17,7 @@ from cellcascade.core.recovery.inventory_service import InventoryService
 from cellcascade.core.recovery.pending_imports import PendingImports
 from cellcascade.core.registry_service import add_registry_handlers
 from cellcascade.core.relay import add_relay_handlers
+from cellcascade.core.release.branch_limit import BranchLimit
 from cellcascade.core.release.importer import Importer
 from cellcascade.core.release.releaser import Releaser
 from cellcascade.core.release.validation_set import ValidationSetService
@@ -24,7 +25,6 @@ from cellcascade.core.release.watch import add_watch_handler
 from cellcascade.core.release_server import add_release_handlers
 from cellcascade.core.revocation_service import RevocationService
 from cellcascade.core.store.archive_reader import add_archive_handlers
-from cellcascade.core.store.branch_limit import BranchLimit
 from cellcascade.core.store.interface import Store
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.maintenance import Maintenance

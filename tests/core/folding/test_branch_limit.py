@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from cellcascade.core.folding.backoff import UNDELAYED_REJECTION_COUNT
-from cellcascade.core.store.verdicts import derive_verdicts
+from cellcascade.core.store.state_codec import MAX_DETAILED_HISTORY_BYTES, limit_history
 from cellcascade.delta.content import build_delta_content
 from cellcascade.delta.records import Delta
 from cellcascade.generation.history import SCORED_MODELS
@@ -132,7 +132,7 @@ async def test_state_with_the_most_records_and_classes_keeps_its_accuracies_with
     record = replace(snapshot.state.history[0], reason="x" * 1000, **{f"{key}_scores": scores for key in SCORED_MODELS})
     history = tuple(replace(record, generation=number) for number in range(1, 601))
 
-    state = derive_verdicts(replace(snapshot.state, history=history), snapshot.build_graph())
+    state = replace(snapshot.state, history=limit_history(history, MAX_DETAILED_HISTORY_BYTES))
 
     assert len(msgspec.msgpack.encode(state)) < 600_000 and state.history[-1] == history[-1]
     assert {item.summarize_quality()["hub"].accuracy for item in state.history} == {0.5}

@@ -8,8 +8,8 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from cellcascade.core.policy.state import CoreState
 from cellcascade.core.quorum.client import QuorumClient
-from cellcascade.core.store.state import CoreState
 from cellcascade.generation import commands
 from cellcascade.generation.quorum import STORE_RECORDS, Promise, Records, StoreRequest, decode_release, merge_records
 from cellcascade.generation.signing import sign_record

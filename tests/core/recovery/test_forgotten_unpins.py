@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from cellcascade.admin.backup import restore_backup, write_backup
-from cellcascade.core.store.state import CoreState
+from cellcascade.core.policy.state import CoreState
 from cellcascade.generation import commands
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.lab.simulation.disk import VirtualDisk

@@ -6,9 +6,9 @@ import dataclasses
 import pytest
 
 from cellcascade.admin.backup import restore_backup, write_backup
+from cellcascade.core.policy.branches import add_branch_tip, list_contained_tips
 from cellcascade.core.release import importer
 from cellcascade.core.store import replica
-from cellcascade.core.store.branches import add_branch_tip, list_contained_tips
 from cellcascade.core.store.ledger import decode_ledger
 from cellcascade.generation.manifest import EMPTY_LEDGER
 from cellcascade.lab.simulation.daemons import run_simulated_hub

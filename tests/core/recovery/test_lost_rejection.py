@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from cellcascade.core.store import state as state_module
+from cellcascade.core.policy import state as state_module
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from tests.core.recovery.test_command_survival import lose_state
 from tests.core.recovery.test_lost_suspicion import (

@@ -6,8 +6,8 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from cellcascade.core.policy.state import CoreState
 from cellcascade.core.recovery.merge import expand_release, merge_states
-from cellcascade.core.store.state import CoreState
 from cellcascade.generation import commands
 from cellcascade.generation.graph import GenerationGraph
 from cellcascade.generation.history import ReleaseRecord

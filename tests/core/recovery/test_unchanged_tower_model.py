@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from cellcascade.admin.backup import restore_backup, write_backup
 from cellcascade.core.folding import round_committer
-from cellcascade.core.store.branches import list_contained_tips
+from cellcascade.core.policy.branches import list_contained_tips
 from cellcascade.delta.codec import encode_update
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.lab.simulation.disk import VirtualDisk

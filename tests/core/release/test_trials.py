@@ -6,9 +6,9 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from cellcascade.core.policy.state import CoreState
 from cellcascade.core.release.releaser import TRIAL_FILE
 from cellcascade.core.release.selection import find_wider_rank_limit, start_canary_stage
-from cellcascade.core.store.state import CoreState
 from cellcascade.generation.load_report import LoadReport
 from cellcascade.generation.manifest import Release
 from cellcascade.model.format.tensors import build_model

@@ -1,4 +1,4 @@
-from cellcascade.core.store.state import RECENT_RECORD_COUNT
+from cellcascade.core.policy.state import RECENT_RECORD_COUNT
 from tests.core.support import build_delta
 from tests.core.virtual_core import run_on_core
 

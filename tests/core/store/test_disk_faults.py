@@ -8,7 +8,7 @@ import pytest
 from cellcascade.admin.backup import list_missing_content, restore_backup, write_backup
 from cellcascade.core.store import replica
 from cellcascade.core.store.replicated_blobs import IMPORT_IDLE_TIMEOUT_S
-from cellcascade.core.store.state import Snapshot
+from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.generation.messages import READ_BLOB, BlobRequest
 from cellcascade.generation.operator_messages import SET_VALIDATION_ROWS, ValidationRowsRequest
 from cellcascade.generation.upload import UPLOAD_BLOB

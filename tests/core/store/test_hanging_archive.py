@@ -6,7 +6,7 @@ import threading
 
 import pytest
 
-from cellcascade.core.store import branch_limit
+from cellcascade.core.release import branch_limit
 from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.link.rpc import RejectedError, UnreachableError
 from cellcascade.storage import archive_disk

@@ -7,7 +7,7 @@ import pytest
 
 from cellcascade.admin.backup import list_missing_content, restore_backup, write_backup
 from cellcascade.cli import recovery
-from cellcascade.core.store.state import CoreState
+from cellcascade.core.policy.state import CoreState
 from cellcascade.errors import InputError
 from cellcascade.generation.recovery_messages import BackupIndex
 from cellcascade.lab.simulation.disk import VirtualDisk

@@ -10,12 +10,12 @@ import pytest
 from aiohttp import web
 
 from cellcascade.config.links import LinkSettings
+from cellcascade.core.policy.state import RECENT_RECORD_COUNT
 from cellcascade.core.store.etcd import member as member_module
 from cellcascade.core.store.etcd.process import CLIENT_SOCKET_NAME, open_socket_directory
 from cellcascade.core.store.etcd.tunnel import compute_swap_time_s
 from cellcascade.core.store.interface import Record, StoreUnavailableError
-from cellcascade.core.store.state import RECENT_RECORD_COUNT
-from cellcascade.core.store.verdicts import MAX_DETAILED_HISTORY_BYTES, compute_max_detailed_bytes
+from cellcascade.core.store.state_codec import MAX_DETAILED_HISTORY_BYTES, compute_max_detailed_bytes
 from cellcascade.generation.history import SCORED_MODELS
 from cellcascade.lab.simulation.store import VirtualMember
 from cellcascade.link.budget.http_budget import MIN_SHARE_MBPS, compute_share_mbps

@@ -1,7 +1,7 @@
 import msgspec
 import pytest
 
-from cellcascade.core.store.state import CoreState
+from cellcascade.core.policy.state import CoreState
 from cellcascade.core.store.state_codec import MAX_STATE_BYTES, decode_state, encode_state
 from cellcascade.errors import InputError
 from cellcascade.generation.history import ReleaseRecord

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from cellcascade.config.distribution import DistributionSettings
 from cellcascade.config.fleet import Hub, HubMachine
-from cellcascade.core.store.tower_registry import TowerRegistry
+from cellcascade.core.policy.tower_registry import TowerRegistry
 from cellcascade.generation.messages import POLL_HUB, HubPoll
 from tests.generation.second_hub import NEW_MACHINE_IDS as STANDBY_IDS
 from tests.generation.second_hub import add_second_hub, move_tower

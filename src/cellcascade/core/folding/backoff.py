@@ -1,7 +1,7 @@
 """Delays rounds that would add a rejected branch tip, or make the towers' deltas stale. This module does no I/O."""
 
 from cellcascade.config.fleet import Fleet
-from cellcascade.core.store.state import CoreState
+from cellcascade.core.policy.state import CoreState
 from cellcascade.generation.commands import VALIDATION_SCHEMA, get_command_sequences
 
 UNDELAYED_REJECTION_COUNT = 8

@@ -12,7 +12,7 @@ from cellcascade.core.folding.delta_reports import DeltaReports
 from cellcascade.core.folding.refused_batches import RefusedBatches
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
-from cellcascade.core.store.state import Snapshot
+from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.delta.merge import BatchSum
 from cellcascade.delta.messages import OFFER_BATCH, SUBMIT_BATCH, BatchHeader, BatchOffer, Overlap
 from cellcascade.delta.records import Batch, DeltaId, Receipt, ReceiptEntry

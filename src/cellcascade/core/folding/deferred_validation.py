@@ -5,10 +5,11 @@ import asyncio
 from msgspec.structs import replace
 
 from cellcascade.core.folding.batch_intake import BatchIntake
+from cellcascade.core.policy.state import CoreState
+from cellcascade.core.policy.verdicts import extend_suspects
 from cellcascade.core.release.rollback import commit_rollback
 from cellcascade.core.store.replica import Replica
-from cellcascade.core.store.state import CoreState, Snapshot
-from cellcascade.core.store.verdicts import extend_suspects
+from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.core.validation.child_process import run_in_child
 from cellcascade.core.validation.model_checks import ServedModelResult, validate_served_import
 from cellcascade.errors import InputError

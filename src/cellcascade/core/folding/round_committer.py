@@ -7,15 +7,16 @@ from cellcascade.core.folding.backoff import RoundBackoff
 from cellcascade.core.folding.batch_intake import BatchIntake, Round
 from cellcascade.core.folding.deferred_validation import DeferredValidator
 from cellcascade.core.folding.fold_process import fold_batches
+from cellcascade.core.policy.state import CoreState
 from cellcascade.core.polling import repeat_step
+from cellcascade.core.release.branch_limit import reserve_branch
 from cellcascade.core.release.importer import Importer
 from cellcascade.core.release.releaser import Releaser
 from cellcascade.core.release.rollback import commit_rollback
 from cellcascade.core.release.trusted_rows import read_trusted_rows
-from cellcascade.core.store.branch_limit import reserve_branch
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import ConflictError, Replica, Successor
-from cellcascade.core.store.state import CoreState, Snapshot
+from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.delta.merge import BatchSum
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest

@@ -5,11 +5,12 @@ import math
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 
+from cellcascade.core.policy.state import CoreState
 from cellcascade.core.polling import repeat_step
 from cellcascade.core.quorum.client import QuorumClient
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
-from cellcascade.core.store.state import CoreState, Snapshot
+from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.generation.manifest import HubSets
 from cellcascade.generation.quorum import (
     MAX_HOLD_S,

@@ -6,10 +6,11 @@ from collections.abc import Collection, Iterable
 
 from msgspec.structs import replace
 
+from cellcascade.core.policy.state import CoreState
 from cellcascade.core.recovery.merge import RETURNED_CAUSE
 from cellcascade.core.store.ledger import Ledger
 from cellcascade.core.store.replica import Replica
-from cellcascade.core.store.state import CoreState, Snapshot
+from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.errors import InputError
 from cellcascade.generation.chain import ManifestChain
 from cellcascade.generation.history import ReleaseRecord

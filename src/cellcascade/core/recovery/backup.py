@@ -5,6 +5,7 @@ import asyncio
 import msgspec
 from msgspec.structs import replace
 
+from cellcascade.core.policy.state import CoreState
 from cellcascade.core.recovery.adoption import adopt_state, extend_chain
 from cellcascade.core.recovery.continuation import continue_release
 from cellcascade.core.recovery.coordinator import RecoveryCoordinator
@@ -13,7 +14,7 @@ from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.maintenance import list_state_blobs
 from cellcascade.core.store.replica import Replica, decode_manifest_list
 from cellcascade.core.store.replicated_blobs import Proposal, list_audit_blobs, list_essential_blobs
-from cellcascade.core.store.state import CoreState, Snapshot
+from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.errors import InputError
 from cellcascade.generation import commands
 from cellcascade.generation.chain import ManifestChain

@@ -4,10 +4,11 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
+from cellcascade.core.policy.state import CoreState
 from cellcascade.core.recovery.adoption import build_returned_record
 from cellcascade.core.release.rollback import commit_rollback
 from cellcascade.core.store.replica import Replica
-from cellcascade.core.store.state import CoreState, Snapshot
+from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.generation.graph import GenerationGraph
 from cellcascade.generation.history import Verdict
 from cellcascade.generation.manifest import Release

@@ -16,7 +16,7 @@ from cellcascade.core.store.etcd.membership import GET_MEMBER_STATUS, Running
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.replicated_blobs import list_peer_ids
-from cellcascade.core.store.state import Snapshot
+from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.errors import InputError
 from cellcascade.generation import epochs
 from cellcascade.generation.manifest import Release

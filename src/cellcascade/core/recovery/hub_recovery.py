@@ -5,6 +5,7 @@ from collections.abc import Awaitable, Callable, Iterable
 
 from msgspec.structs import replace
 
+from cellcascade.core.policy.state import CoreState
 from cellcascade.core.recovery.adoption import adopt_generations, adopt_state, extend_chain
 from cellcascade.core.recovery.continuation import (
     continue_release,
@@ -16,7 +17,7 @@ from cellcascade.core.recovery.merge import COMMAND_FIELDS, complete_release, ex
 from cellcascade.core.recovery.survey import Survey
 from cellcascade.core.store.ledger import Ledger
 from cellcascade.core.store.replica import Replica
-from cellcascade.core.store.state import CoreState, Snapshot
+from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.generation import commands
 from cellcascade.generation.chain import ManifestChain
 from cellcascade.generation.jumps import add_jump

@@ -5,13 +5,13 @@ import asyncio
 from msgspec.structs import replace
 
 from cellcascade.core.folding.batch_intake import BatchIntake
+from cellcascade.core.policy.branches import add_branch_tip
 from cellcascade.core.polling import repeat_step
 from cellcascade.core.recovery.adoption import adopt_generations
 from cellcascade.core.recovery.generation_fetcher import GenerationFetcher
-from cellcascade.core.store.branches import add_branch_tip
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
-from cellcascade.core.store.state import Snapshot
+from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.delta.messages import REPORT_INVENTORY, Inventory, InventoryStatus
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import ReadBack

@@ -8,8 +8,8 @@ from collections.abc import Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
-from cellcascade.core.store.state import RELEASED_SUSPECT_COUNT, CoreState
-from cellcascade.core.store.verdicts import extend_suspects
+from cellcascade.core.policy.state import RELEASED_SUSPECT_COUNT, CoreState
+from cellcascade.core.policy.verdicts import extend_suspects
 from cellcascade.generation import commands
 from cellcascade.generation.graph import GenerationGraph
 from cellcascade.generation.history import ReleaseRecord, Verdict

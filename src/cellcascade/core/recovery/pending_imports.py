@@ -2,11 +2,11 @@
 
 from msgspec.structs import replace
 
+from cellcascade.core.policy.state import RESUMED_REQUEST_PREFIX
 from cellcascade.core.polling import repeat_step
 from cellcascade.core.release.importer import Importer
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
-from cellcascade.core.store.state import RESUMED_REQUEST_PREFIX
 from cellcascade.errors import InputError
 from cellcascade.generation.operator_messages import PublishRequest
 from cellcascade.link.rpc import CallError

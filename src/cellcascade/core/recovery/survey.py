@@ -4,7 +4,7 @@ import contextlib
 from collections.abc import Iterable
 
 from cellcascade.config.fleet import Fleet
-from cellcascade.core.store.state import CoreState
+from cellcascade.core.policy.state import CoreState
 from cellcascade.errors import InputError
 from cellcascade.generation import epochs
 from cellcascade.generation.commands import has_newer_command

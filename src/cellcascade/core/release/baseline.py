@@ -4,8 +4,9 @@ The generation that a tower ran last may be an import without a verdict, or a co
 """
 
 from cellcascade.core.fleet_status import NodeReports
+from cellcascade.core.policy.state import Trial
 from cellcascade.core.release.checks import MIN_SAMPLE_SIZE, TrialReports, sum_losses
-from cellcascade.core.store.state import Snapshot, Trial
+from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.model.training.evaluation import MIN_COMPARISON_ROWS
 
 

@@ -10,6 +10,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from cellcascade.config.learning import LearningSettings
+from cellcascade.core.policy.state import RESUMED_REQUEST_PREFIX, CoreState, QueuedImport
 from cellcascade.core.release.part_sources import check_part_sources, derive_provenance, find_replaced_manifest
 from cellcascade.core.release.releaser import Releaser
 from cellcascade.core.release.trusted_rows import read_trusted_rows
@@ -17,7 +18,7 @@ from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.ledger import Ledger
 from cellcascade.core.store.replica import ConflictError, Replica, Successor, Transition
 from cellcascade.core.store.replicated_blobs import Proposal
-from cellcascade.core.store.state import RESUMED_REQUEST_PREFIX, CoreState, QueuedImport, Snapshot
+from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.core.validation.action_changes import count_fleet_changes
 from cellcascade.core.validation.child_process import ResultT, run_in_child
 from cellcascade.core.validation.class_evidence import check_class_evidence

@@ -1,6 +1,6 @@
 """Refuses an import that would undo a later import or rollback, and derives its provenance. This module does no I/O."""
 
-from cellcascade.core.store.state import Snapshot
+from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.operator_messages import PublishRequest

@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from cellcascade.core.fleet_status import FleetStatus
+from cellcascade.core.policy.state import CoreState
 from cellcascade.core.polling import repeat_step
 from cellcascade.core.release import selection
 from cellcascade.core.release.baseline import find_verified_generation
@@ -17,7 +18,7 @@ from cellcascade.core.release.rollback import commit_rollback
 from cellcascade.core.release.trial import STALL_TIMEOUT_SHARE, Evidence, TrialEvaluator, TrialHistory
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica, Transition
-from cellcascade.core.store.state import CoreState, Snapshot
+from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.generation.history import TrialProgress, Verdict
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.record_file import read_dispensable_record, write_record

@@ -5,10 +5,11 @@ from typing import NamedTuple
 
 import msgspec
 
+from cellcascade.core.policy.state import CoreState
 from cellcascade.core.store.archive_reader import read_archived_manifest
 from cellcascade.core.store.ledger import Ledger, decode_ledger
 from cellcascade.core.store.replica import Replica, Successor
-from cellcascade.core.store.state import CoreState, Snapshot
+from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.core.validation.recent_rows import roll_back_samples
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest

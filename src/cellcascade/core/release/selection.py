@@ -4,7 +4,7 @@ import itertools
 from collections.abc import Collection
 
 from cellcascade.config.fleet import Fleet
-from cellcascade.core.store.state import CoreState
+from cellcascade.core.policy.state import CoreState
 from cellcascade.generation.manifest import Release, compute_canary_rank
 
 STAGED_MACHINE_COUNT = 3

@@ -14,11 +14,12 @@ import msgspec
 
 from cellcascade.config.fleet import Fleet
 from cellcascade.core.fleet_status import NodeReports
+from cellcascade.core.policy.state import Trial
 from cellcascade.core.release import checks
 from cellcascade.core.release.baseline import Baseline
 from cellcascade.core.release.checks import MIN_SAMPLE_SIZE, ControlGroup, TowerCheck
 from cellcascade.core.release.selection import MAX_EXTRA_CANARY_COUNT, count_canaries, rank_towers
-from cellcascade.core.store.state import Snapshot, Trial
+from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.generation.manifest import Release
 from cellcascade.model.spec import DecisionType
 from cellcascade.model.training.action_costs import MAX_COST_INCREASE, find_confirmed_regression

@@ -8,10 +8,10 @@ import contextlib
 
 from msgspec.structs import replace
 
-from cellcascade.core.store.ancestry import RELEASED_VERDICTS
+from cellcascade.core.policy.rollback_verdicts import RELEASED_VERDICTS
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.replicated_blobs import Proposal
-from cellcascade.core.store.state import Snapshot
+from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.core.validation.recent_rows import decode_state, weight_equally
 from cellcascade.core.validation.row_conversion import convert_rows
 from cellcascade.errors import InputError

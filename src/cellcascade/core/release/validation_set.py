@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.replicated_blobs import Proposal
-from cellcascade.core.store.state import Snapshot
+from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.core.validation.model_checks import check_trusted_rows
 from cellcascade.errors import InputError
 from cellcascade.generation.commands import VALIDATION

@@ -3,7 +3,7 @@
 import asyncio
 
 from cellcascade.core.store.replica import Replica
-from cellcascade.core.store.state import Snapshot
+from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.messages import BlobChunk, BlobPart, BlobRequest

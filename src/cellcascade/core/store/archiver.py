@@ -9,7 +9,7 @@ import msgspec
 
 from cellcascade.core.polling import repeat_step
 from cellcascade.core.store.replicated_blobs import ReplicatedBlobs, list_audit_blobs, list_generation_blobs
-from cellcascade.core.store.state import Snapshot
+from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.generation.manifest import Manifest, Signed
 from cellcascade.generation.signing import compute_manifest_hash
 from cellcascade.generation.waiting import SYNC_ERRORS, consume_event

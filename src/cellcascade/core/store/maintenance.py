@@ -12,7 +12,7 @@ from cellcascade.core.store.interface import StoreUnavailableError
 from cellcascade.core.store.leadership import MIN_TAKEOVER_FREE_BYTES
 from cellcascade.core.store.replica import LOST_VALIDATION_ROWS, Replica, encode_manifest_list
 from cellcascade.core.store.replicated_blobs import list_audit_blobs, list_essential_blobs, list_generation_blobs
-from cellcascade.core.store.state import Snapshot
+from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.transfer import BlobUnavailableError
 from cellcascade.link.rpc import CallError, RetryLaterError

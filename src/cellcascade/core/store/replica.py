@@ -11,6 +11,8 @@ from typing import Literal
 import msgspec
 from msgspec.structs import replace
 
+from cellcascade.core.policy.state import CoreState
+from cellcascade.core.policy.verdicts import derive_verdicts
 from cellcascade.core.store.interface import Record, Store
 from cellcascade.core.store.ledger import Ledger, decode_ledger
 from cellcascade.core.store.replicated_blobs import (
@@ -22,9 +24,8 @@ from cellcascade.core.store.replicated_blobs import (
     ProposalProgress,
     ReplicatedBlobs,
 )
-from cellcascade.core.store.state import CoreState, Snapshot
-from cellcascade.core.store.state_codec import decode_state, encode_state
-from cellcascade.core.store.verdicts import compute_max_detailed_bytes, derive_verdicts
+from cellcascade.core.store.snapshot import Snapshot
+from cellcascade.core.store.state_codec import compute_max_detailed_bytes, decode_state, encode_state, limit_history
 from cellcascade.delta.records import Receipt
 from cellcascade.errors import InputError
 from cellcascade.generation.epochs import count_remaining_numbers
@@ -185,7 +186,8 @@ class Replica:
         for number in base.expired_tips:  # Logged first, because the process may end just after the commit.
             self._context.log.emit_event("branch_expired", generation=number, kept=state.release.branch_tips)
         previous = self.snapshot.state
-        state = derive_verdicts(state, base.build_graph(), compute_max_detailed_bytes(self._context.fleet))
+        state = derive_verdicts(state, base.build_graph())
+        state = replace(state, history=limit_history(state.history, compute_max_detailed_bytes(self._context.fleet)))
         record = await self._store.swap_record("state", base.record, encode_state(state))
         if record is None:
             raise ConflictError(f"another commit replaced version {base.record.version} of the core state")

@@ -3,17 +3,54 @@
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
-from cellcascade.core.store.state import CoreState
+from cellcascade.config.fleet import Fleet
+from cellcascade.core.policy.state import CoreState
+from cellcascade.core.store.etcd.tunnel import compute_transfer_time_s
 from cellcascade.errors import InputError
-from cellcascade.generation.history import ReleaseRecord
+from cellcascade.generation.history import SCORED_MODELS, ReleaseRecord
 
 MAX_STATE_BYTES = 700_000
 """A swap carries the old and the new state, and etcd refuses a request above 1.5 MiB."""
+MAX_DETAILED_HISTORY_BYTES = 128 << 10
+"""Older records are shortened. A commit sends the old and the new state to etcd, whose limit is 1.5 MiB."""
+MAX_DETAILED_TRANSFER_S = 0.5
+"""A swap carries two states to etcd's leader and back, while the sites' heartbeats wait. etcd ends it after 8 s."""
+MAX_SHORT_REASON_LENGTH = 160
 
 
 class _StateOutline(msgspec.Struct, frozen=True):
     min_generation: int = 1
+
+
+def compute_max_detailed_bytes(fleet: Fleet) -> int:
+    """Return the size of the newest history records that stay unshortened on the budget between the core nodes."""
+    if len(fleet.cores) == 1:
+        return MAX_DETAILED_HISTORY_BYTES
+    return min(MAX_DETAILED_HISTORY_BYTES, int(MAX_DETAILED_TRANSFER_S / compute_transfer_time_s(fleet, 1)))
+
+
+def limit_history(history: tuple[ReleaseRecord, ...], max_detailed_bytes: int) -> tuple[ReleaseRecord, ...]:
+    records, size_bytes = [], 0
+    for record in reversed(history):
+        size_bytes += len(msgspec.msgpack.encode(record))
+        records.append(record if size_bytes <= max_detailed_bytes else _shorten_record(record))
+    return tuple(reversed(records))
+
+
+def _shorten_record(record: ReleaseRecord) -> ReleaseRecord:
+    """Sum the counts of all classes. That keeps the log loss and the accuracy, but not the recall and the cost."""
+    scores = {
+        name: tuple(
+            replace(
+                score, label_counts=(sum(score.label_counts),), correct_counts=(sum(score.correct_counts),), costs=None
+            )
+            for score in getattr(record, name)
+        )
+        for name in (f"{model}_scores" for model in SCORED_MODELS)
+    }
+    return replace(record, reason=record.reason[:MAX_SHORT_REASON_LENGTH], **scores)
 
 
 def encode_state(state: CoreState) -> bytes:

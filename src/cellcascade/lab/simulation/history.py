@@ -7,9 +7,9 @@ from typing import Any
 import msgspec
 
 from cellcascade.config.fleet import Fleet, Role
+from cellcascade.core.policy.state import CoreState
 from cellcascade.core.store.checkpoint import CheckpointFile
 from cellcascade.core.store.replica import decode_manifest_list
-from cellcascade.core.store.state import CoreState
 from cellcascade.delta.records import Receipt
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.signing import compute_manifest_hash

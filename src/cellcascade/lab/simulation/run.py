@@ -10,7 +10,7 @@ from typing import Any
 from unittest import mock
 
 from cellcascade.admin.core_client import CoreClient
-from cellcascade.core.store.branch_limit import CONDITION_NAME as BRANCH_LIMIT_CONDITION
+from cellcascade.core.release.branch_limit import CONDITION_NAME as BRANCH_LIMIT_CONDITION
 from cellcascade.generation.waiting import cancel_tasks
 from cellcascade.lab.checker.violations import Violations
 from cellcascade.lab.simulation import runbook

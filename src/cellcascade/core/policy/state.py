@@ -4,30 +4,25 @@ The state is one small record that references everything else by hash, so one co
 together with its receipt, its release and the ledger of folded deltas.
 """
 
-import dataclasses
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping
 from typing import Any, Final, Literal, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
 from cellcascade.config.release import ReleaseSettings
-from cellcascade.core.store.ancestry import apply_rollback
-from cellcascade.core.store.branches import add_branch_tip
-from cellcascade.core.store.interface import Record
-from cellcascade.core.store.ledger import Ledger
-from cellcascade.core.store.tower_registry import TowerRegistry
+from cellcascade.core.policy.rollback_verdicts import apply_rollback
+from cellcascade.core.policy.tower_registry import TowerRegistry
 from cellcascade.errors import InputError
 from cellcascade.generation import commands
 from cellcascade.generation.graph import GenerationGraph
 from cellcascade.generation.history import ReleaseRecord, Stage, Verdict
-from cellcascade.generation.manifest import FLEET_FORMAT, Manifest, ReadBack, Release, Signed, TrustedSchemaRef
+from cellcascade.generation.manifest import FLEET_FORMAT, Manifest, ReadBack, Release, TrustedSchemaRef
 from cellcascade.generation.operator_messages import PublishRequest
 from cellcascade.generation.quorum import Promise
 from cellcascade.generation.recovery_record import RecoveryRecord
 from cellcascade.link.rpc import RetryLaterError
 from cellcascade.storage.blob_ref import BlobRef
-from cellcascade.storage.watermarked_file import Freshness
 
 STATE_FORMAT_VERSION: Final = 5
 REMEMBERED_REQUEST_COUNT = 32
@@ -344,73 +339,3 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
             return is_sound, number not in self.suspect_ancestors, verdict == "healthy", number
 
         return max(generations, key=compute_rank, default=None)
-
-
-@dataclasses.dataclass(frozen=True)
-class Snapshot:
-    """One version of the committed state, with the small blobs that it references decoded."""
-
-    record: Record
-    state: CoreState
-    signed_release: Signed | None
-    manifests: dict[int, Manifest]
-    signed_manifests: dict[int, Signed]
-    ledger: Ledger
-    expired_tips: tuple[int, ...] = ()
-    """In a base that is not committed yet: the branch tips that it drops."""
-
-    @property
-    def is_current(self) -> bool:
-        """False before the first read, and while the store may have lost commits."""
-        return bool(self.record.version) and self.record.freshness is Freshness.CURRENT
-
-    @property
-    def head(self) -> Manifest | None:
-        return self.manifests.get(self.state.release.head)
-
-    @property
-    def released(self) -> Manifest | None:
-        return self.manifests.get(self.state.release.released)
-
-    @property
-    def ledger_ref(self) -> BlobRef | None:
-        return self.state.ledger or (self.head.ledger if self.head else None)
-
-    def build_graph(self) -> GenerationGraph:
-        return GenerationGraph(self.manifests, self.signed_manifests)
-
-    def replace_state(self, state: CoreState) -> "Snapshot":
-        """Return a base whose successor also commits the changes in `state`."""
-        return dataclasses.replace(self, state=state)
-
-    def add_manifests(self, signed_manifests: Iterable[Signed]) -> "Snapshot":
-        """Return a base that also lists these verified manifests."""
-        new = [(msgspec.msgpack.decode(signed.body, type=Manifest), signed) for signed in signed_manifests]
-        manifests = {manifest.number: manifest for manifest, _ in new} | self.manifests
-        signed = {manifest.number: signed for manifest, signed in new} | self.signed_manifests
-        return dataclasses.replace(
-            self, manifests=dict(sorted(manifests.items())), signed_manifests=dict(sorted(signed.items()))
-        )
-
-    def retain_branch(self, number: int) -> "Snapshot":
-        """Return a base whose branch tips contain the deltas of generation `number`."""
-        return self.replace_branch_tips(add_branch_tip(self.state.branch_tips, number, self.build_graph()))
-
-    def replace_branch_tips(self, tips: Sequence[int]) -> "Snapshot":
-        exact = tuple(tip for tip in tips if self.manifests[tip].has_exact_ledger)
-        release, inexact = (
-            replace(self.state.release, branch_tips=exact),
-            tuple(tip for tip in tips if tip not in exact),
-        )
-        return self.replace_state(replace(self.state, release=release, inexact_tips=inexact))
-
-    def list_used_generations(self) -> list[int]:
-        """Return the generations without which the core cannot continue."""
-        release = self.state.release
-        return sorted({release.head, *release.list_required_generations(), *self.find_lineage_heads().values()} - {0})
-
-    def find_lineage_heads(self) -> dict[int, int]:
-        """Return the head of each lineage that has retained weights. A state of version 1 names none."""
-        retained = self.state.retained
-        newest = {self.manifests[number].lineage: number for number in retained}
-        return newest | {lineage: number for lineage, number in self.state.lineage_heads.items() if number in retained}

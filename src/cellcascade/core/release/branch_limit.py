@@ -8,12 +8,12 @@ from typing import Literal
 import msgspec
 from msgspec.structs import replace
 
+from cellcascade.core.policy.branches import list_contained_tips
 from cellcascade.core.polling import repeat_step
-from cellcascade.core.store.branches import list_contained_tips
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.ledger import Ledger, decode_ledger
 from cellcascade.core.store.replica import Replica
-from cellcascade.core.store.state import Snapshot
+from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.delta.id_set import get_boot_key
 from cellcascade.delta.records import DeltaId
 from cellcascade.errors import DECODE_ERRORS, InputError

@@ -1,0 +1,86 @@
+"""One version of the committed state, as a core node has read it. This module does no I/O."""
+
+import dataclasses
+from collections.abc import Iterable, Sequence
+
+import msgspec
+from msgspec.structs import replace
+
+from cellcascade.core.policy.branches import add_branch_tip
+from cellcascade.core.policy.state import CoreState
+from cellcascade.core.store.interface import Record
+from cellcascade.core.store.ledger import Ledger
+from cellcascade.generation.graph import GenerationGraph
+from cellcascade.generation.manifest import Manifest, Signed
+from cellcascade.storage.blob_ref import BlobRef
+from cellcascade.storage.watermarked_file import Freshness
+
+
+@dataclasses.dataclass(frozen=True)
+class Snapshot:
+    """One version of the committed state, with the small blobs that it references decoded."""
+
+    record: Record
+    state: CoreState
+    signed_release: Signed | None
+    manifests: dict[int, Manifest]
+    signed_manifests: dict[int, Signed]
+    ledger: Ledger
+    expired_tips: tuple[int, ...] = ()
+    """In a base that is not committed yet: the branch tips that it drops."""
+
+    @property
+    def is_current(self) -> bool:
+        """False before the first read, and while the store may have lost commits."""
+        return bool(self.record.version) and self.record.freshness is Freshness.CURRENT
+
+    @property
+    def head(self) -> Manifest | None:
+        return self.manifests.get(self.state.release.head)
+
+    @property
+    def released(self) -> Manifest | None:
+        return self.manifests.get(self.state.release.released)
+
+    @property
+    def ledger_ref(self) -> BlobRef | None:
+        return self.state.ledger or (self.head.ledger if self.head else None)
+
+    def build_graph(self) -> GenerationGraph:
+        return GenerationGraph(self.manifests, self.signed_manifests)
+
+    def replace_state(self, state: CoreState) -> "Snapshot":
+        """Return a base whose successor also commits the changes in `state`."""
+        return dataclasses.replace(self, state=state)
+
+    def add_manifests(self, signed_manifests: Iterable[Signed]) -> "Snapshot":
+        """Return a base that also lists these verified manifests."""
+        new = [(msgspec.msgpack.decode(signed.body, type=Manifest), signed) for signed in signed_manifests]
+        manifests = {manifest.number: manifest for manifest, _ in new} | self.manifests
+        signed = {manifest.number: signed for manifest, signed in new} | self.signed_manifests
+        return dataclasses.replace(
+            self, manifests=dict(sorted(manifests.items())), signed_manifests=dict(sorted(signed.items()))
+        )
+
+    def retain_branch(self, number: int) -> "Snapshot":
+        """Return a base whose branch tips contain the deltas of generation `number`."""
+        return self.replace_branch_tips(add_branch_tip(self.state.branch_tips, number, self.build_graph()))
+
+    def replace_branch_tips(self, tips: Sequence[int]) -> "Snapshot":
+        exact = tuple(tip for tip in tips if self.manifests[tip].has_exact_ledger)
+        release, inexact = (
+            replace(self.state.release, branch_tips=exact),
+            tuple(tip for tip in tips if tip not in exact),
+        )
+        return self.replace_state(replace(self.state, release=release, inexact_tips=inexact))
+
+    def list_used_generations(self) -> list[int]:
+        """Return the generations without which the core cannot continue."""
+        release = self.state.release
+        return sorted({release.head, *release.list_required_generations(), *self.find_lineage_heads().values()} - {0})
+
+    def find_lineage_heads(self) -> dict[int, int]:
+        """Return the head of each lineage that has retained weights. A state of version 1 names none."""
+        retained = self.state.retained
+        newest = {self.manifests[number].lineage: number for number in retained}
+        return newest | {lineage: number for lineage, number in self.state.lineage_heads.items() if number in retained}

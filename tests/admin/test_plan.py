@@ -1,3 +1,4 @@
+import math
 from itertools import cycle
 
 import pytest
@@ -148,3 +149,24 @@ def test_dense_hub_model_determines_the_hardware(hub_model_mb, expected_device, 
     plan = plan_fleet(build_fleet([150], capacity=CapacitySettings(hub_model_mb=hub_model_mb)))
     assert plan.worker.device == expected_device and plan.hubs[0].required_worker_count >= minimum_worker_count
     assert "never measured" in str(plan.worker)
+
+
+def test_a_hub_is_sized_for_the_guests_of_one_lost_hub():
+    fleet = build_fleet([150, 100, 0], links=LinkSettings(hub_access_budget_mbps=100))
+    profiles = SMALL_MODEL, replace(SMALL_MODEL, cost=ModelCost(2800e-6, 190e-6))
+    alone, hosting = (
+        plan_fleet(replace(fleet, towers=tuple(replace(tower, standby_hub=value) for tower in fleet.towers)), profiles)
+        for value in (False, "hub-2")
+    )
+    idle, standby = alone.hubs[2], hosting.hubs[2]
+    assert (idle.guest_count, idle.failover_link_ratio, idle.required_worker_count) == (0, 0, 1)
+    assert (standby.guest_count, standby.failover_link_ratio) == (150, alone.hubs[0].access_link_ratio)
+    assert standby.required_worker_count == math.ceil(15_000 / standby.worker_rows_per_s / 2) > 1
+    assert hosting.hubs[:2] == alone.hubs[:2]
+    assert any(text.startswith("hub-2: an avalanche or a failover") for text in hosting.warnings)
+
+
+def test_a_warning_names_the_hub_whose_access_link_cannot_carry_its_guests():
+    plan = plan_fleet(build_fleet([150, 150], links=LinkSettings(hub_access_budget_mbps=70)))
+    assert plan.hubs[0].access_link_ratio < 0.8 < plan.hubs[0].failover_link_ratio
+    assert any(text.startswith("hub-0: a failover needs") for text in plan.warnings)

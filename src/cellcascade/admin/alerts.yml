@@ -48,6 +48,22 @@ groups:
         annotations:
           summary: "Hub {{ $labels.hub }} has lost two machines or its link to the core."
 
+      - alert: CellcascadeTowersOnStandby
+        expr: max by (hub) (cellcascade_core_fleet_standby_towers{state="active"}) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} towers of hub {{ $labels.hub }} run on their standby hubs."
+          description: "`cellcascade status standby_active` lists them."
+
+      - alert: CellcascadeStandbyUnusable
+        expr: max by (hub) (cellcascade_core_fleet_standby_towers{state="unusable"}) > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} towers of hub {{ $labels.hub }} have a standby hub that is too far or down."
+          description: "`cellcascade status standby_unusable` lists them."
+
       - alert: CellcascadeTowersDisconnected
         expr: max by (hub) (cellcascade_core_fleet_connected_towers / cellcascade_core_fleet_towers) < 0.95
         for: 5m

@@ -1,14 +1,14 @@
 """The hardware that a fleet needs for a pair of models, from their measured or estimated cost."""
 
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 import msgspec
 
 from cellcascade.admin.serving_path import predict_tower_cores, predict_worker_rows_per_s, sum_demand
 from cellcascade.config.capacity import CapacitySettings
-from cellcascade.config.fleet import Fleet, Hub
+from cellcascade.config.fleet import Fleet, Hub, Tower
 from cellcascade.model.hardware import (
     TOWER_UTILIZATION,
     Requirement,
@@ -116,7 +116,7 @@ def describe_hardware(fleet: Fleet, hardware: PairHardware) -> dict[str, Serving
     if worker_count:
         hub_text = (
             f"a worker answers about {rows_per_s:,.0f} rows/s on time; "
-            f"an avalanche with one machine down needs worker_count = {worker_count}"
+            f"an avalanche or a failover with one machine down needs worker_count = {worker_count}"
         )
     return {
         "tower": create_report(hardware.tower, f"the busiest tower needs {cores:.0%} of a core at its peak rate"),
@@ -142,9 +142,24 @@ def estimate_profiles(capacity: CapacitySettings) -> tuple[ModelProfile, ModelPr
     return _estimate_profile("cpu", "int8", capacity.tower_model_mb), hub
 
 
+def list_guest_groups(fleet: Fleet, hub: Hub) -> list[list[Tower]]:
+    """Return the guests that the loss of each other hub sends to `hub`."""
+    groups: dict[str, list[Tower]] = {}
+    for tower in fleet.guests_by_hub_id[hub.id]:
+        groups.setdefault(tower.hub, []).append(tower)
+    return list(groups.values())
+
+
 def size_workers(fleet: Fleet, hub: Hub, cost: ModelCost) -> WorkerSizing:
-    """Size `hub` for an avalanche while one of its machines is down."""
-    demand = sum_demand(fleet.towers_by_hub_id[hub.id], AVALANCHE_ESCALATION_SHARE, cost)
+    """Size `hub`, with one machine down, for an avalanche and for the normal load after the loss of any other hub."""
+    towers, share = fleet.towers_by_hub_id[hub.id], fleet.learning.escalation_share
+    sizings = [_size_workers_for_towers(hub, towers, AVALANCHE_ESCALATION_SHARE, cost)]
+    sizings += (_size_workers_for_towers(hub, towers + guests, share, cost) for guests in list_guest_groups(fleet, hub))
+    return max(sizings, key=lambda sizing: (sizing.worker_count or math.inf, sizing.rows_per_s > 0))
+
+
+def _size_workers_for_towers(hub: Hub, towers: Sequence[Tower], share: float, cost: ModelCost) -> WorkerSizing:
+    demand = sum_demand(towers, share, cost)
     if not (rows_per_s := predict_worker_rows_per_s(demand, cost)):
         return WorkerSizing(0, None if demand.rows_per_s else 1)
     return WorkerSizing(rows_per_s, math.ceil(demand.rows_per_s / rows_per_s / (len(hub.machines) - 1)))

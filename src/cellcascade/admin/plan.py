@@ -5,10 +5,16 @@ from collections.abc import Iterator, Sequence
 
 import msgspec
 
-from cellcascade.admin.hardware import AVALANCHE_ESCALATION_SHARE, ModelProfile, estimate_profiles, size_workers
+from cellcascade.admin.hardware import (
+    AVALANCHE_ESCALATION_SHARE,
+    ModelProfile,
+    estimate_profiles,
+    list_guest_groups,
+    size_workers,
+)
 from cellcascade.admin.serving_path import can_escalate, predict_hub_cores, predict_tower_cores, sum_demand
 from cellcascade.config.capacity import CapacitySettings
-from cellcascade.config.fleet import Fleet, Hub
+from cellcascade.config.fleet import Fleet, Hub, Tower
 from cellcascade.delta.codec import compute_update_bytes
 from cellcascade.generation.transfer_time import MAX_RECOVERY_S, HubLinks
 from cellcascade.link.budget.buckets import BYTES_PER_S_PER_MBPS
@@ -46,6 +52,8 @@ class HubPlan(msgspec.Struct, frozen=True):
 
     id: str
     tower_count: int
+    guest_count: int
+    """The most towers that the loss of one other hub adds."""
     escalations_per_s: float
     tower_link_ratio: float
     """Of the fullest tower link."""
@@ -53,13 +61,15 @@ class HubPlan(msgspec.Struct, frozen=True):
     core_link_ratio: float
     avalanche_link_ratio: float
     """Escalation demand in an avalanche, on the fullest of the tower links and the access link."""
+    failover_link_ratio: float
+    """`access_link_ratio` after the loss of the hub whose towers add the most load."""
     rollout_s: float
     recovery_s: float
     cpu_cores: float
     """At the normal escalation share, on all machines together."""
     worker_rows_per_s: float
     required_worker_count: int | None
-    """Per machine, for an avalanche while one machine is down. None if no number of workers meets the deadline."""
+    """Per machine, for an avalanche or a failover while one machine is down. None if no number meets the deadline."""
     memory_mb: float
     disk_mb: float
 
@@ -163,7 +173,7 @@ def _plan_hub(fleet: Fleet, hub: Hub, capacity: CapacitySettings, worker: ModelP
     core_bytes = fleet.deltas.batches_per_period * capacity.tower_model_mb * 1e6 + tower_patch_bytes + hub_patch_bytes
 
     def compute_link_ratios(
-        escalation_share: float, extra_bytes_per_s: float, is_compact: bool = False
+        towers: Sequence[Tower], escalation_share: float, extra_bytes_per_s: float, is_compact: bool = False
     ) -> tuple[float, float]:
         loads_mbps = {
             tower.id: (links.compute_load_bytes_per_s(tower, escalation_share, is_compact) + extra_bytes_per_s)
@@ -173,7 +183,11 @@ def _plan_hub(fleet: Fleet, hub: Hub, capacity: CapacitySettings, worker: ModelP
         tower_ratios = (load / fleet.get_tower_budget_mbps(tower_id) for tower_id, load in loads_mbps.items())
         return max(tower_ratios, default=0), sum(loads_mbps.values()) / fleet.get_access_budget_mbps(hub.id)
 
-    tower_link_ratio, access_link_ratio = compute_link_ratios(fleet.learning.escalation_share, sync_bytes_per_s)
+    tower_link_ratio, access_link_ratio = compute_link_ratios(towers, fleet.learning.escalation_share, sync_bytes_per_s)
+    guest_groups = list_guest_groups(fleet, hub)
+    guest_ratios = (
+        compute_link_ratios(guests, fleet.learning.escalation_share, sync_bytes_per_s)[1] for guests in guest_groups
+    )
     demand = sum_demand(towers, fleet.learning.escalation_share, worker.cost)
     sizing = size_workers(fleet, hub, worker.cost)
     generation_count = fleet.distribution.resident_generation_limit + 1  # Eviction follows the next generation's load.
@@ -190,11 +204,13 @@ def _plan_hub(fleet: Fleet, hub: Hub, capacity: CapacitySettings, worker: ModelP
     return HubPlan(
         id=hub.id,
         tower_count=len(towers),
+        guest_count=max(map(len, guest_groups), default=0),
         escalations_per_s=demand.rows_per_s,
         tower_link_ratio=tower_link_ratio,
         access_link_ratio=access_link_ratio,
         core_link_ratio=links.compute_core_transfer_s(core_bytes) / period_s,
-        avalanche_link_ratio=max(compute_link_ratios(AVALANCHE_ESCALATION_SHARE, 0, is_compact=True)),
+        avalanche_link_ratio=max(compute_link_ratios(towers, AVALANCHE_ESCALATION_SHARE, 0, is_compact=True)),
+        failover_link_ratio=access_link_ratio + max(guest_ratios, default=0),
         rollout_s=links.compute_rollout_s(tower_patch_bytes, hub_patch_bytes) + patching_s,
         recovery_s=links.compute_recovery_s(),
         cpu_cores=predict_hub_cores(demand, worker.cost, [machine.worker_count for machine in hub.machines]),
@@ -229,10 +245,13 @@ def _list_hub_warnings(fleet: Fleet, plan: HubPlan) -> Iterator[str]:
         yield f"{plan.id}: normal load needs {ratio:.0%} of a link's budget"
     elif plan.avalanche_link_ratio > ESCALATION_SHARE:
         yield f"{plan.id}: an avalanche needs {plan.avalanche_link_ratio:.0%} of a link's budget, so towers will shed"
+    if plan.access_link_ratio <= ESCALATION_SHARE < plan.failover_link_ratio:
+        yield f"{plan.id}: a failover needs {plan.failover_link_ratio:.0%} of the access budget, so guests will shed"
     worker_count = min(machine.worker_count for machine in fleet.hubs_by_id[plan.id].machines)
     if plan.required_worker_count is None:
         yield f"{plan.id}: the hub model is too slow for every link; it needs faster cores or a GPU"
     elif worker_count < plan.required_worker_count:
-        yield f"{plan.id}: an avalanche with one machine down needs worker_count = {plan.required_worker_count}"
+        load = "an avalanche or a failover" if plan.guest_count else "an avalanche"
+        yield f"{plan.id}: {load} with one machine down needs worker_count = {plan.required_worker_count}"
     if plan.rollout_s > fleet.release.generation_period_s:
         yield f"{plan.id}: a rollout takes {plan.rollout_s:.0f} s, which is longer than generation_period_s"

@@ -79,10 +79,12 @@ def _describe_hub(hub: "HubPlan") -> dict[str, object]:
     return {
         "hub": hub.id,
         "towers": hub.tower_count,
+        "guests": hub.guest_count,
         "tower link": format_share(hub.tower_link_ratio),
         "access link": format_share(hub.access_link_ratio),
         "core link": format_share(hub.core_link_ratio),
         "avalanche": format_share(hub.avalanche_link_ratio),
+        "failover": format_share(hub.failover_link_ratio),
         "rollout": f"{hub.rollout_s:.1f} s",
         "recovery": f"{hub.recovery_s / 60:.1f} min",
         "cores": f"{hub.cpu_cores:.2f}",

@@ -98,6 +98,7 @@ def _format_status(core: CoreStatus | None, summary: FleetSummary) -> str:
         "Towers": f"{towers.connected_count:,} of {towers.tower_count:,} connected"
         + (f"; {_format_generations(towers)}" if towers.generation_counts else ""),
         **rates,
+        "Standbys": _format_standbys(towers) and f"{_format_standbys(towers)}; `status standby_STATE` lists the towers",
         "Software": _format_versions(nodes.software_versions),
         "Settings": _format_versions(nodes.settings_versions),
     }
@@ -142,12 +143,16 @@ def _describe_core(core: CoreStatus) -> dict[str, object]:
 
 def _describe_hub(hub: HubSummary) -> dict[str, object]:
     misses_per_s = hub.towers.traffic.misses_per_s
-    measurements = {
+    tower_figures = {
         "decisions/s": _format_rate(hub.towers.traffic.decisions_per_s),
         "on time": format_share(hub.towers.traffic.on_time_share, 2),
         "main miss cause": max(misses_per_s, key=misses_per_s.__getitem__, default=None),
-        "busiest worker": format_share(hub.max_worker_utilization),
         **_describe_quality(hub.towers),
+        "standbys": _format_standbys(hub.towers),
+    }
+    hub_figures = {
+        "active guests": hub.active_guest_count,
+        "busiest worker": format_share(hub.max_worker_utilization),
         "access link": format_share(hub.access_budget_ratio),
         "core link": format_share(hub.core_budget_ratio),
         "software": ",".join(hub.nodes.software_versions),
@@ -156,7 +161,8 @@ def _describe_hub(hub: HubSummary) -> dict[str, object]:
     return {
         "hub": hub.id,
         "towers": f"{hub.towers.connected_count}/{hub.towers.tower_count}",
-        **(dict.fromkeys(measurements, UNKNOWN) if hub.is_unreachable else measurements),
+        **(dict.fromkeys(tower_figures, UNKNOWN) if hub.is_unreachable and hub.towers.is_silent else tower_figures),
+        **(dict.fromkeys(hub_figures, UNKNOWN) if hub.is_unreachable else hub_figures),
         "machines down": ",".join(machine.id for machine in hub.machines if machine.generation is None),
         "generations": _format_generations(hub.towers),
     }
@@ -201,6 +207,8 @@ def _describe_node(role: str, node: NodeSummary) -> dict[str, object]:
             "decisions/s": _format_rate(node.traffic.decisions_per_s),
             "on time": format_share(node.traffic.on_time_share, 2),
             "round trip": node.round_trip_ms and f"{node.round_trip_ms} ms",
+            "standby": " ".join(filter(None, (node.standby_hub, node.standby_state))),
+            "standby round trip": node.standby_round_trip_ms and f"{node.standby_round_trip_ms} ms",
             "link loss": format_share(node.loss_ratio, 2),
             "mtu": node.mtu_bytes,
             f"{'/'.join(STAGES)} ms": "/".join(f"{time.mean_ms:.1f}" for time in node.traffic.stage_times.values()),
@@ -233,6 +241,10 @@ def _format_quality(quality: Quality) -> str:
 def _format_generations(towers: TowerGroup) -> str:
     counts = reversed(towers.generation_counts.items())
     return ", ".join(f"{count:,} on {number}" if number else f"{count:,} not ready" for number, count in counts)
+
+
+def _format_standbys(towers: TowerGroup) -> str:
+    return ", ".join(f"{count:,} {state}" for state, count in towers.standby_counts.items())
 
 
 def _format_versions(counts: Mapping[str, int] | Mapping[int, int]) -> str:

@@ -8,12 +8,16 @@ from msgspec.structs import replace
 
 from cellcascade.generation.history import ReleaseRecord
 from cellcascade.generation.operator_messages import CoreStatus
-from cellcascade.telemetry.summary import FleetSummary, HubSummary, NodeSummary, TowerGroup, TowerList
+from cellcascade.telemetry.summary import FleetSummary, HubSummary, NodeSummary, StandbyState, TowerGroup, TowerList
 
 MIN_ON_TIME_SHARE = 0.99
 MIN_CONNECTED_SHARE = 0.95
 MAX_ERROR_SHARE = 0.001
 _MAX_LISTED_COUNT = 3
+_STANDBY_PROBLEMS: dict[StandbyState, str] = {
+    "active": "Towers on their standby",
+    "unusable": "Towers whose standby is too far or down",
+}
 
 
 class Problem(msgspec.Struct, frozen=True):
@@ -84,7 +88,7 @@ def list_problems(core: CoreStatus | None, fleet: FleetSummary) -> list[Problem]
             details.setdefault(problem, {})[hub.id] = detail
     for problem, texts in details.items():
         text = f"{problem.text}: {_join_examples(list(texts.values()), len(texts))}"
-        problems.append(Problem(problem.severity, text, next(iter(texts))))
+        problems.append(Problem(problem.severity, text, problem.query or next(iter(texts))))
     for name, condition in fleet.conditions.items():
         text = f"{name} on {_join_examples(condition.node_ids, condition.node_count)}: {condition.explanation}"
         problems.append(Problem("warning", text, name))
@@ -108,10 +112,13 @@ def _list_core_problems(core: CoreStatus | None, fleet: FleetSummary) -> Iterato
 def _list_hub_problems(hub: HubSummary) -> Iterator[tuple[Problem, str]]:
     """Yield each kind of problem, and the text that describes the hub's part in it."""
     towers, traffic = hub.towers, hub.towers.traffic
+    disconnected_count = towers.tower_count - towers.connected_count
     if hub.is_unreachable:
-        detail = f"{hub.id} (no machine reports, so the state of its {towers.tower_count:,} towers is unknown)"
-        yield Problem("critical", "Hub outage"), detail
-        return
+        effect = f", so the state of {disconnected_count:,} of its towers is unknown" if disconnected_count else ""
+        yield Problem("critical", "Hub outage"), f"{hub.id} (no machine reports{effect})"
+    for state, text in _STANDBY_PROBLEMS.items():
+        if count := towers.standby_counts.get(state):
+            yield Problem("warning", text, f"standby_{state}"), f"{hub.id} ({count:,} of {towers.tower_count:,})"
     if traffic.on_time_share is not None and traffic.on_time_share < MIN_ON_TIME_SHARE:
         rates = traffic.misses_per_s or traffic.fallbacks_per_s  # Towers of version 0.2 report no causes.
         reason = max(rates, key=rates.__getitem__)
@@ -119,10 +126,12 @@ def _list_hub_problems(hub: HubSummary) -> Iterator[tuple[Problem, str]]:
     if traffic.error_share > MAX_ERROR_SHARE:
         code = max(traffic.errors_per_s, key=traffic.errors_per_s.__getitem__)
         yield Problem("critical", "Failed requests"), f"{hub.id} ({traffic.error_share:.1%}, {code})"
+    if hub.is_unreachable:
+        return
     if machine_ids := [machine.id for machine in hub.machines if machine.generation is None]:
         yield Problem("critical" if len(machine_ids) > 1 else "warning", "Hub machines down"), ", ".join(machine_ids)
     if towers.connected_count < MIN_CONNECTED_SHARE * towers.tower_count:
-        detail = f"{hub.id} ({towers.tower_count - towers.connected_count:,} of {towers.tower_count:,})"
+        detail = f"{hub.id} ({disconnected_count:,} of {towers.tower_count:,})"
         yield Problem("warning", "Towers disconnected"), detail
 
 

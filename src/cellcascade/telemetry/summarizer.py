@@ -2,7 +2,7 @@
 
 import itertools
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from functools import cache, reduce
@@ -36,6 +36,7 @@ from cellcascade.telemetry.summary import (
     HubSummary,
     NodeCounts,
     NodeSummary,
+    StandbyState,
     TowerGroup,
     TowerList,
     Traffic,
@@ -77,6 +78,9 @@ class _Totals(NamedTuple):
     round_trips_ms: list[int]
     losses_ppm: list[int]
     degraded_ids: list[str]
+    standby_counts: Counter[StandbyState]
+    failover_rates_mbps: list[tuple[str, float]]
+    """The ID and the link's rate of each tower that runs on its standby."""
 
 
 @dataclass(frozen=True)
@@ -101,17 +105,34 @@ class FleetSummarizer:
         while self.summarize_next_hub():
             pass
         columns = zip(self._compute_totals([]), *(totals for _, totals in self._hub_results), strict=True)
-        towers = self._summarize_group(_Totals(*(reduce(iadd, column) for column in columns)))
-        hubs = [summary for summary, _ in self._hub_results]
+        totals = _Totals(*(reduce(iadd, column) for column in columns))
+        guest_rates_mbps = defaultdict(list)
+        for tower_id, rate_mbps in totals.failover_rates_mbps:
+            guest_rates_mbps[self.fleet.standby_hub_ids[tower_id]].append(rate_mbps)
+        hubs = [self._add_guests(summary, guest_rates_mbps[summary.id]) for summary, _ in self._hub_results]
         cores = [self._summarize_node(core.id) for core in self.fleet.cores]
         core_ids = [core.id for core in cores if core.id in self.states]
         conditions = {
             name: ConditionSummary(len(ids), ids[:_EXAMPLE_NODE_COUNT], self.states[ids[0]].report.conditions[name])
             for name, ids in self._group_by_condition([*self._condition_node_ids, *core_ids]).items()
         }
-        has_outage = any(hub.is_unreachable and hub.towers.tower_count for hub in hubs)
+        has_outage = any(hub.is_unreachable and hub.towers.connected_count < hub.towers.tower_count for hub in hubs)
         node_counts = _add_node_counts([self._count_nodes(core_ids), *(hub.nodes for hub in hubs)])
-        return FleetSummary(towers, hubs, cores, node_counts, conditions, has_outage)
+        return FleetSummary(self._summarize_group(totals), hubs, cores, node_counts, conditions, has_outage)
+
+    def _add_guests(self, hub: HubSummary, rates_mbps: list[float]) -> HubSummary:
+        ratio = hub.access_budget_ratio + sum(rates_mbps) / self.fleet.get_access_budget_mbps(hub.id)
+        return msgspec.structs.replace(hub, access_budget_ratio=ratio, active_guest_count=len(rates_mbps))
+
+    def _get_standby_state(self, node_id: str, report: NodeReport) -> StandbyState | None:
+        """Return None for other roles, and for a tower without a generation, which cannot test its standby."""
+        if node_id not in self.fleet.standby_hub_ids:
+            return "none" if node_id in self.fleet.towers_by_id else None
+        if report.is_escalating_to_standby or report.is_parent_standby:
+            return "active"
+        if report.is_standby_usable:
+            return "ready"
+        return "unusable" if report.generation else None
 
     def list_towers(self, query: str) -> TowerList:
         """Return a hub's nodes, one node, or else the nodes whose ID, host, condition or version contains `query`."""
@@ -153,6 +174,8 @@ class FleetSummarizer:
         report = self.states[node_id].report
         if query == VOLATILE_WATERMARK_QUERY:
             return not report.has_persistent_watermark
+        if (state := self._get_standby_state(node_id, report)) and query == f"standby_{state}":
+            return True
         return query == report.software_version or any(query in name for name in report.conditions)
 
     def _count_nodes(self, connected_ids: Iterable[str]) -> NodeCounts:
@@ -175,6 +198,8 @@ class FleetSummarizer:
         tower_ids = [tower.id for tower in self.fleet.towers_by_hub_id[hub.id]]
         totals = self._compute_totals(tower_ids)
         towers, degraded_ids = self._summarize_group(totals), set(totals.degraded_ids)
+        failover_rates_mbps = dict(totals.failover_rates_mbps)
+        home_rate_mbps = max(towers.traffic.link_mbps - sum(failover_rates_mbps.values()), 0.0)
         machines = [self._summarize_node(machine.id) for machine in hub.machines]
         node_ids = [key for key in (*tower_ids, *(machine.id for machine in hub.machines)) if key in self.states]
         reports = (self.states[node_id].report for node_id in node_ids)
@@ -186,10 +211,11 @@ class FleetSummarizer:
             machines=machines,
             towers=towers,
             tower_generations=[self._get_generation(tower_id) for tower_id in tower_ids],
-            access_budget_ratio=towers.traffic.link_mbps / self.fleet.get_access_budget_mbps(hub.id),
+            access_budget_ratio=home_rate_mbps / self.fleet.get_access_budget_mbps(hub.id),
             core_budget_ratio=sum(machine.budget_ratio for machine in machines),
             certificate_expiry_timestamp_seconds=min(expiry_times, default=None),
             degraded_tower_indices=[index for index, key in enumerate(tower_ids) if key in degraded_ids],
+            standby_tower_indices=[index for index, key in enumerate(tower_ids) if key in failover_rates_mbps],
             is_unreachable=all(machine.generation is None for machine in machines),
             nodes=self._count_nodes(node_ids),
             condition_counts={name: len(ids) for name, ids in ids_by_condition.items()},
@@ -211,6 +237,8 @@ class FleetSummarizer:
         is_failing = misses > _MAX_DEGRADED_SHARE * (misses + _sum_counters(rates, "escalated_total"))
         is_failing |= errors > _MAX_DEGRADED_SHARE * (errors + _sum_counters(rates, "decisions_total"))
         is_degraded = is_failing | np.array([bool(report.conditions) for report in reports], bool)
+        links_mbps = self._compute_link_mbps(rates)
+        standby_states = list(map(self._get_standby_state, connected_ids, reports))
         return _Totals(
             node_count=len(node_ids),
             measured_count=int(np.count_nonzero(intervals_ms)),
@@ -222,10 +250,16 @@ class FleetSummarizer:
             outbox_deltas=sum([report.outbox_deltas for report in reports]),
             scores=merge_scores([report.scores for report in reports]),
             hub_scores=merge_scores([self.hub_scores.get(node_id, ()) for node_id in connected_ids]),
-            budget_ratios=(self._compute_link_mbps(rates) / budgets_mbps).tolist(),
+            budget_ratios=(links_mbps / budgets_mbps).tolist(),
             round_trips_ms=[report.round_trip_ms for report in reports if report.round_trip_ms],
             losses_ppm=[report.loss_ppm for report in reports if report.loss_ppm is not None],
             degraded_ids=list(itertools.compress(connected_ids, is_degraded.tolist())),
+            standby_counts=Counter(filter(None, standby_states)),
+            failover_rates_mbps=[
+                (node_id, rate_mbps)
+                for node_id, rate_mbps, state in zip(connected_ids, links_mbps.tolist(), standby_states, strict=True)
+                if state == "active"
+            ],
         )
 
     def _summarize_group(self, totals: _Totals) -> TowerGroup:
@@ -241,12 +275,14 @@ class FleetSummarizer:
             hub_quality=summarize_scores(merge_scores([totals.hub_scores])),
             max_round_trip_ms=max(totals.round_trips_ms, default=None),
             max_loss_ratio=_compute_share(max(totals.losses_ppm, default=None), 1e6),
+            standby_counts=dict(sorted(totals.standby_counts.items())),
         )
 
     def _summarize_node(self, node_id: str) -> NodeSummary:
         group = self._summarize_group(totals := self._compute_totals([node_id]))
+        standby_id = self.fleet.standby_hub_ids.get(node_id)
         if node_id not in self.states:
-            return NodeSummary(node_id, None, group.traffic, 0.0, None, 0)
+            return NodeSummary(node_id, None, group.traffic, 0.0, None, 0, standby_hub=standby_id)
         report = self.states[node_id].report
         return NodeSummary(
             id=node_id,
@@ -266,6 +302,9 @@ class FleetSummarizer:
             loss_ratio=group.max_loss_ratio,
             mtu_bytes=report.mtu_bytes or None,
             worker_utilizations=[_compute_share(percent, 100) for percent in report.worker_utilization_percents],
+            standby_hub=standby_id,
+            standby_state=self._get_standby_state(node_id, report),
+            standby_round_trip_ms=report.standby_round_trip_ms or None,
         )
 
     def _get_budget_mbps(self, node_id: str) -> float:

@@ -1,5 +1,7 @@
 """The view of the fleet that the dashboard, the core's metrics and `cellcascade status` show."""
 
+from typing import Literal
+
 import msgspec
 
 from cellcascade.config.fleet import Role
@@ -11,6 +13,9 @@ from cellcascade.telemetry.escalations import StageTime
 MAX_MATCHED_TOWERS = 500
 MAX_QUERY_LENGTH = 253
 VOLATILE_WATERMARK_QUERY = "volatile_watermark"
+
+StandbyState = Literal["active", "ready", "unusable", "none"]
+"""`active`: a tower's escalations or releases use its standby. `unusable`: it is too far, down or lacks the model."""
 
 
 class Traffic(msgspec.Struct, frozen=True):
@@ -57,6 +62,9 @@ class NodeSummary(msgspec.Struct, frozen=True):
     loss_ratio: float | None = None
     mtu_bytes: int | None = None
     worker_utilizations: list[float | None] = []
+    standby_hub: str | None = None
+    standby_state: StandbyState | None = None
+    standby_round_trip_ms: int | None = None
 
 
 class NodeCounts(msgspec.Struct, frozen=True):
@@ -87,6 +95,7 @@ class TowerGroup(msgspec.Struct, frozen=True):
     hub_quality: Quality | None
     max_round_trip_ms: int | None = None
     max_loss_ratio: float | None = None
+    standby_counts: dict[StandbyState, int] = {}
 
     @property
     def is_silent(self) -> bool:
@@ -106,10 +115,14 @@ class HubSummary(msgspec.Struct, frozen=True):
     """The earliest among the connected towers and machines."""
     degraded_tower_indices: list[int]
     is_unreachable: bool
-    """No machine reports, so the figures of the towers are unknown rather than 0."""
+    """No machine reports, so the figures of the towers that use no standby are unknown rather than 0."""
     nodes: NodeCounts
     condition_counts: dict[str, int]
     max_worker_utilization: float | None = None
+    standby_tower_indices: list[int] = []
+    """The towers whose `standby_state` is `active`."""
+    active_guest_count: int = 0
+    """The towers of other hubs that run on this one."""
 
 
 class FleetSummary(msgspec.Struct, frozen=True):
@@ -119,7 +132,7 @@ class FleetSummary(msgspec.Struct, frozen=True):
     nodes: NodeCounts
     conditions: dict[str, ConditionSummary]
     has_outage: bool
-    """A hub is unreachable. Its towers probably fall back, which the figures of the connected towers do not show."""
+    """A hub and some of its towers are unreachable. They probably fall back, which the other figures do not show."""
 
 
 class TowerQuery(msgspec.Struct, frozen=True):

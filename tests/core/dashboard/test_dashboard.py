@@ -95,10 +95,13 @@ async def site():
             software_version="1.0",
             histograms=account.encode_histograms(),
             worker_utilization_percents=(60, None),
+            is_standby_usable=True,
         )
         towers = {tower.id: report for tower in fleet.towers_by_hub_id[hub.id]}
         if hub.id == "hub-7":
             towers["tower-7-3"] = msgspec.structs.replace(report, conditions={"disk_full": "<b>no space</b>"})
+            towers["tower-7-4"] = msgspec.structs.replace(report, is_escalating_to_standby=True)
+            towers["tower-7-5"] = msgspec.structs.replace(report, is_standby_usable=False, standby_round_trip_ms=71)
         for machine in hub.machines:
             transport = DirectTransport(Peer(machine.id, Role.HUB), {"core-a": router})
             await transport.call_method("core-a", REPORT_HUB, HubReport(report, towers))
@@ -134,6 +137,13 @@ async def test_dashboard_shows_and_follows_the_fleet(site):
         await expect(page.locator("#fallbacks")).to_have_text("timeout750/sUnknown for hubs in an outage")
         await expect(page.locator("#errors")).to_have_text("Unknown")
         await expect(page.locator(".hub:visible")).to_have_count(60)
+
+        await expect(page.locator("#standbys")).to_have_text("active1ready8,848unusable1")
+        await expect(page.locator(".hub").nth(7)).to_contain_text("1 on standby")
+        await page.locator("#standbys").get_by_role("link", name="unusable").click()
+        await expect(title).to_have_text("tower-7-5")
+        await expect(page.locator("#facts")).to_contain_text("StandbyunusableStandby round trip71 ms")
+        await page.get_by_role("button", name="Close").click()
 
         await page.get_by_label("Unhealthy hubs only").check()
         await expect(page.locator(".hub:visible b")).to_have_text(["hub-7", "hub-59"])

@@ -2,13 +2,14 @@
 
 import math
 from collections.abc import Iterator
+from typing import get_args
 
 from cellcascade.core.fleet_status import HubTotals
 from cellcascade.generation.operator_messages import CoreStatus
 from cellcascade.model.training.action_costs import find_confirmed_regression
 from cellcascade.telemetry.metrics import Sample, list_histogram_samples, list_quality_samples
 from cellcascade.telemetry.problems import has_read_state
-from cellcascade.telemetry.summary import HubSummary
+from cellcascade.telemetry.summary import HubSummary, StandbyState
 
 _SCORED_GENERATION_COUNT = 4
 
@@ -37,6 +38,7 @@ def list_hub_samples(hub: HubSummary, totals: HubTotals, released: int) -> Itera
         "connected_towers": hub.towers.connected_count,
         "outdated_towers": sum(count for generation, count in generation_counts.items() if generation < released),
         "connected_machines": sum(machine.generation is not None for machine in hub.machines),
+        "active_guests": hub.active_guest_count,
         "outbox_deltas": hub.towers.outbox_deltas,
         "max_tower_budget_ratio": hub.towers.max_budget_ratio,
         "access_budget_ratio": hub.access_budget_ratio,
@@ -55,6 +57,8 @@ def list_hub_samples(hub: HubSummary, totals: HubTotals, released: int) -> Itera
         for index, ratio in enumerate(machine.worker_utilizations):
             if ratio is not None:
                 yield Sample(f"fleet_worker_utilization_ratio:{index}", ratio, labels | {"machine": machine.id})
+    for state in get_args(StandbyState):
+        yield Sample("fleet_standby_towers", hub.towers.standby_counts.get(state, 0), labels | {"state": state})
     for name, count in hub.condition_counts.items():
         yield Sample("fleet_condition_nodes", count, labels | {"condition": name})
     for software_version, count in hub.nodes.software_versions.items():

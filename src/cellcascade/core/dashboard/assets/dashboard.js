@@ -73,6 +73,12 @@ function renderGenerations(towers) {
   renderBars("generations", shownRows.map(([label, count, className]) => [label, count / towers.tower_count, className, formatCount(count)]));
 }
 
+function renderStandbys({ standby_counts: counts, tower_count: towerCount }) {
+  const classNames = { active: "canary", ready: "released", unusable: "outdated", none: "not-ready" };
+  const rows = Object.entries(counts).map(([state, count]) => [createLink(`standby_${state}`, state), count / towerCount, classNames[state], formatCount(count)]);
+  renderBars("standbys", rows, rows.length > 0);
+}
+
 function renderRates(id, ratesByName, isKnown) {
   const rates = Object.entries(ratesByName).sort((first, second) => second[1] - first[1]);
   renderBars(id, rates.map(([name, rate]) => [name, rate / rates[0][1], "accent", `${formatCount(rate)}/s`]), isKnown);
@@ -113,7 +119,7 @@ function renderVersions(nodes) {
 }
 
 // One canvas per hub instead of one element per tower keeps a fleet of thousands cheap to draw.
-function drawTowerGrid({ tower_generations: generations, degraded_tower_indices: degradedIndices }, colours) {
+function drawTowerGrid({ tower_generations: generations, degraded_tower_indices: degradedIndices, standby_tower_indices: standbyIndices }, colours) {
   const canvas = createElement("canvas", "");
   canvas.width = GRID_COLUMN_COUNT * GRID_CELL_PX;
   canvas.height = Math.ceil(generations.length / GRID_COLUMN_COUNT) * GRID_CELL_PX;
@@ -122,6 +128,7 @@ function drawTowerGrid({ tower_generations: generations, degraded_tower_indices:
     const [column, row] = [index % GRID_COLUMN_COUNT, Math.floor(index / GRID_COLUMN_COUNT)];
     context.fillStyle = colours[classifyGeneration(generation, degradedIndices.includes(index))];
     context.fillRect(column * GRID_CELL_PX, row * GRID_CELL_PX, GRID_CELL_PX - 2, GRID_CELL_PX - 2);
+    if (standbyIndices.includes(index)) context.clearRect(column * GRID_CELL_PX + 2, row * GRID_CELL_PX + 2, GRID_CELL_PX - 6, GRID_CELL_PX - 6);
   });
   return canvas;
 }
@@ -142,10 +149,17 @@ function renderHubs(hubs) {
     const card = cardsByHubId.get(hub.id);
     const machines = hub.machines.map((machine) => createElement("i", classifyGeneration(machine.generation, machine.is_degraded)));
     card.classList.toggle("unhealthy", status.unhealthy_hub_ids.includes(hub.id));
-    const caption = `${formatShare(hub.towers.traffic.on_time_share)} on time · link ${formatShare(hub.access_budget_ratio, 0)}`;
+    const isKnown = hasRates(hub.towers.traffic);
+    const captions = [
+      hub.is_unreachable && "outage",
+      isKnown ? `${formatShare(hub.towers.traffic.on_time_share)} on time` : "values unknown",
+      isKnown && !hub.is_unreachable && `link ${formatShare(hub.access_budget_ratio, 0)}`,
+      hub.towers.standby_counts.active && `${hub.towers.standby_counts.active} on standby`,
+      hub.active_guest_count && `${hub.active_guest_count} guests`,
+    ];
     card.replaceChildren(
       createElement("div", "", createElement("b", "", hub.id), ...machines),
-      createElement("small", "", hub.is_unreachable ? "outage · values unknown" : hasRates(hub.towers.traffic) ? caption : "values unknown"),
+      createElement("small", "", captions.filter(Boolean).join(" · ")),
       drawTowerGrid(hub, colours),
     );
   }
@@ -178,6 +192,7 @@ function renderStatus() {
   renderProblems(status.problems);
   renderTiles(status);
   renderGenerations(fleet.towers);
+  renderStandbys(fleet.towers);
   renderTraffic(fleet);
   renderVersions(fleet.nodes);
   renderReleases(core);

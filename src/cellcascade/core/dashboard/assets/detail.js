@@ -35,6 +35,9 @@ const TOWER_COLUMNS = [
   defineRateColumn("Miss causes", "misses_per_s"),
   defineRateColumn("Errors", "errors_per_s"),
   defineReportedColumn("Round trip", (node) => node.round_trip_ms, (value) => `${value} ms`),
+  ["Standby hub", (node) => node.standby_hub, (id) => createLink(id), "label"],
+  defineReportedColumn("Standby", (node) => node.standby_state, String, "label"),
+  defineReportedColumn("Standby round trip", (node) => node.standby_round_trip_ms, (value) => `${value} ms`),
   defineReportedColumn("Link loss", (node) => node.loss_ratio, (ratio) => formatShare(ratio, 2)),
   defineReportedColumn("Path MTU", (node) => node.mtu_bytes, String),
   defineReportedColumn("Tower loss", (node) => node.quality?.log_loss, formatLoss),
@@ -76,10 +79,11 @@ function listNodeFacts(node, hubId) {
 }
 
 function listHubFacts({ towers, is_unreachable: isUnreachable }) {
-  if (isUnreachable) return [["State", "outage: no machine reports", "wide"]];
+  const outage = isUnreachable ? [["State", "outage: no machine reports", "wide"]] : [];
   const { traffic } = towers;
-  if (!hasRates(traffic)) return [["Traffic", "unknown: no tower reports a rate", "wide"]];
+  if (!hasRates(traffic)) return isUnreachable ? outage : [["Traffic", "unknown: no tower reports a rate", "wide"]];
   return [
+    ...outage,
     ["On time", formatShare(traffic.on_time_share, 2)],
     ["Fallbacks", formatRates(traffic.fallbacks_per_s)],
     ["Miss causes", formatRates(traffic.misses_per_s)],

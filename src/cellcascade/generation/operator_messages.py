@@ -64,8 +64,6 @@ class PublishRequest(msgspec.Struct, frozen=True):
     skip_canary: bool
     base_schema: Sha256 | None = None
     """The `compute_schema_hash` from which the pair has inherited. The core refuses the pair if that has changed."""
-    may_be_first: bool = True
-    """False if the operator's directory may have published before. An empty core then skips generation 1."""
     unproven_types: tuple[DecisionType, ...] = ()
     """The decision types for which the core must find evidence that both models order the classes alike."""
     label: Label = ""
@@ -107,6 +105,11 @@ class PauseRequest(msgspec.Struct, frozen=True):
     paused: bool
 
 
+class RevocationRequest(msgspec.Struct, frozen=True):
+    request_id: RequestId
+    settings_version: int
+
+
 class PinRequest(msgspec.Struct, frozen=True):
     request_id: RequestId
     generation: GenerationNumber
@@ -141,6 +144,7 @@ PUBLISH = Method("operator.publish.v1", PublishRequest, PublishProgress, _OPERAT
 ROLL_BACK = Method("operator.rollback.v1", RollbackRequest, RollbackResult, _OPERATOR)
 SET_PAUSED = Method("operator.pause.v1", PauseRequest, Empty, _OPERATOR)
 SET_PINNED = Method("operator.pin.v1", PinRequest, Empty, _OPERATOR)
+COMMIT_REVOCATIONS = Method("operator.revoke.v1", RevocationRequest, Empty, _OPERATOR)
 SET_VALIDATION_ROWS = Method("operator.validation.v1", ValidationRowsRequest, PublishProgress, _OPERATOR)
 READ_ARCHIVED_MANIFEST = Method("operator.archived_manifest.v1", int, Manifest, _OPERATOR)
 READ_ARCHIVED_BLOB = Method("operator.archived_blob.v1", BlobRequest, BlobChunk, _OPERATOR)

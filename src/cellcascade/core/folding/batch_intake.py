@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Iterable, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
@@ -12,9 +12,10 @@ from cellcascade.core.folding.delta_reports import DeltaReports
 from cellcascade.core.folding.refused_batches import RefusedBatches
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
+from cellcascade.core.store.state import Snapshot
 from cellcascade.delta.merge import BatchSum
 from cellcascade.delta.messages import OFFER_BATCH, SUBMIT_BATCH, BatchHeader, BatchOffer, Overlap
-from cellcascade.delta.records import Batch, DeltaId, ReceiptEntry
+from cellcascade.delta.records import Batch, DeltaId, Receipt, ReceiptEntry
 from cellcascade.errors import InputError
 from cellcascade.generation.operator_messages import DeltaReport
 from cellcascade.link.rpc import Peer, RetryLaterError, Router
@@ -70,6 +71,8 @@ class BatchIntake:
         self._memory_slots = asyncio.Semaphore(MAX_BATCHES_IN_MEMORY)
         self._refused_batches = RefusedBatches(context)
         self._uploads: dict[str, _Upload] = {}
+        self._pending_ids: dict[BlobRef, set[DeltaId]] = {}
+        """By receipt, the deltas of the pending folds."""
         self._reports = DeltaReports(context, status)
         router.add_handler(OFFER_BATCH, self._handle_offer)
         router.add_handler(SUBMIT_BATCH, self._handle_chunk)
@@ -85,6 +88,21 @@ class BatchIntake:
             if entry := round_.entries.get(delta_id):
                 return DeltaReport("queued", entry=entry, machine_ids=entry.machine_ids)
         return self._reports.build_report(delta_id)
+
+    async def select_pending_deltas(self, snapshot: Snapshot, folded_ids: Iterable[DeltaId]) -> set[DeltaId]:
+        """Return those of `folded_ids` whose fold may not be final. A fold that was read back has unknown ancestors."""
+        numbers = snapshot.state.release.pending_folds
+        if any(number < snapshot.state.min_generation for number in numbers):
+            return set(folded_ids)
+        pending_ids = {}
+        for ref in (snapshot.manifests[number].receipt for number in numbers):
+            if (delta_ids := self._pending_ids.get(ref)) is None:
+                data = await self._replica.blobs.read_blob(ref)
+                receipt = await asyncio.to_thread(msgspec.msgpack.Decoder(Receipt).decode, data)
+                delta_ids = {entry.id for entry in receipt.entries}
+            pending_ids[ref] = delta_ids
+        self._pending_ids = pending_ids
+        return {key for key in folded_ids if any(key in delta_ids for delta_ids in pending_ids.values())}
 
     def list_lineages(self) -> list[int]:
         return list(self._open_rounds)
@@ -143,14 +161,18 @@ class BatchIntake:
         await self._fence_other_site()
         overlap = self._find_overlap(offer.delta_ids)
         known_ids = {*overlap.folded, *overlap.queued}
-        release, ledger = self._replica.snapshot.state.release, self._replica.snapshot.ledger
+        snapshot = self._replica.snapshot
+        release, ledger = snapshot.state.release, snapshot.ledger
         for delta_id, holder_ids in zip(offer.delta_ids, offer.holder_ids, strict=False):
             if delta_id not in known_ids:
                 self._reports.add_offer(delta_id, holder_ids, release.head)
         for refusal in offer.refusals:
             self._reports.add_refusal(refusal)
+        pending_ids = await self.select_pending_deltas(snapshot, overlap.folded)
+        folded_ids = [delta_id for delta_id in overlap.folded if delta_id not in pending_ids]
+        queued_ids = overlap.queued + [delta_id for delta_id in overlap.folded if delta_id in pending_ids]
         horizons = {hub_id: ledger.get_horizon(hub_id) for hub_id in offer.origin_hub_ids}
-        return msgspec.structs.replace(overlap, required=release.list_required_generations(), horizons=horizons)
+        return Overlap(folded_ids, queued_ids, release.list_required_generations(), horizons=horizons)
 
     async def _handle_chunk(self, peer: Peer, chunk: UploadChunk[BatchHeader]) -> UploadProgress[Overlap]:
         self._leadership.check_can_commit()

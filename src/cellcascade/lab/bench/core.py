@@ -84,10 +84,12 @@ def build_fleet(hub_count: int, address_block: int) -> Fleet:
         CoreNode(id=core_id, host=f"127.{address_block}.0.{index}", http_port=0, witness=core_id == "witness")
         for index, core_id in enumerate(("core-a", "core-b", "witness"), 1)
     )
-    hubs = tuple(
-        Hub(f"hub-{index}", tuple(HubMachine(id=f"hub-{index}-{suffix}", host=cores[0].host) for suffix in "abc"))
-        for index in range(hub_count)
-    )
+
+    def build_machine(hub_index: int, index: int) -> HubMachine:
+        row, column = divmod(3 * hub_index + index, 250)
+        return HubMachine(id=f"hub-{hub_index}-{'abc'[index]}", host=f"127.{address_block}.{row + 1}.{column + 1}")
+
+    hubs = tuple(Hub(f"hub-{key}", tuple(build_machine(key, index) for index in range(3))) for key in range(hub_count))
     return Fleet(format_version=1, cores=cores, hubs=hubs, release=ReleaseSettings(generation_period_s=1))
 
 
@@ -122,8 +124,7 @@ async def _measure_rounds(
     core: CoreProcesses, pair: ModelPair, templates: list[Batch], round_count: int, report: Callable[[str], None]
 ) -> CoreResult:
     hubs, rounds = core.fleet.hubs, []
-    async with connect_core(core.fleet, core.load_credentials()) as client:
-        client.requires_hub = False  # The benchmark runs none.
+    async with core.run_stub_hubs(), connect_core(core.fleet, core.load_credentials()) as client:
         await client.publish_models(pair)
         leader_id = str((await client.get_status()).leader_id)
         for sequence in range(round_count):

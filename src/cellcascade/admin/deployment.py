@@ -30,10 +30,11 @@ from cellcascade.admin.authority import (
     generate_serial,
     read_json_file,
 )
-from cellcascade.admin.fleet_text import delete_tower_table, parse_document
+from cellcascade.admin.fleet_text import parse_document, parse_without_entries
 from cellcascade.admin.inventory import DEFAULT_WATERMARK_DIRECTORY, check_addresses
 from cellcascade.admin.monitoring import CONFIGURATION_FILE, is_generated_configuration, render_prometheus_files
 from cellcascade.admin.systemd import render_drop_ins, render_units
+from cellcascade.admin.tower_changes import TowerChanges, plan_tower_move
 from cellcascade.admin.validation import check_fleet
 from cellcascade.config.fleet import MAX_DEFAULT_STANDBY_COUNT, Fleet, Hub, Role, check_node_id, load_fleet
 from cellcascade.config.migration import migrate_settings
@@ -115,6 +116,16 @@ def _describe_certificate(certificate: x509.Certificate) -> IssuedCertificate:
     )
 
 
+def _update_tower_entry(entry: Any, settings: Mapping[str, object]) -> None:
+    if settings.get("hub", entry["hub"]) != entry["hub"]:
+        entry["rehome_count"] = entry.get("rehome_count", 0) + 1
+    for name, value in settings.items():
+        if value is None:
+            entry.pop(name, None)
+        else:
+            entry[name] = value
+
+
 def _convert_to_tables(fleet: Fleet) -> Any:
     return msgspec.json.decode(encode_fleet(fleet))
 
@@ -173,58 +184,94 @@ class Deployment:
             self.new_key_paths.append(self._credentials_directory / tower_id)
             return
         if not is_listed or has_certificate:
-            self._check_unused(tower_id)
-            with self._edit_fleet() as document:
-                if "towers" not in document:
-                    document["towers"] = tomlkit.aot()
-                document["towers"].append(entry)
-        self.split_fleet()
-        self.renew_credentials([tower_id])
+            self._check_unused([tower_id])
+            self.change_towers({tower_id: entry})
+        else:
+            self.split_fleet()
+            self.renew_credentials([tower_id])
 
     def remove_tower(self, tower_id: str) -> None:
-        """Also revoke the tower's certificates, which would otherwise be valid again if its ID were reused."""
         newest = self._get_newest_records().get(tower_id)
-        if newest and newest.role is Role.TOWER and self.fleet.get_role(tower_id) is None:  # The call is repeated.
+        if tower_id in self.fleet.towers_by_id:
+            self.change_towers({tower_id: None})
+        elif newest and newest.role is Role.TOWER and self.fleet.get_role(tower_id) is None:  # The call is repeated.
             self.revoke_credentials(tower_id)
-            return
-        index = self._get_tower_index(tower_id)
-        text = delete_tower_table(self.fleet_path.read_text(encoding="utf-8-sig"), index)
-        with self._edit_fleet(text) as document:
-            if text is None:
-                del document["towers"][index]
-            self._add_revocations(document, self._list_serials(tower_id))
+        else:
+            raise InputError(f"{self.fleet_path} has no tower {tower_id!r}")
 
     def rehome_tower(self, tower_id: str, hub_id: str) -> None:
-        with self._edit_fleet() as document:
-            entry = document["towers"][self._get_tower_index(tower_id)]
-            if entry["hub"] != hub_id:
-                entry.update(hub=hub_id, rehome_count=entry.get("rehome_count", 0) + 1)
+        self.change_towers(plan_tower_move(self.fleet, tower_id, hub_id))
+
+    def change_towers(self, changes: TowerChanges) -> None:
+        """Apply all `changes` in one write, and issue the credentials of the added towers."""
+        added_ids = [key for key in changes if key not in self.fleet.towers_by_id]
+        self._write_fleet(self._render_tower_changes(changes))
+        self.renew_credentials(added_ids)
+
+    def check_tower_changes(self, changes: TowerChanges) -> None:
+        """Raise the InputError that `change_towers` would."""
+        self._decode_fleet(self._render_tower_changes(changes))
+
+    def _render_tower_changes(self, changes: TowerChanges) -> str:
+        """Also revoke a removed tower's certificates, which would otherwise be valid again if its ID were reused."""
+        self._check_unused(changes.keys() - self.fleet.towers_by_id.keys())
+        removed_ids = {key for key, settings in changes.items() if settings is None}
+        indices = [index for index, tower in enumerate(self.fleet.towers) if tower.id in removed_ids]
+        document: Any = parse_without_entries(self._read_fleet_text(), "towers", indices)
+        entries = {entry["id"]: entry for entry in document.get("towers", ())}
+        for tower_id, settings in changes.items():
+            if settings is not None and tower_id in entries:
+                _update_tower_entry(entries[tower_id], settings)
+            elif settings is not None:
+                if "towers" not in document:
+                    document["towers"] = tomlkit.aot()
+                values = {name: value for name, value in settings.items() if value is not None}
+                document["towers"].append({"id": tower_id} | values)
+        if removed_ids:
+            self._add_revocations(document, self._list_serials(removed_ids))
+        return tomlkit.dumps(document)
+
+    def remove_hub(self, hub_id: str) -> None:
+        """Also revoke its machines. The towers that name it as their standby get a default one."""
+        document: Any = parse_without_entries(
+            self._read_fleet_text(), "hubs", [list(self.fleet.hubs_by_id).index(hub_id)]
+        )
+        for entry in document.get("towers", ()):
+            if entry.get("standby_hub") == hub_id:
+                del entry["standby_hub"]
+        machine_ids = {machine.id for machine in self.fleet.hubs_by_id[hub_id].machines}
+        self._add_revocations(document, self._list_serials(machine_ids))
+        self._write_fleet(tomlkit.dumps(document))
+        (self.fleet_path.parent / HUBS_DIRECTORY / f"{hub_id}.toml").unlink(missing_ok=True)
 
     def replace_machine(self, machine_id: str, host: str) -> None:
-        """The new machine keeps the ID. Revoking the old certificates keeps the two from both voting under it."""
-        if machine_id not in self.fleet.machines_by_id:
-            raise InputError(f"{self.fleet_path} has no hub machine {machine_id!r}")
+        self.replace_machines({machine_id: host})
+
+    def replace_machines(self, hosts: Mapping[str, str]) -> None:
+        """A new machine keeps the ID. Revoking the old certificates keeps the two from both voting under it."""
+        if unknown_ids := hosts.keys() - self.fleet.machines_by_id.keys():
+            raise InputError(f"{self.fleet_path} has no hub machine {min(unknown_ids)!r}")
         with self._edit_fleet() as document:
-            machines = (machine for hub in document["hubs"] for machine in hub["machines"])
-            entry = next(machine for machine in machines if machine["id"] == machine_id)
-            entry.update({key: host for key in ("host", "http_host") if entry.get(key) == entry["host"]})
-            self._add_revocations(document, self._list_serials(machine_id))
-        self.renew_credentials([machine_id])
+            for entry in (machine for hub in document["hubs"] for machine in hub["machines"]):
+                if (host := hosts.get(entry["id"])) is not None:
+                    entry.update({key: host for key in ("host", "http_host") if entry.get(key) == entry["host"]})
+            self._add_revocations(document, self._list_serials(hosts.keys()))
+        self.renew_credentials(list(hosts))
 
     def add_operator(self, operator_id: str, may_exist: bool = False) -> None:
         """With `may_exist`, an existing operator keeps its unrevoked certificate."""
         if may_exist and self._get_roles().get(operator_id) is Role.OPERATOR and self.read_certificates([operator_id]):
             self.new_key_paths.append(self._credentials_directory / operator_id)
             return
-        self._check_unused(operator_id)
+        self._check_unused([operator_id])
         self._issue_credentials({operator_id: Role.OPERATOR}, DEFAULT_VALIDITY_DAYS, replace_keys=True)
 
     def revoke_credentials(self, holder_id: str) -> None:
         """Revoke every certificate that the node or operator `holder_id` was ever issued."""
-        if not self._list_serials(holder_id):
+        if not (serials := self._list_serials({holder_id})):
             raise InputError(f"no certificate was issued to {holder_id!r}")
         with self._edit_fleet() as document:
-            self._add_revocations(document, self._list_serials(holder_id))
+            self._add_revocations(document, serials)
 
     def renew_credentials(
         self, holder_ids: Sequence[str], validity_days: int = DEFAULT_VALIDITY_DAYS, replace_keys: bool = False
@@ -245,6 +292,10 @@ class Deployment:
             if holder_id not in newest
             or (newest[holder_id].expiry < limit and not newest[holder_id].is_revoked(self.fleet.revoked_certificates))
         ]
+
+    def list_uncertified_tower_ids(self) -> list[str]:
+        """Return the towers that never had a certificate, as after an interrupted `change_towers`."""
+        return sorted(self.fleet.towers_by_id.keys() - self._get_newest_records().keys())
 
     def list_unrevoked_node_ids(self) -> set[str]:
         newest, revoked = self._get_newest_records(), self.fleet.revoked_certificates
@@ -365,7 +416,7 @@ class Deployment:
     def set_settings_version(self, version: int) -> None:
         """Change the one line as text, because tomlkit needs seconds for the file of a large fleet."""
         line = f"settings_version = {version}"
-        text, count = re.subn(r"(?m)^[ \t\"']*settings_version\W+\w+", line, self.fleet_path.read_text("utf-8-sig"))
+        text, count = re.subn(r"(?m)^[ \t\"']*settings_version\W+\w+", line, self._read_fleet_text())
         self._update_file(self.fleet_path.name, (text if count else f"{line}\n{text}").encode())
         self.fleet = msgspec.structs.replace(self.fleet, settings_version=version)
         self.split_fleet()
@@ -444,18 +495,25 @@ class Deployment:
             self.changed_paths.append(self.fleet_path.parent / name)
 
     @contextlib.contextmanager
-    def _edit_fleet(self, text: str | None = None) -> Iterator[Any]:
-        """Yield `text` or the fleet file as a TOML document that keeps its comments, then write it to the file."""
-        document = parse_document(text or self.fleet_path.read_text(encoding="utf-8-sig"))
+    def _edit_fleet(self) -> Iterator[Any]:
+        """Yield the fleet file as a TOML document that keeps its comments, then write it to the file."""
+        document = parse_document(self._read_fleet_text())
         yield document
         self._write_fleet(tomlkit.dumps(document))
 
-    def _write_fleet(self, text: str) -> None:
+    def _read_fleet_text(self) -> str:
+        return self.fleet_path.read_text(encoding="utf-8-sig")
+
+    def _decode_fleet(self, text: str) -> Fleet:
         try:
             fleet = msgspec.toml.decode(text, type=Fleet)
         except msgspec.DecodeError as error:
             raise InputError(f"the change would make {self.fleet_path} invalid: {error}") from error
         _check_whole_fleet(fleet)
+        return fleet
+
+    def _write_fleet(self, text: str) -> None:
+        fleet = self._decode_fleet(text)
         self._update_file(self.fleet_path.name, text.encode())
         self.fleet = fleet
         self.split_fleet()
@@ -518,15 +576,15 @@ class Deployment:
         elif serials:
             document["revoked_certificates"].multiline(True).extend(serials)
 
-    def _list_serials(self, holder_id: str) -> list[str]:
-        """Return the entries of `revoked_certificates` that cover every certificate of `holder_id`."""
-        check_node_id(holder_id)
-        self._record_certificates([holder_id])
-        if serials := [certificate.serial for certificate in self._issued if certificate.id == holder_id]:
-            serials += (
-                format_group_serial(holder_id, count) for count in range(self._count_revocations()[holder_id] + 1)
-            )
-        return serials
+    def _list_serials(self, holder_ids: Set[str]) -> list[str]:
+        """Return the entries of `revoked_certificates` that cover every certificate of `holder_ids`."""
+        for holder_id in holder_ids:
+            check_node_id(holder_id)
+        self._record_certificates(holder_ids)
+        counts = self._count_revocations()
+        return [certificate.serial for certificate in self._issued if certificate.id in holder_ids] + [
+            format_group_serial(key, count) for key in counts.keys() & holder_ids for count in range(counts[key] + 1)
+        ]
 
     def _get_roles(self) -> dict[str, Role]:
         return (
@@ -536,12 +594,9 @@ class Deployment:
             | dict.fromkeys(self.fleet.towers_by_id, Role.TOWER)
         )
 
-    def _check_unused(self, holder_id: str) -> None:
-        check_node_id(holder_id)
-        if role := self._get_roles().get(holder_id):
-            raise InputError(f"the ID {holder_id!r} is already in use, with role {role}")
-
-    def _get_tower_index(self, tower_id: str) -> int:
-        if tower_id not in self.fleet.towers_by_id:
-            raise InputError(f"{self.fleet_path} has no tower {tower_id!r}")
-        return self.fleet.towers.index(self.fleet.towers_by_id[tower_id])
+    def _check_unused(self, holder_ids: Iterable[str]) -> None:
+        roles = self._get_roles()
+        for holder_id in holder_ids:
+            check_node_id(holder_id)
+            if role := roles.get(holder_id):
+                raise InputError(f"the ID {holder_id!r} is already in use, with role {role}")

@@ -2,6 +2,7 @@
 
 import re
 from collections import defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar
@@ -23,9 +24,11 @@ HUB_COLUMNS = ("access_budget_mbps", "core_budget_mbps")
 SMALL_DECIMAL_COLUMNS = ("budget_mbps", "round_trip_ms", "loss")
 DECIMAL_COLUMNS = {*SMALL_DECIMAL_COLUMNS, "peak_decisions_per_s", *HUB_COLUMNS}
 NODE_COLUMNS = {name for node_type in NODE_TYPES.values() for name in node_type.__struct_fields__} - {
+    "rehome_count",
     "routes",
     "witness",
 }
+STANDBY_KEYWORDS = {"none": False, "false": False, "default": True, "true": True}
 
 EntryT = TypeVar("EntryT")
 
@@ -34,6 +37,38 @@ EntryT = TypeVar("EntryT")
 class Inventory:
     fleet: Fleet
     ignored_columns: list[str]
+
+
+@dataclass(frozen=True)
+class TowerInventory:
+    towers: dict[str, Tower]
+    setting_names: list[str]
+    """The settings of a tower for which the file has a column."""
+    other_nodes: list[HubMachine | CoreNode]
+    ignored_columns: list[str]
+
+
+def read_tower_inventory(path: Path) -> TowerInventory:
+    """Read a whole inventory, or a list of towers, which needs only the columns `id` and `hub`."""
+    nodes: dict[str, Node] = {}
+
+    def parse_row(row: dict[str, str]) -> dict[str, str]:
+        node = _parse_node({"role": "tower"} | row)
+        if nodes.setdefault(node.id, node) is not node:
+            raise InputError(f"id {node.id!r} is used twice")
+        return row
+
+    columns = read_table(path, ("id", "hub"), parse_row)[0].keys()
+    return TowerInventory(
+        {key: node for key, node in nodes.items() if isinstance(node, Tower)},
+        [name for name in columns if name in Tower.__struct_fields__ and name in NODE_COLUMNS - {"id"}],
+        [node for node in nodes.values() if isinstance(node, HubMachine | CoreNode)],
+        _list_ignored_columns(columns),
+    )
+
+
+def _list_ignored_columns(columns: Iterable[str]) -> list[str]:
+    return sorted(set(columns) - {"", "role", *NODE_COLUMNS, *HUB_COLUMNS})
 
 
 def read_inventory(path: Path) -> Inventory:
@@ -53,7 +88,7 @@ def read_inventory(path: Path) -> Inventory:
         check_addresses(fleet)
     except InputError as error:
         raise InputError(f"{path}: {error}") from error
-    return Inventory(fleet, sorted(entries[0][1].keys() - {"", "role", *NODE_COLUMNS, *HUB_COLUMNS}))
+    return Inventory(fleet, _list_ignored_columns(entries[0][1]))
 
 
 def check_addresses(fleet: Fleet) -> None:
@@ -78,6 +113,10 @@ def _parse_node(row: dict[str, str]) -> Node:
         check_node_id(values[name], name)
     for name in values.keys() & {"host", "http_host"}:
         values[name] = re.sub(r"\A\[(.*:.*)\]\Z", r"\1", values[name])  # An IPv6 address as URLs write it.
+    if text := values.get("standby_hub", "").lower():
+        if text not in STANDBY_KEYWORDS:
+            check_node_id(text, "standby_hub")
+        values["standby_hub"] = STANDBY_KEYWORDS.get(text, text)
     values["witness"] = role == "witness"
     if role != "tower":
         values.setdefault("watermark_directory", DEFAULT_WATERMARK_DIRECTORY)

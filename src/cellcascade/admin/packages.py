@@ -28,8 +28,12 @@ def build_packages(
     former_hubs: dict[str, set[str]],
     replaced_ids: Set[str] = frozenset(),
     push_id: str = "",
+    is_forced: bool = False,
 ) -> list[Package]:
-    """Return one package for each hub, and then the core's. A tower's `former_hubs` forward its new hub's package."""
+    """Return one package for each hub, and then the core's. A tower's `former_hubs` forward its new hub's package.
+
+    Unless `is_forced`, a hub passes the towers in `former_hubs` their package only after it has recorded their move.
+    """
     authority, revoked = deployment.authority, fleet.revoked_certificates
     fleet = replace(fleet, settings_version=version, revoked_certificates=frozenset())
     unrevoked_ids, holder_ids = deployment.list_unrevoked_node_ids(), deployment.get_holder_ids()
@@ -39,7 +43,7 @@ def build_packages(
         for hub_id in former_hubs.get(tower.id, set()) - {tower.hub}:
             moving_towers[hub_id].append(tower)
 
-    parts = {hub.id: _add_moving_towers(extract_hub_part(fleet, hub), hub, moving_towers[hub.id]) for hub in fleet.hubs}
+    parts = {hub.id: _build_part(fleet, hub, moving_towers[hub.id]) for hub in fleet.hubs}
     records: defaultdict[str, list[IssuedCertificate]] = defaultdict(list)
     for record in deployment.list_issued():
         records[record.id].append(record)
@@ -52,7 +56,7 @@ def build_packages(
         reader_ids: Sequence[str],
         revoked_serials: frozenset[str],
         issued: Iterable[IssuedCertificate] = (),
-        has_hub_ids: bool = False,
+        is_for_machines: bool = False,
     ) -> Package:
         part, moving = fleet, []
         if hub:
@@ -78,7 +82,8 @@ def build_packages(
                 and record.expiry + _EXPIRY_TOLERANCE >= certificate.not_valid_after_utc
             ),
             revoked_machines={key: serial for key, serial in revoked_machines.items() if key in part.machines_by_id},
-            hub_ids=frozenset(fleet.hubs_by_id if has_hub_ids else ()),
+            hub_ids=frozenset(fleet.hubs_by_id if is_for_machines else ()),
+            moving_ids=frozenset(former_hubs.keys() & part.towers_by_id if is_for_machines and not is_forced else ()),
             issued=list(issued),
         )
         # A hub selects a tower's package by these keys, so a reader without a certificate needs an entry too.
@@ -111,7 +116,7 @@ def build_packages(
         forwarded = [build_tower_package(fleet.hubs_by_id[hub_id], ids) for hub_id, ids in tower_ids.items()]
         machine_ids = [machine.id for machine in hub.machines]
         issued = (record for node_id in (*machine_ids, *tower_ids[hub.id]) for record in records[node_id])
-        return replace(build_package(hub, machine_ids, revoked, issued, has_hub_ids=True), forwarded=forwarded)
+        return replace(build_package(hub, machine_ids, revoked, issued, is_for_machines=True), forwarded=forwarded)
 
     core_records = (
         record
@@ -122,7 +127,15 @@ def build_packages(
     return [*map(build_hub_package, fleet.hubs), build_package(None, list(fleet.cores_by_id), revoked, core_records)]
 
 
-def _add_moving_towers(part: Fleet, hub: Hub, towers: list[Tower]) -> Fleet:
-    """Return `part` with `towers` still homed on `hub`. The part may list them as guests, or lack their standbys."""
-    moving = {tower.id: replace(tower, hub=hub.id, standby_hub=bool(tower.standby_hub)) for tower in towers}
-    return replace(part, towers=tuple((part.towers_by_id | moving).values()))
+def _build_part(fleet: Fleet, hub: Hub, moving_towers: list[Tower]) -> Fleet:
+    """Return the part of `hub`, with `moving_towers` homed on it. The part may lack their standbys.
+
+    A change of the standby alone keeps `rehome_count`. A hub that the tower leaves gets a higher one in any case,
+    so that it deletes its record of the tower's activations.
+    """
+    part = extract_hub_part(fleet, hub)
+    towers = dict(part.towers_by_id)
+    for tower in moving_towers:
+        count = tower.rehome_count if tower.id in part.towers_by_id else tower.rehome_count + 1
+        towers[tower.id] = replace(tower, hub=hub.id, standby_hub=bool(tower.standby_hub), rehome_count=count)
+    return replace(part, towers=tuple(towers.values()))

@@ -199,6 +199,8 @@ def _find_former_hubs(fleet: Fleet, all_settings: list[Settings]) -> dict[str, s
     former_hubs: defaultdict[str, set[str]] = defaultdict(set)
     for settings in all_settings:
         if settings.hub_id in fleet.hubs_by_id:
+            for tower_id in settings.moving_ids:
+                former_hubs.setdefault(tower_id, set())
             for tower in decode_fleet(settings.fleet).towers:
                 if (current := fleet.towers_by_id.get(tower.id)) and current.hub != tower.hub:
                     former_hubs[tower.id].update((tower.hub, current.hub))

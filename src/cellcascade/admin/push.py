@@ -4,7 +4,7 @@ import asyncio
 import secrets
 import time
 from collections import Counter
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -14,7 +14,8 @@ from cellcascade.admin.core_client import CoreClient
 from cellcascade.admin.deployment import Deployment
 from cellcascade.admin.packages import build_packages
 from cellcascade.admin.pull import read_pushed_certificates, verify_core_package
-from cellcascade.admin.push_state import STATE_FILE, OpenPush, PushState, check_directory
+from cellcascade.admin.push_state import STATE_FILE, OpenPush, PushState, check_directory, list_moves
+from cellcascade.admin.tower_changes import plan_hub_move
 from cellcascade.config.fleet import Fleet, Hub, Role
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Release
@@ -49,6 +50,12 @@ class PushResult:
     problems: dict[str, str]
     rotation_pending_ids: list[str]
     """The nodes for which the next step of a key rotation waits."""
+    stranded_ids: list[str]
+    """The disconnected towers all of whose hubs are removed. They need a copy of their new hub's fleet file."""
+
+
+class HubInUseError(InputError):
+    """A hub cannot be removed yet."""
 
 
 class Push:
@@ -59,7 +66,7 @@ class Push:
         on_progress: ProgressCallback,
         discarded_hub_ids: Collection[str] = (),
     ) -> None:
-        """The hubs in `discarded_hub_ids` may be removed with unfolded deltas."""
+        """The hubs in `discarded_hub_ids` may be removed with unfolded deltas, which their towers then offer again."""
         self._discarded_hub_ids = discarded_hub_ids
         self._deployment = deployment
         self._transport = transport
@@ -70,10 +77,11 @@ class Push:
         self._member_ids: set[str] = set()
         self._replaced_ids: set[str] = set()
         """The holders of the certificates that this push revokes. Whatever reports under such an ID cannot confirm."""
+        self._is_forced = False
 
     async def push_settings(self, force: bool = False) -> PushResult:
         """Send the fleet file, then each further step of a move or a key rotation that all nodes are ready for."""
-        deployment, state = self._deployment, self._state
+        deployment, state, self._is_forced = self._deployment, self._state, force
         running = await self._read_core_settings()
         core_fleet = decode_fleet(running.fleet)
         previous = replace(core_fleet, revoked_certificates=core_fleet.revoked_certificates - running.adopted_serials)
@@ -84,23 +92,24 @@ class Push:
             raise InputError(f"--discard-hub names {unknown_ids[0]!r}, which is not a hub of the running fleet")
         await self._check_removed_hubs(previous)
         await self._read_progress()
+        self._check_moves(previous)
         unsent_records = deployment.list_issued()[state.sent_record_count :]
         deployment.adopt_revocations(core_fleet, {record.serial for record in unsent_records if record.is_renewal})
         if state.key_step != deployment.authority.step_count:  # The command of that step may have been interrupted.
             deployment.update_shared_keys()
         self._member_ids = deployment.list_unrevoked_node_ids()
-        for tower in deployment.fleet.towers:
-            if (old := previous.towers_by_id.get(tower.id)) and old.hub != tower.hub:
-                state.former_hubs.setdefault(tower.id, set()).update((old.hub, tower.hub))
+        state.add_moves(previous, deployment.fleet)
         open_push = state.open_push = await self._open_push(previous)
         previous = decode_fleet(open_push.previous_fleet)
         serials = deployment.fleet.revoked_certificates - previous.revoked_certificates
         state.has_unconfirmed_revocations |= bool(serials)
         self._replaced_ids = {key for serial, key in deployment.get_holder_ids().items() if serial in serials}
+        self._check_replaced_hubs(core_fleet)
         lost_ids = await self._distribute_fleet(deployment.fleet, previous, open_push.awaited_ids)
         reverted = revert_fleet(previous, deployment.fleet, self._replaced_ids)
         causes = self._describe_nodes(lost_ids)
         if is_reverted := bool(lost_ids) and reverted != deployment.fleet:
+            state.add_moves(deployment.fleet, reverted)
             await self._send_fleet(reverted)
             await self._send_signing_key()
         state.open_push = None
@@ -110,13 +119,35 @@ class Push:
                 f"settings version {self._version - 1} was reverted, because connected nodes did not confirm it: "
                 f"{causes}. Revocations, removals and keys stay in effect. Correct the fleet file, and push again"
             )
-        moved_ids = state.former_hubs.keys() & self._list_confirmed_ids()
-        state.former_hubs = {key: hubs for key, hubs in state.former_hubs.items() if key not in moved_ids}
+        has_finished_moves = state.remove_moves(self._list_confirmed_ids())
         is_rotating = (force or not state.key_step_pending_ids) and deployment.activate_new_keys()
-        if moved_ids or is_rotating:
+        if has_finished_moves or is_rotating:
             lost_ids = await self._distribute_fleet(deployment.fleet, deployment.fleet)
         await self._confirm_revocations()
         return self._summarize(() if force else lost_ids)
+
+    async def retire_hub(self, hub_id: str, target_ids: Sequence[str], is_destroyed: bool, force: bool) -> PushResult:
+        """Move the towers of `hub_id`, and remove it. A second call continues after an error or an interruption."""
+        deployment, self._is_forced = self._deployment, force
+        running = decode_fleet((await self._read_core_settings()).fleet)
+        hub = running.hubs_by_id.get(hub_id)
+        await self._read_progress()
+        if hub and is_destroyed:
+            if _has_majority(hub, self._progress):
+                raise InputError(f"nothing was sent, because two machines of hub {hub_id} report. Omit --destroyed")
+            self._discarded_hub_ids = [hub_id]
+        if hub_id in deployment.fleet.hubs_by_id:
+            if len(deployment.fleet.hubs) == 1:
+                raise InputError(f"{hub_id} is the fleet's only hub; add another one first")
+            deployment.change_towers(plan_hub_move(deployment.fleet, hub_id, target_ids))
+            if hub and (running.towers_by_hub_id[hub_id] or self._state.open_push):
+                await self.push_settings(force)
+            if hub and not is_destroyed:
+                await self._check_removal(hub, deployment.fleet)
+            deployment.remove_hub(hub_id)
+        elif not (hub or self._state.open_push or self._state.has_unconfirmed_revocations):
+            raise InputError(f"the fleet has no hub {hub_id!r}")
+        return await self.push_settings(force)
 
     async def retire_keys(self, force: bool) -> PushResult:
         deployment = self._deployment
@@ -129,6 +160,11 @@ class Push:
             raise InputError(
                 f"these nodes still need the old keys: {self._describe_nodes(pending_ids)}. "
                 "Wait for them, or pass --force and copy their credentials to them"
+            )
+        if not force and (hubs := [hub for hub in deployment.fleet.hubs if not _has_majority(hub, self._progress)]):
+            raise InputError(
+                f"no key was retired, because hub {hubs[0].id} is down, and its towers may need the old authority to "
+                "offer their acknowledged deltas again. Start or retire the hub, or pass --force"
             )
         release = await self._read_current_release("no key was retired")
         if release is None:
@@ -225,24 +261,54 @@ class Push:
         fleet = self._deployment.fleet
         for hub in previous.hubs:
             kept = fleet.hubs_by_id[hub.id].machines if hub.id in fleet.hubs_by_id else ()
-            if hub.id in self._discarded_hub_ids or _has_majority(hub, {machine.id for machine in kept}):
-                continue
-            consequence = f"nothing was sent: hub {hub.id} cannot be removed"
-            if tower_ids := [tower.id for tower in previous.towers_by_hub_id[hub.id]]:
-                cause = f"it still accepts deltas from {format_list(tower_ids)}. Move or remove them in an earlier push"
-            elif tower_ids := await self._wait_for_moved_towers(hub, previous):
-                cause = f"{format_list(tower_ids)} did not confirm the move. Connect them, or remove them first"
-            elif not await self._wait_until_drained(hub):
-                cause = (
-                    "two of its machines must report that every acknowledged delta is folded and every tower has left. "
-                    "Push again after the next generation"
+            if not (hub.id in self._discarded_hub_ids or _has_majority(hub, {machine.id for machine in kept})):
+                await self._check_removal(hub, previous)
+
+    async def _check_removal(self, hub: Hub, running: Fleet) -> None:
+        consequence = f"hub {hub.id} cannot be removed"
+        if tower_ids := [tower.id for tower in running.towers_by_hub_id[hub.id]]:
+            cause = f"it still accepts deltas from {format_list(tower_ids)}. Move or remove them in an earlier push"
+        elif not self._is_forced and (tower_ids := await self._wait_for_moved_towers(hub, running)):
+            cause = f"{format_list(tower_ids)} did not confirm the move. Connect or remove them, or pass --force"
+        elif not await self._wait_until_drained(hub):
+            cause = (
+                "two of its machines must report that every acknowledged delta is folded and every tower has left. "
+                "That takes until the next generation"
+            )
+        else:
+            await self._read_current_release(consequence)
+            return
+        await self._read_progress()
+        raise (HubInUseError if _has_majority(hub, self._progress) else InputError)(
+            f"{consequence}, because {cause}. If the hub is destroyed, run `fleet retire-hub {hub.id} --destroyed`, or "
+            f"`fleet push --discard-hub {hub.id}`"
+        )
+
+    def _check_replaced_hubs(self, running: Fleet) -> None:
+        """Towers would keep polling a revoked hub that still answers, and never get its new addresses."""
+        for hub in self._deployment.fleet.hubs:
+            old_machines = (running.machines_by_id.get(machine.id, machine) for machine in hub.machines)
+            moved_ids = {old.id for old, new in zip(old_machines, hub.machines, strict=True) if old.host != new.host}
+            if _has_majority(hub, running_ids := moved_ids & self._replaced_ids & self._progress.keys()):
+                raise InputError(
+                    f"nothing was sent, because the replaced machines {format_list(running_ids)} still report. "
+                    "Stop them, and run `cellcascade fleet push`"
                 )
-            else:
-                await self._read_current_release(consequence)
-                continue
+
+    def _check_moves(self, previous: Fleet) -> None:
+        """Raise InputError if no hub would pass a connected tower its move, so that the push would be reverted."""
+        fleet = self._deployment.fleet
+        recording_ids = {hub.id for hub in fleet.hubs if _has_majority(hub, self._progress)}
+        tower_ids = [
+            old.id
+            for old, _ in list_moves(previous, fleet)
+            if old.id in self._progress and recording_ids.isdisjoint((old.hub, previous.standby_hub_ids.get(old.id)))
+        ]
+        if tower_ids and not self._is_forced:
             raise InputError(
-                f"{consequence}, because {cause}. If the hub is destroyed, `fleet push --discard-hub {hub.id}` gives "
-                "up its unfolded deltas"
+                f"nothing was sent: the hub or standby of {format_list(tower_ids)} changes, but neither present one "
+                "has two connected machines to record that. Start them, or run `fleet push --force`; such a tower can "
+                "then return to an older generation if it is restored from an image"
             )
 
     async def _wait_for_moved_towers(self, hub: Hub, running: Fleet) -> list[str]:
@@ -301,7 +367,10 @@ class Push:
         deployment, state = self._deployment, self._state
         self._version += 1
         push_id = state.push_ids[self._version] = secrets.token_hex(16)
-        packages = build_packages(deployment, fleet, self._version, state.former_hubs, self._replaced_ids, push_id)
+        hub_ids = state.list_forwarding_hubs(fleet)
+        packages = build_packages(
+            deployment, fleet, self._version, hub_ids, self._replaced_ids, push_id, self._is_forced
+        )
         deployment.set_settings_version(self._version)
         state.sent_record_count = len(deployment.list_issued())
         if state.key_step != deployment.authority.step_count:
@@ -363,9 +432,15 @@ class Push:
             )
         confirmed_ids = self._list_confirmed_ids() & self._member_ids
         pending_ids = self._state.key_step_pending_ids if self._deployment.authority.has_overlapping_keys() else ()
-        disconnected_ids = sorted(self._member_ids - confirmed_ids)
+        fleet, disconnected_ids = self._deployment.fleet, self._member_ids - confirmed_ids
+        stranded_ids = disconnected_ids & {tower.id for tower in fleet.towers if self._state.is_stranded(tower, fleet)}
         return PushResult(
-            self._version, len(confirmed_ids), disconnected_ids, self._get_problems(), sorted(pending_ids)
+            version=self._version,
+            confirmed_count=len(confirmed_ids),
+            disconnected_ids=sorted(disconnected_ids - stranded_ids),
+            problems=self._get_problems(),
+            rotation_pending_ids=sorted(pending_ids),
+            stranded_ids=sorted(stranded_ids),
         )
 
 

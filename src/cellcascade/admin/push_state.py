@@ -1,10 +1,12 @@
 """What a deployment directory remembers of its pushes, and the check that it has made the newest one."""
 
+from collections.abc import Set
+
 import msgspec
 
 from cellcascade.admin import AUTHORITY_DIRECTORY
 from cellcascade.admin.deployment import Deployment
-from cellcascade.config.fleet import Fleet
+from cellcascade.config.fleet import Fleet, Tower
 from cellcascade.errors import InputError
 from cellcascade.settings.encoding import decode_fleet
 from cellcascade.settings.messages import Settings
@@ -40,11 +42,51 @@ class PushState(msgspec.Struct):
     """The last fleet that a majority of the core nodes stored, or that was pulled."""
     has_unconfirmed_revocations: bool = False
     """Whether a push has sent revocations or retirements of which no write quorum of hubs has a record."""
+    former_standbys: dict[str, set[str]] = {}
+    """For each tower with an unconfirmed change of its hub or standby, the standbys that it may still poll."""
+
+    def add_moves(self, previous: Fleet, fleet: Fleet) -> None:
+        for old, tower in list_moves(previous, fleet):
+            if old.hub != tower.hub:
+                self.former_hubs.setdefault(tower.id, set()).update((old.hub, tower.hub))
+            standby_ids = self.former_standbys.setdefault(tower.id, set())
+            if standby_id := previous.standby_hub_ids.get(tower.id):
+                standby_ids.add(standby_id)
+
+    def remove_moves(self, tower_ids: Set[str]) -> bool:
+        """Return whether any of `tower_ids` was moving."""
+        moved_ids = tower_ids & {*self.former_hubs, *self.former_standbys}
+        for tower_id in moved_ids:
+            self.former_hubs.pop(tower_id, None)
+            self.former_standbys.pop(tower_id, None)
+        return bool(moved_ids)
+
+    def list_forwarding_hubs(self, fleet: Fleet) -> dict[str, set[str]]:
+        """Return the hubs that must keep each moving tower. Its standby in `fleet` forwards its settings anyway."""
+        return self.former_hubs | {
+            key: (standby_ids - {fleet.standby_hub_ids.get(key)}).union(self.former_hubs.get(key, ()))
+            for key, standby_ids in self.former_standbys.items()
+        }
+
+    def is_stranded(self, tower: Tower, fleet: Fleet) -> bool:
+        """Return whether `tower` has not confirmed its move, and knows no hub of `fleet`."""
+        hub_ids = self.former_hubs.get(tower.id, set()) - {tower.hub}
+        return bool(hub_ids) and hub_ids.union(self.former_standbys.get(tower.id, ())).isdisjoint(fleet.hubs_by_id)
 
     def has_signed(self, settings: Settings) -> bool:
         """Return False if `settings` are from another copy of the directory, and this one was not updated since."""
         is_superseded = settings.version < min(self.push_ids, default=0)
         return is_superseded or not settings.push_id or self.push_ids.get(settings.version) == settings.push_id
+
+
+def list_moves(previous: Fleet, fleet: Fleet) -> list[tuple[Tower, Tower]]:
+    """Return the old and the new entry of each tower whose hub or standby differs."""
+    return [
+        (old, tower)
+        for tower in fleet.towers
+        if (old := previous.towers_by_id.get(tower.id))
+        and (old.hub != tower.hub or previous.standby_hub_ids.get(old.id) != fleet.standby_hub_ids.get(old.id))
+    ]
 
 
 def is_push_unfinished(deployment: Deployment, holder_id: str) -> bool:

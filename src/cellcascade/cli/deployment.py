@@ -3,7 +3,8 @@
 import contextlib
 import shlex
 import sys
-from collections.abc import Iterator
+from collections import Counter
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Annotated
 
@@ -19,12 +20,20 @@ from cellcascade.admin.deployment import (
     migrate_fleet_file,
     open_deployment,
 )
-from cellcascade.admin.inventory import DEFAULT_WATERMARK_DIRECTORY, EXAMPLE_INVENTORY_PATH, read_inventory
+from cellcascade.admin.inventory import (
+    DEFAULT_WATERMARK_DIRECTORY,
+    EXAMPLE_INVENTORY_PATH,
+    read_inventory,
+    read_tower_inventory,
+)
 from cellcascade.admin.push_state import is_push_unfinished
 from cellcascade.admin.systemd import ARCHIVE_DIRECTORY
+from cellcascade.admin.tower_changes import compare_inventory, describe_changes, plan_hub_move
 from cellcascade.cli.options import DEFAULT_FLEET_PATH, CredentialsOption, FleetOption, JsonOption, print_result
-from cellcascade.cli.push import pull_fleet, push_fleet, retire_keys, rotate_key, run_push
+from cellcascade.cli.push import TargetsOption, pull_fleet, push_fleet, retire_hub, retire_keys, rotate_key, run_push
+from cellcascade.cli.tables import format_table
 from cellcascade.config.fleet import load_fleet
+from cellcascade.errors import InputError
 
 LOCAL_INSTRUCTIONS = """\
 Start the fleet on this machine, and publish a first model pair:
@@ -69,6 +78,7 @@ fleet_app.command("push")(push_fleet)
 fleet_app.command("pull")(pull_fleet)
 fleet_app.command("rotate")(rotate_key)
 fleet_app.command()(retire_keys)
+fleet_app.command()(retire_hub)
 
 HubOption = Annotated[str, typer.Option(help="ID of the tower's hub.")]
 PushOption = Annotated[bool, typer.Option("--push", help="Also send the change to the nodes, as `fleet push` does.")]
@@ -88,8 +98,7 @@ def initialize_deployment(
 ) -> None:
     """Turn a site inventory into a fleet file, a certificate authority, credentials and systemd units."""
     inventory = read_inventory(inventory_path or EXAMPLE_INVENTORY_PATH)
-    if inventory.ignored_columns:
-        print(f"warning: ignored the columns {', '.join(inventory.ignored_columns)}", file=sys.stderr)
+    _warn_about_ignored("the columns", inventory.ignored_columns)
     fleet = inventory.fleet
     with Console(stderr=True).status("Issuing credentials"):
         create_deployment(output, fleet)
@@ -103,6 +112,51 @@ def initialize_deployment(
     )
     text = f"{summary}\n\n{instructions}"
     print_result(as_json, {"fleet": str(output / FLEET_FILE), **counts}, text)
+
+
+def _warn_about_ignored(subject: str, names: Sequence[str]) -> None:
+    if names:
+        print(f"warning: ignored {subject} {', '.join(names)}", file=sys.stderr)
+
+
+@fleet_app.command("apply")
+def apply_inventory(
+    inventory_path: Annotated[
+        Path, typer.Argument(metavar="INVENTORY.csv", help="Every tower, as for `init`. Columns: at least id and hub.")
+    ],
+    is_confirmed: Annotated[bool, typer.Option("--yes", "-y", help="Do not ask for confirmation.")] = False,
+    is_dry_run: Annotated[bool, typer.Option("--dry-run", help="Only show the changes.")] = False,
+    push: PushOption = False,
+    fleet: FleetOption = DEFAULT_FLEET_PATH,
+    credentials: CredentialsOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Add, move, change and remove towers so that they match an inventory. Show the changes first."""
+    inventory = read_tower_inventory(inventory_path)
+    _warn_about_ignored("the columns", inventory.ignored_columns)
+    with open_deployment(fleet) as deployment:
+        previous = deployment.fleet
+        if changes := compare_inventory(previous, inventory):
+            deployment.check_tower_changes(changes)
+    hosts = {key: node.host for key, node in (previous.machines_by_id | previous.cores_by_id).items()}
+    differing_ids = [node.id for node in inventory.other_nodes if hosts.get(node.id) != node.host]
+    _warn_about_ignored("the new or changed hub machines and core nodes", differing_ids)
+    rows = describe_changes(previous, changes)
+    summary = ", ".join(f"{action} {count:,}" for action, count in Counter(row["action"] for row in rows).items())
+    text = f"{format_table(rows)}\n\nTowers: {summary}." if rows else "The towers match the inventory."
+    if is_dry_run:
+        print_result(as_json, {"towers": rows}, text)
+        return
+    print(text, file=sys.stderr if as_json else sys.stdout, flush=True)
+    if changes and not is_confirmed:
+        print("Apply these changes? [y/N] ", end="", file=sys.stderr, flush=True)
+        if sys.stdin.readline().strip().lower() not in ("y", "yes"):
+            raise InputError("nothing was changed; answer y, or pass --yes")
+    with _change_deployment(fleet, as_json, push, credentials) as deployment:
+        if compare_inventory(deployment.fleet, inventory) != changes:
+            raise InputError(f"nothing was changed, because another command has edited {fleet}; run this one again")
+        deployment.change_towers(changes)
+        deployment.renew_credentials(deployment.list_uncertified_tower_ids())
 
 
 @fleet_app.command()
@@ -150,6 +204,31 @@ def rehome_tower(
     """Move a tower to another hub."""
     with _change_deployment(fleet, as_json, push, credentials) as deployment:
         deployment.rehome_tower(tower_id, hub)
+
+
+@fleet_app.command()
+def move_hub(
+    hub_id: str,
+    target_ids: TargetsOption = None,
+    hosts: Annotated[
+        list[str] | None,
+        typer.Option("--host", help="Instead move the hub to a new site: once for each of its three new machines."),
+    ] = None,
+    push: PushOption = False,
+    fleet: FleetOption = DEFAULT_FLEET_PATH,
+    credentials: CredentialsOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Move all towers of a hub to other hubs, or with --host, the hub itself to new machines."""
+    with _change_deployment(fleet, as_json, push, credentials) as deployment:
+        if not hosts:
+            deployment.change_towers(plan_hub_move(deployment.fleet, hub_id, target_ids or ()))
+        elif (hub := deployment.fleet.hubs_by_id.get(hub_id)) is None:
+            raise InputError(f"{fleet} has no hub {hub_id!r}")
+        elif target_ids or len(hosts) != len(hub.machines):
+            raise InputError(f"give --host {len(hub.machines)} times, once for each machine, and no --to")
+        else:
+            deployment.replace_machines({machine.id: host for machine, host in zip(hub.machines, hosts, strict=True)})
 
 
 @fleet_app.command()

@@ -2,7 +2,9 @@
 
 import asyncio
 import dataclasses
-from collections.abc import Collection
+import sys
+import time
+from collections.abc import Awaitable, Callable, Collection
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -23,19 +25,28 @@ from cellcascade.cli.options import (
 from cellcascade.config.fleet import Role
 
 if TYPE_CHECKING:
-    from cellcascade.admin.push import PushResult
+    from cellcascade.admin.push import Push, PushResult
 
 ROLE_LABELS = {Role.CORE: "core nodes", Role.HUB: "hub machines", Role.TOWER: "towers"}
 
 ForceOption = Annotated[
-    bool, typer.Option("--force", help="Continue a key rotation without the nodes that have not confirmed it.")
+    bool,
+    typer.Option("--force", help="Continue a key rotation or a move without the nodes that have not confirmed it."),
 ]
+TargetsOption = Annotated[
+    list[str] | None,
+    typer.Option("--to", metavar="HUB", help="A new hub for the towers. Repeatable.", show_default="their standbys"),
+]
+RETIREMENT_PERIOD_COUNT = 4
+"""`retire-hub` waits this many generation periods, but at least MIN_RETIREMENT_TIMEOUT_S, for the last fold."""
+MIN_RETIREMENT_TIMEOUT_S = 120.0
+RETIREMENT_RETRY_S = 5.0
 
 
 def push_fleet(
     force: ForceOption = False,
     discard_hub: Annotated[
-        list[str] | None, typer.Option(metavar="HUB", help="Remove this destroyed hub, and lose its unfolded deltas.")
+        list[str] | None, typer.Option(metavar="HUB", help="Remove this destroyed hub without its report.")
     ] = None,
     fleet: FleetOption = DEFAULT_FLEET_PATH,
     credentials: CredentialsOption = None,
@@ -43,7 +54,39 @@ def push_fleet(
 ) -> None:
     """Send the fleet file, revocations and renewed certificates to all nodes. Revert settings that cut nodes off."""
     with open_deployment(fleet) as deployment:
-        run_push(deployment, credentials, as_json, force, discarded_hub_ids=discard_hub or ())
+        run_push(deployment, credentials, as_json, lambda push: push.push_settings(force), discard_hub or ())
+
+
+def retire_hub(
+    hub_id: str,
+    target_ids: TargetsOption = None,
+    is_destroyed: Annotated[
+        bool, typer.Option("--destroyed", help="Do not wait for the hub. Its towers offer its unfolded deltas again.")
+    ] = False,
+    force: ForceOption = False,
+    fleet: FleetOption = DEFAULT_FLEET_PATH,
+    credentials: CredentialsOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Move a hub's towers, wait until its deltas are folded, and then remove the hub and revoke its machines."""
+    from cellcascade.admin.push import HubInUseError
+
+    def retire(push: "Push") -> Awaitable["PushResult"]:
+        return push.retire_hub(hub_id, target_ids or (), is_destroyed, force)
+
+    start_s, printed_text = time.monotonic(), ""
+    while True:
+        try:
+            with open_deployment(fleet) as deployment:  # Other commands, such as `revoke`, run between the attempts.
+                return run_push(deployment, credentials, as_json, retire)
+        except HubInUseError as error:
+            period_s = deployment.fleet.release.generation_period_s
+            timeout_s = max(RETIREMENT_PERIOD_COUNT * period_s, MIN_RETIREMENT_TIMEOUT_S)
+            if time.monotonic() > start_s + timeout_s:
+                raise
+            if printed_text != (printed_text := str(error)):
+                print(f"Waiting for up to {timeout_s / 60:.0f} minutes: {error}", file=sys.stderr)
+        time.sleep(RETIREMENT_RETRY_S)
 
 
 def pull_fleet(
@@ -83,7 +126,7 @@ def rotate_key(
     """Replace the certificate authority or the generation signing key. The old one stays valid until retire-keys."""
     with open_deployment(fleet) as deployment:
         deployment.add_key(kind)
-        run_push(deployment, credentials, as_json, force)
+        run_push(deployment, credentials, as_json, lambda push: push.push_settings(force))
 
 
 def retire_keys(
@@ -94,15 +137,14 @@ def retire_keys(
 ) -> None:
     """End a key rotation: nodes stop trusting the replaced certificate authority and signing key."""
     with open_deployment(fleet) as deployment:
-        run_push(deployment, credentials, as_json, force, is_retirement=True)
+        run_push(deployment, credentials, as_json, lambda push: push.retire_keys(force))
 
 
 def run_push(
     deployment: Deployment,
     credentials_path: Path | None,
     as_json: bool,
-    force: bool = False,
-    is_retirement: bool = False,
+    operation: Callable[["Push"], Awaitable["PushResult"]] = lambda push: push.push_settings(),
     discarded_hub_ids: Collection[str] = (),
 ) -> None:
     from cellcascade.admin.core_client import connect_core
@@ -126,8 +168,7 @@ def run_push(
         with open_operator_credentials(deployment.fleet, deployment.fleet_path, credentials_path) as credentials:
             credentials.check_unrevoked(deployment.fleet)
             async with connect_core(deployment.fleet, credentials, directory=deployment.fleet_path.parent) as client:
-                push = Push(deployment, client.transport, show_progress, discarded_hub_ids)
-                return await (push.retire_keys if is_retirement else push.push_settings)(force)
+                return await operation(Push(deployment, client.transport, show_progress, discarded_hub_ids))
 
     with progress:
         result = asyncio.run(run_operation())
@@ -141,6 +182,10 @@ def _describe_result(deployment: Deployment, result: "PushResult", paths: list[s
     lines = [f"{result.confirmed_count:,} nodes run settings version {result.version}."]
     if result.disconnected_ids:
         lines.append(f"Not connected, and updated when they return: {format_list(result.disconnected_ids)}.")
+    if result.stranded_ids:
+        lines.append(
+            f"No remaining hub reaches {format_list(result.stranded_ids)}. Copy their new hubs' files to them."
+        )
     if result.problems:
         lines.append(f"Problems: {format_list([f'{key} ({text})' for key, text in result.problems.items()])}.")
     if paths:

@@ -62,6 +62,8 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     """All hubs of the fleet, for a restored core. The settings of towers have none."""
     issued: list[IssuedCertificate] = []
     """For `fleet pull`. A hub's machines get the records of that hub's nodes, and the core those of other holders."""
+    moving_ids: frozenset[str] = frozenset()
+    """The towers that get a new hub or standby. A hub passes them these settings once two machines have confirmed."""
 
     @property
     def scope(self) -> str:
@@ -103,6 +105,8 @@ class CoreSettings(msgspec.Struct, frozen=True):
 class VersionQuery(msgspec.Struct, frozen=True, omit_defaults=True):
     drained_version: int | None = None
     """The settings version of a hub machine whose hub has only departing towers and no unfolded delta."""
+    needs_confirmed: bool = False
+    """A hub machine asks its peer for the newest version that has passed its trial."""
 
 
 class NodeProgress(msgspec.Struct, frozen=True, array_like=True):

@@ -99,6 +99,9 @@ class SettingsStore:
     def get_departing_ids(self) -> frozenset[str]:
         return self._newest.departing_ids if self._newest else frozenset()
 
+    def is_tower_moving(self, tower_id: str) -> bool:
+        return self._newest is not None and tower_id in self._newest.moving_ids
+
     def needs_trial(self) -> bool:
         return self.get_version() > (self._confirmed.version if self._confirmed else 0) and not self._is_reverted
 

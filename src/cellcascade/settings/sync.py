@@ -6,6 +6,7 @@ import itertools
 
 from cellcascade.config.fleet import Role
 from cellcascade.errors import InputError
+from cellcascade.generation.messages import ACTIVATION_QUORUM
 from cellcascade.generation.waiting import SYNC_ERRORS, consume_event
 from cellcascade.link.rpc import CallError, Peer, RetryLaterError, Router, Transport
 from cellcascade.node.context import NodeContext
@@ -17,6 +18,7 @@ POLL_INTERVAL_COUNT = 2
 """A node checks for settings after this many of `distribution.poll_interval_s`."""
 TOWER_SILENCE_POLL_COUNT = 5
 """A connected tower calls each machine of its hub once in three poll intervals."""
+PEER_TIMEOUT_S = 0.5
 SETTLING_S = 1.0
 """Components follow a new fleet within this time. An earlier contact proves nothing about the new settings."""
 
@@ -35,6 +37,8 @@ class SettingsSync:
         self._installed = asyncio.Event()
         self._is_home_on_trial = False
         """Set during a tower's trial that began at its home hub. Contact with the standby must not pass that one."""
+        self._recorded_version = 0
+        """The newest version that two machines of this hub are known to have confirmed."""
         router.add_handler(LIST_SETTINGS, self._list_versions)
         router.add_handler(READ_SETTINGS, self._read_package)
 
@@ -52,18 +56,42 @@ class SettingsSync:
     async def _list_versions(self, peer: Peer, request: VersionQuery) -> dict[str, int]:
         """Towers get new settings only after this machine's own trial."""
         version = self._context.offered_settings_version if peer.role is Role.TOWER else self._store.get_version()
-        return {self._store.get_scope(): version}
+        return {self._store.get_scope(): self._context.settings_version if request.needs_confirmed else version}
 
     async def _read_package(self, peer: Peer, scope: str) -> Package:
-        package = self._store.package
+        package = own_package = self._store.package
         if package is None or scope != self._store.get_scope():
             raise RetryLaterError(f"{self._context.node_id} holds no settings for {scope[:40]!r}")
         if peer.role is not Role.TOWER:
             return package
+        if self._store.is_tower_moving(peer.node_id):
+            await self._check_recorded(self._store.get_version())
         package = next((other for other in package.forwarded if peer.node_id in other.certificates), package)
-        if package is self._store.package and not self._context.fleet.is_tower_of_hub(peer.node_id, scope):
+        if package is own_package and not self._context.fleet.is_tower_of_hub(peer.node_id, scope):
             raise RetryLaterError(f"{self._context.node_id} holds no settings for its guest {peer.node_id}")
         return Package(package.body, package.signatures, {peer.node_id: package.certificates.get(peer.node_id, b"")})
+
+    async def _check_recorded(self, version: int) -> None:
+        """Raise RetryLaterError unless two machines of this hub have confirmed `version`.
+
+        Any two machines then include one that withholds the records from before the move, which a restored tower needs.
+        """
+
+        async def read_version(machine_id: str) -> int:
+            if machine_id == self._context.node_id:
+                return self._context.settings_version
+            with contextlib.suppress(CallError):
+                query = VersionQuery(needs_confirmed=True)
+                versions = await self._transport.call_method(machine_id, LIST_SETTINGS, query, PEER_TIMEOUT_S)
+                return max(versions.values(), default=0)
+            return 0
+
+        if self._recorded_version < version:
+            machines = self._context.fleet.get_hub(self._context.node_id).machines
+            versions = await asyncio.gather(*(read_version(machine.id) for machine in machines))
+            self._recorded_version = max(self._recorded_version, sorted(versions)[-ACTIVATION_QUORUM])
+        if self._recorded_version < version:
+            raise RetryLaterError(f"a move awaits a second machine with settings version {version}")
 
     def _list_source_ids(self) -> list[str]:
         """A hub machine alternates between the core sites and its LAN peers."""

@@ -1,6 +1,5 @@
 """A core daemon that no hub reaches, and whose files predate the revocation of an operator."""
 
-
 import pytest
 from msgspec.structs import replace
 

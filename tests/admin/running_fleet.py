@@ -1,10 +1,14 @@
 """A deployment from `cellcascade init`, with real daemons, under continuous client load."""
 
 import threading
-from collections import defaultdict
+from collections import Counter, defaultdict
+
+import msgspec
 
 from cellcascade.admin.training_data.radio import RadioSimulator
 from cellcascade.client import NotReadyError
+from cellcascade.delta.records import Receipt
+from cellcascade.generation.manifest import Manifest, Signed
 from tests.local_fleet import LocalFleet
 from tests.waiting import block_until
 
@@ -28,10 +32,35 @@ class RunningFleet(LocalFleet):
         self.initialize(["core"], {"east": ["mobile", "fixed"], "west": []}, SETTINGS)
         self.start_nodes("core", "hub", "tower")
 
+    def publish_models(self):
+        models = self.run_command("train", "--simulated", "--steps=300", "--hub-widths=32", "--output=models")
+        self.run_command("publish", "--tower", models["tower"], "--hub", models["hub"])
+
+    def count_folds(self):
+        """Return how many archived receipts list each delta ID."""
+        archive, counts = self.directory / "archive", Counter()
+        for path in (archive / "manifests").iterdir():
+            signed = msgspec.msgpack.decode(path.read_bytes(), type=Signed)
+            manifest = msgspec.msgpack.decode(signed.body, type=Manifest)
+            receipt = msgspec.msgpack.decode((archive / "blobs" / manifest.receipt.sha256).read_bytes(), type=Receipt)
+            counts.update(str(entry.id) for entry in receipt.entries)
+        return counts
+
+    def check_promises(self):
+        """No request failed, no generation decreased, and each acknowledged delta is folded once."""
+        for results in self.results.values():
+            assert not [result for result in results if isinstance(result, Exception)]
+            generations = [decision.generation for decision in results]
+            assert generations == sorted(generations)
+        acknowledged_ids = {event["delta_id"] for event in self.read_events("delta_acknowledged")}
+        block_until(lambda: acknowledged_ids <= self.count_folds().keys())
+        assert set(self.count_folds().values()) == {1}
+        assert not self.read_events("node_failed")
+
     def run_command(self, *arguments):
         """After a `fleet` command that does not push, copy the files to the nodes."""
         result = super().run_command(*arguments)
-        if arguments[0] == "fleet" and "--push" not in arguments:
+        if arguments[0] == "fleet" and {"--push", "retire-hub"}.isdisjoint(arguments):
             for node_id in self.list_nodes():
                 self.copy_files(node_id)
         return result

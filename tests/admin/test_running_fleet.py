@@ -20,22 +20,11 @@ def is_escalated(decision):
     return decision.source is Source.ESCALATED
 
 
-def count_folds(fleet):
-    """Return how many archived receipts list each delta ID."""
-    archive, counts = fleet.directory / "archive", Counter()
-    for path in (archive / "manifests").iterdir():
-        manifest = msgspec.msgpack.decode(msgspec.msgpack.decode(path.read_bytes(), type=Signed).body, type=Manifest)
-        receipt = msgspec.msgpack.decode((archive / "blobs" / manifest.receipt.sha256).read_bytes(), type=Receipt)
-        counts.update(str(entry.id) for entry in receipt.entries)
-    return counts
-
-
 @pytest.fixture(scope="module")
 def shared_fleet(tmp_path_factory):
     with RunningFleet(tmp_path_factory.mktemp("fleet")) as fleet:
         fleet.start_fleet()
-        models = fleet.run_command("train", "--simulated", "--steps=300", "--hub-widths=32", "--output=models")
-        fleet.run_command("publish", "--tower", models["tower"], "--hub", models["hub"])
+        fleet.publish_models()
         for tower_id in ("mobile", "fixed"):
             fleet.wait_for_event("delta_acknowledged", tower_id)
         yield fleet
@@ -43,21 +32,13 @@ def shared_fleet(tmp_path_factory):
 
 @pytest.fixture
 def fleet(shared_fleet):
-    """After each test: no request failed, no generation decreased, and each acknowledged delta is folded once."""
     yield shared_fleet
-    for results in shared_fleet.results.values():
-        assert not [result for result in results if isinstance(result, Exception)]
-        generations = [decision.generation for decision in results]
-        assert generations == sorted(generations)
-    acknowledged_ids = {event["delta_id"] for event in shared_fleet.read_events("delta_acknowledged")}
-    block_until(lambda: acknowledged_ids <= count_folds(shared_fleet).keys())
-    assert set(count_folds(shared_fleet).values()) == {1}
-    assert not shared_fleet.read_events("node_failed")
+    shared_fleet.check_promises()
 
 
 def test_status_and_delta_show_describe_the_fleet(fleet):
     delta = fleet.wait_for_event("delta_acknowledged", "fixed")
-    block_until(lambda: delta["delta_id"] in count_folds(fleet))
+    block_until(lambda: delta["delta_id"] in fleet.count_folds())
     report = fleet.run_command("delta", "show", delta["delta_id"])
     assert (report["state"], report["sha256"]) == ("folded", delta["sha256"]) and len(report["saved_on"]) >= 2
     status = fleet.run_command("status")
@@ -67,7 +48,7 @@ def test_status_and_delta_show_describe_the_fleet(fleet):
 
 
 def test_rollback_reaches_the_towers_while_releases_are_paused(fleet):
-    block_until(lambda: count_folds(fleet))
+    block_until(lambda: fleet.count_folds())
     fleet.run_command("pause")
     number = fleet.run_command("rollback", "--to=1")["generation"]
     fleet.wait_for_decision("fixed", lambda decision: decision.generation == number)
@@ -134,7 +115,7 @@ def test_replacement_machine_recovers_and_forms_a_quorum(fleet):
 
     def find_new_folded_ids():
         return {event["delta_id"] for event in fleet.read_events("delta_sealed", "fixed")[sealed_count:]} & set(
-            count_folds(fleet)
+            fleet.count_folds()
         )
 
     delta_id = min(block_until(find_new_folded_ids))

@@ -38,14 +38,13 @@ from tests.waiting import wait_until
 RELEASE = Release(sequence=9, head=5, released=5)
 
 
-def build_fleet(trial_s, standby_hub=True):
+def build_fleet(trial_s, standby_hub=True, hub_ids=("east", "west")):
     hosts = map(format_host, range(1, 20))
     return Fleet(
         format_version=1,
         cores=tuple(CoreNode(id=name, host=next(hosts), witness=name == "witness") for name in ("a", "b", "witness")),
         hubs=tuple(
-            Hub(hub, tuple(HubMachine(id=f"{hub}-{name}", host=next(hosts)) for name in "abc"))
-            for hub in ("east", "west")
+            Hub(hub, tuple(HubMachine(id=f"{hub}-{name}", host=next(hosts)) for name in "abc")) for hub in hub_ids
         ),
         towers=tuple(Tower(id=tower_id, hub="east", standby_hub=standby_hub) for tower_id in ("mobile", "fixed")),
         distribution=DistributionSettings(poll_interval_s=0.2, settings_trial_s=trial_s),
@@ -58,6 +57,7 @@ class SettingsFleet:
         self.directory = directory
         self.fleet_path = directory / "fleet.toml"
         self.contexts, self.stores, self.statuses, self._tasks = {}, {}, {}, {}
+        self.syncs = {}
         self.is_core_recovered = self.has_hub_quorum = True
         self.confirmed_versions = []
 
@@ -129,10 +129,11 @@ class SettingsFleet:
 
         async with HttpTransport(context, credentials) as transport:
             if store.role is Role.HUB:
+                sync = self.syncs[context.node_id] = SettingsSync(context, transport, router, store)
                 components = [
                     HubLink(context, credentials, router),
                     HubTelemetry(context, transport, router, dict),
-                    SettingsSync(context, transport, router, store),
+                    sync,
                 ]
             else:
                 router.add_handler(GET_STATUS, get_status)
@@ -147,8 +148,8 @@ class SettingsFleet:
 
 
 @contextlib.asynccontextmanager
-async def run_fleet(directory, trial_s=20, standby_hub=True):
-    fleet, nodes = build_fleet(trial_s, standby_hub), SettingsFleet(directory)
+async def run_fleet(directory, trial_s=20, **options):
+    fleet, nodes = build_fleet(trial_s, **options), SettingsFleet(directory)
     create_deployment(directory, fleet)
     try:
         for node_id in fleet.node_ids:

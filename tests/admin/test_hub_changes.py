@@ -1,0 +1,93 @@
+"""Hubs are moved and retired on real daemons under load. No file is copied to a tower, and none restarts."""
+
+import pytest
+
+from cellcascade.client import Source
+from tests.admin.running_fleet import SETTINGS, RunningFleet
+from tests.local_fleet import format_host
+from tests.waiting import block_until
+
+pytestmark = pytest.mark.cluster
+
+TOWER_IDS = ("mobile", "fixed")
+EAST_IDS = ("east-a", "east-b", "east-c")
+
+
+@pytest.fixture
+def fleet(tmp_path):
+    with RunningFleet(tmp_path / "fleet") as fleet:
+        fleet.initialize(["core"], {"east": TOWER_IDS, "west": [], "north": []}, SETTINGS)
+        fleet.start_nodes("core", "hub", "tower")
+        fleet.publish_models()
+        block_until(fleet.count_folds)
+        yield fleet
+        for tower_id in TOWER_IDS:
+            fleet.wait_for_event("delta_acknowledged", tower_id)
+            fleet.wait_for_decision(tower_id, lambda decision: decision.source is Source.ESCALATED)
+        fleet.check_promises()
+
+
+def hold_acknowledged_deltas(fleet):
+    """Stop the core until each tower has a delta that only `east` has saved."""
+    fleet.stop_nodes("core")
+    for tower_id in TOWER_IDS * 2:
+        fleet.wait_for_event("delta_acknowledged", tower_id)
+
+
+def destroy_east(fleet):
+    hold_acknowledged_deltas(fleet)
+    for machine_id in EAST_IDS:
+        fleet.processes[machine_id].kill()
+    fleet.start_node("core")
+    block_until(lambda: count_standby_states(fleet, "east") == {"active": 2})
+
+
+def count_standby_states(fleet, hub_id):
+    hubs = fleet.run_command("status")["fleet"]["hubs"]
+    return next(hub["towers"]["standby_counts"] for hub in hubs if hub["id"] == hub_id)
+
+
+def count_connected_towers(fleet):
+    return {hub["id"]: hub["towers"]["connected_count"] for hub in fleet.run_command("status")["fleet"]["hubs"]}
+
+
+def test_a_running_hub_is_retired(fleet):
+    result = fleet.run_command("fleet", "retire-hub", "east", "--to=north")
+    fleet.stop_nodes(*EAST_IDS)
+    assert (result["confirmed_count"], result["disconnected_ids"]) == (9, [])
+    assert count_connected_towers(fleet) == {"west": 0, "north": 2}
+    block_until(lambda: count_standby_states(fleet, "north") == {"ready": 2})
+    block_until(lambda: fleet.read_events("hub_set_changed")[-1]["hub_sets"] == [["north", "west"]])
+
+
+def test_a_destroyed_hub_is_retired(fleet):
+    destroy_east(fleet)
+    towers = fleet.run_command("status", "standby_active")["towers"]
+    assert sorted(tower["id"] for tower in towers) == sorted(TOWER_IDS)
+    assert all(tower["standby_round_trip_ms"] for tower in towers)
+
+    result = fleet.run_command("fleet", "retire-hub", "east", "--destroyed", "--to=north")
+
+    assert (result["confirmed_count"], result["stranded_ids"]) == (9, [])
+    assert count_connected_towers(fleet) == {"west": 0, "north": 2}
+    block_until(lambda: fleet.read_events("delta_readmitted"))
+    block_until(lambda: fleet.read_events("hub_set_changed")[-1]["hub_sets"] == [["north", "west"]])
+
+
+def test_a_destroyed_hub_moves_to_a_new_site(fleet):
+    destroy_east(fleet)
+    fleet.run_command(
+        "fleet", "move-hub", "east", *(f"--host={format_host(index)}" for index in (90, 91, 92)), "--push"
+    )
+    for machine_id in EAST_IDS:
+        fleet.copy_files(machine_id)
+        fleet.start_node(machine_id, "--data=new-data", "--run-directory=new-run")
+    block_until(lambda: count_standby_states(fleet, "east") == {"ready": 2})
+
+
+def test_towers_move_to_their_standbys_and_the_inventory_brings_them_back(fleet):
+    fleet.run_command("fleet", "move-hub", "east", "--push")
+    assert count_connected_towers(fleet)["east"] == 0
+    fleet.run_command("fleet", "apply", fleet.directory.with_suffix(".csv"), "--yes", "--push")
+    assert count_connected_towers(fleet) == {"east": 2, "west": 0, "north": 0}
+    block_until(lambda: count_standby_states(fleet, "east") == {"ready": 2})

@@ -1,0 +1,154 @@
+"""Moves of towers between three hubs. The tests set each tower's parent, which generation polls would select."""
+
+import pytest
+
+from cellcascade.admin import push
+from cellcascade.admin.deployment import open_deployment
+from cellcascade.admin.packages import build_packages
+from cellcascade.admin.push import HubInUseError
+from cellcascade.admin.tower_changes import plan_hub_move
+from cellcascade.errors import InputError
+from cellcascade.link.rpc import Peer, RetryLaterError
+from cellcascade.settings.messages import WRITE_SETTINGS
+from tests.local_fleet import format_host
+from tests.settings.settings_fleet import run_fleet
+from tests.waiting import wait_until
+
+HUB_IDS = ("east", "west", "north")
+EAST_IDS = ("east-a", "east-b", "east-c")
+TOWER_IDS = ("mobile", "fixed")
+
+
+async def stop_nodes(fleet, node_ids, missing_ids=()):
+    for node_id in node_ids:
+        await fleet.stop_node(node_id)
+    await fleet.wait_for_reports(missing_ids)
+
+
+async def leave_one_machine(fleet):
+    """Restart the last one, because a trial would otherwise await the peers that it has just been in contact with."""
+    await stop_nodes(fleet, EAST_IDS, missing_ids=TOWER_IDS)
+    fleet.start_node("east-a")
+    await fleet.wait_for_reports()
+
+
+def select_standby_as_parent(fleet):
+    for tower_id in TOWER_IDS:
+        fleet.contexts[tower_id].is_parent_standby = True
+
+
+def get_placement(fleet, node_id, tower_id):
+    settings = fleet.contexts[node_id].fleet
+    return settings.towers_by_id[tower_id].hub, settings.standby_hub_ids.get(tower_id)
+
+
+def retire_hub(fleet, hub_id, target_ids=(), is_destroyed=False, force=False):
+    return fleet.push(operation=lambda push, _: push.retire_hub(hub_id, target_ids, is_destroyed, force))
+
+
+@pytest.mark.parametrize("is_forced", [False, True])
+async def test_a_single_machine_passes_on_a_move_only_by_force(tmp_path, is_forced):
+    async with run_fleet(tmp_path, standby_hub=False) as fleet:
+        await leave_one_machine(fleet)
+        with open_deployment(fleet.fleet_path) as deployment:
+            deployment.rehome_tower("mobile", "west")
+            for package in build_packages(deployment, deployment.fleet, 1, {"mobile": {"east"}}, is_forced=is_forced):
+                await fleet.call_core("a", WRITE_SETTINGS, package)
+        await wait_until(lambda: fleet.contexts["fixed"].settings_version == 1, 60)
+        if not is_forced:
+            with pytest.raises(RetryLaterError, match="awaits a second machine"):
+                await fleet.syncs["east-a"]._read_package(Peer("mobile", fleet.stores["mobile"].role), "east")
+            assert fleet.stores["mobile"].get_version() == 0
+            fleet.start_node("east-b")
+        await wait_until(lambda: fleet.stores["mobile"].get_version() == 1, 60)
+        assert fleet.contexts["east-b"].settings_version == (0 if is_forced else 1)
+
+
+async def test_a_move_that_no_hub_can_record_is_refused_unless_it_is_forced(tmp_path):
+    async with run_fleet(tmp_path, standby_hub=False) as fleet:
+        await leave_one_machine(fleet)
+        with pytest.raises(InputError, match=r"nothing was sent: the hub or standby of mobile changes.*--force"):
+            await fleet.push(lambda deployment: deployment.rehome_tower("mobile", "west"))
+        await fleet.push(force=True)
+        assert get_placement(fleet, "mobile", "mobile") == ("west", None)
+
+
+@pytest.mark.parametrize(
+    ("settings", "expected_placement"),
+    [({"hub": "north", "standby_hub": False}, ("north", None)), ({"standby_hub": "north"}, ("east", "north"))],
+)
+async def test_the_former_standby_records_and_forwards_a_change_while_the_home_hub_is_down(
+    tmp_path, settings, expected_placement
+):
+    async with run_fleet(tmp_path, standby_hub="west", hub_ids=HUB_IDS) as fleet:
+        select_standby_as_parent(fleet)
+        await stop_nodes(fleet, (*EAST_IDS, "fixed"))
+        await fleet.push(lambda deployment: deployment.change_towers(dict.fromkeys(TOWER_IDS, settings)))
+        assert get_placement(fleet, "mobile", "mobile") == expected_placement
+        former_towers = fleet.contexts["west-a"].fleet.towers_by_id
+        assert "mobile" not in former_towers and former_towers["fixed"].rehome_count > 0
+
+        fleet.start_node("fixed")
+        fleet.contexts["fixed"].is_parent_standby = True
+        await wait_until(lambda: fleet.contexts["fixed"].settings_version == 2, 60)
+        assert get_placement(fleet, "fixed", "fixed") == expected_placement
+
+
+async def test_a_hub_is_retired_only_after_it_has_drained(tmp_path, monkeypatch):
+    async with run_fleet(tmp_path, hub_ids=HUB_IDS) as fleet:
+        with pytest.raises(InputError, match="two machines of hub east report"):
+            await retire_hub(fleet, "east", is_destroyed=True)
+        with monkeypatch.context() as patch, pytest.raises(HubInUseError, match="every acknowledged delta is folded"):
+            patch.setattr(push, "DRAINED_REPORT_TIMEOUT_S", 2)
+            await retire_hub(fleet, "east", ["north"])
+        assert "east" in fleet.fleet_path.read_text() and get_placement(fleet, "fixed", "fixed")[0] == "north"
+
+        for machine_id in EAST_IDS:
+            fleet.contexts[machine_id].has_unfolded_deltas = lambda: False
+        result = await retire_hub(fleet, "east")
+
+        assert (result.confirmed_count, result.disconnected_ids) == (11, [])
+        assert [get_placement(fleet, key, key) for key in TOWER_IDS] == [("north", "west")] * 2
+        assert "east" not in fleet.fleet_path.read_text() and not (tmp_path / "hubs" / "east.toml").exists()
+        assert len(fleet.contexts["a"].fleet.revoked_certificates) == 6 and fleet.confirmed_versions
+        with pytest.raises(InputError, match="the fleet has no hub 'east'"):
+            await retire_hub(fleet, "east")
+
+
+async def test_retiring_a_destroyed_hub_names_the_towers_that_no_hub_reaches(tmp_path, monkeypatch):
+    monkeypatch.setattr(push, "DRAINED_REPORT_TIMEOUT_S", 2)
+    async with run_fleet(tmp_path, hub_ids=HUB_IDS) as fleet:
+        await fleet.push(lambda deployment: deployment.change_towers({"fixed": {"standby_hub": False}}))
+        await stop_nodes(fleet, (*EAST_IDS, "mobile"), missing_ids=["fixed"])
+        with pytest.raises(InputError, match="retire-hub east --destroyed") as error:
+            await retire_hub(fleet, "east", ["north"])
+        assert not isinstance(error.value, HubInUseError)
+
+        result = await retire_hub(fleet, "east", is_destroyed=True)
+
+        assert (result.disconnected_ids, result.stranded_ids) == (["mobile"], ["fixed"])
+        fleet.start_node("mobile")
+        fleet.contexts["mobile"].is_parent_standby = True
+        await wait_until(lambda: get_placement(fleet, "mobile", "mobile") == ("north", "west"), 60)
+
+
+async def test_a_hub_gets_new_machines_only_after_the_old_ones_have_stopped(tmp_path):
+    hosts = {machine_id: format_host(90 + index) for index, machine_id in enumerate(EAST_IDS)}
+    async with run_fleet(tmp_path) as fleet:
+        with pytest.raises(InputError, match="east-a, east-b, east-c still report"):
+            await fleet.push(lambda deployment: deployment.replace_machines(hosts))
+        select_standby_as_parent(fleet)
+        await stop_nodes(fleet, EAST_IDS)
+        await fleet.push()
+        assert {machine.id: machine.host for machine in fleet.contexts["mobile"].fleet.hubs[0].machines} == hosts
+
+
+async def test_a_reverted_move_returns_the_towers_to_their_hub(tmp_path):
+    async with run_fleet(tmp_path, trial_s=5, standby_hub="west", hub_ids=HUB_IDS) as fleet:
+        await stop_nodes(fleet, ("north-a", "north-b", "north-c"))
+        with pytest.raises(InputError, match="was reverted"):
+            await fleet.push(
+                lambda deployment: deployment.change_towers(plan_hub_move(deployment.fleet, "east", ["north"]))
+            )
+        await wait_until(lambda: fleet.contexts["mobile"].settings_version == 2, 60)
+        assert get_placement(fleet, "mobile", "mobile") == get_placement(fleet, "west-a", "mobile") == ("east", "west")

@@ -1,13 +1,10 @@
 """The operator's commands against real daemons. The tests share one fleet; each leaves it healthy."""
 
-from collections import Counter
 
 import msgspec
 import pytest
 
 from cellcascade.client import FallbackReason, Source
-from cellcascade.delta.records import Receipt
-from cellcascade.generation.manifest import Manifest, Signed
 from tests.admin.running_fleet import RunningFleet
 from tests.certificates import read_certificate
 from tests.local_fleet import format_host

@@ -153,6 +153,7 @@ def publish_models(
 ) -> None:
     """Publish models as a new generation. Whatever the files do not answer stays as in the released generation."""
     from cellcascade.admin.hardware import describe_hardware, select_pair_hardware
+    from cellcascade.cli.action_report import report_actions
     from cellcascade.cli.released_generation import ReleasedGeneration
     from cellcascade.config.fleet import load_fleet
     from cellcascade.generation.operator_messages import ActionChanges

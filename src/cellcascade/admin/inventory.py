@@ -61,7 +61,7 @@ def read_tower_inventory(path: Path) -> TowerInventory:
     columns = read_table(path, ("id", "hub"), parse_row)[0].keys()
     return TowerInventory(
         {key: node for key, node in nodes.items() if isinstance(node, Tower)},
-        [name for name in columns if name in Tower.__struct_fields__ and name in NODE_COLUMNS - {"id"}],
+        [name for name in Tower.__struct_fields__ if name in columns & NODE_COLUMNS - {"id"}],
         [node for node in nodes.values() if isinstance(node, HubMachine | CoreNode)],
         _list_ignored_columns(columns),
     )

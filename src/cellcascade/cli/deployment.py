@@ -136,7 +136,8 @@ def apply_inventory(
     _warn_about_ignored("the columns", inventory.ignored_columns)
     with open_deployment(fleet) as deployment:
         previous = deployment.fleet
-        if changes := compare_inventory(previous, inventory):
+        changes = compare_inventory(previous, inventory)
+        if changes and (is_dry_run or not is_confirmed):
             deployment.check_tower_changes(changes)
     hosts = {key: node.host for key, node in (previous.machines_by_id | previous.cores_by_id).items()}
     differing_ids = [node.id for node in inventory.other_nodes if hosts.get(node.id) != node.host]

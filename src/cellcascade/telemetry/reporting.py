@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import itertools
-import math
 from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import Any
@@ -114,8 +113,8 @@ class TowerTelemetry:
             is_parent_standby=self._context.is_parent_standby,
             is_escalating_to_standby=bool(self._context.metrics.get("is_escalating_to_standby")),
             is_standby_usable=bool(self._context.metrics.get("is_standby_usable")),
-            standby_round_trip_ms=math.ceil(1000 * self._context.metrics.get("standby_round_trip_seconds", 0)),
-            round_trip_ms=0 if round_trip_s is None else max(round(1000 * round_trip_s), 1),
+            standby_round_trip_ms=_convert_round_trip(self._context.metrics.get("standby_round_trip_seconds")),
+            round_trip_ms=_convert_round_trip(round_trip_s),
             loss_ppm=None if loss_ratio is None else round(1e6 * loss_ratio),
             mtu_bytes=int(mtu_bytes or 0),
             histograms=self._account.encode_histograms(),
@@ -219,6 +218,11 @@ async def _send_reports(
         update_context()
         await send_report(_build_report(context, boot_id, int((loop.time() - start_s) * 1000)))
         await consume_event(fleet_changed, context.fleet.telemetry.report_interval_s)
+
+
+def _convert_round_trip(round_trip_s: float | None) -> int:
+    """Return milliseconds. Only a missing measurement gives 0."""
+    return 0 if round_trip_s is None else max(round(1000 * round_trip_s), 1)
 
 
 def _build_report(context: NodeContext, boot_id: int, uptime_ms: int) -> NodeReport:

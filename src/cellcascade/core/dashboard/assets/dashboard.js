@@ -155,7 +155,7 @@ function renderHubs(hubs) {
       isKnown ? `${formatShare(hub.towers.traffic.on_time_share)} on time` : "values unknown",
       isKnown && !hub.is_unreachable && `link ${formatShare(hub.access_budget_ratio, 0)}`,
       hub.towers.standby_counts.active && `${hub.towers.standby_counts.active} on standby`,
-      hub.active_guest_count && `${hub.active_guest_count} guests`,
+      hub.active_guest_count && `guests: ${hub.active_guest_count}`,
     ];
     card.replaceChildren(
       createElement("div", "", createElement("b", "", hub.id), ...machines),

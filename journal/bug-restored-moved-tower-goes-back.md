@@ -50,4 +50,5 @@ act alike. Each way out breaks something else:
 
 A tower with a `watermark_directory` that is not restored has its own bound.
 
-**Test.** `tests/tower/generations/test_move_by_copied_file.py` and `test_restore_after_move.py`. The expected failure in the latter shows the open case.
+**Test.** `tests/tower/generations/test_move_by_copied_file.py` and `test_restore_after_move.py`. The open case now needs a forced move
+([hub-moves.md](hub-moves.md)).

@@ -1,5 +1,9 @@
 """Hubs are moved and retired on real daemons under load. No file is copied to a tower, and none restarts."""
 
+import json
+import subprocess
+from subprocess import PIPE
+
 import pytest
 
 from cellcascade.client import Source
@@ -51,8 +55,19 @@ def count_connected_towers(fleet):
     return {hub["id"]: hub["towers"]["connected_count"] for hub in fleet.run_command("status")["fleet"]["hubs"]}
 
 
-def test_a_running_hub_is_retired(fleet):
-    result = fleet.run_command("fleet", "retire-hub", "east", "--to=north")
+def test_a_running_hub_is_retired_after_its_last_fold(fleet):
+    fleet.run_command("pause")  # No fold, so the hub cannot drain.
+    for tower_id in TOWER_IDS * 2:
+        fleet.wait_for_event("delta_acknowledged", tower_id)
+    command = [*fleet.command, "fleet", "retire-hub", "east", "--to=north", "--json"]
+    process = fleet.enter_context(subprocess.Popen(command, cwd=fleet.directory, stdout=PIPE, stderr=PIPE, text=True))
+    fleet.callback(process.kill)
+    assert any("every acknowledged delta is folded" in line for line in process.stderr)
+    assert "east-a" in fleet.list_nodes()
+
+    fleet.run_command("resume")
+
+    result = json.loads(process.communicate()[0])
     fleet.stop_nodes(*EAST_IDS)
     assert (result["confirmed_count"], result["disconnected_ids"]) == (9, [])
     assert count_connected_towers(fleet) == {"west": 0, "north": 2}

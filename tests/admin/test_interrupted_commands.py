@@ -14,7 +14,9 @@ from cellcascade.config.fleet import load_fleet
 from cellcascade.errors import InputError
 from cellcascade.link.identity.credentials import format_serial, get_common_name, load_credentials
 from cellcascade.settings.encoding import decode_settings
+from tests.admin.stub_core import StubCore
 from tests.certificates import read_certificate
+from tests.telemetry.support import build_fleet
 
 
 class Killed(BaseException):
@@ -61,7 +63,10 @@ async def repeat_with_kills(core, run_command, check_result):
         try:
             await run_command()
         except InputError as error:  # The change was complete, so only its push remains.
-            assert any(text in str(error) for text in ("already in use", "has no tower", "no key is being replaced"))
+            assert any(
+                text in str(error)
+                for text in ("already in use", "has no tower", "has no hub", "no key is being replaced")
+            )
             await core.push()
         check_result()
         certificates += read_certificates(core).items()
@@ -102,6 +107,22 @@ async def test_member_commands(core, method_name, arguments, revoked_id):
     await repeat_with_kills(
         core, lambda: core.push(lambda deployment: getattr(deployment, method_name)(*arguments)), check_result
     )
+
+
+async def test_retirement_of_a_destroyed_hub(core, tmp_path):
+    core = StubCore(tmp_path / "three-hubs", build_fleet([2, 1, 1]))
+    core.reported_versions = {f"hub-0-{name}": None for name in "abc"}
+    serials = {format_serial(read_certificates(core)[key]) for key in core.reported_versions}
+
+    async def retire_hub():
+        await core.push(operation=lambda push, force: push.retire_hub("hub-0", (), True, force))
+
+    def check_result():
+        fleet = core.get_fleet()
+        assert fleet == load_fleet(core.directory / "fleet.toml") and list(fleet.hubs_by_id) == ["hub-1", "hub-2"]
+        assert [tower.rehome_count for tower in fleet.towers] == [1, 1, 0, 0] and serials < fleet.revoked_certificates
+
+    await repeat_with_kills(core, retire_hub, check_result)
 
 
 async def test_routine_renewal(core):

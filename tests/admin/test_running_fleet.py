@@ -1,6 +1,5 @@
 """The operator's commands against real daemons. The tests share one fleet; each leaves it healthy."""
 
-
 import msgspec
 import pytest
 

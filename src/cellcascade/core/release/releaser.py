@@ -14,7 +14,13 @@ from cellcascade.core.polling import repeat_step
 from cellcascade.core.release import selection
 from cellcascade.core.release.baseline import find_verified_generation
 from cellcascade.core.release.rollback import commit_rollback
-from cellcascade.core.release.trial import STALL_TIMEOUT_SHARE, Evidence, TrialEvaluator, TrialHistory
+from cellcascade.core.release.trial import (
+    STALL_TIMEOUT_SHARE,
+    Evidence,
+    TrialEvaluator,
+    TrialHistory,
+    is_unanswered_guest,
+)
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica, Transition
 from cellcascade.core.store.state import CoreState, Snapshot
@@ -303,7 +309,7 @@ class Releaser:
 
     def _list_busy_towers(self) -> set[str]:
         """Return the busier half of the towers with traffic. The others may take minutes to supply enough evidence."""
-        nodes = self._status.get_connected_nodes()
+        nodes = {key: node for key, node in self._status.get_connected_nodes().items() if not is_unanswered_guest(node)}
         rates = {key: reports.compute_rate(REQUEST_COUNTERS) for key, reports in nodes.items() if reports.is_serving()}
         median_rate = statistics.median_low([rate for rate in rates.values() if rate] or [0])
         return {tower_id for tower_id, rate in rates.items() if rate >= median_rate}

@@ -238,6 +238,12 @@ class TrialEvaluator:
             group = towers if release.canary is None or rank < release.canary_rank_limit else controls
             if len(group) < MAX_GROUP_SIZE and (tower := reports.get(tower_id)) and self._has_traffic(tower):
                 group[tower_id] = tower
+        # A standby hub may be too distant or too busy for its guests. The other towers then judge the hub model.
+        if self._has_new_hub_model and any(
+            (tower := reports.get(tower_id)) and not tower.newest.is_parent_standby and tower.is_serving()
+            for _, tower_id in self._ranks
+        ):
+            towers = {key: tower for key, tower in towers.items() if not is_unanswered_guest(tower)}
         return towers, controls
 
     def _count_unreported_towers(self, fleet: Fleet, release: Release, reports: Reports, towers: Reports) -> int:
@@ -359,6 +365,11 @@ class TrialEvaluator:
         if 2 * len(passed) > voter_count:
             return Evidence("passed", description, *counts)
         return Evidence("split" if len(passed) + failed_count == tower_count else "pending", description, *counts)
+
+
+def is_unanswered_guest(tower: NodeReports) -> bool:
+    """Return whether the tower reports through a standby hub that answers few of its rows."""
+    return tower.newest.is_parent_standby and _UNANSWERED.measure_generation(tower).mean >= MAX_OUTAGE_INCREASE
 
 
 def _count_stuck_towers(fleet: Fleet, inactive: Iterable[NodeReports], age_s: float) -> int:

@@ -12,9 +12,9 @@ pytestmark = pytest.mark.cluster
 COSTS = [[0, 1], [5, 0]]
 
 
-def start_core(fleet):
+def start_core_and_hub(fleet):
     fleet.initialize(["core"], {"h": ["t"]}, {})
-    fleet.start_nodes("core")
+    fleet.start_nodes("core", "hub")
 
 
 def test_teams_publish_separately_and_no_export_undoes_an_import(tmp_path):
@@ -27,7 +27,7 @@ def test_teams_publish_separately_and_no_export_undoes_an_import(tmp_path):
         def publish(*options):
             return fleet.run_command("publish", "--skip-canary", *options)
 
-        start_core(fleet)
+        start_core_and_hub(fleet)
         publish("--tower", tower, "--hub", hub, "--schema=../equal.toml", "--label", "first pair")
         old = fleet.run_command("export", "--output", "old")
         assert old["generation"] == 1
@@ -43,7 +43,7 @@ def test_teams_publish_separately_and_no_export_undoes_an_import(tmp_path):
         labels = [row["label"] for row in fleet.run_command("generations")]
         assert labels == [None, None, "handoff 2.0", "first pair"]
     with LocalFleet(tmp_path / "other") as other:
-        start_core(other)
+        start_core_and_hub(other)
         other.run_command("publish", "--tower", tower, "--hub", hub)
         files = [f"--{role}={fleet.directory / new[role]}" for role in ("tower", "hub")]
         assert other.run_command("publish", *files, "--skip-canary")["generation"] == 2

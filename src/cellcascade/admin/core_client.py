@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from cellcascade.admin.archive_client import ArchiveClient
-from cellcascade.admin.revocation_statement import send_revocations
+from cellcascade.admin.revocation_statement import AuthorityTransport
 from cellcascade.config.fleet import Fleet
 from cellcascade.delta.records import DeltaId
 from cellcascade.errors import InputError
@@ -19,7 +19,7 @@ from cellcascade.generation.command_progress import ROLLBACK_IN_PROGRESS
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.model_store import list_model_blobs, load_model
 from cellcascade.generation.provenance import PartSource
-from cellcascade.generation.recovery_messages import CONFIRM_REQUEST, DECLARE_NEW_FLEET, Confirmation, NewFleet
+from cellcascade.generation.recovery_messages import CONFIRM_REQUEST, Confirmation
 from cellcascade.generation.schema_fetch import read_schema
 from cellcascade.generation.transfer import PeerSource, download_blob
 from cellcascade.generation.upload import compute_disk_timeout_s, upload_blob
@@ -39,7 +39,6 @@ from cellcascade.link.rpc import (
 from cellcascade.model.format.tensors import collect_blobs, compute_spec_ref
 from cellcascade.model.schema import Schema
 from cellcascade.model.spec import DecisionType, Model, ModelPair
-from cellcascade.settings.messages import REVOCATIONS_UNCONFIRMED
 from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
 from cellcascade.storage.blob_store import BlobStore
 from cellcascade.storage.file_disk import FileDisk
@@ -51,7 +50,9 @@ COPY_TIMEOUT_S = 1800.0
 RETRY_INTERVAL_S = 0.1
 MAX_RESUMPTION_COUNT = 8
 
-CommandT = TypeVar("CommandT", messages.RollbackRequest, messages.PauseRequest, messages.PinRequest)
+CommandT = TypeVar(
+    "CommandT", messages.RollbackRequest, messages.PauseRequest, messages.PinRequest, messages.RevocationRequest
+)
 ProgressCallback = Callable[[int, int], None]
 """Receives the number of bytes that are transferred, and the total."""
 
@@ -65,10 +66,6 @@ class CoreClient:
 
     def __init__(self, fleet: Fleet, transport: Transport, timeout_s: float = DEFAULT_TIMEOUT_S) -> None:
         self.transport = transport
-        self.requires_hub = True
-        """Whether a command raises UnconfirmedError if no hub is connected; `publish`, only without a core node."""
-        self.send_revocations: Callable[[], Awaitable[None]] | None = None
-        """Runs before a call is repeated that a site has refused with REVOCATIONS_UNCONFIRMED."""
         self._timeout_s = timeout_s
         self._site_ids = deque(fleet.site_ids)
 
@@ -143,6 +140,10 @@ class CoreClient:
     async def set_pinned(self, generation: int, pinned: bool) -> None:
         await self._run_command(messages.SET_PINNED, messages.PinRequest(secrets.token_hex(16), generation, pinned))
 
+    async def confirm_revocations(self, settings_version: int) -> None:
+        request = messages.RevocationRequest(secrets.token_hex(16), settings_version)
+        await self._run_command(messages.COMMIT_REVOCATIONS, request)
+
     async def look_up_delta(self, delta_id: DeltaId) -> messages.DeltaReport:
         return await self.call_leader(messages.LOOK_UP_DELTA, delta_id)
 
@@ -152,10 +153,7 @@ class CoreClient:
         skip_validation: bool = False,
         skip_canary: bool = False,
         progress: ProgressCallback | None = None,
-        may_be_first: bool = True,
         base_schema: str | None = None,
-        is_directory_old: bool = False,
-        before_commit: Callable[[], None] = lambda: None,
         *,
         unproven_types: tuple[DecisionType, ...] = (),
         label: str = "",
@@ -164,9 +162,7 @@ class CoreClient:
     ) -> int:
         """Upload the blobs of `pair` that the core lacks, and return the number of the new generation.
 
-        With `may_be_first`, an empty core creates generation 1 without waiting for the hubs, or for all but one if
-        `is_directory_old`. Without it, an empty core skips numbers. `PublishRequest` explains `base_schema` and
-        `sources`. `before_commit` runs whenever the core has all blobs, and may commit without a further response.
+        `PublishRequest` explains `base_schema` and `sources`.
         """
         contents = collect_blobs(pair.tower) | collect_blobs(pair.hub)
         spec_refs = compute_spec_ref(pair.tower.spec), compute_spec_ref(pair.hub.spec)
@@ -177,7 +173,6 @@ class CoreClient:
             skip_validation,
             skip_canary,
             base_schema,
-            may_be_first,
             unproven_types,
             label,
             sources,
@@ -187,8 +182,7 @@ class CoreClient:
 
         async def advance_import(site_id: str) -> int | None:
             # The short timeout of this call detects a dead site quickly.
-            if not (await self.transport.call_method(site_id, messages.GET_STATUS, Empty())).release and may_be_first:
-                await self.transport.call_method(site_id, DECLARE_NEW_FLEET, NewFleet(is_directory_old))
+            await self.transport.call_method(site_id, messages.GET_STATUS, Empty())
             response = await self.transport.call_method(site_id, messages.PUBLISH, request, timeout_s)
             remaining_bytes = sum(ref.size_bytes for ref in response.missing)
             has_specs = not set(spec_refs) & set(response.missing)  # Until then, the core cannot list the tensors.
@@ -200,15 +194,13 @@ class CoreClient:
             for ref in response.missing:
                 await upload_blob(self.transport, site_id, ref, contents[ref], report_offset)
                 remaining_bytes -= ref.size_bytes
-            if has_specs:
-                before_commit()
             if response.generation and response.action_changes:
                 on_action_changes(response.action_changes)
             return response.generation
 
         while (generation := await self.run_on_leader(advance_import)) is None:
             pass
-        await self._confirm_command(Confirmation(request.request_id, requires_all_cores=self.requires_hub))
+        await self._confirm_command(Confirmation(request.request_id))
         if progress:
             progress(total_bytes, total_bytes)
         return generation
@@ -226,7 +218,7 @@ class CoreClient:
         await self.get_status()  # This selects the leading site.
         while not await self.run_on_leader(advance_upload):
             pass
-        await self._confirm_command(Confirmation(request.request_id, False, self.requires_hub))
+        await self._confirm_command(Confirmation(request.request_id))
 
     async def fetch_models(self, number: int | None = None) -> ModelPair:
         """Download the verified models of generation `number`; by default, of the released generation."""
@@ -290,28 +282,19 @@ class CoreClient:
     ) -> ResponseT:
         response = await self.call_leader(method, request, timeout_s)
         is_rollback = isinstance(request, messages.RollbackRequest)
-        await self._confirm_command(Confirmation(request.request_id, is_rollback, self.requires_hub))
+        await self._confirm_command(Confirmation(request.request_id, is_rollback))
         return response
 
     async def _confirm_command(self, confirmation: Confirmation) -> None:
-        async def poll_site(site_id: str) -> Empty:
-            """Hubs need a poll interval to store the release. A call to the other site may cost a whole timeout."""
-            loop = asyncio.get_running_loop()
-            deadline_s = loop.time() + CALL_TIMEOUT_S
-            while True:
-                try:
-                    return await self.transport.call_method(site_id, CONFIRM_REQUEST, confirmation, CALL_TIMEOUT_S)
-                except RetryLaterError:
-                    if loop.time() >= deadline_s:
-                        raise
-                await asyncio.sleep(RETRY_INTERVAL_S)
-
         try:
-            await self.run_on_leader(poll_site, COPY_TIMEOUT_S if confirmation.awaits_weights else None)
+            await self.run_on_leader(
+                lambda site_id: self.transport.call_method(site_id, CONFIRM_REQUEST, confirmation, CALL_TIMEOUT_S),
+                COPY_TIMEOUT_S if confirmation.awaits_weights else None,
+            )
         except CallError as error:
             raise UnconfirmedError(
-                f"the command is committed, not yet stored by a hub: {error}. It would not survive the loss of the "
-                "core's disks; see `cellcascade status` before you repeat it"
+                f"the command is committed, not yet stored by a quorum of hubs: {error}. It may not survive the "
+                "loss of the core's disks; see `cellcascade status` before you repeat it"
             ) from error
 
     async def run_on_leader(
@@ -327,8 +310,6 @@ class CoreClient:
                 return await operation(site_id)
             except (RetryLaterError, UnreachableError) as error:
                 errors[site_id] = str(error)
-                if REVOCATIONS_UNCONFIRMED in str(error) and self.send_revocations:
-                    await self.send_revocations()
                 if ROLLBACK_IN_PROGRESS in str(error) and loop.time() < first_start_s + COPY_TIMEOUT_S:
                     deadline_s = None
             is_long = loop.time() - start_s > max(timeout_s, 2 * CALL_TIMEOUT_S)
@@ -352,6 +333,4 @@ async def connect_core(
     """`directory` is the deployment directory; by default, the one that contains `credentials`."""
     directory = directory or credentials.directory.parent.parent
     async with HttpTransport.for_operator(fleet, credentials) as transport:
-        client = CoreClient(fleet, transport, timeout_s)
-        client.send_revocations = lambda: send_revocations(fleet, transport, credentials, directory)
-        yield client
+        yield CoreClient(fleet, AuthorityTransport(transport, fleet, credentials, directory), timeout_s)

@@ -10,8 +10,6 @@ from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
-from cellcascade.admin.deployment import UNPUBLISHED_FILE
-from cellcascade.admin.first_publish import guard_marker, is_marker_old
 from cellcascade.cli.options import (
     DEFAULT_FLEET_PATH,
     CredentialsOption,
@@ -204,28 +202,21 @@ def publish_models(
             progress.update(task, description="Uploading", completed=sent_bytes, total=total_bytes)
 
         action_changes: list[ActionChanges] = []
-        marker = fleet.with_name(UNPUBLISHED_FILE)
-        is_first, base_schema = marker.exists(), compute_schema_hash(current)
-        is_old = is_first and is_marker_old(marker)
-        with guard_marker(marker) as remove_marker:
-            generation = call_core(
-                fleet,
-                credentials,
-                lambda client: client.publish_models(
-                    pair,
-                    skip_validation,
-                    skip_canary,
-                    show_upload,
-                    is_first,
-                    base_schema,
-                    is_old,
-                    remove_marker,
-                    unproven_types=loaded.list_unproven_types() if rows is None else (),
-                    label=label,
-                    sources=sources,
-                    on_action_changes=action_changes.append,
-                ),
-            )
+        generation = call_core(
+            fleet,
+            credentials,
+            lambda client: client.publish_models(
+                pair,
+                skip_validation,
+                skip_canary,
+                show_upload,
+                compute_schema_hash(current),
+                unproven_types=loaded.list_unproven_types() if rows is None else (),
+                label=label,
+                sources=sources,
+                on_action_changes=action_changes.append,
+            ),
+        )
         action_fields, action_text = report_actions(pair, released, next(iter(action_changes), None), rows)
     thresholds = {gate.decision_type.label: round(gate.threshold, 4) for gate in pair.gates}
     counts = {"tower": pair.tower.spec.parameter_count, "hub": pair.hub.spec.parameter_count}

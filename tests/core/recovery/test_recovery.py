@@ -3,9 +3,9 @@ from unittest import mock
 
 import pytest
 
-from cellcascade.core.recovery.numbering import MIN_SKIPPED_GENERATIONS
 from cellcascade.core.store.interface import StoreUnavailableError
 from cellcascade.delta.messages import Overlap
+from cellcascade.generation.epochs import BLOCK_SIZE
 from cellcascade.generation.messages import POLL_CORE, READ_MANIFESTS, CorePoll, ManifestRequest
 from cellcascade.generation.signing import compute_manifest_hash
 from cellcascade.lab.simulation.daemons import run_simulated_hub
@@ -24,11 +24,13 @@ async def test_generation_survives_the_loss_of_the_leader_at_its_commit(core):
         leader.disk.restore_files({})
 
     core.triggers["generation_committed"] = destroy_leader
-    await core.fold_deltas(build_delta(0))
+    await core.submit_batch(build_batch(build_delta(0)))
+    await core.wait_for_commit(2)
     expected = core.get_snapshot().head
     for core_id in CORE_IDS:
         core.nodes[core_id].restart()
     await wait_until(lambda: len(core.list_events("recovery_finished")) == 6)
+    await core.wait_for_head(2)
 
     assert (await core.client.fetch_models(2)).gates == expected.gates
     assert await core.offer_deltas(build_delta(0)) == Overlap(folded=[build_delta(0).id])
@@ -212,13 +214,13 @@ async def test_single_site_recovers_from_the_hubs(core, damage):
         site.disk.restore_files(old_files if damage == "old" else {})
     site.restart()
 
-    with pytest.raises(UnreachableError, match="may hold a newer generation"):
-        await core.client.publish_models(build_pair(1), may_be_first=False)
+    with pytest.raises(UnreachableError, match="waiting for hub:"):
+        await core.client.publish_models(build_pair(1))
     core.network.blocked_pairs.clear()
     await core.wait_for_head(3)
 
     head = (await core.client.list_generations())[0].manifest
-    assert head.number > MIN_SKIPPED_GENERATIONS and head.content_hash == lost.head.content_hash
+    assert head.number > BLOCK_SIZE and head.content_hash == lost.head.content_hash
     assert head.parent_hash == compute_manifest_hash(lost.signed_manifests[2])
     assert await core.submit_batch(build_batch(build_delta(0))) == Overlap(folded=[build_delta(0).id])
     await core.fold_deltas(build_delta(1))

@@ -5,18 +5,17 @@ import asyncio
 import msgspec
 from msgspec.structs import replace
 
-from cellcascade.core.recovery.adoption import adopt_records, adopt_state, extend_chain
-from cellcascade.core.recovery.continuation import adopt_commands, continue_release
-from cellcascade.core.recovery.duplicates import find_duplicate_generations
-from cellcascade.core.recovery.hub_reports import HubReports
-from cellcascade.core.recovery.numbering import skip_issued_numbers
-from cellcascade.core.store import commands
+from cellcascade.core.recovery.adoption import adopt_state, extend_chain
+from cellcascade.core.recovery.continuation import continue_release
+from cellcascade.core.recovery.coordinator import RecoveryCoordinator
+from cellcascade.core.recovery.merge import complete_release, merge_states
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.maintenance import list_state_blobs
 from cellcascade.core.store.replica import Replica, decode_manifest_list
 from cellcascade.core.store.replicated_blobs import Proposal, list_audit_blobs, list_essential_blobs
 from cellcascade.core.store.state import CoreState, Snapshot
 from cellcascade.errors import InputError
+from cellcascade.generation import commands
 from cellcascade.generation.chain import ManifestChain
 from cellcascade.generation.manifest import Manifest, Release
 from cellcascade.generation.recovery_messages import READ_BACKUP_INDEX, RESTORE_BACKUP, BackupIndex, RestoreProgress
@@ -38,13 +37,13 @@ class BackupService:
         router: Router,
         replica: Replica,
         leadership: Leadership,
-        reports: HubReports,
+        coordinator: RecoveryCoordinator,
         keyring: Keyring,
     ) -> None:
         self._context = context
         self._replica = replica
         self._leadership = leadership
-        self._reports = reports
+        self._coordinator = coordinator
         self._keyring = keyring
         router.add_handler(READ_BACKUP_INDEX, self._read_index)
         router.add_handler(RESTORE_BACKUP, self._restore_backup)
@@ -56,13 +55,16 @@ class BackupService:
             raise InputError("the core has no generation yet")
         refs, generations = list_state_blobs(snapshot), []
         awaited: list[BlobRef] = []
-        if (samples := snapshot.state.samples) and await blobs.list_missing([samples]):
-            refs.remove(samples)  # `restore` does not use them, and new deltas replace them.
+        named = snapshot.state.get_validation_schema()
+        optional = [ref for ref in (snapshot.state.samples, named.schema if named else None) if ref]
+        for ref in await blobs.list_missing(optional):  # The next round replaces them.
+            refs.remove(ref)
         if (rows := snapshot.state.validation_rows) and await blobs.list_missing([rows]):
             blobs.check_readable([rows])
             awaited.append(rows)
             refs.remove(rows)
-        for manifest in map(snapshot.manifests.__getitem__, snapshot.state.retained):
+        pending = snapshot.state.release.pending_folds
+        for manifest in (snapshot.manifests[number] for number in snapshot.state.retained if number not in pending):
             pair_refs = await asyncio.to_thread(list_essential_blobs, blobs.local, manifest)
             missing = await blobs.list_missing(all_refs := pair_refs + list_audit_blobs(manifest))
             blobs.check_readable(missing)
@@ -102,6 +104,7 @@ class BackupService:
         if missing := await blobs.list_missing(index.blobs):
             return RestoreProgress(missing=missing)
         self._leadership.check_can_commit()
+        self._coordinator.require_epoch_above(state.release)
         try:
             async with asyncio.timeout(REPLICATION_STEP_S):
                 last_version = self._replica.snapshot.record.version + PINNED_VERSION_COUNT
@@ -127,29 +130,23 @@ class BackupService:
                 f"the core has issued the numbers of the backup's generations {list(omitted)} for other content, so it "
                 "has restored nothing; restore into a fleet with empty disks before any `publish`"
             )
-        state = base.state
-        release = replace(backup.state.update_release().release, sequence=backup.state.release.sequence)
-        own = commands.protect_recent_commands(state.release, [release])
-        is_released = release.released in numbers and _has_newer_models(release, own, state)
-        if release.sequence > state.release.sequence or release.head >= state.next_generation:
-            state = replace(state, recovered_release=state.release)
-            state = skip_issued_numbers(state, [release], await self._reports.read_confirmed_time_s(), context.random)
-        base = base.add_manifests(chain.signed_manifests.values()).replace_state(adopt_commands(state, own, [release]))
-        holder_ids = context.fleet.hubs_by_id.keys() - state.unread_hub_ids
-        candidates = set(numbers) - {release.released * is_released, *base.state.release.pinned}
-        for number, tip in (await find_duplicate_generations(replica, base, candidates, holder_ids)).items():
-            omitted[number] = f"its deltas were folded again, and generation {tip} contains them"
-        numbers = [number for number in numbers if number not in omitted]
-        base = base.replace_state(adopt_records(base.state, backup.state, chain, numbers))
+        state = complete_release(backup.state)
+        release, own = state.release, commands.protect_recent_commands(base.state.release, [state.release])
+        is_released = release.released in numbers and _has_newer_models(release, own, base.state)
+        base = base.add_manifests(chain.signed_manifests.values())
+        if not is_released:
+            failed = {key: ancestor for key, ancestor in state.failed_ancestors.items() if key in numbers}
+            history = tuple(item for item in state.history if item.generation in {*numbers, *failed.values()})
+            state = replace(state, history=history, failed_ancestors=failed)
+        own_state = replace(base.state, release=own)
+        newest = state if is_released else own_state
+        base = base.replace_state(merge_states(own_state, [state], newest, base.build_graph()))
         base = await adopt_state(context, replica, base, backup, numbers)
         omitted |= {key: "the backup lacks its ledger" for key in numbers if key not in base.state.retained}
         if is_released and release.released not in omitted:
-            records = {record.generation: record for record in (*base.state.history, *backup.state.history)}
-            history = tuple(records[key] for key in sorted(records) if key in base.manifests)
-            released = backup.state.released_generations
-            base = base.replace_state(replace(base.state, history=history, released_generations=released))
-            cause = "an operator restored a backup"
-            await continue_release(context, replica, base, release, release.released, release.head, own.released, cause)
+            await continue_release(
+                context, replica, base, state, release.released, own, "an operator restored a backup"
+            )
         else:
             await replica.commit_snapshot(base.replace_state(base.state.update_release()))
         return RestoreProgress([number for number in numbers if number not in omitted], omitted=omitted)

@@ -5,9 +5,9 @@ from pathlib import Path
 
 import msgspec
 
-from cellcascade.core.recovery.numbering import MIN_SKIPPED_GENERATIONS
 from cellcascade.delta.records import MAX_STALENESS, Delta, Receipt, ReceiptEntry
 from cellcascade.errors import InputError
+from cellcascade.generation.epochs import BLOCK_SIZE
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.signing import compute_manifest_hash, decode_signed
 from cellcascade.lab.checker.observer import has_hash
@@ -76,7 +76,7 @@ class Archive:
 
     def _read_chain(self, violations: Violations) -> dict[int, Manifest]:
         """Return the manifests in ascending order, and report each fork or gap of their hash chain."""
-        names = [name for name in self._roots if name.startswith("manifests/")]
+        names = [name for name in self._roots if name.startswith(("manifests/", "pending-manifests/"))]
         records = [decode_signed((self._roots[name] / name).read_bytes()) for name in names]
         by_hash = {compute_manifest_hash(item): msgspec.msgpack.decode(item.body, type=Manifest) for item in records}
         self.numbers_by_hash = {key: manifest.number for key, manifest in by_hash.items()}
@@ -88,11 +88,7 @@ class Archive:
             next_number = (parent.number if parent else 0) + 1
             # Any other kind of generation can only follow a skip, which leaves the numbers before it unused.
             is_skip = manifests.keys().isdisjoint(range(manifest.number - MAX_STALENESS, manifest.number))
-            if (
-                parent
-                and (is_skip or manifest.kind == "rollback")
-                and manifest.number > max(next_number, MIN_SKIPPED_GENERATIONS)
-            ):
+            if parent and (is_skip or manifest.kind == "rollback") and manifest.number > max(next_number, BLOCK_SIZE):
                 self.lost_numbers |= {number for number in manifests if next_number <= number < manifest.number}
             elif manifest.number != next_number:
                 violations.add_violation("content_hash", f"generation {manifest.number} does not link to its parent")

@@ -75,7 +75,7 @@ async def write_backup(client: CoreClient, disk: Disk) -> BackupIndex:
 def list_missing_content(index: BackupIndex) -> list[str]:
     """Name what the backup's state refers to, but the core had lost."""
     state = msgspec.msgpack.decode(index.state, type=_StateReferences)
-    numbers = {*state.retained, *state.release.pinned}.difference(index.generations)
+    numbers = {*state.retained, *state.release.pinned}.difference(index.generations, state.release.pending_folds)
     missing = [f"generation {number}" for number in sorted(numbers)]
     if state.validation_rows is not None and state.validation_rows not in index.blobs:
         missing.append("the trusted validation rows")

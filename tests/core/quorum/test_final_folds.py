@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from cellcascade.admin.backup import restore_backup, write_backup
+from cellcascade.admin.backup import list_missing_content, restore_backup, write_backup
 from cellcascade.core.release.rollback import commit_rollback
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.lab.simulation.disk import VirtualDisk
@@ -50,7 +50,8 @@ async def test_fold_that_one_of_three_hubs_stores_is_not_used(core):
     assert (release.head, release.released, release.pending_folds, release.branch_tips) == (2, 1, (2,), ())
     assert "generations [2]" in await get_condition(core, "fold_not_final")
     assert has_deltas(core) and (await core.client.look_up_delta(delta.id)).state == "queued"
-    assert (await write_backup(core.client, VirtualDisk())).generations == [1]
+    index = await write_backup(core.client, VirtualDisk())
+    assert index.generations == [1] and not list_missing_content(index)
     with pytest.raises(UnreachableError, match="generation 2 is not final"):
         await core.client.set_pinned(2, True)
 

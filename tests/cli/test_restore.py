@@ -7,7 +7,7 @@ from cellcascade.cli import recovery
 from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.lab.simulation.loop import VirtualLoop
 from cellcascade.link.rpc import RejectedError
-from tests.core.recovery.test_core_loss import destroy_machines, restore_disks
+from tests.core.recovery.support import destroy_machines, restore_disks
 from tests.core.support import MACHINE_IDS, build_delta, build_fleet, build_pair
 from tests.core.virtual_core import PERIOD_S, VirtualCore, run_stub_hub
 

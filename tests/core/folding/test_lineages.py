@@ -7,8 +7,7 @@ from msgspec.structs import replace
 from cellcascade.delta.fold import recompute_tower_patch
 from cellcascade.delta.patch import apply_patch
 from cellcascade.lab.simulation.daemons import run_simulated_hub
-from tests.core.recovery.test_core_loss import upload_delta
-from tests.core.recovery.test_delta_survival import find_generation
+from tests.core.recovery.support import find_generation, upload_delta
 from tests.core.support import CORE_IDS, build_batch, build_delta, build_pair, wait_until
 from tests.core.virtual_core import PERIOD_S, run_on_core
 

@@ -9,15 +9,18 @@ from cellcascade.core.release.rollback import commit_rollback
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.link.rpc import RejectedError, UnreachableError
-from tests.core.recovery.test_core_loss import (
+from tests.core.recovery.support import (
     commit_unconfirmed,
     copy_disks,
+    count_folds,
     destroy_machines,
     disconnect_machines,
+    find_generation,
+    get_condition,
+    has_deltas,
     restore_disks,
     upload_delta,
 )
-from tests.core.recovery.test_delta_survival import count_folds, find_generation, get_condition, has_deltas
 from tests.core.support import build_delta, build_pair, wait_until
 from tests.core.virtual_core import PERIOD_S, run_on_core
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from cellcascade.generation.quorum import STORE_RECORDS
 from cellcascade.generation.recovery_messages import EXCLUDE_HUBS, Exclusion
 from cellcascade.lab.simulation.daemons import run_simulated_hub
-from tests.core.recovery.test_core_loss import (
+from tests.core.recovery.support import (
     commit_unconfirmed,
     copy_disks,
     destroy_machines,

@@ -17,7 +17,7 @@ from cellcascade.hub.generations.register import FILE_NAME
 from cellcascade.lab.simulation.daemons import KEYRING
 from cellcascade.link.rpc import RetryLaterError, Router
 from cellcascade.storage.watermarked_file import Freshness
-from tests.core.recovery.test_core_loss import commit_unconfirmed, destroy_machines, disconnect_machines
+from tests.core.recovery.support import commit_unconfirmed, destroy_machines, disconnect_machines
 from tests.core.support import MACHINE_IDS, wait_until
 from tests.core.virtual_core import run_on_core
 

@@ -6,8 +6,14 @@ import pytest
 
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.lab.simulation.disk import VirtualDisk
-from tests.core.recovery.test_core_loss import TOPOLOGIES, restore_disks, upload_delta
-from tests.core.recovery.test_delta_survival import count_folds, find_generation, has_deltas
+from tests.core.recovery.support import (
+    TOPOLOGIES,
+    count_folds,
+    find_generation,
+    has_deltas,
+    restore_disks,
+    upload_delta,
+)
 from tests.core.support import build_delta, build_pair, wait_until
 from tests.core.virtual_core import run_on_core
 

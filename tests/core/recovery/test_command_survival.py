@@ -19,14 +19,16 @@ from cellcascade.generation.recovery_record import RecoveryRecord
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.link.rpc import RejectedError, UnreachableError
-from tests.core.recovery.test_core_loss import (
+from tests.core.recovery.support import (
     OTHER_MACHINE_IDS,
+    TWO_HUBS,
     commit_unconfirmed,
     copy_disks,
     disconnect_machines,
+    exclude_hub,
+    get_condition,
     restore_disks,
 )
-from tests.core.recovery.test_delta_survival import TWO_HUBS, exclude_hub, get_condition
 from tests.core.release.scripted_fleet import ScriptedFleet
 from tests.core.release.test_rollback_ancestry import publish_healthy_pair
 from tests.core.release.test_trials import HEALTHY, IDLE, WEAK, scale_hub_logits, submit_samples, wait_for_verdict

@@ -2,65 +2,28 @@
 
 import asyncio
 
-import msgspec
 import pytest
 
 from cellcascade.admin.backup import restore_backup, write_backup
-from cellcascade.admin.core_client import UnconfirmedError
 from cellcascade.delta.messages import Overlap
-from cellcascade.delta.upload import UPLOAD_DELTA, DeltaHeader
 from cellcascade.errors import InputError
 from cellcascade.generation.epochs import BLOCK_SIZE
 from cellcascade.generation.recovery_messages import EXCLUDE_HUBS, Exclusion
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.link.rpc import UnreachableError
-from cellcascade.link.upload import UploadChunk
-from cellcascade.storage.blob_ref import compute_blob_ref
+from tests.core.recovery.support import (
+    OTHER_MACHINE_IDS,
+    TOPOLOGIES,
+    commit_unconfirmed,
+    copy_disks,
+    destroy_machines,
+    disconnect_machines,
+    restore_disks,
+    upload_delta,
+)
 from tests.core.support import CORE_IDS, MACHINE_IDS, build_batch, build_delta, build_pair, wait_until
-from tests.core.virtual_core import run_idle_node, run_on_core, run_stub_hub
-
-OTHER_MACHINE_IDS = ("m3", "m4", "m5")
-TOPOLOGIES = pytest.mark.parametrize("core_ids", [("east",), CORE_IDS])
-
-
-def copy_disks(core):
-    return {core_id: dict(core.nodes[core_id].disk.files) for core_id in core.services}
-
-
-def restore_disks(core, disks=None):
-    for core_id in core.services:
-        core.nodes[core_id].power_off()
-        core.nodes[core_id].disk.restore_files(disks[core_id] if disks else {})
-        core.nodes[core_id].restart()
-
-
-def destroy_machines(core, machine_ids, is_replaced=True):
-    for node in map(core.nodes.get, machine_ids):
-        node.power_off()
-        node.disk.restore_files({})
-        node.watermark.restore_files({})
-        if is_replaced:
-            node.restart()
-
-
-def disconnect_machines(core, machine_ids, core_ids=CORE_IDS):
-    core.network.blocked_pairs.clear()
-    for machine_id in machine_ids:
-        core.network.blocked_pairs.update(pair for key in core_ids for pair in ((machine_id, key), (key, machine_id)))
-
-
-async def commit_unconfirmed(command):
-    """Await an operator's `command` that the core commits, and that no quorum of hubs confirms."""
-    with pytest.raises(UnconfirmedError, match="not yet stored by a quorum of hubs"):
-        await command
-
-
-async def upload_delta(core, delta):
-    tower, data = core.nodes.get("t0") or core.network.add_node("t0", run_idle_node), msgspec.msgpack.encode(delta)
-    chunk = UploadChunk(DeltaHeader(delta.id, delta.content.base_generation, compute_blob_ref(data)), 0, data)
-    progress = await tower.call_method("m0", UPLOAD_DELTA, chunk)
-    assert (progress.next_offset, progress.result) == (None, None)
+from tests.core.virtual_core import run_on_core, run_stub_hub
 
 
 @TOPOLOGIES

@@ -6,55 +6,26 @@ import pytest
 
 from cellcascade.admin.backup import restore_backup, write_backup
 from cellcascade.core.folding import batch_intake
-from cellcascade.delta.patch import apply_patch
-from cellcascade.generation.recovery_messages import EXCLUDE_HUBS, Exclusion
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.model.format.rows import encode_rows
-from cellcascade.model.format.tensors import get_trainable_vector
-from tests.core.recovery.test_core_loss import (
+from tests.core.recovery.support import (
     OTHER_MACHINE_IDS,
+    TWO_HUBS,
     commit_unconfirmed,
     copy_disks,
+    count_folds,
     destroy_machines,
     disconnect_machines,
+    exclude_hub,
+    find_generation,
+    get_condition,
+    has_deltas,
     restore_disks,
     upload_delta,
 )
 from tests.core.support import CORE_IDS, MACHINE_IDS, build_batch, build_delta, build_pair, build_rows, wait_until
 from tests.core.virtual_core import PERIOD_S, run_on_core
-
-TWO_HUBS = ("hub", "other")
-
-
-async def count_folds(core, delta, pair, generation=None):
-    """Return the multiple of the update of `delta` by which `generation` differs from the tower model of `pair`."""
-    base = get_trainable_vector(pair.tower)
-    update = get_trainable_vector(apply_patch(pair.tower, delta.content.update)) - base
-    change = get_trainable_vector((await core.client.fetch_models(generation)).tower) - base
-    return round(float(change @ update / (update @ update)), 1)
-
-
-async def find_generation(core, delta):
-    await wait_until(lambda: delta.id in core.get_snapshot().ledger, timeout_s=200)
-    await wait_until(lambda: not core.get_snapshot().state.release.pending_folds)
-    report = await core.client.look_up_delta(delta.id)
-    assert report.state == "folded" and report.generation
-    return report.generation
-
-
-async def exclude_hub(core, hub_id):
-    await core.client.call_leader(EXCLUDE_HUBS, Exclusion([hub_id]))
-    await core.get_leader_id()
-
-
-async def get_condition(core, name):
-    await asyncio.sleep(5)
-    return core.nodes[await core.get_leader_id()].context.conditions.get(name)
-
-
-def has_deltas(core):
-    return any(core.nodes[machine_id].disk.list_files("deltas") for machine_id in MACHINE_IDS)
 
 
 @run_on_core(run_simulated_hub, hub_ids=TWO_HUBS)

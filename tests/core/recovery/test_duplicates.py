@@ -13,21 +13,19 @@ from cellcascade.lab.simulation.daemons import KEYRING, run_simulated_hub
 from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.link.rpc import CallError
 from cellcascade.storage.blob_ref import compute_blob_ref
-from tests.core.recovery.test_core_loss import (
+from tests.core.recovery.support import (
     OTHER_MACHINE_IDS,
+    TWO_HUBS,
     commit_unconfirmed,
     copy_disks,
-    disconnect_machines,
-    restore_disks,
-    upload_delta,
-)
-from tests.core.recovery.test_delta_survival import (
-    TWO_HUBS,
     count_folds,
+    disconnect_machines,
     exclude_hub,
     find_generation,
     get_condition,
     has_deltas,
+    restore_disks,
+    upload_delta,
 )
 from tests.core.support import CORE_IDS, MACHINE_IDS, build_batch, build_delta, build_pair, wait_until
 from tests.core.virtual_core import PERIOD_S, run_on_core

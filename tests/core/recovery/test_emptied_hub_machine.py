@@ -6,8 +6,15 @@ import pytest
 
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.link.rpc import UnreachableError
-from tests.core.recovery.test_core_loss import OTHER_MACHINE_IDS, copy_disks, disconnect_machines, restore_disks
-from tests.core.recovery.test_delta_survival import TWO_HUBS, exclude_hub, get_condition
+from tests.core.recovery.support import (
+    OTHER_MACHINE_IDS,
+    TWO_HUBS,
+    copy_disks,
+    disconnect_machines,
+    exclude_hub,
+    get_condition,
+    restore_disks,
+)
 from tests.core.support import CORE_IDS, MACHINE_IDS, build_pair, wait_until
 from tests.core.virtual_core import run_on_core
 

@@ -9,14 +9,15 @@ from cellcascade.core.recovery.hub_recovery import HubRecovery
 from cellcascade.generation.recovery_messages import EXCLUDE_HUBS, Exclusion
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.link.rpc import RetryLaterError
-from tests.core.recovery.test_core_loss import (
+from tests.core.recovery.support import (
     OTHER_MACHINE_IDS,
+    TWO_HUBS,
     commit_unconfirmed,
     copy_disks,
     disconnect_machines,
+    exclude_hub,
     restore_disks,
 )
-from tests.core.recovery.test_delta_survival import TWO_HUBS, exclude_hub
 from tests.core.support import CORE_IDS, MACHINE_IDS, wait_until
 from tests.core.virtual_core import run_on_core
 

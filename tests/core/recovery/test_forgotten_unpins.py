@@ -8,8 +8,8 @@ from cellcascade.core.policy.state import CoreState
 from cellcascade.generation import commands
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.lab.simulation.disk import VirtualDisk
+from tests.core.recovery.support import copy_disks
 from tests.core.recovery.test_command_survival import lose_state
-from tests.core.recovery.test_core_loss import copy_disks
 from tests.core.support import build_pair
 from tests.core.virtual_core import run_on_core
 

@@ -13,8 +13,7 @@ from cellcascade.core.store.ledger import decode_ledger
 from cellcascade.generation.manifest import EMPTY_LEDGER
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.lab.simulation.disk import VirtualDisk
-from tests.core.recovery.test_core_loss import restore_disks, upload_delta
-from tests.core.recovery.test_delta_survival import count_folds, has_deltas
+from tests.core.recovery.support import count_folds, has_deltas, restore_disks, upload_delta
 from tests.core.support import build_delta, build_pair, wait_until
 from tests.core.virtual_core import run_on_core
 

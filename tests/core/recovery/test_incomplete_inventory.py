@@ -6,8 +6,16 @@ import pytest
 
 from cellcascade.hub.generations.retention import PEER_READ_ERROR_TIMEOUT_S, GenerationRetention
 from cellcascade.lab.simulation.daemons import run_simulated_hub
-from tests.core.recovery.test_core_loss import OTHER_MACHINE_IDS, disconnect_machines, restore_disks, upload_delta
-from tests.core.recovery.test_delta_survival import TWO_HUBS, exclude_hub, get_condition, has_deltas
+from tests.core.recovery.support import (
+    OTHER_MACHINE_IDS,
+    TWO_HUBS,
+    disconnect_machines,
+    exclude_hub,
+    get_condition,
+    has_deltas,
+    restore_disks,
+    upload_delta,
+)
 from tests.core.recovery.test_duplicates import check_single_fold, fold_without_hub, list_folding_generations
 from tests.core.support import MACHINE_IDS, build_batch, build_delta, wait_until
 from tests.core.virtual_core import PERIOD_S, run_on_core

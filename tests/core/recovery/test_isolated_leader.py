@@ -6,7 +6,7 @@ import contextlib
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.link.rpc import CallError
 from cellcascade.telemetry.messages import REPORT_TOWER, NodeReport
-from tests.core.recovery.test_core_loss import disconnect_machines
+from tests.core.recovery.support import disconnect_machines
 from tests.core.support import CORE_IDS, MACHINE_IDS, build_pair
 from tests.core.virtual_core import run_on_core
 

@@ -11,8 +11,7 @@ from cellcascade.delta.upload import UPLOAD_DELTA, DeltaHeader
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.link.upload import UploadChunk
 from cellcascade.storage.blob_ref import compute_blob_ref
-from tests.core.recovery.test_core_loss import disconnect_machines, restore_disks
-from tests.core.recovery.test_delta_survival import find_generation
+from tests.core.recovery.support import disconnect_machines, find_generation, restore_disks
 from tests.core.recovery.test_reboot import reboot_core
 from tests.core.support import MACHINE_IDS, build_batch, build_delta, wait_until
 from tests.core.virtual_core import run_idle_node, run_on_core

@@ -6,8 +6,7 @@ import pytest
 
 from cellcascade.delta.merge import compute_weight
 from cellcascade.lab.simulation.daemons import run_simulated_hub
-from tests.core.recovery.test_core_loss import copy_disks, restore_disks, upload_delta
-from tests.core.recovery.test_delta_survival import find_generation
+from tests.core.recovery.support import copy_disks, find_generation, restore_disks, upload_delta
 from tests.core.recovery.test_duplicates import check_single_fold
 from tests.core.support import MACHINE_IDS, build_delta, build_pair
 from tests.core.virtual_core import run_on_core

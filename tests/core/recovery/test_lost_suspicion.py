@@ -7,8 +7,8 @@ import pytest
 from cellcascade.admin.backup import restore_backup, write_backup
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.lab.simulation.disk import VirtualDisk
+from tests.core.recovery.support import copy_disks
 from tests.core.recovery.test_command_survival import RecoveryFleet, lose_state
-from tests.core.recovery.test_core_loss import copy_disks
 from tests.core.release.test_suspect_imports import (
     fold_samples,
     get_suspicion,

@@ -6,7 +6,7 @@ import pytest
 
 from cellcascade.admin.core_client import UnconfirmedError
 from cellcascade.lab.simulation.daemons import run_simulated_hub
-from tests.core.recovery.test_core_loss import disconnect_machines
+from tests.core.recovery.support import disconnect_machines
 from tests.core.support import CORE_IDS, MACHINE_IDS, build_pair
 from tests.core.virtual_core import run_on_core
 

@@ -14,16 +14,18 @@ from cellcascade.generation.epochs import BLOCK_SIZE
 from cellcascade.generation.recovery_messages import EXCLUDE_HUBS, Exclusion
 from cellcascade.lab.simulation.daemons import SimulatedTower, run_simulated_hub
 from cellcascade.link.rpc import RetryLaterError, UnreachableError
-from tests.core.recovery.test_command_survival import assert_served
-from tests.core.recovery.test_core_loss import (
+from tests.core.recovery.support import (
     OTHER_MACHINE_IDS,
     TOPOLOGIES,
+    TWO_HUBS,
     commit_unconfirmed,
     destroy_machines,
     disconnect_machines,
+    exclude_hub,
+    get_condition,
     restore_disks,
 )
-from tests.core.recovery.test_delta_survival import TWO_HUBS, exclude_hub, get_condition
+from tests.core.recovery.test_command_survival import assert_served
 from tests.core.support import MACHINE_IDS, build_delta, build_pair, wait_until
 from tests.core.virtual_core import run_on_core
 

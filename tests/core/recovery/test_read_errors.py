@@ -6,8 +6,7 @@ import pytest
 
 from cellcascade.generation.model_store import list_model_blobs
 from cellcascade.lab.simulation.daemons import run_simulated_hub
-from tests.core.recovery.test_core_loss import copy_disks, restore_disks
-from tests.core.recovery.test_delta_survival import count_folds
+from tests.core.recovery.support import copy_disks, count_folds, restore_disks
 from tests.core.support import MACHINE_IDS, build_delta, build_pair, wait_until
 from tests.core.virtual_core import run_on_core
 

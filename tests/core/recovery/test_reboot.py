@@ -11,14 +11,14 @@ from cellcascade.generation.epochs import BLOCK_SIZE
 from cellcascade.lab.simulation.daemons import SimulatedTower, run_simulated_hub
 from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.link.rpc import RetryLaterError
-from tests.core.recovery.test_core_loss import (
+from tests.core.recovery.support import (
     OTHER_MACHINE_IDS,
     commit_unconfirmed,
     disconnect_machines,
+    find_generation,
     restore_disks,
     upload_delta,
 )
-from tests.core.recovery.test_delta_survival import find_generation
 from tests.core.support import CORE_IDS, MACHINE_IDS, build_batch, build_delta, build_pair, wait_until
 from tests.core.virtual_core import run_on_core
 

@@ -15,8 +15,7 @@ from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.link.identity.credentials import PeerCertificate
 from cellcascade.link.rpc import CallError, Peer, RejectedError, UnreachableError
 from cellcascade.model.format.rows import encode_rows
-from tests.core.recovery.test_core_loss import disconnect_machines
-from tests.core.recovery.test_delta_survival import exclude_hub, get_condition
+from tests.core.recovery.support import disconnect_machines, exclude_hub, get_condition
 from tests.core.support import CORE_IDS, MACHINE_IDS, build_fleet, build_pair, build_rows, wait_until
 from tests.core.virtual_core import run_on_core
 

@@ -6,8 +6,13 @@ import pytest
 
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.link.rpc import UnreachableError
-from tests.core.recovery.test_core_loss import OTHER_MACHINE_IDS, commit_unconfirmed, disconnect_machines, restore_disks
-from tests.core.recovery.test_delta_survival import TWO_HUBS
+from tests.core.recovery.support import (
+    OTHER_MACHINE_IDS,
+    TWO_HUBS,
+    commit_unconfirmed,
+    disconnect_machines,
+    restore_disks,
+)
 from tests.core.recovery.test_numbering import copy_images, restore_images
 from tests.core.support import CORE_IDS, MACHINE_IDS, build_pair
 from tests.core.virtual_core import run_on_core

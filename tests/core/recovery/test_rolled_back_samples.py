@@ -8,8 +8,14 @@ from cellcascade.admin.backup import restore_backup, write_backup
 from cellcascade.core.validation.recent_rows import decode_state
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.lab.simulation.disk import VirtualDisk
-from tests.core.recovery.test_core_loss import OTHER_MACHINE_IDS, copy_disks, disconnect_machines, restore_disks
-from tests.core.recovery.test_delta_survival import TWO_HUBS, exclude_hub
+from tests.core.recovery.support import (
+    OTHER_MACHINE_IDS,
+    TWO_HUBS,
+    copy_disks,
+    disconnect_machines,
+    exclude_hub,
+    restore_disks,
+)
 from tests.core.support import MACHINE_IDS, build_delta, wait_until
 from tests.core.virtual_core import run_on_core
 

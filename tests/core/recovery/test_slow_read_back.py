@@ -19,8 +19,7 @@ from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.link.rpc import UnreachableError
 from cellcascade.storage.blob_ref import compute_blob_ref
 from cellcascade.storage.blob_store import BlobStore
-from tests.core.recovery.test_core_loss import OTHER_MACHINE_IDS, restore_disks
-from tests.core.recovery.test_delta_survival import TWO_HUBS
+from tests.core.recovery.support import OTHER_MACHINE_IDS, TWO_HUBS, restore_disks
 from tests.core.support import MACHINE_IDS, build_pair
 from tests.core.virtual_core import run_on_core, run_register
 

@@ -5,7 +5,7 @@ import asyncio
 from cellcascade.core.recovery.hub_recovery import HubRecovery
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.link.rpc import RetryLaterError
-from tests.core.recovery.test_core_loss import restore_disks
+from tests.core.recovery.support import restore_disks
 from tests.core.support import wait_until
 from tests.core.virtual_core import run_on_core
 

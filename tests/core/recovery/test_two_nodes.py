@@ -7,7 +7,7 @@ import pytest
 from cellcascade.generation.epochs import BLOCK_SIZE
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.link.rpc import UnreachableError
-from tests.core.recovery.test_core_loss import commit_unconfirmed
+from tests.core.recovery.support import commit_unconfirmed
 from tests.core.support import CORE_IDS, MACHINE_IDS, build_pair
 from tests.core.virtual_core import run_on_core
 

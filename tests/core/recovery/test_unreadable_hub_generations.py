@@ -5,8 +5,7 @@ import asyncio
 import pytest
 
 from cellcascade.lab.simulation.daemons import run_simulated_hub
-from tests.core.recovery.test_core_loss import disconnect_machines, restore_disks, upload_delta
-from tests.core.recovery.test_delta_survival import count_folds, has_deltas
+from tests.core.recovery.support import count_folds, disconnect_machines, has_deltas, restore_disks, upload_delta
 from tests.core.recovery.test_hub_model_imports import list_containing_tips
 from tests.core.support import MACHINE_IDS, build_delta, build_pair, wait_until
 from tests.core.virtual_core import run_on_core

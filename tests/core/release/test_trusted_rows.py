@@ -15,7 +15,7 @@ from cellcascade.model.format.rows import decode_rows, encode_rows
 from cellcascade.model.schema import InputSpec
 from cellcascade.model.training.pair import train_model_pair
 from tests.core.folding.test_changed_schemas import declare_inputs
-from tests.core.recovery.test_core_loss import restore_disks
+from tests.core.recovery.support import restore_disks
 from tests.core.recovery.test_hub_model_imports import lose_core_disks
 from tests.core.support import build_delta, build_pair, build_rows
 from tests.core.virtual_core import run_on_core

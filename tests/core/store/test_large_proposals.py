@@ -14,7 +14,7 @@ from cellcascade.link.budget.http_budget import MIN_CHUNK_BYTES
 from cellcascade.link.rpc import RejectedError, RetryLaterError
 from cellcascade.storage.blob_store import BlobStore
 from cellcascade.storage.record_file import read_record, write_record
-from tests.core.recovery.test_core_loss import restore_disks
+from tests.core.recovery.support import restore_disks
 from tests.core.support import CORE_IDS
 from tests.core.virtual_core import run_on_core
 

@@ -78,4 +78,20 @@ values. Unlike the clock, it does not order them; the commands of the running co
 - **Deleting the file `unpublished` lost a witness.** If the core and its only hub are destroyed together, everything that answers is empty, while towers run generation 1. A machine without a
   release now reports the highest number that its towers have seen. It is capped at 2<sup>31</sup>, and counts only while the core has no generation, because it is not signed.
 - **A forced recovery reused the epoch of an earlier regular attempt,** which no quorum had stored. Found by reading; an attempt now draws again when it becomes forced.
+- **A quorum does not show that the core lost nothing.** An unconfirmed import can reach the towers of one hub. A restored core whose state equalled the quorum's then released its old number again, and
+  a rebooted tower went back (simulation seed 346). The state now stays as it is only if every machine has answered; otherwise the core commits a rollback in the new epoch.
+- **Only the hub of a delta kept its base.** With that hub and the core lost together, the tower offered the delta again, and no weights were left (seed 102). Every hub now keeps the bases of the last four lineages.
+- **The lab did not route the core's calls to hubs,** so a recovery passed through a partition. They had been too rare to matter.
 - **An exhaustive search** of one hub with the production rules (`tests/generation/test_quorum_rules.py`) finds a lost write with one round, and with rebooted machines as readers. With both rules it finds none in three faults.
+
+## Cost
+
+One site and stub hubs with the real register, over TLS on three shared CPUs; three `pause` commands each:
+
+| Hubs | The core's CPU between writes | CPU for one write | Time until the confirmation |
+| --- | --- | --- | --- |
+| 3 | 0.006 cores | 0.01 to 0.03 s | 0.10 to 0.12 s |
+| 60 | 0.008 cores | 0.17 to 0.18 s | 0.79 to 0.88 s |
+| 200 | 0.022 cores | 0.38 to 0.68 s | 2.7 to 3.2 s |
+
+The connections were open. Of the time, 3 ms for each machine are a deliberate delay, in which hubs poll the release before the write's handshakes load the core.

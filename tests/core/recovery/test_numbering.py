@@ -84,7 +84,7 @@ async def test_rebooted_core_creates_no_generation_before_two_machines_answer(co
 
     disconnect_machines(core, MACHINE_IDS[2:])
 
-    assert await core.client.publish_models(build_pair(1), True, True) == BLOCK_SIZE + 1
+    assert await core.client.publish_models(build_pair(1), True, True) == BLOCK_SIZE + 2
     assert await get_condition(core, "awaiting_hubs") is None
 
 

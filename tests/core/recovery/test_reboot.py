@@ -3,17 +3,20 @@
 import asyncio
 from unittest import mock
 
+import pytest
 from msgspec.structs import replace
 
 from cellcascade.admin.backup import restore_backup, write_backup
 from cellcascade.core.folding.batch_intake import BatchIntake
 from cellcascade.generation.epochs import BLOCK_SIZE
+from cellcascade.generation.recovery_messages import EXCLUDE_HUBS, Exclusion
 from cellcascade.lab.simulation.daemons import SimulatedTower, run_simulated_hub
 from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.link.rpc import RetryLaterError
 from tests.core.recovery.support import (
     OTHER_MACHINE_IDS,
     commit_unconfirmed,
+    copy_disks,
     disconnect_machines,
     find_generation,
     restore_disks,
@@ -35,7 +38,7 @@ async def test_rebooted_core_rolls_back_without_one_of_three_hubs_and_one_machin
     await core.client.publish_models(build_pair(1), True, True)
     cut_power(core, CORE_IDS, ("m2", *OTHER_MACHINE_IDS))
 
-    assert await core.client.roll_back() == BLOCK_SIZE + 1
+    assert await core.client.roll_back() == BLOCK_SIZE + 2
 
 
 @run_on_core(run_simulated_hub)
@@ -154,3 +157,21 @@ async def test_delta_on_the_released_generation_is_admitted_during_the_first_tri
     await upload_delta(core, build_delta(1))
 
     assert core.get_snapshot().state.release.released == 1
+
+
+@pytest.mark.parametrize("excluded_ids", [(), ("hub", "other")])
+@run_on_core(run_simulated_hub, core_ids=("east",), hub_ids=("hub", "other", "third"))
+async def test_restored_core_releases_a_number_above_those_that_an_absent_hub_has_served(core, excluded_ids):
+    await asyncio.sleep(5)
+    disks = copy_disks(core)
+    disconnect_machines(core, [f"m{index}" for index in range(3, 9)])
+    await commit_unconfirmed(core.client.publish_models(build_pair(1), True, True))
+    assert core.nodes["m0"].context.metrics["generation"] == 2
+    disconnect_machines(core, (*MACHINE_IDS, *(OTHER_MACHINE_IDS if excluded_ids else ())))
+
+    restore_disks(core, disks)
+
+    for hub_id in excluded_ids:
+        await core.client.call_leader(EXCLUDE_HUBS, Exclusion([hub_id]))
+    await core.get_leader_id()
+    assert (await core.get_release()).released > 2

@@ -69,15 +69,10 @@ class HubRecovery:
             state = self._enter_epoch(state, promise, epoch, is_intact=True)
             if stale.head:  # A head that is not released yet is not on a lost branch.
                 state = replace(state, recovered_release=replace(release, released=release.head))
-            # An absent or emptied hub may have served later generations, which count in the age of a delta.
-            if (
-                is_consecutive := bool(stale.head)
-                and survey.coverage.readable_ids >= self._context.fleet.hubs_by_id.keys()
-            ):
                 state = state.update_release(jumps=add_jump(release.jumps, release.head, epoch))
             await self._claim_epoch()
             await self._replica.commit_state(base, state.update_release())
-            if is_consecutive:
+            if stale.head:
                 log.emit_event("jump_confirmed", base_generation=release.head, generation=epoch)
             log.emit_event("core_state_confirmed", head=release.head, epoch=epoch)
         else:
@@ -106,9 +101,13 @@ class HubRecovery:
         return replace(state, release=release, promise=promise, min_generation=epoch, unread_hub_ids=unread_ids)
 
     async def _is_intact(self, stale: Snapshot) -> bool:
-        """A restored node can hold a commit that the others never used, and whose number they have issued again."""
-        if stale.state.release.pending_folds and self._survey.is_forced():
-            return False  # An excluded hub may know a recovery that has voided them, and has folded their deltas again.
+        """Return whether no hub can have served a generation that `stale` lacks.
+
+        Otherwise the core must release a higher number, even for the same models, because no tower may go back.
+        """
+        if stale.head and (self._survey.is_forced() or not (stale.is_current or self._survey.is_complete())):
+            return False
+        # A restored node can hold a commit that the others never used, and whose number they have issued again.
         for signed, release in self._survey.releases.items():
             if release != stale.state.release and (own := stale.signed_manifests.get(release.head)):
                 holder_ids = [key for key, item in self._survey.answers.items() if signed in item.records.releases]

@@ -71,6 +71,11 @@ class Survey:
         """Return whether hubs that have not answered may hold something that an earlier core has confirmed."""
         return not self.coverage.can_recover(self.hub_sets)
 
+    def is_complete(self) -> bool:
+        """Return whether every machine has answered, and no hub has lost its records."""
+        hub_ids = self.coverage.complete_ids & self.coverage.readable_ids
+        return hub_ids.issuperset((*self._fleet.hubs_by_id, *list_members(self.hub_sets)))
+
     def is_new_fleet(self) -> bool:
         """Return whether two machines of every hub have answered, and nothing shows that the fleet has been in use."""
         return not self.find_highest_number() and self.coverage.connected_ids.issuperset(self._fleet.hubs_by_id)

@@ -11,7 +11,11 @@ from cellcascade.model.publication import prepare_model_pair
 from cellcascade.model.spec import DecisionType, Gate, Head, LabelledRows
 from cellcascade.model.training.class_weights import MIN_FLEET_SLOPE, measure_class_weights
 from cellcascade.model.training.evaluation import evaluate_pair
-from cellcascade.model.training.operating_point import inherit_class_weights
+from cellcascade.model.training.operating_point import (
+    has_imprecise_weights,
+    inherit_class_weights,
+    settle_class_weights,
+)
 from cellcascade.model.training.pair import check_model_pair
 from tests.model.rare_class import draw_rare_rows, import_classifier
 
@@ -67,6 +71,12 @@ def test_import_without_calibration_rows_inherits_weights_that_outcomes_do_not_c
     arguments = import_classifier(class_weight, None), import_classifier(released_weight).gates
     (gate,) = inherit_class_weights(*arguments, draw_rare_rows(row_count, seed=1)).gates
     assert gate.has_provisional_weights and bool(gate.tower_class_weights) == has_weights
+
+
+@pytest.mark.parametrize(("max_row_count", "is_imprecise"), [(8192, True), (1000, False)])
+def test_weights_of_a_rare_class_are_final_once_no_more_rows_can_be_measured(max_row_count, is_imprecise):
+    pair = settle_class_weights(import_classifier("balanced", None), draw_rare_rows(1000, seed=1), max_row_count)
+    assert pair.gates[0].tower_class_weights and has_imprecise_weights(pair) == is_imprecise
 
 
 def test_fields_for_learning_change_no_content_hash():

@@ -8,6 +8,7 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec.structs import replace
 
+from cellcascade.model.format.rows import select_rows
 from cellcascade.model.serving.runtime import compute_all_logits
 from cellcascade.model.spec import Gate, LabelledRows, ModelPair
 from cellcascade.model.training.calibration import MIN_CALIBRATION_ROWS
@@ -61,15 +62,20 @@ def inherit_class_weights(pair: ModelPair, released_gates: Sequence[Gate], outco
     return ModelPair(pair.tower, pair.hub, tuple(gates.values()))
 
 
-def settle_class_weights(pair: ModelPair, outcomes: LabelledRows) -> ModelPair:
-    """Correct the provisional class weights of `pair`, and make them final once `outcomes` are enough."""
+def settle_class_weights(pair: ModelPair, outcomes: LabelledRows, max_row_count: int) -> ModelPair:
+    """Correct the provisional class weights of `pair`, and make them final once `outcomes` are enough.
+
+    More than `max_row_count` outcomes are never available, so the weights of a very rare class are final then too.
+    """
     if not (provisional := [gate for gate in pair.gates if gate.has_provisional_weights]):
         return pair
     gates = {gate.decision_type: gate for gate in pair.gates}
+    outcomes = select_rows(outcomes, slice(max_row_count))
     for gate in _measure_gates(pair, provisional, outcomes, MIN_FLEET_SLOPE):
         is_final = (outcomes.decision_types == gate.decision_type).sum() >= MIN_CALIBRATION_ROWS and (
             count_minority_rows(outcomes, gate.decision_type) >= _MIN_MINORITY_ROWS
         )
+        is_final |= len(outcomes) == max_row_count and bool(gate.tower_class_weights)
         gates[gate.decision_type] = replace(gate, has_provisional_weights=not is_final)
     return ModelPair(pair.tower, pair.hub, tuple(gates.values()))
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import shutil
 from functools import partial
+from unittest import mock
 
 import tomlkit
 
@@ -16,14 +17,15 @@ from cellcascade.config.telemetry import TelemetrySettings
 from cellcascade.core.fleet_status import FleetStatus
 from cellcascade.core.settings_service import CoreSettingsService
 from cellcascade.generation.manifest import Release
-from cellcascade.generation.operator_messages import GET_STATUS, CoreStatus
+from cellcascade.generation.operator_messages import COMMIT_REVOCATIONS, GET_STATUS, CoreStatus
+from cellcascade.generation.recovery_messages import CONFIRM_REQUEST
 from cellcascade.generation.waiting import cancel_tasks
 from cellcascade.link.datagram.hub_link import HubLink
 from cellcascade.link.datagram.tower_link import TowerLink
 from cellcascade.link.http.server import HttpServer
 from cellcascade.link.http.transport import HttpTransport
 from cellcascade.link.identity.credentials import load_credentials
-from cellcascade.link.rpc import Router
+from cellcascade.link.rpc import Empty, RejectedError, Router
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import EventLog
 from cellcascade.node.process import run_components
@@ -36,14 +38,13 @@ from tests.waiting import wait_until
 RELEASE = Release(sequence=9, head=5, released=5)
 
 
-def build_fleet(trial_s, standby_hub=True):
+def build_fleet(trial_s, standby_hub=True, hub_ids=("east", "west")):
     hosts = map(format_host, range(1, 20))
     return Fleet(
         format_version=1,
         cores=tuple(CoreNode(id=name, host=next(hosts), witness=name == "witness") for name in ("a", "b", "witness")),
         hubs=tuple(
-            Hub(hub, tuple(HubMachine(id=f"{hub}-{name}", host=next(hosts)) for name in "abc"))
-            for hub in ("east", "west")
+            Hub(hub, tuple(HubMachine(id=f"{hub}-{name}", host=next(hosts)) for name in "abc")) for hub in hub_ids
         ),
         towers=tuple(Tower(id=tower_id, hub="east", standby_hub=standby_hub) for tower_id in ("mobile", "fixed")),
         distribution=DistributionSettings(poll_interval_s=0.2, settings_trial_s=trial_s),
@@ -56,6 +57,9 @@ class SettingsFleet:
         self.directory = directory
         self.fleet_path = directory / "fleet.toml"
         self.contexts, self.stores, self.statuses, self._tasks = {}, {}, {}, {}
+        self.syncs = {}
+        self.is_core_recovered = self.has_hub_quorum = True
+        self.confirmed_versions = []
 
     def start_node(self, node_id):
         directory = self.directory / "nodes" / node_id
@@ -117,26 +121,35 @@ class SettingsFleet:
         async def get_status(peer, request):
             return CoreStatus("a", RELEASE, False, 0, None)
 
+        async def commit_revocations(peer, request):
+            if not self.has_hub_quorum:
+                raise RejectedError("waiting for east, west")
+            self.confirmed_versions.append(request.settings_version)
+            return Empty()
+
         async with HttpTransport(context, credentials) as transport:
             if store.role is Role.HUB:
+                sync = self.syncs[context.node_id] = SettingsSync(context, transport, router, store)
                 components = [
                     HubLink(context, credentials, router),
                     HubTelemetry(context, transport, router, dict),
-                    SettingsSync(context, transport, router, store),
+                    sync,
                 ]
             else:
                 router.add_handler(GET_STATUS, get_status)
+                router.add_handler(COMMIT_REVOCATIONS, commit_revocations)
+                router.add_handler(CONFIRM_REQUEST, mock.AsyncMock(return_value=Empty()))
                 status = self.statuses[context.node_id] = FleetStatus(context, router)
                 components = [
                     CoreTelemetry(context, transport, partial(status.store_core_report, context.node_id)),
-                    CoreSettingsService(context, transport, router, store, status),
+                    CoreSettingsService(context, transport, router, store, status, lambda: self.is_core_recovered),
                 ]
             await run_components(context, HttpServer(context, credentials, router), *components)
 
 
 @contextlib.asynccontextmanager
-async def run_fleet(directory, trial_s=20, standby_hub=True):
-    fleet, nodes = build_fleet(trial_s, standby_hub), SettingsFleet(directory)
+async def run_fleet(directory, trial_s=20, **options):
+    fleet, nodes = build_fleet(trial_s, **options), SettingsFleet(directory)
     create_deployment(directory, fleet)
     try:
         for node_id in fleet.node_ids:

@@ -81,14 +81,7 @@ class Transport(ABC):
     ) -> ResponseT:
         """Call `method` on `peer_id`; raise UnreachableError after `timeout_s` without progress."""
         body = msgspec.msgpack.encode(request)
-        try:
-            response = await self.send_request(peer_id, method.name, body, method.priority, timeout_s)
-        except RejectedError as error:
-            if str(error).startswith("unknown method"):  # How version 0.1 reports a version mismatch.
-                raise RetryLaterError(
-                    f"version mismatch: {peer_id} is older than {__version__}, and has no method {method.name!r}"
-                ) from error
-            raise
+        response = await self.send_request(peer_id, method.name, body, method.priority, timeout_s)
         try:
             return msgspec.msgpack.decode(response, type=method.response_type)
         except DECODE_ERRORS as error:
@@ -101,6 +94,8 @@ class Router:
     def __init__(self) -> None:
         self._routes: dict[str, tuple[Method[Any, Any], Callable[[Peer, Any], Awaitable[Any]]]] = {}
         self._guards: dict[str, Callable[[], Awaitable[None]]] = {}
+        self.check_caller: Callable[[Peer, str], None] = lambda peer, method_name: None
+        """Raises CallError to refuse a call of any method."""
         self.call_times: dict[str, float] = {}
         """The event loop's time at each peer's last call."""
         self.sync_times: dict[str, float] = {}
@@ -126,6 +121,7 @@ class Router:
         method, handler = self._routes[name]
         if peer.role not in method.caller_roles:
             raise RejectedError(f"{peer.node_id} has role {peer.role}, which may not call {name}")
+        self.check_caller(peer, name)
         try:
             request = msgspec.msgpack.decode(body, type=method.request_type)
         except DECODE_ERRORS as error:

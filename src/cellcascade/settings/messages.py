@@ -16,8 +16,8 @@ CORE_SCOPE = "_core"
 MAX_DRAINED_AGE_S = 20.0
 """The age limit of a report in LIST_DRAINED_MACHINES. A hub machine polls each site at least every 9 s."""
 REVOCATIONS_UNCONFIRMED = (
-    "the core may lack revocations, because it has rebooted or lost state and no hub has reported; connect two "
-    "machines of a hub, or run this command in the deployment directory that has authority/"
+    "the core may lack revocations, because it has yet to recover or to receive the settings of the last revocation; "
+    "run this command in the deployment directory that has authority/"
 )
 
 
@@ -62,6 +62,8 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     """All hubs of the fleet, for a restored core. The settings of towers have none."""
     issued: list[IssuedCertificate] = []
     """For `fleet pull`. A hub's machines get the records of that hub's nodes, and the core those of other holders."""
+    moving_ids: frozenset[str] = frozenset()
+    """The towers that get a new hub or standby. A hub passes them these settings once two machines have confirmed."""
 
     @property
     def scope(self) -> str:
@@ -69,12 +71,12 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class RevocationStatement(msgspec.Struct, frozen=True):
-    """The revocations of a deployment directory, for a recovering core that no hub can give them."""
+    """The revocations of a deployment directory, with which an operator proves the authority's key to a core node."""
 
     revoked_certificates: frozenset[str]
     retired_authorities: frozenset[str]
     nonces: frozenset[str]
-    """`CoreSettings.nonce` of the core nodes. It prevents the replay of a statement from before a revocation."""
+    """From GET_NONCE. It prevents the replay of a statement from before a revocation."""
 
 
 class Package(msgspec.Struct, frozen=True):
@@ -97,12 +99,14 @@ class CoreSettings(msgspec.Struct, frozen=True):
     adopted_serials: frozenset[str] = frozenset()
     """The revocations in `fleet` that came from other settings than its addresses."""
     nonce: str = ""
-    """Random for each start of the node. Releases up to 0.4.0 have none."""
+    """As from GET_NONCE. The command of release 0.4.3 takes a node without one for an older release."""
 
 
 class VersionQuery(msgspec.Struct, frozen=True, omit_defaults=True):
     drained_version: int | None = None
     """The settings version of a hub machine whose hub has only departing towers and no unfolded delta."""
+    needs_confirmed: bool = False
+    """A hub machine asks its peer for the newest version that has passed its trial."""
 
 
 class NodeProgress(msgspec.Struct, frozen=True, array_like=True):
@@ -118,6 +122,8 @@ OFFER_SETTINGS = Method("settings.offer.v1", Package, Empty, (Role.HUB,), Priori
 """Returns a hub's package to a core site that has lost it."""
 LIST_DRAINED_MACHINES = Method("settings.drained.v1", Empty, list[str], (Role.OPERATOR,))
 WRITE_SETTINGS = Method("settings.write.v1", Package, Empty, (Role.OPERATOR,))
+GET_NONCE = Method("settings.nonce.v1", Empty, str, (Role.OPERATOR,))
+"""Returns a value that is random for each start of the core node."""
 WRITE_REVOCATIONS = Method("settings.revocations.v1", Package, Empty, (Role.OPERATOR, Role.CORE))
 WRITE_SIGNING_KEY = Method("settings.signing_key.v1", bytes, Empty, (Role.OPERATOR,))
 GET_CORE_SETTINGS = Method("settings.core.v1", Empty, CoreSettings, (Role.OPERATOR,))

@@ -6,9 +6,9 @@ import dataclasses
 import pytest
 
 from cellcascade.admin.backup import restore_backup, write_backup
+from cellcascade.core.policy.branches import add_branch_tip, list_contained_tips
 from cellcascade.core.release import importer
 from cellcascade.core.store import replica
-from cellcascade.core.store.branches import add_branch_tip, list_contained_tips
 from cellcascade.core.store.ledger import decode_ledger
 from cellcascade.generation.manifest import EMPTY_LEDGER
 from cellcascade.lab.simulation.daemons import run_simulated_hub
@@ -165,5 +165,6 @@ async def test_fold_into_an_import_with_an_empty_ledger_replaces_no_later_rollba
     assert list_containing_tips(core, delta) == [rollback]
 
     await core.fold_deltas(build_delta(1, lineage))
+    await core.wait_for_head(rollback + 2)  # It repeats the rollback after the withheld fold.
 
-    assert list_containing_tips(core, delta) == [rollback]
+    assert list_containing_tips(core, delta) == [rollback + 2] and core.get_snapshot().head.restores == rollback

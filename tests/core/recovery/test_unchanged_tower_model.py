@@ -9,8 +9,7 @@ from msgspec.structs import replace
 
 from cellcascade.admin.backup import restore_backup, write_backup
 from cellcascade.core.folding import round_committer
-from cellcascade.core.recovery.duplicates import drop_duplicate_branch
-from cellcascade.core.store.branches import list_contained_tips
+from cellcascade.core.policy.branches import list_contained_tips
 from cellcascade.delta.codec import encode_update
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.lab.simulation.disk import VirtualDisk
@@ -47,8 +46,6 @@ async def test_restore_returns_every_generation(core, is_first_changed, is_folde
 
     base = core.get_snapshot()
     assert set(index.generations) <= set(base.state.retained)
-    unused = replace(base.state, trial_baseline=None).update_release(rollback_target=None)
-    assert await drop_duplicate_branch(core.services["east"].replica, base.replace_state(unused)) is None
 
 
 @run_on_core(run_simulated_hub, core_ids=("east",))

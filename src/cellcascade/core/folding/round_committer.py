@@ -7,15 +7,16 @@ from cellcascade.core.folding.backoff import RoundBackoff
 from cellcascade.core.folding.batch_intake import BatchIntake, Round
 from cellcascade.core.folding.deferred_validation import DeferredValidator
 from cellcascade.core.folding.fold_process import fold_batches
+from cellcascade.core.policy.state import CoreState
 from cellcascade.core.polling import repeat_step
+from cellcascade.core.release.branch_limit import reserve_branch
 from cellcascade.core.release.importer import Importer
 from cellcascade.core.release.releaser import Releaser
 from cellcascade.core.release.rollback import commit_rollback
 from cellcascade.core.release.trusted_rows import read_trusted_rows
-from cellcascade.core.store.branch_limit import reserve_branch
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import ConflictError, Replica, Successor
-from cellcascade.core.store.state import CoreState, Snapshot
+from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.delta.merge import BatchSum
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest
@@ -66,7 +67,8 @@ class RoundCommitter:
         with self._leadership.resign_on_disk_error():
             await self._release_newer_number()
             await self._validator.validate_imports()
-            if is_due and not self._is_held(state) and not self._importer.is_importing():
+            is_held = self._is_held(state) or state.release.pending_folds or self._importer.is_importing()
+            if is_due and not is_held:
                 for lineage in self._select_lineages():
                     if not await reserve_branch(self._context, self._replica, lineage):
                         continue
@@ -87,7 +89,8 @@ class RoundCommitter:
         """Follow an unreleased head with a rollback, or the towers' base generation would become stale."""
         base = self._replica.snapshot
         release = base.state.release
-        if release.head > release.released and not (release.staged or release.canary):
+        # The trial of a pending fold has yet to start.
+        if release.head > release.released and base.state.get_verdict(release.head) != "in_trial":
             cause = f"generation {release.head} was {base.state.get_verdict(release.head)}"
             await commit_rollback(self._replica, base, release.released, cause)
 
@@ -114,14 +117,14 @@ class RoundCommitter:
 
     async def _fold_round(self, base: Snapshot, parent: Manifest, batch_sum: BatchSum) -> None:
         assert base.head is not None and base.released is not None
-        released, lineage = base.released, parent.lineage
+        head, released, lineage = base.head, base.released, parent.lineage
         is_served = lineage == released.lineage
         samples = await self._replica.read_samples(base)
         trusted_rows = rejection = None
         parent_pair = await self._replica.blobs.load_pair(parent)
         try:
             if is_served:
-                trusted_rows, samples = await read_trusted_rows(self._replica, base, samples, parent_pair.schema)
+                trusted_rows, base = await read_trusted_rows(self._replica, base, parent_pair.schema)
         except InputError as error:
             rejection = str(error)
         # A withheld parent has not been compared with what the towers serve.
@@ -134,20 +137,19 @@ class RoundCommitter:
             batch_sum,
             samples if is_served else None,
             self._context.fleet.learning,
-            base.head.number,
+            head.number,
             trusted_rows,
         )
         rejection = rejection or candidate.rejection
         if candidate.hub_error is not None:
             self._context.log.emit_event("hub_training_failed", "warning", error=candidate.hub_error)
-        start_trial = self._releaser.plan_trial(lineage, has_new_hub_model=False)
 
         def release_generation(state: CoreState) -> CoreState:
             number = state.release.head
             if rejection:
                 return state.update_record(number, verdict="rejected", reason=rejection)
             if is_served:
-                return start_trial(state)
+                return state
             reason = f"the towers serve lineage {released.lineage}"
             return state.update_record(number, verdict="withheld", reason=reason).set_lineage_head(lineage, number)
 

@@ -3,13 +3,14 @@
 import asyncio
 import contextlib
 import dataclasses
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 
 from msgspec.structs import replace
 
 from cellcascade.config.learning import LearningSettings
+from cellcascade.core.policy.state import RESUMED_REQUEST_PREFIX, CoreState, QueuedImport
 from cellcascade.core.release.part_sources import check_part_sources, derive_provenance, find_replaced_manifest
 from cellcascade.core.release.releaser import Releaser
 from cellcascade.core.release.trusted_rows import read_trusted_rows
@@ -17,7 +18,7 @@ from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.ledger import Ledger
 from cellcascade.core.store.replica import ConflictError, Replica, Successor, Transition
 from cellcascade.core.store.replicated_blobs import Proposal
-from cellcascade.core.store.state import RESUMED_REQUEST_PREFIX, CoreState, QueuedImport, Snapshot
+from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.core.validation.action_changes import count_fleet_changes
 from cellcascade.core.validation.child_process import ResultT, run_in_child
 from cellcascade.core.validation.class_evidence import check_class_evidence
@@ -58,8 +59,6 @@ class Importer:
     def __init__(
         self, context: NodeContext, router: Router, replica: Replica, leadership: Leadership, releaser: Releaser
     ) -> None:
-        self.skip_numbers: Callable[[Snapshot], Awaitable[None]]
-        """Set by the service on a site: commits a skip of numbers to an empty state."""
         self._context = context
         self._replica = replica
         self._leadership = leadership
@@ -149,10 +148,7 @@ class Importer:
             if request.request_id.startswith(RESUMED_REQUEST_PREFIX) and base.state.interrupted_import is None:
                 raise InputError("a later `rollback` or `publish` has ended the import that the core was repeating")
             canary = base.state.release.canary
-            if base.state.next_generation == 1 and not request.may_be_first:
-                with contextlib.suppress(ConflictError):
-                    await self.skip_numbers(base)
-            elif not (canary or base.state.release.staged) or request.skip_canary:
+            if not (canary or base.state.release.staged) or request.skip_canary:
                 with contextlib.suppress(ConflictError):
                     await self._commit_pair(base, pair, request, operator_id)
             elif (queued := base.state.queued_import) is None:  # Only a queued import can be superseded.
@@ -219,15 +215,14 @@ class Importer:
                     if not blobs.is_loss(error):  # Without them, the validation is deferred.
                         raise
             current = await blobs.load_pair(base.released) if base.released else None
-            arguments = self._replica, base, samples, (current or pair).schema, pair.schema
-            trusted_rows, samples = await read_trusted_rows(*arguments)
+            trusted_rows, base = await read_trusted_rows(self._replica, base, (current or pair).schema, pair.schema)
             if request.unproven_types:
                 evidence = pair, request.unproven_types, samples, trusted_rows
                 await asyncio.to_thread(lambda: self._evaluate_models(check_class_evidence, *evidence))
         elif base.released and base.state.validation_rows:
             with contextlib.suppress(CallError, InputError):  # This only records the schema of the trusted rows.
                 schema = await read_schema(base.released, blobs.read_blob)
-                _, samples = await read_trusted_rows(self._replica, base, samples, schema)
+                _, base = await read_trusted_rows(self._replica, base, schema)
         inputs = pair, current, samples, self._context.fleet.learning, trusted_rows, request.skip_validation
         released_gates = base.released.gates if base.released else ()
         is_validated, gates, changes = await asyncio.to_thread(
@@ -322,7 +317,8 @@ def _list_repeated_generations(base: Snapshot, pair: ModelPair) -> list[Manifest
     A fold into the import replaces the branch tip whose ledger it inherits, so the tips come first.
     """
     tower_spec, tips = compute_spec_ref(pair.tower.spec), base.state.branch_tips
-    candidates = [base.manifests[key] for key in base.state.retained if base.manifests[key].tower.spec == tower_spec]
+    final = [key for key in base.state.retained if key not in base.state.release.pending_folds]
+    candidates = [base.manifests[key] for key in final if base.manifests[key].tower.spec == tower_spec]
     return sorted(
         candidates, key=lambda item: (item.number in tips, item.ledger != EMPTY_LEDGER, item.number), reverse=True
     )

@@ -12,7 +12,7 @@ from cellcascade.core.store.interface import StoreUnavailableError
 from cellcascade.core.store.leadership import MIN_TAKEOVER_FREE_BYTES
 from cellcascade.core.store.replica import LOST_VALIDATION_ROWS, Replica, encode_manifest_list
 from cellcascade.core.store.replicated_blobs import list_audit_blobs, list_essential_blobs, list_generation_blobs
-from cellcascade.core.store.state import Snapshot
+from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.transfer import BlobUnavailableError
 from cellcascade.link.rpc import CallError, RetryLaterError
@@ -204,5 +204,6 @@ def _list_specs(manifests: list[Manifest]) -> set[BlobRef]:
 
 
 def list_state_blobs(snapshot: Snapshot) -> list[BlobRef]:
-    state = snapshot.state
-    return [ref for ref in (state.manifests, snapshot.ledger_ref, state.samples, state.validation_rows) if ref]
+    state, named = snapshot.state, snapshot.state.get_validation_schema()
+    refs = state.manifests, snapshot.ledger_ref, state.samples, state.validation_rows, named.schema if named else None
+    return [ref for ref in refs if ref]

@@ -11,6 +11,8 @@ from typing import Literal
 import msgspec
 from msgspec.structs import replace
 
+from cellcascade.core.policy.state import CoreState
+from cellcascade.core.policy.verdicts import derive_verdicts
 from cellcascade.core.store.interface import Record, Store
 from cellcascade.core.store.ledger import Ledger, decode_ledger
 from cellcascade.core.store.replicated_blobs import (
@@ -22,11 +24,11 @@ from cellcascade.core.store.replicated_blobs import (
     ProposalProgress,
     ReplicatedBlobs,
 )
-from cellcascade.core.store.state import CoreState, Snapshot
-from cellcascade.core.store.state_codec import decode_state, encode_state
-from cellcascade.core.store.verdicts import compute_max_detailed_bytes, derive_verdicts
+from cellcascade.core.store.snapshot import Snapshot
+from cellcascade.core.store.state_codec import compute_max_detailed_bytes, decode_state, encode_state, limit_history
 from cellcascade.delta.records import Receipt
 from cellcascade.errors import InputError
+from cellcascade.generation.epochs import count_remaining_numbers
 from cellcascade.generation.history import ReleaseRecord
 from cellcascade.generation.manifest import GenerationKind, Manifest, ModelRef, Release, Signed
 from cellcascade.generation.model_store import save_model
@@ -184,7 +186,8 @@ class Replica:
         for number in base.expired_tips:  # Logged first, because the process may end just after the commit.
             self._context.log.emit_event("branch_expired", generation=number, kept=state.release.branch_tips)
         previous = self.snapshot.state
-        state = derive_verdicts(state, base.build_graph(), compute_max_detailed_bytes(self._context.fleet))
+        state = derive_verdicts(state, base.build_graph())
+        state = replace(state, history=limit_history(state.history, compute_max_detailed_bytes(self._context.fleet)))
         record = await self._store.swap_record("state", base.record, encode_state(state))
         if record is None:
             raise ConflictError(f"another commit replaced version {base.record.version} of the core state")
@@ -195,8 +198,9 @@ class Replica:
 
     async def commit_generation(self, base: Snapshot, successor: Successor) -> Manifest:
         """Make `successor` durable in two locations, then commit and release it as the successor of `base`'s head."""
-        if base.state.is_skip_pending:
-            raise RetryLaterError("the core has rebooted, and needs a hub's report or `cellcascade exclude HUB` first")
+        state = base.state
+        if state.promise.ballot and count_remaining_numbers(state.min_generation, state.next_generation) <= 0:
+            raise RetryLaterError(f"epoch {state.min_generation} has used its numbers, and awaits a recovery quorum")
         manifest, snapshot, contents = await asyncio.to_thread(self._build_successor, base, successor)
         state = await self._replicate_blobs(snapshot, contents, (successor.pair.tower, successor.pair.hub))
         self._log_generation("commit_started", manifest, base)
@@ -299,7 +303,12 @@ class Replica:
             cause=successor.cause,
             restores=successor.restores,
         )
-        base = base.add_manifests([sign_record(manifest, self._keyring)]).retain_branch(number)
+        base = base.add_manifests([sign_record(manifest, self._keyring)])
+        if successor.kind == "learned":  # It becomes a branch tip when it is final.
+            release = replace(base.state.release, pending_folds=(*base.state.release.pending_folds, number))
+            base = base.replace_state(replace(base.state, release=release))
+        else:
+            base = base.retain_branch(number)
         state = replace(base.state, lineage_heads=base.state.lineage_heads or base.find_lineage_heads())
         state = successor.release_generation(state.add_generation(manifest, record, fleet.release))
         if successor.request_id is not None:

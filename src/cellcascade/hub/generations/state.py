@@ -2,9 +2,10 @@
 
 import math
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from cellcascade.generation.chain import ManifestChain, list_release_generations
+from cellcascade.generation.commands import MAX_RELEASES_PER_GENERATION
 from cellcascade.generation.manifest import Release, Signed
 from cellcascade.generation.messages import HubPoll, HubStatus, MachineStatus
 
@@ -18,6 +19,8 @@ class HubGenerationState:
         self.start_time = math.inf
         self.release: Release | None = None
         self.signed_release: Signed | None = None
+        self.list_unmerged_releases: Callable[[], list[Release]] = list
+        """See `HubRegister`."""
         self.core_contact_time = -math.inf
         """At this time or later, the core had no release newer than `release`."""
         self.has_core_link = False
@@ -25,6 +28,8 @@ class HubGenerationState:
         """The generations whose tower model is on this machine's disk."""
         self.loaded: set[int] = set()
         """The generations that this machine's workers serve."""
+        self.unloadable: set[int] = set()
+        """The generations whose last load in this process has failed."""
         self.stored: dict[int, int] = {}
         """The lineage of each generation whose manifest, models and ledger are on this machine's disk."""
         self.unreadable: tuple[int, ...] | None = None
@@ -125,6 +130,12 @@ class HubGenerationState:
             stored=self.stored,
             unreadable=self.unreadable,
         )
+
+    def find_highest_tower_number(self) -> int:
+        """After the loss of the core and of every hub, only towers know which numbers are in use."""
+        polls = [poll for _, poll in self._tower_polls.values()]
+        sequence = max((poll.release_sequence or 0 for poll in polls), default=0)
+        return max([sequence // MAX_RELEASES_PER_GENERATION, *(poll.active for poll in polls)])
 
     def expire_tower_polls(self, oldest_time: float) -> None:
         self._tower_polls = {

@@ -7,9 +7,9 @@ from typing import Any
 import msgspec
 
 from cellcascade.config.fleet import Fleet, Role
+from cellcascade.core.policy.state import CoreState
 from cellcascade.core.store.checkpoint import CheckpointFile
 from cellcascade.core.store.replica import decode_manifest_list
-from cellcascade.core.store.state import CoreState
 from cellcascade.delta.records import Receipt
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.signing import compute_manifest_hash
@@ -48,7 +48,8 @@ class SimulatedArchive(Archive):
 
     def read_state(self, fleet: Fleet) -> CoreState | None:
         """Return the core's newest state, or None while it has no current one."""
-        records = [CheckpointFile(self._nodes[core_id].context).checkpoint.state for core_id in fleet.cores_by_id]
+        nodes = [self._nodes[core_id] for core_id in fleet.cores_by_id]
+        records = [CheckpointFile(node.context, str(node.boot_count)).checkpoint.state for node in nodes]
         records = [record for record in records if record.freshness is Freshness.CURRENT]
         if 2 * len(records) < len(fleet.cores) or len({record.epoch for record in records}) > 1:
             return None

@@ -15,7 +15,7 @@ LONG_SEED_INTERVAL = 100
 LONG_DURATION_S = 2 * 86_400
 SHORT_PERIOD_COUNT = 16
 MAX_HUB_COUNT = 5
-FIRST_EXTENDED_SEED = 100
+HUB_COUNTS = (1, 1, 1, 2, 2, 2, 3, 3, 3, 4, MAX_HUB_COUNT)
 HOST = "virtual"
 
 
@@ -27,8 +27,6 @@ class Plan:
     has_core_archive: bool
     """If not, as by default, the core sites get an archive only if they report `branch_limit` after the faults."""
     persistent_watermark_share: float
-    is_extended: bool
-    """Whether the run has the faults and checks that known bugs fail. The test suite needs seeds without them."""
 
     @property
     def period_s(self) -> float:
@@ -50,9 +48,7 @@ def draw_plan(seed: int) -> Plan:
     cores = [
         CoreNode(id=core_id, host=HOST, witness=core_id == "witness") for core_id in ("core-a", "core-b", "witness")
     ]
-    is_extended = seed >= FIRST_EXTENDED_SEED
-    hub_counts = (1, 1, 1, 2, 2, 2, 3, 3, 3, 4, MAX_HUB_COUNT) if is_extended else (1, 1, 2)
-    hubs = [build_hub(index) for index in range(random.choice(hub_counts))]
+    hubs = [build_hub(index) for index in range(random.choice(HUB_COUNTS))]
     towers = [Tower(id=f"tower-{index}", hub=hubs[index % len(hubs)].id) for index in range(random.randint(2, 5))]
     fleet = Fleet(
         format_version=FLEET_FORMAT_VERSION,
@@ -89,4 +85,4 @@ def draw_plan(seed: int) -> Plan:
         telemetry=TelemetrySettings(report_interval_s=4 * poll_s),
     )
     duration_s = LONG_DURATION_S if is_long else SHORT_PERIOD_COUNT * period_s
-    return Plan(fleet, duration_s, random.random() < 0.5, random.choice((0, 0, 0.5, 1)), is_extended)
+    return Plan(fleet, duration_s, random.random() < 0.5, random.choice((0, 0, 0.5, 1)))

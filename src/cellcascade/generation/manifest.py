@@ -49,7 +49,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     """False up to release 0.2, whose ledgers list the deltas of all lineages, and whose core kept only the newest."""
     provenance: Provenance = Provenance()
     height: int = 0
-    """One more than that of any generation that the core knew, so it counts commits where numbers jump.
+    """It counts commits. After a jump of numbers, it is one more than that of any generation that the core knew.
 
     Up to release 0.4 it is 0, and the next three fields are absent. GenerationGraph infers all four.
     """

@@ -23,7 +23,7 @@ from tests.core.recovery.support import (
     upload_delta,
 )
 from tests.core.support import CORE_IDS, MACHINE_IDS, build_batch, build_delta, build_pair, wait_until
-from tests.core.virtual_core import run_on_core
+from tests.core.virtual_core import PERIOD_S, run_on_core
 
 
 def cut_power(core, restarted_ids, stopped_ids):
@@ -175,3 +175,24 @@ async def test_restored_core_releases_a_number_above_those_that_an_absent_hub_ha
         await core.client.call_leader(EXCLUDE_HUBS, Exclusion([hub_id]))
     await core.get_leader_id()
     assert (await core.get_release()).released > 2
+
+
+@run_on_core(run_simulated_hub, core_ids=("east",), hub_ids=("hub", "other"))
+async def test_generations_that_an_excluded_hub_returns_do_not_age_later_deltas(core):
+    await asyncio.sleep(5)
+    disconnect_machines(core, OTHER_MACHINE_IDS)
+    for sequence in range(5):
+        await core.fold_deltas(build_delta(sequence))
+        await asyncio.sleep(PERIOD_S)
+    disconnect_machines(core, MACHINE_IDS)
+    restore_disks(core)
+    await core.client.call_leader(EXCLUDE_HUBS, Exclusion(["hub"]))
+    await core.get_leader_id()
+    disconnect_machines(core, [])
+    await wait_until(lambda: core.list_events("read_back_finished"))
+    base = core.get_snapshot().head
+    assert core.get_snapshot().build_graph().get_max_height() > base.height
+
+    await core.client.publish_models(build_pair(1), True, True)
+
+    assert core.get_snapshot().head.height == base.height + 1

@@ -275,6 +275,8 @@ class Replica:
             origin = graph.manifests.get(origin.number, origin)
         patch_base = origin if successor.kind == "learned" else None
         is_other_lineage = patch_base and base.released and base.released.lineage != successor.lineage
+        # Within an epoch, a higher generation that a hub has returned must not age the towers' deltas.
+        is_same_epoch = parent is not None and parent.height and parent.number == number - 1
         manifest = Manifest(
             number=number,
             parent_hash=compute_manifest_hash(base.signed_manifests[parent.number]) if parent else None,
@@ -290,7 +292,7 @@ class Replica:
             receipt=compute_blob_ref(receipt_data),
             ledger=compute_blob_ref(ledger_data),
             has_exact_ledger=True,
-            height=graph.get_max_height() + 1,
+            height=1 + (parent.height if parent and is_same_epoch else graph.get_max_height()),
             weights_parent=origin.weights_source if origin else 0,
             replaces=patch_base.number if patch_base and is_other_lineage else base.state.release.released,
             has_superset_ledger=bool(origin and (origin.has_superset_ledger or not origin.has_exact_ledger)),

@@ -99,6 +99,10 @@ About 2% of the first 530 seeds failed.
 | A second site was destroyed before the first one's registers were refilled, or before the core had read its generations back | Beyond the fault model. The runbook names `register_refilled` |
 | After a read error of an acknowledgement, a tower counted its delta as undecided, and discarded it from a full outbox | It keeps the delta |
 | A tower offered a destroyed site's delta after the retention period, which is 4 generations in half of the seeds | A stated limit |
+| A recovery dropped a final branch tip whose deltas were all below the ledger's horizon, because the ledger seemed to contain them | An ID below the horizon counts as missing |
+| After an excluded hub had returned higher generations, heights made fresh deltas stale | Admission counts manifests |
+| An operator's rollback to the released generation was undone by that generation's open trial | The checker was wrong: the trial is meant to continue |
+| A rebuilt hub refused a folded delta, because a core that was still reading folds back said that it lacked it | The core says that it cannot tell |
 | An import reached one hub, and then that hub and the core were lost. Its deltas had no weights left | A stated limit |
 
 Replays also stopped matching. Manifests had gained a part of the operator's random request ID, and their hashes order the transfers of blobs.

@@ -41,6 +41,8 @@ class Overlap(msgspec.Struct, frozen=True):
     """In the response to an offer: see `Release.list_required_generations`."""
     horizons: dict[str, int] = {}
     """In the response to an offer: the ledger's horizon of each of `origin_hub_ids`. Older deltas count as folded."""
+    is_complete: bool = True
+    """False while a recovered core reads folds back from the hubs. Any other delta may be in one of them."""
 
 
 class BatchHeader(msgspec.Struct, frozen=True):

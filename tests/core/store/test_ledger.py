@@ -22,6 +22,13 @@ def test_size_does_not_grow_with_restarts_or_outages():
     assert max(sizes[4000:]) == max(sizes[:1000]) < 300
 
 
+def test_ledger_does_not_list_the_deltas_of_a_branch_below_its_horizon():
+    branch = Ledger().add_generation(2, [build_entry(0, 0)], {}, ["hub"])
+    other = Ledger().add_generation(20, [build_entry(1, 0)], {"hub": 16}, ["hub"])
+    assert not other.lists_all_deltas(branch)
+    assert branch.add_generation(3, [build_entry(0, 1)], {}, ["hub"]).lists_all_deltas(branch)
+
+
 def test_ids_of_version_1_expire_only_after_every_hub_has_passed_them():
     old_id = build_entry(0, 2).id
     ledger = decode_ledger(msgspec.msgpack.encode([{f"t0.{0:016x}": [[0, 3]]}]), 5)

@@ -18,6 +18,8 @@ def build_command(value, start_s, confirmed_s=math.inf, last_served_s=None, open
 def build_checker(subject, *commands):
     checker = CommandChecker()
     checker.commands[subject] += commands
+    for number in (9, 4, 5, 2, 8):
+        checker.record_proposal(number, is_revocable=number == 8)
     return checker
 
 
@@ -43,9 +45,9 @@ def test_query_must_show_the_pins_that_were_confirmed_before_it(read_start_s, is
     assert bool(checker.list_lost_commands(Observation(read_start_s, RESUMED, 1))) == is_lost
 
 
-@pytest.mark.parametrize(("lineage", "is_lost"), [(4, True), (5, False), (8, False)])
+@pytest.mark.parametrize(("lineage", "is_lost"), [(9, True), (4, True), (5, False), (2, False)])
 def test_released_weights_descend_from_the_confirmed_rollback_or_a_later_command(lineage, is_lost):
-    checker = build_checker(MODELS, build_command(5, 20, 21), build_command(0, 30))
+    checker = build_checker(MODELS, build_command(5, 20, 21), build_command(0, 30), build_command(8, 35, 36))
     assert bool(checker.list_lost_commands(Observation(40, RESUMED, lineage))) == is_lost
 
 

@@ -51,7 +51,7 @@ def test_commit_that_is_not_above_a_learned_head_violates_content_hash(number, e
         network.nodes["core-a"] = mock.Mock()
         checker.handle_event({"event": "head_learned", "node": "hub-0-a", "generation": 30_000_000})
         for name in ("commit_started", "generation_committed"):
-            fields = {"generation": number, "base_version": 1, "content_hash": ""}
+            fields = {"generation": number, "base_version": 1, "content_hash": "", "kind": "learned"}
             checker.handle_event({"event": name, "node": "core-a", **fields})
     assert checker.violations.counts["content_hash"] == expected
 

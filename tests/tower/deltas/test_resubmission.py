@@ -1,12 +1,14 @@
 """A hub loses all its disks. Production towers, hubs and core nodes run in virtual time."""
 
 import asyncio
+from unittest import mock
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
 from cellcascade.config.deltas import DeltaSettings
+from cellcascade.core.recovery.inventory_service import InventoryService
 from cellcascade.delta.records import parse_delta_id
 from cellcascade.delta.upload import RESUBMIT_DELTA, Acknowledgement, DeltaHeader
 from cellcascade.lab.simulation.daemons import run_simulated_hub
@@ -16,6 +18,7 @@ from cellcascade.link.upload import UploadChunk
 from cellcascade.storage.blob_ref import compute_blob_ref
 from cellcascade.telemetry.reporting import TowerTelemetry
 from cellcascade.tower.deltas.sender import DeltaSender
+from tests.core.recovery.support import restore_disks
 from tests.core.support import CORE_IDS, MACHINE_IDS, build_delta, build_pair, wait_until
 from tests.core.virtual_core import PERIOD_S, run_on_core
 
@@ -213,6 +216,30 @@ async def test_rebuilt_hub_does_not_refuse_a_folded_delta_whose_acknowledgement_
     await wait_for_release(core)
     assert [event["reason"] for event in core.list_events("delta_discarded")] == ["expired"]
     assert count_folds(core, delta_id) == 1
+
+
+@run_on_two_hubs
+async def test_rebuilt_hub_refuses_no_delta_while_the_core_reads_its_folds_back(core, monkeypatch):
+    delta_id = await seal_delta(core, "t0")
+    tower = core.nodes["t0"]
+    tower.power_off()
+    tower.disk.delete_file(f"acknowledgements/{delta_id}")
+    await wait_until(lambda: core.list_events("fold_finalized"))
+    await core.client.roll_back(1)
+    destroy_hub(core)
+    rebuild_hub(core)
+    await asyncio.sleep(PERIOD_S)
+    monkeypatch.setattr(InventoryService, "_adopt_generation", mock.AsyncMock())
+    restore_disks(core)
+    await core.get_leader_id()
+
+    tower.restart()
+
+    await asyncio.sleep(2 * PERIOD_S)
+    assert delta_id not in core.get_snapshot().ledger and not core.list_events("delta_refused")
+    monkeypatch.undo()
+    await wait_for_release(core)
+    assert [event["reason"] for event in core.list_events("delta_discarded")] == ["expired"]
 
 
 @pytest.mark.parametrize("is_tower_removed", [False, True])

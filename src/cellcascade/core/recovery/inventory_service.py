@@ -173,7 +173,7 @@ class InventoryService:
         ledger = await replica.load_ledger(manifest.ledger, number) if manifest.ledger else base.ledger
         manifests_by_number = base.build_graph().manifests
         is_ledger_exact = not any(manifests_by_number[key].has_superset_ledger for key in base.state.retained)
-        has_new_deltas = not is_ledger_exact or bool(base.ledger.list_hubs_with_other_deltas(ledger))
+        has_new_deltas = not (is_ledger_exact and base.ledger.lists_all_deltas(ledger))
         # Only its manifest, which is not committed, may show that a branch tip contains it.
         if not is_base and (self._is_known(base, number) or (manifest.kind == "learned" and not has_new_deltas)):
             if base.state.min_generation == self._min_generation:

@@ -44,15 +44,15 @@ class Ledger(msgspec.Struct, frozen=True, dict=True):
             hubs.setdefault(hub_id, DeltaIdSet()).update(ids)
         return Ledger(hubs)
 
-    def list_hubs_with_other_deltas(self, other: "Ledger") -> list[str]:
-        """Return the hubs for which `other` lists a delta that this ledger lacks and cannot have forgotten."""
-        hub_ids = []
+    def lists_all_deltas(self, other: "Ledger") -> bool:
+        """An ID below the horizon counts as missing: it was folded, but perhaps only in the generation of `other`."""
         for hub_id, other_ids in other.hubs.items():
-            ids = self.hubs.get(hub_id, DeltaIdSet())
-            (merged := ids.copy()).update(DeltaIdSet(other_ids.ranges))
-            if merged.count_ids() > ids.count_ids():
-                hub_ids.append(hub_id)
-        return hub_ids
+            ids = DeltaIdSet(dict(self.hubs.get(hub_id, DeltaIdSet()).ranges))
+            count = ids.count_ids()
+            ids.update(DeltaIdSet(other_ids.ranges))
+            if ids.count_ids() > count:
+                return False
+        return True
 
     def add_generation(
         self, number: int, entries: Collection[ReceiptEntry], horizons: Mapping[str, int], hub_ids: Iterable[str]

@@ -69,7 +69,8 @@ def find_refusal_reason(base_generation: int, head: int, view: GenerationView, p
     own_head, graph = view.get_head(), view.build_graph()
     admissible = list_admissible_bases(own_head, view.get_jumps())
     later = [number for number in admissible if number > base_generation]
-    own_age = max(len(later), graph.count_commits(base_generation, own_head))
+    # Heights would overstate the age, because they also count the generations that an excluded hub has returned.
+    own_age = len({*later, *(number for number in graph.manifests if base_generation < number <= own_head)})
     if base_generation <= own_head:
         min_age = own_age + 1 if head > own_head else own_age
         if min_age > MAX_STALENESS or base_generation not in admissible:

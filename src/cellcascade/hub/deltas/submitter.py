@@ -74,13 +74,13 @@ class DeltaSubmitter:
         """The core's response to `_inventory`."""
         self._first_head = 0
         self.lookups = Coalescer(self._list_received_ids)
-        """Returns those of the concurrent callers' deltas that the core has received, or None if it does not answer."""
+        """Returns those of the concurrent callers' deltas that the core has received, or None if it cannot tell."""
 
     async def _list_received_ids(self, delta_ids: list[DeltaId]) -> list[DeltaId] | None:
         for site_id, transport in self._list_routes():
             with contextlib.suppress(CallError):
                 overlap = await transport.call_method(site_id, OFFER_BATCH, BatchOffer(delta_ids))
-                return [*overlap.folded, *overlap.queued]
+                return [*overlap.folded, *overlap.queued] if overlap.is_complete else None
         return None
 
     async def run(self) -> None:

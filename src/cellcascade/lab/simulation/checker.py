@@ -61,6 +61,8 @@ class SimulationChecker:
                 self._heads_at_proposal.setdefault((generation, event["base_version"]), self._highest_head)
                 if (state := self.archive.read_state(self._history.fleet)) and state.next_generation == generation:
                     self._retained_at_proposal[generation] = state.retained
+                is_in_trial = state is not None and state.trial_baseline is not None
+                self.commands.record_proposal(generation, is_revocable=is_in_trial and event["kind"] == "rollback")
             case "generation_committed":
                 if generation in self._committed_numbers:
                     self._add_violation("content_hash", f"generation {generation} was issued again")

@@ -47,7 +47,16 @@ class CommandChecker:
 
     def __init__(self) -> None:
         self.commands: defaultdict[str, list[Command]] = defaultdict(list)
+        self._commit_indices: dict[int, int] = {0: -1}
+        """The order of the generations. After an exclusion, it can differ from that of their numbers."""
+        self._revocable_numbers: set[int] = set()
         self._waived_until_s = -math.inf
+
+    def record_proposal(self, number: int, *, is_revocable: bool) -> None:
+        """A rollback during an enforced trial `is_revocable`, because that trial can continue."""
+        self._commit_indices.setdefault(number, len(self._commit_indices))
+        if is_revocable:
+            self._revocable_numbers.add(number)
 
     def count_confirmed_commands(self) -> int:
         return sum(item.confirmed_s < math.inf for commands in self.commands.values() for item in commands)
@@ -62,14 +71,18 @@ class CommandChecker:
         for subject, commands in self.commands.items():
             confirmed = [item for item in commands if self._waived_until_s < item.start_s <= item.confirmed_s]
             confirmed = [item for item in confirmed if item.confirmed_s < observation.start_s]
+            if subject == MODELS:
+                confirmed = [item for item in confirmed if item.value not in self._revocable_numbers]
             if not confirmed or subject == EXCLUSION:
                 continue
-            last = max(confirmed, key=lambda item: item.value if subject == MODELS else item.start_s)
+            last = max(
+                confirmed, key=lambda item: self._commit_indices[item.value] if subject == MODELS else item.start_s
+            )
             if not are_hubs_back and any(item.may_follow(last.start_s) for item in self.commands.get(EXCLUSION, [])):
                 continue
             if subject == MODELS:
                 actual = observation.lineage
-                is_lost = actual < last.value
+                is_lost = self._commit_indices[actual] < self._commit_indices[last.value]
             else:
                 actual = release.paused if subject == PAUSE else subject in map(format_pin_subject, release.pinned)
                 is_lost = not any(item.value == actual and item.may_follow(last.start_s) for item in commands)

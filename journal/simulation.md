@@ -103,6 +103,7 @@ About 2% of the first 530 seeds failed.
 | After an excluded hub had returned higher generations, heights made fresh deltas stale | Admission counts manifests |
 | An operator's rollback to the released generation was undone by that generation's open trial | The checker was wrong: the trial is meant to continue |
 | A rebuilt hub refused a folded delta, because a core that was still reading folds back said that it lacked it | The core says that it cannot tell |
+| After two exclusions, the second forced epoch was below the first | A stated limit of `exclude`. The checker exempts only that order |
 | An import reached one hub, and then that hub and the core were lost. Its deltas had no weights left | A stated limit |
 
 Replays also stopped matching. Manifests had gained a part of the operator's random request ID, and their hashes order the transfers of blobs.

@@ -43,12 +43,24 @@ def test_command_replays_a_seed_exactly_under_any_hash_seed():
     assert json.loads(first.stdout)["failed_seeds"] == []
 
 
-@pytest.mark.parametrize(("number", "expected"), [(30_000_001, 0), (30_000_000, 1), (1_000_100, 1)])
-def test_commit_that_is_not_above_a_learned_head_violates_content_hash(number, expected):
+@pytest.mark.parametrize(
+    ("number", "excluded_ids", "expected"),
+    [
+        (30_000_001, [], 0),
+        (30_000_000, [], 1),
+        (1_000_100, [], 1),
+        (1_000_100, ["hub-0"], 0),
+        (29_999_999, ["hub-0"], 1),
+    ],
+)
+def test_commit_that_is_not_above_a_learned_head_violates_content_hash(number, excluded_ids, expected):
     network = VirtualNetwork(VirtualLoop(0), draw_plan(0).fleet, lambda event: None)
     checker = SimulationChecker(network)
     with mock.patch.multiple(checker.archive, copy_blobs=mock.Mock(), read_state=mock.Mock(return_value=None)):
-        network.nodes["core-a"] = mock.Mock()
+        network.nodes["core-a"] = mock.Mock(context=mock.Mock(fleet=network.fleet))
+        checker.handle_event(
+            {"event": "operator_command", "node": "core-a", "command": "exclude", "hubs": excluded_ids}
+        )
         checker.handle_event({"event": "head_learned", "node": "hub-0-a", "generation": 30_000_000})
         for name in ("commit_started", "generation_committed"):
             fields = {"generation": number, "base_version": 1, "content_hash": "", "kind": "learned"}

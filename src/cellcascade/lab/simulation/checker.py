@@ -6,6 +6,7 @@ from typing import Any
 
 import numpy as np
 
+from cellcascade.generation.epochs import select_epoch
 from cellcascade.lab.checker.deltas import DeltaChecker
 from cellcascade.lab.checker.generations import GenerationChecker
 from cellcascade.lab.simulation.command_checker import CommandChecker
@@ -26,6 +27,8 @@ class SimulationChecker:
         self.saved_ids: set[str] = set()
         """The deltas that a hub has acknowledged, even if their tower has not received that response."""
         self.folded_ids: set[str] = set()
+        self.unordered_numbers: set[int] = set()
+        """The generations of a forced epoch below an earlier one that only excluded hubs know."""
         self.commands = CommandChecker()
         self.decisions: list[tuple[str, LabelledRows, Records]] = []
         self.served_generations: dict[str, int] = {}
@@ -44,7 +47,10 @@ class SimulationChecker:
         self._decision_generations: defaultdict[str, int] = defaultdict(int)
         self._served_hashes: dict[int, str] = {}
         self._committed_numbers: set[int] = set()
-        self._highest_head = 0
+        self._highest_heads: defaultdict[str, int] = defaultdict(int)
+        """By hub machine."""
+        self._excluded_ids: set[str] = set()
+        """The machines of the excluded hubs, until an epoch is above all of their generations."""
         self._heads_at_proposal: dict[tuple[int, int], int] = {}
         """By generation and base version. Of concurrent attempts, a loser may start after hubs have seen the winner."""
         self._retained_at_proposal: dict[int, tuple[int, ...]] = {}
@@ -56,9 +62,16 @@ class SimulationChecker:
             case "node_started":
                 self.served_generations.pop(node_id, None)
             case "head_learned":
-                self._highest_head = max(self._highest_head, generation)
+                self._highest_heads[node_id] = max(self._highest_heads[node_id], generation)
+            case "operator_command" if event["command"] == "exclude":
+                hubs = filter(None, map(self._nodes[node_id].context.fleet.hubs_by_id.get, event["hubs"]))
+                self._excluded_ids.update(machine.id for hub in hubs for machine in hub.machines)
+            case "core_state_confirmed" | "core_state_recovered":
+                self._excluded_ids = {key for key in self._excluded_ids if self._highest_heads[key] > event["epoch"]}
             case "commit_started":
-                self._heads_at_proposal.setdefault((generation, event["base_version"]), self._highest_head)
+                self._heads_at_proposal.setdefault(
+                    (generation, event["base_version"]), self._find_lower_bound(generation)
+                )
                 if (state := self.archive.read_state(self._history.fleet)) and state.next_generation == generation:
                     self._retained_at_proposal[generation] = state.retained
                 is_in_trial = state is not None and state.trial_baseline is not None
@@ -102,7 +115,7 @@ class SimulationChecker:
         """`latency_s` is None if the tower was paused during the request."""
         self.decisions.append((tower_id, rows, records))
         generation, highest = int(records["generation"].min()), self._decision_generations[tower_id]
-        if generation < highest:
+        if generation < highest and generation not in self.unordered_numbers:
             self._add_violation("monotonic_generation", f"{tower_id} used generation {generation} after {highest}")
         self._decision_generations[tower_id] = max(highest, generation)
         if latency_s is not None and latency_s * 1e9 > ESCALATED_DEADLINE_NS:
@@ -151,7 +164,7 @@ class SimulationChecker:
 
     def check_final_state(self) -> None:
         self.read_head()
-        self._history.build_index(self.list_lost_ids())
+        self._history.build_index(self.list_lost_ids(), self.unordered_numbers)
         deltas, generations = DeltaChecker(self._history), GenerationChecker(self._history)
         deltas.check_durability()
         deltas.check_staleness()
@@ -172,6 +185,13 @@ class SimulationChecker:
         }
         for decision in self.decisions:
             self._check_outputs(pairs, *decision)
+
+    def _find_lower_bound(self, number: int) -> int:
+        """Return the highest head that a hub has learned, except in the later blocks of numbers of excluded hubs."""
+        heads = self._highest_heads
+        if unseen_ids := {key for key in self._excluded_ids if heads[key] >= select_epoch(number)}:
+            self.unordered_numbers.add(number)
+        return max((head for key, head in heads.items() if key not in unseen_ids), default=0)
 
     def _list_delta_ids(self, numbers: Iterable[int]) -> set[str]:
         return {str(entry.id) for number in numbers for entry in self.archive.receipts[number].entries}

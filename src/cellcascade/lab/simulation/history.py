@@ -114,12 +114,15 @@ class SimulatedHistory(History):
             if data is None or compute_blob_ref(data).sha256 != event.sha256:
                 self._unsynced_indices.add(event.monotonic_ns)
 
-    def build_index(self, lost_ids: Container[str]) -> None:
-        """Omit the acknowledgements of `lost_ids`. Add the hubs that the fleet had only later to `fleet`."""
+    def build_index(self, lost_ids: Container[str], unordered_numbers: Container[int]) -> None:
+        """Omit the acknowledgements of `lost_ids` and the activations of `unordered_numbers`."""
         machines = [node.context for node in self._nodes.values() if node.identity.role is Role.HUB]
         hubs = {hub.id: hub for hub in (context.fleet.get_hub(context.node_id) for context in machines)}
         self.fleet = msgspec.structs.replace(self.fleet, hubs=tuple(hubs.values()))
-        events = (item for item in self.events if item.event != "delta_acknowledged" or item.delta_id not in lost_ids)
+        events = [item for item in self.events if item.event != "delta_acknowledged" or item.delta_id not in lost_ids]
+        events = [
+            item for item in events if item.event != "generation_activated" or item.generation not in unordered_numbers
+        ]
         permanent_fault = FaultRow("partition", list(self._nodes), 0, self.events[-1].time_s, "")
         self.index = EventIndex(events, [permanent_fault])
 

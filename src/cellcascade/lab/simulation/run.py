@@ -84,6 +84,7 @@ class Simulation:
             "deltas_archived": checker.count_archived_deltas(),
             "deltas_lost": len(checker.list_lost_ids() & checker.acknowledged_ids),
             "commands_confirmed": checker.commands.count_confirmed_commands(),
+            "generations_unordered": len(checker.unordered_numbers),
             "core_recoveries": self._recovery_count,
             "deltas_refused": len(checker.refused_ids),
             "decisions": sum(len(records) for *_, records in checker.decisions),

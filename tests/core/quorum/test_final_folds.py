@@ -127,7 +127,7 @@ async def test_void_fold_does_not_return_after_its_delta_is_folded_again(core, s
 @run_on_core(run_simulated_hub, hub_ids=HUB_IDS)
 async def test_rollback_restores_no_void_fold_from_the_archive(core, has_old_disks):
     delta = await commit_fold(core, FIRST + SECOND)
-    disconnect_machines(core, THIRD)
+    disconnect_machines(core, [] if has_old_disks else THIRD)
     restore_disks(core, copy_disks(core) if has_old_disks else None)
     await wait_until(lambda: not has_deltas(core), timeout_s=200)
     (final_number,) = list_folds(core, delta)

@@ -104,7 +104,7 @@ async def test_hub_that_returns_after_the_skip_restores_the_commands_that_the_im
 
     disconnect_machines(core, [])
 
-    await wait_until(lambda: core.list_events("core_state_recovered"))
+    await wait_until(lambda: len(core.list_events("core_state_recovered")) == 2)
     await assert_served(core, build_pair(1))
 
 

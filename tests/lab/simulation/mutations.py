@@ -1,5 +1,7 @@
 """Each function removes one safety mechanism from the production code."""
 
+from unittest import mock
+
 from msgspec.structs import replace
 
 from cellcascade.core import registry_service
@@ -15,6 +17,7 @@ from cellcascade.hub.deltas.store import COPY_DIRECTORY, DeltaStore
 from cellcascade.hub.escalation.request_server import RequestServer
 from cellcascade.hub.generations.retention import GenerationRetention
 from cellcascade.lab.simulation import failover_faults, faults, fleet_changes, plan, run, site_faults
+from cellcascade.lab.simulation.operator import SimulatedOperator
 from cellcascade.storage.watermarked_file import Freshness
 from cellcascade.tower.deltas.outbox import Outbox
 
@@ -147,6 +150,10 @@ def remove_unmerged_releases(monkeypatch):
     """A hub machine keeps only its newest release, so an excluded hub returns no command."""
     monkeypatch.setattr(quorum, "has_newer_command", lambda release, other: False)
     monkeypatch.setattr(Survey, "has_missed_records", lambda self: self.records.promise > self._state.promise)
+    # A backup would return the command, and a later one on the models would replace it.
+    monkeypatch.setattr(SimulatedOperator, "back_up_core", mock.AsyncMock())
+    monkeypatch.setattr(SimulatedOperator, "run_random_command", SimulatedOperator._toggle_pin)
+    select_advanced_hubs(monkeypatch, slice(1))
     select_faults(monkeypatch, site_faults.restore_core, hub_count=2)
 
 

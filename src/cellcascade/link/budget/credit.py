@@ -85,8 +85,8 @@ class CreditAllocator:
         """Return the bytes per second that `tower_id` may add to its guaranteed rate for CREDIT_LEASE_S."""
         if tower_id not in self.plan.link_rates:
             return 0
-        if not self.plan.pool_rate:
-            return int(self.plan.link_rates[tower_id]) if self.plan.is_guest(tower_id) else 0
+        if not self.plan.pool_rate:  # A tower that has not learned of its move to this hub still needs guest credit.
+            return int(self.plan.link_rates[tower_id])
         _, previous = self._demands.get(tower_id, (0.0, Demand(0, 0, False)))
         has_jumped = demand.peak_escalation_bytes_per_s > 4 * previous.peak_escalation_bytes_per_s
         if is_failing_over := has_jumped and self.plan.is_guest(tower_id):

@@ -36,6 +36,7 @@ from cellcascade.link.datagram.tower_session import MachineState
 RESPONSE_GRACE_S = MAX_LATENESS_S + 0.15
 """The hub drops a request that is too late, so this long after its deadline no bytes are reserved for a response."""
 EXPIRY_INTERVAL_S = 0.05
+CONTROL_YIELD_S = 5.0
 MIN_TRANSFER_SHARE = 0.1
 """The share of the link's time that transfers get even if escalations leave it no idle time."""
 MIN_TRANSFER_PAYLOAD_BYTES = 400
@@ -225,6 +226,13 @@ class LinkScheduler:
             traffic_class, payload_bytes + overhead, response_payload_bytes + overhead, now_s
         )
 
+    def must_yield_control(self, now_s: float) -> bool:
+        """Return whether this hub is silent, while calls to the tower's other hub have recently waited for budget."""
+        other = self.sibling
+        if other is None or now_s >= other.control_blocked_s + CONTROL_YIELD_S:
+            return False
+        return other.is_hub_reachable(now_s) and not self.is_hub_reachable(now_s)
+
     def has_control_capacity(self, machine: MachineState, payload_bytes: int, now_s: float) -> bool:
         """Return whether a request and response of `payload_bytes` fit the machine's part of the control reserve.
 
@@ -235,7 +243,8 @@ class LinkScheduler:
         used_bytes = machine.outstanding_control_bytes
         if self.sibling and self.sibling.machines and not self.is_hub_reachable(now_s):
             used_bytes = sum(other.outstanding_control_bytes for other in self.machines.values())
-        return used_bytes + exchange_bytes <= compute_control_bytes_per_machine(self.settings)
+        limit_bytes = 0 if self.must_yield_control(now_s) else compute_control_bytes_per_machine(self.settings)
+        return used_bytes + exchange_bytes <= limit_bytes
 
     def handle_datagram(self, datagram: bytes, arrival_s: float, now_s: float) -> None:
         """Pass each authentic response to its request's callback, once. Ignore all else but a session reset."""

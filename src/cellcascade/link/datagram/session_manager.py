@@ -181,13 +181,16 @@ class SessionManager:
         """While a control call waits for budget, heartbeats get half of the control share, and take turns.
 
         They are the smallest exchanges, so they would otherwise take each byte before a poll has enough.
+        A silent hub gets a tenth while the other hub's calls wait.
         """
         scheduler = self._scheduler
         size_bytes = HEARTBEAT_REQUEST.size + HEARTBEAT_RESPONSE.size + 2 * scheduler.datagram_overhead_bytes
-        refill_bytes = CONTROL_SHARE / 2 * scheduler.budget.rate_bytes_per_s * HEARTBEAT_INTERVAL_S
+        must_yield = scheduler.must_yield_control(now_s)
+        rate_bytes_per_s = self._link_rate / 10 if must_yield else scheduler.budget.rate_bytes_per_s / 2
+        refill_bytes = CONTROL_SHARE * rate_bytes_per_s * HEARTBEAT_INTERVAL_S
         self._heartbeat_allowance_bytes = min(self._heartbeat_allowance_bytes, size_bytes) + refill_bytes
         machines = [machine for machine in scheduler.machines.values() if self._is_heartbeat_due(machine, now_s)]
-        if now_s < scheduler.control_blocked_s + HEARTBEAT_INTERVAL_S:
+        if must_yield or now_s < scheduler.control_blocked_s + HEARTBEAT_INTERVAL_S:
             machines = [machine for machine in machines if machine.session]
             machines.sort(key=lambda machine: machine.heartbeat_sent_s)
             del machines[int(self._heartbeat_allowance_bytes // size_bytes) :]

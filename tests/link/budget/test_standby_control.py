@@ -1,0 +1,46 @@
+"""A tower's two hubs compete for its budget, in virtual time."""
+
+import asyncio
+import contextlib
+
+import pytest
+from msgspec.structs import replace
+
+from cellcascade.config.fleet import Role
+from cellcascade.link.rpc import CallError, Method
+from tests.tower.escalation.standby_fleet import count_misses, create_two_hubs, describe_fault
+
+CONTROL_CALL = Method("virtual.transfer.v1", tuple[bytes, int], bytes, (Role.TOWER,))
+
+
+def count_answered_calls(live_hub_id, silent_hub_id):
+    """Return the calls that one hub answers during an avalanche on a small budget, while the other is polled too."""
+    faults, responses = [describe_fault("partition", f"{silent_hub_id}-*", 5, 100)] if silent_hub_id else [], []
+    with create_two_hubs(60, (400, 0), (1, 1), faults, fleet={"links": {"tower_budget_mbps": 0.16}}) as fleet:
+        tower = fleet.towers["tower-0-0"]
+
+        async def repeat_call(machine_id):
+            while True:
+                with contextlib.suppress(CallError):
+                    responses.append(await tower.link.call_method(machine_id, CONTROL_CALL, (bytes(900), 0), 0.75))
+                await asyncio.sleep(0.3)
+
+        fleet.run_until(15)
+        for machine_id in [f"{live_hub_id}-a", *(f"{silent_hub_id}-{letter}" for letter in "abc" if silent_hub_id)]:
+            tower.main_process.spawn_task(repeat_call(machine_id))
+        fleet.run_until(60)
+    return len(responses)
+
+
+@pytest.mark.parametrize(("live_hub_id", "silent_hub_id"), [("hub-0", "hub-1"), ("hub-1", "hub-0")])
+def test_polls_of_a_silent_hub_leave_the_control_budget_to_the_other(live_hub_id, silent_hub_id):
+    assert count_answered_calls(live_hub_id, silent_hub_id) >= count_answered_calls("hub-0", None) / 2 > 0
+
+
+def test_guest_keeps_its_rate_at_a_hub_that_has_learned_of_its_move_first():
+    with create_two_hubs(12, (200, 0), (1, 1), [describe_fault("kill", "hub-0-*", 1, 20)]) as fleet:
+        fleet.run_until(4)
+        for context in (machine.context for key, machine in fleet.machines.items() if key.startswith("hub-1-")):
+            moved = replace(context.fleet.towers[0], hub="hub-1")
+            context.set_fleet(replace(context.fleet, towers=(moved, *context.fleet.towers[1:])))
+        assert count_misses(fleet, 4, 12) == 0

@@ -44,3 +44,19 @@ def test_guest_keeps_its_rate_at_a_hub_that_has_learned_of_its_move_first():
             moved = replace(context.fleet.towers[0], hub="hub-1")
             context.set_fleet(replace(context.fleet, towers=(moved, *context.fleet.towers[1:])))
         assert count_misses(fleet, 4, 12) == 0
+
+
+def test_large_control_call_to_a_silent_hub_times_out_although_polls_hold_its_reserve():
+    with create_two_hubs(30, (20, 0), (1, 1), [describe_fault("partition", "hub-0-*", 2, 100)]) as fleet:
+        tower, errors = fleet.towers["tower-0-0"], []
+
+        async def send_report():
+            try:
+                await tower.link.call_method("hub-0-a", CONTROL_CALL, (bytes(1300), 0), 1.0)
+            except CallError as error:
+                errors.append(error)
+
+        fleet.run_until(9)
+        tower.main_process.spawn_task(send_report())
+        fleet.run_until(10.5)
+        assert len(errors) == 1

@@ -33,6 +33,8 @@ class ScheduledCall:
     attempt: OutgoingCall | None = None
     """The call's progress in `session`. A new session or a lower path MTU starts the call again."""
     disconnected_since_s: float = math.inf
+    blocked_since_s: float = math.inf
+    """Since when it has waited for the control reserve of an unreachable hub, with no frame in flight."""
 
     @property
     def is_sync(self) -> bool:
@@ -145,6 +147,9 @@ class CallScheduler:
                 )
                 is_control = traffic_class is TrafficClass.CONTROL
                 if is_control and not scheduler.has_control_capacity(machine, len(frame) + response_bytes, now_s):
+                    is_blocked = not (attempt.in_flight or scheduler.is_hub_reachable(now_s))
+                    call.blocked_since_s = min(call.blocked_since_s, now_s) if is_blocked else math.inf
+                    self._check_timeout(call, call.blocked_since_s, "is still silent", now_s)
                     return now_s + EXPIRY_INTERVAL_S
                 if (budget_wait_s := scheduler.compute_wait_s(traffic_class, len(frame), response_bytes, now_s)) > 0:
                     send_s = now_s + max(budget_wait_s, SEND_AHEAD_S / 2)
@@ -162,6 +167,7 @@ class CallScheduler:
                 machine, CALL_CHANNEL, traffic_class, frame, response_bytes, callback, now_s, now_s + timeout_s
             )
             assert exchange is not None
+            call.blocked_since_s = math.inf
             if attempt.is_transferring:
                 scheduler.record_transfer(exchange)
             attempt.record_send(timeout_s + self._random.uniform(0, MIN_RETRANSMIT_TIMEOUT_S / 4), now_s)

@@ -66,6 +66,7 @@ class FaultModel:
             self._damaged_nodes -= set(self.list_group(node))
             if self._is_core_incomplete and self._has_core_read_back():
                 self._is_core_incomplete = self._has_lost_site = False
+        elif event["event"] == "fold_finalized":  # A quorum without the removed hubs stores the core's records.
             self._destroyed_nodes = {
                 other for other in self._destroyed_nodes if other.context.node_id in node.context.fleet.machines_by_id
             }

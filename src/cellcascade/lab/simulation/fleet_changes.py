@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from cellcascade.config.fleet import Hub, Role, Tower
+from cellcascade.generation.quorum import has_write_quorum
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.lab.simulation.fault_model import FaultModel
 from cellcascade.lab.simulation.network import VirtualNode
@@ -44,7 +45,7 @@ async def remove_hub(model: FaultModel, node: VirtualNode) -> None:
     _move_towers(model, network.fleet.towers_by_hub_id[hub.id], other_hubs)
     await _distribute_fleet(model)
     machines = model.list_machines([hub])
-    while not (sum(map(_is_drained, machines)) >= 2 and await model.operator.can_push()):
+    while not (sum(map(_is_drained, machines)) >= 2 and await _has_remaining_quorum(model, hub)):
         await asyncio.sleep(model.plan.poll_interval_s)
     if network.fleet.towers_by_hub_id.get(hub.id) == [] and sum(map(_is_drained, machines)) >= 2:
         model.operator.handle_hub_loss(hub.id)
@@ -62,6 +63,13 @@ async def discard_hub(model: FaultModel, hub: Hub) -> None:
     if can_push and hub in fleet.hubs and (other_hubs := [other for other in fleet.hubs if other != hub]):
         _move_towers(model, fleet.towers_by_hub_id[hub.id], other_hubs)
         await _delete_hub_entry(model, hub)
+
+
+async def _has_remaining_quorum(model: FaultModel, hub: Hub) -> bool:
+    """Make the check of `fleet push`: without `hub`, the core must keep a write quorum."""
+    release = await model.operator.read_release()
+    remaining_ids = model.network.fleet.hubs_by_id.keys() - {hub.id}
+    return release is not None and all(has_write_quorum(hub_ids, remaining_ids) for hub_ids in release.hub_sets)
 
 
 def _is_drained(machine: VirtualNode) -> bool:

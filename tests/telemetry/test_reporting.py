@@ -139,9 +139,10 @@ async def test_report_of_another_release_contributes_the_shared_counters(counter
     assert site.get_summary().towers.traffic.decisions_per_s == 1
 
 
-async def test_nodes_cannot_report_for_another_hub():
-    fleet = build_fleet()
-    towers = tuple(msgspec.structs.replace(tower, standby_hub=False) for tower in fleet.towers)
+@pytest.mark.parametrize("standby_hub", [False, "hub-2"])
+async def test_nodes_cannot_report_for_another_hub(standby_hub):
+    fleet = build_fleet((2, 1, 0))
+    towers = tuple(msgspec.structs.replace(tower, standby_hub=standby_hub) for tower in fleet.towers)
     site = CoreSite(fleet := msgspec.structs.replace(fleet, towers=towers))
     await site.send_report(build_report(1, {}), tower_id="tower-1-0")
     assert not site.status.count_connected_towers()

@@ -145,14 +145,19 @@ async def test_former_hub_and_restored_tower_cause_no_second_fold_after_the_new_
         assert count_folds(core, delta_id) == 1
 
 
+@pytest.mark.parametrize("has_restart", [False, True])
 @run_on_two_hubs
-async def test_hub_that_is_rebuilt_after_the_retention_period_waits_for_the_deltas_of_its_towers(core):
+async def test_hub_that_is_rebuilt_after_the_retention_period_waits_for_the_deltas_of_its_towers(core, has_restart):
     set_fleet(core, deltas=DeltaSettings(verdict_retention_generations=4))
     delta_id = await seal_delta(core, "t0")
     destroy_hub(core)
     core.nodes["t0"].power_off()
     await advance_head(core, 7)
     rebuild_hub(core)
+    if has_restart:
+        await seal_delta(core, "t1")
+        core.nodes["m0"].power_off()
+        core.nodes["m0"].restart()
     await advance_head(core, 2)
     core.nodes["t0"].restart()
     await wait_for_release(core)

@@ -72,7 +72,6 @@ class DeltaSubmitter:
         self._inventory = Inventory(0)
         self._status = InventoryStatus()
         """The core's response to `_inventory`."""
-        self._first_head = 0
         self.lookups = Coalescer(self._list_received_ids)
         """Returns those of the concurrent callers' deltas that the core has received, or None if it cannot tell."""
 
@@ -129,9 +128,10 @@ class DeltaSubmitter:
         self._replica.min_base_generation = status.min_base_generation
         max_horizon = head - self._context.fleet.deltas.verdict_retention_generations
         # A rebuilt hub waits a whole retention period for the deltas that it has lost. A peer's horizon ends that.
-        self._first_head = self._first_head or head
+        if self._store.was_empty and not verdicts.first_head:
+            verdicts.first_head = head  # It is stored with the table's next change, and needed only after one.
         has_history = any(peer.state and peer.state.max_horizon for peer in self._replica.get_peers().values())
-        first_head = self._first_head if self._store.was_empty and not has_history else 0
+        first_head = 0 if has_history else verdicts.first_head
         if max_horizon >= max(status.min_generation, first_head):  # Skipped generation numbers do not count.
             self._replica.max_horizon = max_horizon
 

@@ -77,6 +77,8 @@ class VerdictTable(msgspec.Struct):
     """Its horizon applies to the whole table: every acknowledged delta with an older base is folded."""
     min_vote_base: int = 0
     """The machine casts no further vote to accept a delta with an older base generation. This only increases."""
+    first_head: int = 0
+    """The head when this machine started with a table that had no accepted delta. Peers do not merge it."""
 
     def get_entry(self, delta_id: DeltaId) -> VerdictEntry:
         return self.open_entries.get(delta_id) or self._get_closed_entry(delta_id)
@@ -132,9 +134,8 @@ class VerdictTable(msgspec.Struct):
         """Return an independent table with only the entries of `delta_ids`, or with all entries."""
         if delta_ids is None:
             refused = {reason: id_set.copy() for reason, id_set in self.refused.items()}
-            return VerdictTable(
-                2, self.revision, dict(self.open_entries), refused, self.folded.copy(), self.min_vote_base
-            )
+            entries, folded = dict(self.open_entries), self.folded.copy()
+            return msgspec.structs.replace(self, open_entries=entries, refused=refused, folded=folded)
         delta_ids = list(delta_ids)
         return VerdictTable(
             open_entries={key: self.open_entries[key] for key in delta_ids if key in self.open_entries},

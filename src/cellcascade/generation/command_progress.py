@@ -1,4 +1,4 @@
 """Tells an operator's client that a command is slow, and has not failed."""
 
 ROLLBACK_IN_PROGRESS = "a rollback is being copied to a second core node"
-"""The text of a RetryLaterError, which clients up to release 0.3 handle like any other."""
+"""The text of a RetryLaterError, after which the client keeps waiting."""

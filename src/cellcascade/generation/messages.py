@@ -19,6 +19,8 @@ CORE_WATCH_S = 30.0
 
 
 class CorePoll(msgspec.Struct, frozen=True):
+    """Only a core of release 0.4.3 reads the fields after `release`."""
+
     release: Signed | None
     """The newest release that the hub machine holds. The core never commits below it."""
     stored_generation: int = 0
@@ -31,9 +33,9 @@ class CorePoll(msgspec.Struct, frozen=True):
     revocations_version: int = 0
     """The machine's `NodeContext.revocations_version`."""
     stored_generations: tuple[int, ...] | None = None
-    """All complete generations on the machine's disk. None from releases up to 0.4.2."""
+    """All complete generations on the machine's disk."""
     release_freshness: Freshness = Freshness.CURRENT
-    """CURRENT if the machine has read the core or both peers since its start, and from releases up to 0.4.2.
+    """CURRENT if the machine has read the core or both peers since its start.
 
     Until then, UNKNOWN if it started with a release on its disk, else OUTDATED.
     """
@@ -114,7 +116,7 @@ class HubStatus(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     """The version of the signed settings that the machine offers."""
     reserved_age_s: float = math.inf
     reserved_flag: bool = False
-    """With these two values, a tower of release 0.3 also ignores the records that are not current."""
+    """These two keep the later fields at the indices that release 0.4.3 leaves free."""
     core_bound: CoreBound | None = None
     """With the home hub's `activation`, unless the hub has lost the core."""
     has_live_peer: bool = True

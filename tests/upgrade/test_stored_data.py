@@ -68,6 +68,8 @@ def test_a_fleet_continues_from_the_data_of_an_earlier_release(tmp_path, version
         fleet.start_nodes("hub")
         check_decisions(fleet, expected, Source.ESCALATED)
         fleet.start_nodes("core")
+        # The start of the processes must not count toward the timeout of the first call.
+        block_until(lambda: len(fleet.read_events("node_started")) == len(fleet.processes))
         call_core(fleet.directory / "fleet.toml", None, lambda client: check_core(client, expected))
         if store != "etcd":
             files = ["--tower=models/tower.safetensors", "--hub=models/hub.onnx"]

@@ -21,7 +21,15 @@ from cellcascade.errors import InputError
 from cellcascade.generation import epochs
 from cellcascade.generation.manifest import Release
 from cellcascade.generation.operator_messages import COMMIT_REVOCATIONS, PUBLISH, SET_PAUSED, SET_VALIDATION_ROWS
-from cellcascade.generation.quorum import Answers, Coverage, Promise, Records, StoreRequest, list_members
+from cellcascade.generation.quorum import (
+    Answers,
+    Coverage,
+    Promise,
+    Records,
+    StoreRequest,
+    has_recovery_quorum,
+    list_members,
+)
 from cellcascade.generation.recovery_messages import EXCLUDE_HUBS, RESTORE_BACKUP, Exclusion, RecoveryStatus
 from cellcascade.generation.waiting import SYNC_ERRORS
 from cellcascade.link.identity.keyring import Keyring
@@ -222,7 +230,7 @@ class RecoveryCoordinator:
         if survey.revocations_version > context.revocations_version:
             raise RetryLaterError("the fence has revealed newer revocations")
         highest_number = max(survey.find_highest_number(attempt.epoch), self._required_number)
-        if survey.is_forced() and not (attempt.is_forced and attempt.epoch > highest_number):
+        if self._may_miss_epochs(survey, attempt.epoch) and not (attempt.is_forced and attempt.epoch > highest_number):
             attempt.epoch, attempt.is_forced = epochs.draw_forced_epoch(highest_number, context.random), True
         elif attempt.epoch <= highest_number:
             attempt.epoch, attempt.is_forced = epochs.select_epoch(highest_number), False
@@ -238,6 +246,15 @@ class RecoveryCoordinator:
         recovery = HubRecovery(context, self._replica, self._keyring, fetcher, survey, claim_epoch)
         await recovery.recover_state(base, attempt.promise, attempt.epoch)
         self._finish_recovery(base.is_current and not self._excluded_ids)
+
+    def _may_miss_epochs(self, survey: Survey, own_epoch: int) -> bool:
+        """Return whether an earlier core may have claimed a block of which `survey` has no record.
+
+        That is so after an exclusion, and if hubs have lost records: they are empty, or a backup has higher numbers.
+        """
+        has_records = all(has_recovery_quorum(hub_ids, survey.coverage.readable_ids) for hub_ids in survey.hub_sets)
+        has_lost_records = bool(survey.highest.head) and not has_records
+        return survey.is_forced() or has_lost_records or self._required_number > survey.find_highest_number(own_epoch)
 
     def _select_promise(self, own: Promise, survey: Survey) -> Promise:
         """A running core keeps a promise that nothing has fenced, so that a failed attempt stops none of its writes."""

@@ -122,13 +122,14 @@ async def test_two_cores_that_exclude_different_hubs_issue_no_number_twice_and_a
             node.clock_error_s += 1_800_000_000 - node.get_unix_time_s()
         restore_disks(core, disks)
         await exclude_hub(core, hub_id)
-        await core.client.publish_models(build_pair(model_seed), True, True)
-        await asyncio.sleep(10)
+        for _ in range(3):
+            await core.client.publish_models(build_pair(model_seed), True, True)
+            await asyncio.sleep(10)
     disconnect_machines(core, [])
     await asyncio.sleep(60)
 
     loads = {(event["generation"], event["content_hash"]) for event in core.list_events("generation_loaded")}
-    assert len(dict(loads)) == len(loads) >= 3
+    assert len(dict(loads)) == len(loads) >= 7
     released = (await core.get_release()).released
     assert [core.nodes[key].context.metrics["generation"] for key in ("m0", "m3")] == [released, released]
     assert (await core.client.fetch_models()).tower.spec == build_pair(2).tower.spec

@@ -22,6 +22,18 @@ from tests.core.support import CORE_IDS, MACHINE_IDS, wait_until
 from tests.core.virtual_core import run_on_core
 
 
+async def rejoin_and_disconnect_other_hub(core):
+    """Only an exclusion that has outlasted its recovery can then let the next one proceed."""
+    disconnect_machines(core, [])
+    await wait_until(lambda: core.get_snapshot().state.release.hub_sets == (TWO_HUBS,))
+    await asyncio.sleep(10)
+    disconnect_machines(core, OTHER_MACHINE_IDS)
+
+
+def count_recoveries(core):
+    return len(core.list_events("core_state_recovered") + core.list_events("core_state_confirmed"))
+
+
 @pytest.mark.parametrize("core_ids", [("east",), CORE_IDS], ids=["restart", "failover"])
 def test_exclusion_ends_with_the_process_that_received_it_and_with_its_recovery(core_ids, monkeypatch):
     @run_on_core(run_simulated_hub, core_ids=core_ids, hub_ids=TWO_HUBS)
@@ -41,10 +53,10 @@ def test_exclusion_ends_with_the_process_that_received_it_and_with_its_recovery(
 
         await exclude_hub(core, "other")
 
-        disconnect_machines(core, (*MACHINE_IDS, *OTHER_MACHINE_IDS))
+        await rejoin_and_disconnect_other_hub(core)
         restore_disks(core, copy_disks(core))
         await asyncio.sleep(30)
-        assert "waiting for hub:" in (await core.client.get_status()).suspension
+        assert "waiting for other:" in (await core.client.get_status()).suspension
 
     run_test()
 
@@ -87,13 +99,14 @@ async def test_exclusion_on_a_disk_that_was_copied_during_its_recovery_applies_t
     disks = copy_disks(core)
     monkeypatch.undo()
     await wait_until(lambda: core.list_events("core_state_recovered"))
-    await asyncio.sleep(5)
+    await rejoin_and_disconnect_other_hub(core)
+    recovery_count = count_recoveries(core)
 
-    disconnect_machines(core, MACHINE_IDS)
     restore_disks(core, disks)
     await asyncio.sleep(30)
 
-    assert len(core.list_events("core_state_recovered")) == 1
+    assert count_recoveries(core) == recovery_count
+    assert "waiting for other:" in (await core.client.get_status()).suspension
 
 
 @run_on_core(run_simulated_hub)

@@ -235,6 +235,22 @@ async def test_a_hub_is_removed_only_without_towers_and_unfolded_deltas(tmp_path
             await fleet.call_core("a", LIST_SETTINGS, Empty(), "west-a")
 
 
+async def test_a_push_removes_at_most_half_of_the_hubs(tmp_path):
+    async with run_fleet(tmp_path, hub_ids=("east", "west", "north")) as fleet:
+        for machine_id in (f"{hub_id}-{name}" for hub_id in ("west", "north") for name in "abc"):
+            fleet.contexts[machine_id].has_unfolded_deltas = lambda: False
+        text = fleet.fleet_path.read_text()
+        with fleet.edit_fleet_file() as document:
+            del document["hubs"][2], document["hubs"][1]
+        with pytest.raises(InputError, match="needs half of the hubs east, north, west"):
+            await fleet.push()
+
+        fleet.fleet_path.write_text(text)
+        with fleet.edit_fleet_file() as document:
+            del document["hubs"][2]
+        assert (await fleet.push()).confirmed_count == 11
+
+
 async def wait_for_stored_version(fleet, node_id, version):
     async with asyncio.timeout(60):
         while (await fleet.call_core("a", GET_STORED_VERSIONS, Empty())).get(node_id) != version:

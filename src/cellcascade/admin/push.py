@@ -19,6 +19,7 @@ from cellcascade.admin.tower_changes import plan_hub_move
 from cellcascade.config.fleet import Fleet, Hub, Role
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Release
+from cellcascade.generation.quorum import get_hub_sets, has_write_quorum
 from cellcascade.generation.transfer import PeerSource
 from cellcascade.link.budget.buckets import TrafficClass, compute_link_rate
 from cellcascade.link.budget.tower_budget import build_tower_limits
@@ -263,6 +264,18 @@ class Push:
             kept = fleet.hubs_by_id[hub.id].machines if hub.id in fleet.hubs_by_id else ()
             if not (hub.id in self._discarded_hub_ids or _has_majority(hub, {machine.id for machine in kept})):
                 await self._check_removal(hub, previous)
+        if previous.hubs_by_id.keys() - fleet.hubs_by_id.keys() - set(self._discarded_hub_ids):
+            await self._check_remaining_quorum(previous)
+
+    async def _check_remaining_quorum(self, previous: Fleet) -> None:
+        """The core cannot reach a removed hub, and leaves a set of hubs only with a write quorum of it."""
+        release = await self._read_current_release("no hub can be removed")
+        for hub_ids in get_hub_sets(release, previous) if release else ():
+            if not has_write_quorum(hub_ids, self._deployment.fleet.hubs_by_id):
+                raise InputError(
+                    f"nothing was sent, because the core needs half of the hubs {format_list(hub_ids)} to confirm "
+                    "commands and release folds. Remove fewer hubs in one push, or wait until new ones have joined"
+                )
 
     async def _check_removal(self, hub: Hub, running: Fleet) -> None:
         consequence = f"hub {hub.id} cannot be removed"

@@ -19,7 +19,7 @@ from cellcascade.generation.command_progress import ROLLBACK_IN_PROGRESS
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.model_store import list_model_blobs, load_model
 from cellcascade.generation.provenance import PartSource
-from cellcascade.generation.recovery_messages import CONFIRM_REQUEST, Confirmation
+from cellcascade.generation.recovery_messages import CONFIRM_REQUEST, SKIP_LOST_NUMBERS, Confirmation
 from cellcascade.generation.schema_fetch import read_schema
 from cellcascade.generation.transfer import PeerSource, download_blob
 from cellcascade.generation.upload import compute_disk_timeout_s, upload_blob
@@ -143,6 +143,9 @@ class CoreClient:
     async def confirm_revocations(self, settings_version: int) -> None:
         request = messages.RevocationRequest(secrets.token_hex(16), settings_version)
         await self._run_command(messages.COMMIT_REVOCATIONS, request)
+
+    async def skip_lost_numbers(self) -> None:
+        await self.call_leader(SKIP_LOST_NUMBERS, Empty())
 
     async def look_up_delta(self, delta_id: DeltaId) -> messages.DeltaReport:
         return await self.call_leader(messages.LOOK_UP_DELTA, delta_id)

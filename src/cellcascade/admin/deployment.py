@@ -55,6 +55,8 @@ from cellcascade.storage.file_disk import FileDisk
 
 FLEET_FILE = "fleet.toml"
 HUBS_DIRECTORY = "hubs"
+UNPUBLISHED_FILE = "unpublished"
+"""Exists until the first `publish`. Nothing else tells a new fleet from one that has lost its core and all hubs."""
 ISSUED_FILE = f"{AUTHORITY_DIRECTORY}/issued.v1.json"
 HUB_FILE_HEADER = b"# Generated. Edit the deployment's fleet.toml, and run `cellcascade fleet split`.\n"
 
@@ -72,6 +74,7 @@ def create_deployment(directory: Path, fleet: Fleet) -> None:
             (directory / subdirectory / name).write_text(text)
     create_authority(directory / AUTHORITY_DIRECTORY)
     (directory / ISSUED_FILE).write_text("[]")
+    (directory / UNPUBLISHED_FILE).touch()
     (directory / FLEET_FILE).write_text(tomlkit.dumps(_convert_to_tables(fleet)))
     with open_deployment(directory / FLEET_FILE) as deployment:
         deployment.renew_credentials(fleet.node_ids)

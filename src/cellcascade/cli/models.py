@@ -1,5 +1,6 @@
 """Commands that train, publish and export models."""
 
+import contextlib
 import dataclasses
 import functools
 import itertools
@@ -152,6 +153,7 @@ def publish_models(
     as_json: JsonOption = False,
 ) -> None:
     """Publish models as a new generation. Whatever the files do not answer stays as in the released generation."""
+    from cellcascade.admin.deployment import UNPUBLISHED_FILE
     from cellcascade.admin.hardware import describe_hardware, select_pair_hardware
     from cellcascade.cli.action_report import report_actions
     from cellcascade.cli.released_generation import ReleasedGeneration
@@ -201,6 +203,9 @@ def publish_models(
         def show_upload(sent_bytes: int, total_bytes: int) -> None:
             progress.update(task, description="Uploading", completed=sent_bytes, total=total_bytes)
 
+        marker = fleet.with_name(UNPUBLISHED_FILE)
+        if not (marker.exists() or released.manifest):
+            call_core(fleet, credentials, lambda client: client.skip_lost_numbers())
         action_changes: list[ActionChanges] = []
         generation = call_core(
             fleet,
@@ -217,6 +222,8 @@ def publish_models(
                 on_action_changes=action_changes.append,
             ),
         )
+        with contextlib.suppress(OSError):  # It is gone, or the directory is read-only.
+            marker.unlink()
         action_fields, action_text = report_actions(pair, released, next(iter(action_changes), None), rows)
     thresholds = {gate.decision_type.label: round(gate.threshold, 4) for gate in pair.gates}
     counts = {"tower": pair.tower.spec.parameter_count, "hub": pair.hub.spec.parameter_count}

@@ -46,5 +46,7 @@ _OPERATOR = (Role.OPERATOR,)
 CONFIRM_REQUEST = Method("operator.confirm.v2", Confirmation, Empty, _OPERATOR)
 """Returns once a write quorum of hubs stores the request's release."""
 EXCLUDE_HUBS = Method("operator.exclude.v1", Exclusion, RecoveryStatus, _OPERATOR)
+SKIP_LOST_NUMBERS = Method("operator.skip_lost_numbers.v1", Empty, Empty, _OPERATOR)
+"""States that the fleet has had generations. A core without any first moves to a random epoch."""
 READ_BACKUP_INDEX = Method("operator.backup.v1", Empty, BackupIndex, _OPERATOR)
 RESTORE_BACKUP = Method("operator.restore.v1", BackupIndex, RestoreProgress, _OPERATOR)

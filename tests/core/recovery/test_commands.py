@@ -2,7 +2,7 @@ import shutil
 
 import pytest
 
-from cellcascade.generation.epochs import BLOCK_SIZE
+from cellcascade.generation.epochs import BLOCK_SIZE, UNSEEN_BLOCK_COUNT
 from tests.local_fleet import LocalFleet
 
 
@@ -25,3 +25,20 @@ def test_backup_restores_a_core_that_lost_its_disk_and_its_only_hub(tmp_path):
         result = fleet.run_command("restore", "backup")
 
         assert result["generations"] == [1] and result["released"] > BLOCK_SIZE
+
+
+@pytest.mark.cluster
+def test_publish_repeats_no_number_after_the_loss_of_the_core_and_its_only_hub(tmp_path):
+    """No tower is connected, so only the deployment directory shows that the fleet has had generations."""
+    with LocalFleet(tmp_path / "fleet") as fleet:
+        fleet.initialize(["core"], {"east": ["tower"]}, {"distribution": {"poll_interval_s": 0.1}})
+        fleet.start_nodes("core", "hub")
+        models = fleet.run_command("train", "--simulated", "--steps=10", "--hub-widths=32", "--output=models")
+        command = ("publish", "--tower", models["tower"], "--hub", models["hub"])
+        assert fleet.run_command(*command)["generation"] == 1
+        fleet.stop_nodes("core", "east-a", "east-b", "east-c")
+        for name in ("data", "run"):
+            shutil.rmtree(fleet.directory / name)
+        fleet.start_nodes("core", "hub")
+
+        assert fleet.run_command(*command)["generation"] > UNSEEN_BLOCK_COUNT * BLOCK_SIZE

@@ -5,10 +5,11 @@ import asyncio
 import pytest
 
 from cellcascade.admin.backup import restore_backup, write_backup
+from cellcascade.generation.epochs import BLOCK_SIZE
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.lab.simulation.disk import VirtualDisk
 from tests.core.recovery.support import TOPOLOGIES, copy_disks, destroy_machines, restore_disks
-from tests.core.support import MACHINE_IDS, build_pair
+from tests.core.support import MACHINE_IDS, build_delta, build_pair
 from tests.core.virtual_core import run_on_core
 
 
@@ -30,5 +31,28 @@ def test_state_from_before_a_reboot_issues_no_number_again(core_ids, source):
         await core.client.publish_models(build_pair(2), True, True)
 
         assert core.get_snapshot().state.min_generation > lost_number
+
+    run_test()
+
+
+@TOPOLOGIES
+@pytest.mark.parametrize("stopped_ids", [(), ("m2",)])
+def test_empty_core_of_a_used_fleet_skips_the_numbers_that_absent_towers_have(core_ids, stopped_ids):
+    @run_on_core(run_simulated_hub, core_ids=core_ids)
+    async def run_test(core):
+        await asyncio.sleep(5)
+        restore_disks(core)
+        await core.client.skip_lost_numbers()
+        lost_number = await core.client.publish_models(build_pair(1), True, True)
+        assert lost_number == BLOCK_SIZE + 2  # The hub has returned a generation, so nothing is skipped.
+
+        destroy_machines(core, MACHINE_IDS)
+        destroy_machines(core, stopped_ids, is_replaced=False)
+        restore_disks(core)
+        await core.client.skip_lost_numbers()
+
+        number = await core.client.publish_models(build_pair(2))
+        assert number > lost_number
+        await core.fold_deltas(build_delta(0, lineage=number))
 
     run_test()

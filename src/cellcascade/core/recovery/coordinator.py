@@ -30,7 +30,13 @@ from cellcascade.generation.quorum import (
     has_recovery_quorum,
     list_members,
 )
-from cellcascade.generation.recovery_messages import EXCLUDE_HUBS, RESTORE_BACKUP, Exclusion, RecoveryStatus
+from cellcascade.generation.recovery_messages import (
+    EXCLUDE_HUBS,
+    RESTORE_BACKUP,
+    SKIP_LOST_NUMBERS,
+    Exclusion,
+    RecoveryStatus,
+)
 from cellcascade.generation.waiting import SYNC_ERRORS
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import CallError, Empty, Peer, RetryLaterError, Router, Transport
@@ -98,7 +104,8 @@ class RecoveryCoordinator:
         """Two running cores would fence each other in turn, and each recovery uses a block of numbers."""
         leadership.suspension = "the site has just started"
         router.add_handler(EXCLUDE_HUBS, self._exclude_hubs)
-        for method in (PUBLISH, SET_PAUSED, SET_VALIDATION_ROWS, COMMIT_REVOCATIONS, RESTORE_BACKUP):
+        router.add_handler(SKIP_LOST_NUMBERS, self._skip_lost_numbers)
+        for method in (PUBLISH, SKIP_LOST_NUMBERS, SET_PAUSED, SET_VALIDATION_ROWS, COMMIT_REVOCATIONS, RESTORE_BACKUP):
             router.add_guard(method, self._record_command)
 
     async def run(self) -> None:
@@ -280,6 +287,14 @@ class RecoveryCoordinator:
 
     async def _record_command(self) -> None:
         self._first_command_s = min(self._first_command_s, asyncio.get_running_loop().time())
+
+    async def _skip_lost_numbers(self, peer: Peer, request: Empty) -> Empty:
+        self._leadership.check_can_commit()
+        state, number = self._replica.snapshot.state, epochs.UNSEEN_BLOCK_COUNT * epochs.BLOCK_SIZE
+        if not state.release.head and state.min_generation <= number:
+            self._required_number = max(self._required_number, number)
+            raise RetryLaterError("the core needs a recovery quorum of hubs to skip the numbers that towers may have")
+        return Empty()
 
     async def _exclude_hubs(self, peer: Peer, exclusion: Exclusion) -> RecoveryStatus:
         self._leadership.check_leader()

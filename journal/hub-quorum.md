@@ -77,6 +77,9 @@ values. Unlike the clock, it does not order them; the commands of the running co
 - **Two restored images overwrote the intact third node.** The first rule waited for an absent core node only if hubs had a later epoch. Any newer release proves that one of the two disks is old.
 - **Deleting the file `unpublished` lost a witness.** If the core and its only hub are destroyed together, everything that answers is empty, while towers run generation 1. A machine without a
   release now reports the highest number that its towers have seen. It is capped at 2<sup>31</sup>, and counts only while the core has no generation, because it is not signed.
+- **Towers were not enough of a witness.** On real daemons, towers that reconnected after the `publish` met second contents of generations 1 and 2. The file is back as a hint that can only
+  raise the number: without it, `publish` first moves a core that has no generation to a random epoch.
+- **Empty hubs counted as a regular quorum.** After the loss of every hub, an image or a backup from before one reboot claimed the block from 100,001 again. Such a recovery now draws its epoch.
 - **A forced recovery reused the epoch of an earlier regular attempt,** which no quorum had stored. Found by reading; an attempt now draws again when it becomes forced.
 - **A quorum does not show that the core lost nothing.** An unconfirmed import can reach the towers of one hub. A restored core whose state equalled the quorum's then released its old number again, and
   a rebooted tower went back (simulation seed 346). The state now stays as it is only if every machine has answered; otherwise the core commits a rollback in the new epoch.

@@ -45,6 +45,7 @@ stays in the deferred validation, up to 8,192 rows.
 It was trained on a third of drifted rows, so that its log loss passed before and after the drift. After the drift its interference actions
 cost 0.45, against 0.39 after two learned rounds and 0.35 after three. A share of 0.6 costs 0.36, but 0.18 instead of 0.13 for handoffs before the drift.
 No fixed import is valid on both sides, so the drift now starts 15 s after the import instead of 25 s before it.
+That left 60 s of drift instead of 100 s, so the scenario is now 40 s longer, with faults and expected counts in proportion.
 
 ## Cost
 

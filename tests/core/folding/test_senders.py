@@ -25,8 +25,8 @@ def draw_biased_sample(pair):
     return Sample(SampleOrigin("biased"), select_rows(rows, np.flatnonzero(tower != hub)[:600]))
 
 
-def draw_correct_samples(tower_count):
-    return [Sample(SampleOrigin(f"t{index}"), draw_rows(300, seed=index + 1)) for index in range(tower_count)]
+def draw_correct_samples(tower_count, row_count=300):
+    return [Sample(SampleOrigin(f"t{index}"), draw_rows(row_count, seed=index + 1)) for index in range(tower_count)]
 
 
 def encode_state(pair, samples):
@@ -107,4 +107,6 @@ def test_one_of_two_towers_cannot_hide_a_worse_import():
     retrained = train_model_pair(draw_rows(10000, seed=3), HEADS, 6, hub_widths=(48, 48), step_count=400)
     state = encode_state(current, draw_correct_samples(2))
     assert validate_import(current, current, state, SETTINGS)
-    validate_import(retrained, current, state, SETTINGS)  # It is not refused, although its cost needs more rows.
+    assert not validate_import(retrained, current, state, SETTINGS)  # Its cost needs more rows.
+    state = encode_state(current, draw_correct_samples(2, row_count=4000))
+    assert validate_served_import(retrained, 2, state, [], SETTINGS, 2, current) == (True, None)

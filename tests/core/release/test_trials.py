@@ -2,6 +2,7 @@ import asyncio
 import dataclasses
 import time
 
+import numpy as np
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
@@ -502,11 +503,11 @@ async def test_hub_model_must_fit_the_links_on_which_the_released_one_is_on_time
     assert (await wait_for_verdict(core)).verdict == expected
 
 
-async def submit_samples(core, row_count):
+async def submit_samples(core, row_count, first_sequence=10):
     """Submit a sample of `row_count` rows from each of two towers."""
     lineage = core.get_snapshot().released.lineage
     await core.submit_batch(
-        build_batch(*(build_delta(10 + index, lineage, row_count, f"t{index}") for index in (0, 1)))
+        build_batch(*(build_delta(first_sequence + index, lineage, row_count, f"t{index}") for index in (0, 1)))
     )
 
 
@@ -572,6 +573,35 @@ async def test_two_inverted_hub_models_are_rolled_back_to_what_preceded_both(cor
     snapshot = core.get_snapshot()
     assert (snapshot.released.number, snapshot.released.restores) == (4, 1)
     assert [snapshot.state.get_verdict(number) for number in (2, 3)] == ["unhealthy", "rejected"]
+
+
+def shift_logits(shift):
+    def shift_model(model):
+        tensors = model.tensors | {"layer1.bias": model.tensors["layer1.bias"] + np.float32([0, shift])}
+        return build_model(
+            "mlp", 4, model.spec.heads, tensors, [item.name for item in model.spec.tensors if item.trainable]
+        )
+
+    return dataclasses.replace(build_pair(), tower=shift_model(build_pair().tower), hub=shift_model(build_pair().hub))
+
+
+@pytest.mark.parametrize(("shift", "expected"), [(0, ["healthy", "healthy"]), (3, ["unhealthy", "rejected"])])
+@run_on_core()
+async def test_import_that_equals_an_unvalidated_one_does_not_end_its_comparison(core, shift, expected):
+    await start_fleet(core)
+    await submit_samples(core, 300)
+    await wait_for_verdict(core)
+    numbers = []
+    for skip_validation in (True, False):
+        numbers.append(await core.client.publish_models(shift_logits(shift), skip_validation=skip_validation))
+        await wait_for_verdict(core, numbers[-1])
+    await asyncio.sleep(5)
+
+    await submit_samples(core, 300, first_sequence=20)
+    await wait_until(lambda: core.get_snapshot().state.unvalidated_imports.keys().isdisjoint(numbers))
+
+    assert [core.get_snapshot().state.get_verdict(number) for number in numbers] == expected
+    assert core.get_snapshot().released.restores == (2 if shift else None)
 
 
 @run_on_core()

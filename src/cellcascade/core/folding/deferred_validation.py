@@ -88,7 +88,7 @@ class DeferredValidator:
             del self._attempts[number]
             await self._reject_import(base, number, str(error))
             return
-        if result.is_valid:
+        if result.is_valid and not base.is_comparison_deferred(state.unvalidated_imports[number]):
             del self._attempts[number]
             await self._replica.commit_state(base, _remove_import(state, number))
         elif result.suspicion:

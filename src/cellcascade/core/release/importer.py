@@ -254,7 +254,7 @@ class Importer:
         state = self._releaser.close_record(base).state
         if request.skip_canary and (queued := state.queued_import):
             state = replace(state, queued_import=None, superseded_request_id=queued.request.request_id)
-        if not is_validated:
+        if not is_validated or base.is_comparison_deferred(state.release.released):
             baseline = None if request.skip_canary else state.trial_baseline or state.release.released or None
             state = replace(state, unvalidated_imports=state.unvalidated_imports | {state.next_generation: baseline})
         await self._replica.commit_generation(base.replace_state(state), successor)

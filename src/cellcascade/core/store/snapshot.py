@@ -74,6 +74,14 @@ class Snapshot:
         )
         return self.replace_state(replace(self.state, release=release, inexact_tips=inexact))
 
+    def is_comparison_deferred(self, number: int | None) -> bool:
+        """Return whether the lineage of generation `number` may yet prove worse than what preceded its import.
+
+        A comparison with that generation then validates nothing.
+        """
+        manifest = self.manifests.get(number or 0)
+        return manifest is not None and self.state.unvalidated_imports.get(manifest.lineage) is not None
+
     def list_used_generations(self) -> list[int]:
         """Return the generations without which the core cannot continue."""
         release = self.state.release

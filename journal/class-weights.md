@@ -35,6 +35,18 @@ rows, on 2 to 8 towers.
 The second design was expected to converge. Instead the model followed each estimate's error, and the next estimate, on mostly the same rows, added
 that error again. Measuring against the import's own weights would avoid the slow steps, but the core may no longer retain them.
 
+## A bias is not a declaration
+
+At first, measured weights counted like declared costs, so an import had to be worse under the old weights and under its own. A model is never worse
+under its own. On daemons, a classifier whose intercept was too low by 3 showed weights of 20:1, passed the trusted rows and the trial, and stayed `healthy`
+with a handoff recall of 3.5% instead of 57%. Removing the shift had also hidden it from the log loss, and learning kept it.
+
+No row can tell such a bias from class weights, so only the operator can. Unconfirmed weights are now replaced by the reference's in the one comparison that
+every stage uses, and in the log loss of the import's validation: with a 5% class, never handing off costs almost as little as the plain model's actions. Refusing every change of the weights at `publish` was rejected: two measurements of one model on 400 rows often differ by more than the limit of 1.5.
+
+A gate of 0.4.3 first decoded as having final weights, and none. A rollback to a weighted import of that release then lost its recall again, so the
+default of the field is now "provisional".
+
 ## Cost
 
 A small fleet learns 16 times more slowly until the core has 100 rare labels: 31 generations with two towers and a 5% class. Calibration rows

@@ -28,7 +28,9 @@ def test_publish_refuses_inverted_costs_and_reports_class_weights_and_changed_ac
         with pytest.raises(RuntimeError, match="wrong action cheaper"):
             publish(plain, "--schema=../inverted.toml", "--skip-validation")
 
-        result = publish(weighted, "--calibration-rows=../rows.csv")
+        with pytest.raises(RuntimeError, match=r"(?s)calibration rows, the handoff actions cost.*--confirm-class"):
+            publish(weighted, "--calibration-rows=../rows.csv")
+        result = publish(weighted, "--calibration-rows=../rows.csv", "--confirm-class-weights")
         assert result["class_weights"]["tower handoff"] == {"0": 1, "1": pytest.approx(19, rel=0.2)}
         assert result["action_changes"] == {
             "source": "calibration",

@@ -35,18 +35,19 @@ def resample_classes(rows):
     )
 
 
-def write_classifier(path, class_weight, seed=0):
+def write_classifier(path, class_weight, seed=0, bias_error=0.0):
     rows = draw_rare_rows(8000, seed)
     classifier = make_pipeline(StandardScaler(), LogisticRegression(class_weight=class_weight))
-    onnx.save(to_onnx(classifier.fit(rows.features, rows.labels.astype(int)), rows.features[:1]), path)
+    classifier.fit(rows.features, rows.labels.astype(int))[-1].intercept_ += bias_error
+    onnx.save(to_onnx(classifier, rows.features[:1]), path)
     return f"handoff={path}"
 
 
 @functools.cache
-def import_classifier(class_weight, calibration="natural", seed=0):
+def import_classifier(class_weight, calibration="natural", seed=0, bias_error=0.0):
     """`calibration` is "natural", "resampled" or None."""
     with tempfile.TemporaryDirectory() as directory:
-        sources = [write_classifier(Path(directory, "model.onnx"), class_weight, seed)]
+        sources = [write_classifier(Path(directory, "model.onnx"), class_weight, seed, bias_error)]
         pair = prepare_model_pair(*read_model_pair(sources, sources), LearningSettings())
     if calibration is None:
         return pair

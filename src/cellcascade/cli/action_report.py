@@ -1,11 +1,54 @@
-"""What `publish` says about the actions of the new generation."""
+"""What `publish` checks and says about the actions of the new generation."""
+
+from collections.abc import Sequence
+
+import numpy as np
 
 from cellcascade.cli.released_generation import ReleasedGeneration
 from cellcascade.core.validation.action_changes import count_action_changes
+from cellcascade.core.validation.recent_rows import weight_equally
+from cellcascade.core.validation.row_conversion import convert_rows
 from cellcascade.errors import InputError
 from cellcascade.generation.operator_messages import ActionChanges
 from cellcascade.link.rpc import CallError
-from cellcascade.model.spec import LabelledRows, ModelPair
+from cellcascade.model.format.rows import select_rows
+from cellcascade.model.schema import Schema
+from cellcascade.model.serving.gate import ConfidenceGate
+from cellcascade.model.spec import Gate, LabelledRows, Model, ModelPair
+from cellcascade.model.training.action_costs import Actions, compare_costs, find_regression
+from cellcascade.model.training.evaluation import compute_model_probabilities
+from cellcascade.model.training.operating_point import suggest_weight_option
+
+
+def check_tower_actions(pair: ModelPair, released: ReleasedGeneration, rows: LabelledRows) -> None:
+    """Raise InputError if the tower model's actions on the calibration `rows` are worse than the released one's.
+
+    The core may have no labelled rows. The released hub model is left out, because it may take gigabytes.
+    """
+    resampled = [
+        gate.decision_type for gate in pair.gates if gate.has_provisional_weights and not gate.weight_row_count
+    ]
+    rows = select_rows(rows, ~np.isin(rows.decision_types, resampled))
+    try:
+        if not rows or (schema := released.fetch_schema()) is None:
+            return
+        tower, gates = released.fetch_model("tower")
+        own_rows, converted = (item.rows for item in convert_rows(weight_equally(rows), pair.schema, schema))
+    except (CallError, InputError):  # The import may be what repairs the released generation.
+        return
+    actions = _choose_tower_actions(pair.tower, pair.gates, pair.schema, own_rows)
+    reference = _choose_tower_actions(tower, gates, schema, converted)
+    if regression := find_regression(compare_costs(own_rows, actions, reference)):
+        raise InputError(
+            f"on the calibration rows, {regression.describe_costs('the released tower model')}"
+            f"{suggest_weight_option(pair)}. --skip-validation omits this test"
+        )
+
+
+def _choose_tower_actions(model: Model, gates: Sequence[Gate], schema: Schema, rows: LabelledRows) -> Actions:
+    probabilities = compute_model_probabilities(model, gates, rows, for_hub=False)
+    indices = ConfidenceGate(model.spec.heads, gates, schema).choose_actions(probabilities, rows.decision_types)
+    return Actions(indices, schema, gates)
 
 
 def report_actions(

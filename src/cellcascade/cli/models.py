@@ -147,6 +147,9 @@ def publish_models(
     allow_stale_export: Annotated[
         bool, typer.Option("--allow-stale-export", help="Publish an export that an import or a rollback has replaced.")
     ] = False,
+    confirm_class_weights: Annotated[
+        bool, typer.Option("--confirm-class-weights", help="Judge the actions by the class weights that the rows show.")
+    ] = False,
     label: Annotated[str, typer.Option(help="A name or version for the models, which `generations` shows.")] = "",
     fleet: FleetOption = DEFAULT_FLEET_PATH,
     credentials: CredentialsOption = None,
@@ -155,7 +158,7 @@ def publish_models(
     """Publish models as a new generation. Whatever the files do not answer stays as in the released generation."""
     from cellcascade.admin.deployment import UNPUBLISHED_FILE
     from cellcascade.admin.hardware import describe_hardware, select_pair_hardware
-    from cellcascade.cli.action_report import report_actions
+    from cellcascade.cli.action_report import check_tower_actions, report_actions
     from cellcascade.cli.released_generation import ReleasedGeneration
     from cellcascade.config.fleet import load_fleet
     from cellcascade.generation.operator_messages import ActionChanges
@@ -165,6 +168,7 @@ def publish_models(
     from cellcascade.model.format.rows_csv import RowsFile
     from cellcascade.model.format.schema_file import read_schema_file
     from cellcascade.model.spec import ModelPair
+    from cellcascade.model.training.operating_point import confirm_weights
 
     if not (tower or hub or schema):
         raise InputError("give --tower, --hub or --schema")
@@ -192,8 +196,11 @@ def publish_models(
             pair = publication.ensure_compatible_schema(pair, current, rows)
         if rows is not None:
             pair = publication.calibrate_pair(pair, rows, settings.learning, loaded.list_kept_types())
-            if not skip_validation:
-                publication.check_predictive_power(pair, rows)
+        if confirm_class_weights:
+            pair = confirm_weights(pair)
+        if rows is not None and not skip_validation:
+            publication.check_predictive_power(pair, rows)
+            check_tower_actions(pair, released, rows)
         progress.update(task, description="Timing the models")
         kept_roles = [role for role, files in (("tower", tower), ("hub", hub)) if not files]
         hardware = select_pair_hardware(settings, pair, rows, tower_precision, hub_precision, hub_device, kept_roles)

@@ -218,9 +218,7 @@ def _combine_gates(tower: LoadedModel, hub: LoadedModel, decision_type: Decision
 
 
 def _get_gate(loaded: LoadedModel, decision_type: DecisionType) -> Gate:
-    default = Gate(
-        decision_type, _DEFAULT_THRESHOLD, tower_temperature=1.0, hub_temperature=1.0, has_provisional_weights=True
-    )
+    default = Gate(decision_type, _DEFAULT_THRESHOLD, tower_temperature=1.0, hub_temperature=1.0)
     return next((gate for gate in loaded.gates if gate.decision_type == decision_type), default)
 
 

@@ -127,12 +127,14 @@ class Gate(msgspec.Struct, frozen=True, array_like=True):
     tower_class_weights: tuple[float, ...] = ()
     """Empty, or the class weights that learning keeps. This field and the following ones affect no answer."""
     hub_class_weights: tuple[float, ...] = ()
-    has_provisional_weights: bool = False
-    """Whether the fleet's outcomes have yet to show the class weights of the import."""
+    has_provisional_weights: bool = True
+    """Whether the fleet's outcomes have yet to show the class weights of the import, as in a gate of release 0.4."""
     weight_row_count: int = 0
     """The rows outside the commonest class on which the provisional weights were measured."""
     lacks_outcomes: bool = False
     """Whether the fleet reports almost no outcomes of this decision type, so that learning keeps its answers."""
+    has_confirmed_weights: bool = False
+    """Whether the operator intends the tower model's class weights. A faulty bias shows the same weights."""
 
     def get_class_weights(self, for_hub: bool) -> tuple[float, ...]:
         return self.hub_class_weights if for_hub else self.tower_class_weights

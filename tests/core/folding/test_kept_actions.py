@@ -1,9 +1,11 @@
 """Learning keeps the imported operating point, and the answers of a decision type without outcomes."""
 
+import dataclasses
 import functools
 import itertools
 from unittest import mock
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -11,7 +13,7 @@ from cellcascade.core.folding import candidate
 from cellcascade.lab.bench.quality import fleet as learning_fleet
 from cellcascade.lab.bench.quality.fleet import LearningFleet
 from cellcascade.model.format.rows import select_rows
-from cellcascade.model.spec import DecisionType, Head, LabelledRows
+from cellcascade.model.spec import DecisionType, Gate, Head, LabelledRows
 from cellcascade.model.training.evaluation import PairAnswers
 from cellcascade.model.training.pair import train_model_pair
 from cellcascade.tower.deltas.objective import PLAIN_OBJECTIVE
@@ -45,6 +47,16 @@ def test_learning_keeps_the_recall_of_the_rare_class(class_weight, calibration):
 
     assert learned.tower.spec != pair.tower.spec
     assert bool(learned.gates[0].tower_class_weights) == bool(class_weight)
+    assert measure_recall(learned) == pytest.approx(measure_recall(pair), abs=0.05)
+
+
+def test_generation_of_release_0_4_keeps_its_recall():
+    pair = import_classifier("balanced")
+    gate = msgspec.msgpack.decode(msgspec.msgpack.encode(pair.gates[0].list_hashed_fields()), type=Gate)
+
+    learned = learn_rare_class(dataclasses.replace(pair, gates=(gate,)))
+
+    assert learned.gates[0].tower_class_weights and learned.gates[0].has_confirmed_weights
     assert measure_recall(learned) == pytest.approx(measure_recall(pair), abs=0.05)
 
 

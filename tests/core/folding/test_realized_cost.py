@@ -18,6 +18,7 @@ from cellcascade.lab.bench.quality.fleet import LearningFleet
 from cellcascade.model.format.rows import encode_rows
 from cellcascade.model.format.tensors import get_trainable_vector, replace_trainable_vector, split_trainable_vector
 from cellcascade.model.training.evaluation import PairAnswers
+from cellcascade.model.training.operating_point import confirm_weights
 from tests.model.rare_class import declare_costs, draw_rare_rows, import_classifier
 from tests.model.synthetic import draw_rows, get_trained_pair
 
@@ -60,7 +61,7 @@ def test_import_that_loses_under_the_old_and_the_new_costs_is_refused():
 
 
 @pytest.mark.parametrize("is_reversed", [False, True])
-@pytest.mark.parametrize("get_pair", [get_costly_pair, lambda: import_classifier("balanced")])
+@pytest.mark.parametrize("get_pair", [get_costly_pair, lambda: confirm_weights(import_classifier("balanced"))])
 def test_import_that_changes_the_costs_passes_and_its_changed_actions_are_counted(get_pair, is_reversed):
     pair, current = (get_pair(), import_classifier(None))[:: -1 if is_reversed else 1]
 
@@ -70,6 +71,35 @@ def test_import_that_changes_the_costs_passes_and_its_changed_actions_are_counte
     changed_count, row_count = changes.counts["handoff"]
     assert changes.source == "recent" and changed_count / row_count == pytest.approx(0.19, abs=0.03)
     assert count_fleet_changes(current, current, state, None).counts["handoff"] == (0, row_count)
+
+
+@pytest.mark.parametrize(("class_weight", "bias_error"), [(None, -3.0), (None, 2.0), ("balanced", 2.5)])
+def test_biased_import_is_not_judged_by_the_class_weights_that_its_bias_shows(class_weight, bias_error):
+    current, biased = import_classifier(class_weight), import_classifier(class_weight, bias_error=bias_error)
+    state = encode_state(current)
+
+    assert biased.gates[0].tower_class_weights
+    with pytest.raises(InputError, match=r"has log loss .* --confirm-class-weights"):
+        validate_import(biased, current, state, SETTINGS)
+    validate_import(confirm_weights(biased), current, state, SETTINGS)
+
+
+def test_every_cost_comparison_uses_the_released_weights_until_the_new_ones_are_confirmed():
+    current, shifted = import_classifier(None), import_classifier("balanced")
+    state = encode_state(current)
+
+    with pytest.raises(InputError, match=r"handoff actions cost .* --confirm-class-weights"):
+        validate_import(shifted, current, state, LENIENT_LOSS)
+    with pytest.raises(InputError, match="the generation before the import"):
+        validate_served_import(shifted, 2, state, [], SETTINGS, 4, current)
+    assert validate_served_import(confirm_weights(shifted), 2, state, [], SETTINGS, 4, current).is_valid
+
+
+@pytest.mark.parametrize(("class_weight", "calibration"), [("balanced", "natural"), (None, "resampled")])
+def test_retrained_classifier_with_the_released_operating_point_needs_no_confirmation(class_weight, calibration):
+    current, retrained = import_classifier(class_weight), import_classifier(class_weight, calibration, seed=1)
+    assert retrained.gates[0].tower_class_weights
+    assert validate_import(retrained, current, encode_state(current), SETTINGS)
 
 
 def test_import_whose_cost_looks_higher_on_few_rows_awaits_more():

@@ -40,6 +40,17 @@ async def test_without_labelled_rows_the_answers_must_match(core):
 
 
 @run_on_core(is_published=False)
+async def test_without_labelled_rows_both_models_must_keep_the_released_order(core):
+    swapped = build_linear_pair([-2, -0.5, 0, 0], [-4, 0, 0, 0])
+    await publish_pair(core, build_linear_pair([2, 1, 0, 0], [4, 0, 1, 0]))
+    with pytest.raises(RejectedError, match="class 0 of the tower model matches class 1 of the released one"):
+        await publish_pair(core, swapped)
+    assert await publish_pair(core, build_linear_pair([0, 0, 0, 2], [0, 0, 0, 4])) == 2
+    assert await publish_pair(core, build_linear_pair([2, 1, 0, 0], [4, 0, 1, 0])) == 3
+    assert await core.client.publish_models(swapped, skip_validation=True, skip_canary=True) == 4
+
+
+@run_on_core(is_published=False)
 async def test_labelled_rows_decide_where_the_answers_do_not(core):
     generator = np.random.default_rng(0)
     features = generator.standard_normal((1000, 4), np.float32)

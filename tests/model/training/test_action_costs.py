@@ -24,8 +24,9 @@ def build_schema(costs=None, class_names=("stay", "move")):
     return Schema((InputSpec("features", "float32", (1,)),), outputs)
 
 
-def build_actions(indices, costs=None, class_names=("stay", "move"), weights=()):
-    gates = Gate(DecisionType.HANDOFF, 0, 1, 1, tower_class_weights=weights), Gate(DecisionType.INTERFERENCE, 0, 1, 1)
+def build_actions(indices, costs=None, class_names=("stay", "move"), weights=(), is_confirmed=True):
+    handoff_gate = Gate(DecisionType.HANDOFF, 0, 1, 1, tower_class_weights=weights, has_confirmed_weights=is_confirmed)
+    gates = handoff_gate, Gate(DecisionType.INTERFERENCE, 0, 1, 1)
     return Actions(np.array(indices, np.uint8), build_schema(costs, class_names), gates)
 
 
@@ -79,6 +80,14 @@ def test_changed_costs_may_lose_under_the_old_ones_but_not_under_both(changed_op
     actions = build_actions((indices < found_count) | (indices >= 700), **changed_options)
     new, old = comparisons = compare_costs(build_rows(indices < 50), actions, build_actions(indices * 0))
     assert find_regression((old,)) and bool(find_regression((new,))) == bool(find_regression(comparisons)) == is_worse
+
+
+@pytest.mark.parametrize(("reference_weights", "expected_sums"), [((), (1, 2)), ((2, 1), (2, 2))])
+def test_unconfirmed_class_weights_are_replaced_by_those_of_the_reference(reference_weights, expected_sums):
+    actions = build_actions([1, 1, 1], class_names=("split", "move", "stay"), weights=(1, 9, 1), is_confirmed=False)
+    reference = build_actions([0, 0, 0], weights=reference_weights)
+    (item,) = compare_costs(build_rows([2, 1, 1]), actions, reference)
+    assert (item.cost_sum, item.reference_sum) == expected_sums
 
 
 @pytest.mark.parametrize("is_reversed", [False, True])

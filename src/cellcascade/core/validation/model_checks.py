@@ -26,10 +26,12 @@ from cellcascade.model.format.rows import allocate_rows, check_rows, decode_rows
 from cellcascade.model.format.tensors import compute_spec_ref
 from cellcascade.model.hardware import measure_precision_loss
 from cellcascade.model.spec import Floats, LabelledRows, ModelPair
-from cellcascade.model.training.action_costs import compare_costs, find_regression
+from cellcascade.model.training.action_costs import compare_costs, find_regression, replace_unconfirmed_weights
 from cellcascade.model.training.calibration import MIN_CALIBRATION_ROWS
-from cellcascade.model.training.class_order import check_class_order
+from cellcascade.model.training.class_order import check_class_order, check_released_order
+from cellcascade.model.training.class_weights import compute_losses
 from cellcascade.model.training.evaluation import PairAnswers, compare_losses
+from cellcascade.model.training.operating_point import suggest_weight_option
 from cellcascade.model.training.pair import check_model_pair, draw_probe_features
 from cellcascade.model.training.precision import LIMITS_TEXT
 from cellcascade.storage.blob_ref import compute_blob_ref
@@ -98,6 +100,8 @@ def validate_import(
         rows.features[: len(recent)] = recent.rows.features
         rows.decision_types[:] = np.resize([gate.decision_type for gate in pair.gates], len(rows))
         check_class_order(pair, rows, PairAnswers(pair, rows))
+        if current is not None and not comparisons and current.schema.inputs == pair.schema.inputs:
+            check_released_order(pair, current, rows.features)
     has_rows = has_recent_rows or (trusted_rows is not None and has_same_schema)
     return has_rows and not any(item.is_inconclusive() for item in comparisons)
 
@@ -324,19 +328,19 @@ def _compare_with_current(
         ) from error
     setting_name = "max_trusted_loss_increase" if source == "trusted" else "max_import_loss_increase"
     answers, current_answers = PairAnswers(pair, pair_rows.rows), PairAnswers(current, current_rows.rows)
-    losses, current_losses = answers.losses["cascade"], current_answers.losses["cascade"]
+    paired = PairedActions(pair_rows, answers.choose_actions(), current_answers.choose_actions())
+    gates, hint = replace_unconfirmed_weights(paired.actions, paired.reference), suggest_weight_option(pair)
+    losses = compute_losses(answers.probabilities["cascade"], pair_rows.rows, gates)
+    current_losses = current_answers.losses["cascade"]
     excess, mask = losses - current_losses * (1 + getattr(settings, setting_name)), np.ones(len(pair_rows), bool)
     if not _has_excess(pair_rows, excess):
         if (disputed := _find_disputed_rows(pair_rows, excess)) is None:
-            paired = PairedActions(pair_rows, answers.choose_actions(), current_answers.choose_actions())
             if regression := paired.find_regression(_MIN_SERVED_ROWS):
-                raise InputError(f"on the {source} rows, {regression.describe_costs('the current pair')}")
+                raise InputError(f"on the {source} rows, {regression.describe_costs('the current pair')}{hint}")
             return paired
         mask = disputed
     loss, current_loss = (np.average(item[mask], weights=pair_rows.weights[mask]) for item in (losses, current_losses))
     description = f"{mask.sum()} {source} rows" + ("" if mask.all() else " of one of two towers")
-    has_unknown_weights = any(gate.has_provisional_weights and not gate.tower_class_weights for gate in pair.gates)
-    hint = ". If a model has class weights or resampled classes, pass --calibration-rows" if has_unknown_weights else ""
     raise InputError(
         f"the pair has log loss {loss:.3f} on {description} and the current pair "
         f"{current_loss:.3f}; learning.{setting_name} is {getattr(settings, setting_name):.0%}{hint}"

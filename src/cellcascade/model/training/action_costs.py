@@ -108,6 +108,21 @@ def map_classes(source: OutputSpec, target: OutputSpec) -> list[int]:
     return [find_index(index, name) for index, name in enumerate(source.class_names)]
 
 
+def replace_unconfirmed_weights(actions: Actions, reference: Actions) -> list[Gate]:
+    """Return the gates of `actions`, with the tower class weights of `reference` instead of unconfirmed ones.
+
+    A model's own weights would excuse any bias, because each shift is optimal under the weights that it shows.
+    """
+    gates = {gate.decision_type: gate for gate in actions.gates}
+    for other in reference.gates:
+        if (gate := gates.get(other.decision_type)) and gate.tower_class_weights and not gate.has_confirmed_weights:
+            indices = map_classes(*(item.schema.get_output(gate.decision_type.label) for item in (reference, actions)))
+            by_index = dict(zip(indices, other.tower_class_weights, strict=False))
+            weights = tuple(by_index.get(index, 1.0) for index in range(len(gate.tower_class_weights)))
+            gates[gate.decision_type] = msgspec.structs.replace(gate, tower_class_weights=weights)
+    return list(gates.values())
+
+
 def compare_costs(
     rows: LabelledRows, actions: Actions, reference: Actions, weights: Floats | None = None
 ) -> Comparisons:
@@ -117,7 +132,7 @@ def compare_costs(
     """
     weights = np.ones(len(rows), np.float32) if weights is None else weights
     comparisons, reference_gates = [], {gate.decision_type: gate for gate in reference.gates}
-    for gate in actions.gates:
+    for gate in replace_unconfirmed_weights(actions, reference):
         if (reference_gate := reference_gates.get(gate.decision_type)) is None:
             continue
         outputs = (item.schema.get_output(gate.decision_type.label) for item in (reference, actions))

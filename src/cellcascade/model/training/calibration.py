@@ -35,6 +35,11 @@ _SCORER_RIDGE = 30.0
 _SCORER_ITERATION_COUNT = 10
 
 
+def create_initial_gates(tower: Model) -> list[Gate]:
+    """Return gates that never escalate, for models without class weights."""
+    return [Gate(head.decision_type, 0.0, 1.0, 1.0, has_provisional_weights=False) for head in tower.spec.heads]
+
+
 def calibrate_gates(
     tower: Model,
     hub: Model,
@@ -54,7 +59,7 @@ def calibrate_gates(
         _create_fitters(tower, hub, rows, np.ones(len(rows), np.float32) if weights is None else weights),
         [],
     )
-    for gate in previous_gates or [Gate(head.decision_type, 0.0, 1.0, 1.0) for head in tower.spec.heads]:
+    for gate in previous_gates or create_initial_gates(tower):
         fitter = fitters.get(gate.decision_type)
         if (
             row_count := fitter.row_count if fitter else 0

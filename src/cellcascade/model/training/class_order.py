@@ -9,6 +9,7 @@ from cellcascade.errors import InputError
 from cellcascade.model.serving.heads import HeadSoftmax
 from cellcascade.model.serving.runtime import compute_all_logits
 from cellcascade.model.spec import Floats, Head, LabelledRows, ModelPair
+from cellcascade.model.training.action_costs import map_classes
 from cellcascade.model.training.evaluation import MIN_COMPARISON_ROWS, PairAnswers, compute_model_probabilities
 
 MIN_LABELLED_ROWS = 100
@@ -39,6 +40,26 @@ def check_class_order(pair: ModelPair, rows: LabelledRows, answers: PairAnswers)
             raise InputError(
                 f"{head.decision_type.label} class {indices[0]} of the tower model matches class "
                 f"{indices[1]} of the hub model; the two models must order their classes alike"
+            )
+
+
+def check_released_order(pair: ModelPair, released: ModelPair, features: Floats) -> None:
+    """Check, without labels, that `pair` does not answer as `released` does with two classes swapped."""
+    for head in sorted(
+        set(pair.tower.spec.heads) & set(released.tower.spec.heads), key=lambda item: item.decision_type
+    ):
+        types = np.full(len(features), head.decision_type, np.uint8)
+        rows, label = LabelledRows(types, features, np.zeros_like(types)), head.decision_type.label
+        new, old = (compute_model_probabilities(item.tower, (), rows, for_hub=False) for item in (pair, released))
+        indices = map_classes(released.schema.get_output(label), pair.schema.get_output(label))
+        if (mask := np.isfinite(new[:, 0] + old[:, 0])).sum() < MIN_COMPARISON_ROWS or -1 in indices:
+            continue
+        new, old = new[mask][:, indices], old[mask, : head.class_count]
+        if (swap := find_permuted_class(new, old)) and are_classes_correlated(new[:, swap], old[:, swap[::-1]]):
+            raise InputError(
+                f"{label} class {indices[swap[0]]} of the tower model matches class {swap[1]} of the released one on "
+                "synthetic rows, so clients would get swapped actions. Check the encoding of the labels. "
+                "--skip-validation omits this test"
             )
 
 

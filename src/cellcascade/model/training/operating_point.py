@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from cellcascade.model.format.rows import select_rows
 from cellcascade.model.serving.runtime import compute_all_logits
 from cellcascade.model.spec import Gate, LabelledRows, ModelPair
-from cellcascade.model.training.calibration import MIN_CALIBRATION_ROWS
+from cellcascade.model.training.calibration import MIN_CALIBRATION_ROWS, create_initial_gates
 from cellcascade.model.training.class_weights import MIN_FLEET_SLOPE, count_minority_rows, measure_class_weights
 
 _MIN_IMPORT_SLOPE = 0.1
@@ -21,7 +21,7 @@ _MIN_MINORITY_ROWS = 100
 
 def create_weighted_gates(pair: ModelPair, rows: LabelledRows) -> tuple[Gate, ...]:
     """Return uncalibrated gates with the class weights that the operator's calibration `rows` show."""
-    initial_gates = [Gate(gate.decision_type, 0.0, 1.0, 1.0) for gate in pair.gates]
+    initial_gates = create_initial_gates(pair.tower)
     gates = [
         replace(gate, has_provisional_weights=True) if gate.tower_class_weights or gate.hub_class_weights else initial
         for initial, gate in zip(
@@ -42,6 +42,26 @@ def mark_resampled_types(gates: Sequence[Gate], rows: LabelledRows) -> tuple[Gat
         replace(gate, has_provisional_weights=True, weight_row_count=0) if is_resampled(gate) else gate
         for gate in gates
     )
+
+
+def confirm_weights(pair: ModelPair) -> ModelPair:
+    """Make the measured class weights of `pair` count as action costs that the operator has declared."""
+    gates = (replace(gate, has_confirmed_weights=bool(gate.tower_class_weights)) for gate in pair.gates)
+    return ModelPair(pair.tower, pair.hub, tuple(gates))
+
+
+def suggest_weight_option(pair: ModelPair) -> str:
+    """Return the end of the message that refuses `pair`."""
+    if any(gate.tower_class_weights and not gate.has_confirmed_weights for gate in pair.gates):
+        return (
+            ". The tower model's probabilities are shifted. If it has class weights or resampled classes, pass "
+            "--confirm-class-weights, or train it without them and set action_costs"
+        )
+    if any(gate.has_provisional_weights and not gate.tower_class_weights for gate in pair.gates):
+        return (
+            ". If a model has class weights or resampled classes, pass --calibration-rows and --confirm-class-weights"
+        )
+    return ""
 
 
 def inherit_class_weights(pair: ModelPair, released_gates: Sequence[Gate], outcomes: LabelledRows) -> ModelPair:
@@ -76,7 +96,11 @@ def settle_class_weights(pair: ModelPair, outcomes: LabelledRows, max_row_count:
             count_minority_rows(outcomes, gate.decision_type) >= _MIN_MINORITY_ROWS
         )
         is_final |= len(outcomes) == max_row_count and bool(gate.tower_class_weights)
-        gates[gate.decision_type] = replace(gate, has_provisional_weights=not is_final)
+        # The first weights of a lineage describe what it already serves, so its next trial may use them.
+        is_first = bool(gate.tower_class_weights) and not gates[gate.decision_type].tower_class_weights
+        gates[gate.decision_type] = replace(
+            gate, has_provisional_weights=not is_final, has_confirmed_weights=gate.has_confirmed_weights or is_first
+        )
     return ModelPair(pair.tower, pair.hub, tuple(gates.values()))
 
 

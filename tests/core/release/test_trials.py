@@ -12,10 +12,11 @@ from cellcascade.core.release.releaser import TRIAL_FILE
 from cellcascade.core.release.selection import find_wider_rank_limit, start_canary_stage
 from cellcascade.generation.load_report import LoadReport
 from cellcascade.generation.manifest import Release
+from cellcascade.model.format.rows import select_rows
 from cellcascade.model.format.tensors import build_model
 from cellcascade.model.spec import DecisionType
 from tests.core.release.scripted_fleet import FAST_LOAD, Behavior, ScriptedFleet
-from tests.core.support import SITE_IDS, build_batch, build_delta, build_fleet, build_pair, wait_until
+from tests.core.support import SITE_IDS, build_batch, build_delta, build_fleet, build_pair, build_rows, wait_until
 from tests.core.virtual_core import PERIOD_S, run_on_core
 
 HEALTHY, WEAK, IDLE = Behavior(), Behavior(low_confidence_share=0.4), Behavior(requests_per_s=0)
@@ -595,7 +596,12 @@ async def test_import_that_equals_an_unvalidated_one_does_not_end_its_comparison
     for skip_validation in (True, False):
         numbers.append(await core.client.publish_models(shift_logits(shift), skip_validation=skip_validation))
         await wait_for_verdict(core, numbers[-1])
+    rows = build_rows(300, seed=5)
+    samples = {"t0": rows, "t1": select_rows(rows, rows.labels == 1)}  # Only the rows of t0 show the shift.
+    deltas = (build_delta(15 + int(key[1]), numbers[-1], tower_id=key, rows=item) for key, item in samples.items())
+    await core.submit_batch(build_batch(*deltas))
     await asyncio.sleep(5)
+    assert bool(core.get_snapshot().state.unvalidated_imports) == bool(shift)
 
     await submit_samples(core, 300, first_sequence=20)
     await wait_until(lambda: core.get_snapshot().state.unvalidated_imports.keys().isdisjoint(numbers))

@@ -39,7 +39,11 @@ async def test_validation_set_survives_a_failover_and_gates_imports_until_it_is_
         await core.client.publish_models(swapped)
 
     await core.client.set_validation_rows(None)
-    assert await core.client.publish_models(swapped) == (await core.get_release()).released
+    with pytest.raises(RejectedError, match="on synthetic rows"):
+        await core.client.publish_models(swapped)
+    random_rows = dataclasses.replace(build_rows(2000, 0), labels=build_rows(2000, 1).labels)
+    unrelated = train_model_pair(random_rows, build_pair().tower.spec.heads, 4, hub_widths=(8,), step_count=50)
+    assert await core.client.publish_models(unrelated) == (await core.get_release()).released
 
 
 @run_on_core(generation_period_s=4, retained_generations=2)

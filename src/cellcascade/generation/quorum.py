@@ -57,6 +57,8 @@ class Answer(msgspec.Struct, frozen=True):
     revocations_version: int = 0
     tower_number: int = 0
     """While the machine has no release: the highest generation number that its towers have seen."""
+    served_generation: int = 0
+    """The released generation of the release that the machine serves. A newer one in `records` may lack manifests."""
 
     def has_content(self, request: StoreRequest) -> bool:
         return self.saved_sequence >= request.sequence and set(self.generations).issuperset(request.generations)

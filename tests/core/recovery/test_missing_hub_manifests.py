@@ -1,12 +1,15 @@
 """A hub keeps a confirmed command although its disks refused, or have lost, a manifest that the release needs."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
 from cellcascade.admin.core_client import UnconfirmedError
+from cellcascade.hub.generations.release_tracker import ReleaseTracker
 from cellcascade.lab.simulation.daemons import run_simulated_hub
-from tests.core.recovery.support import disconnect_machines
+from cellcascade.link.rpc import RetryLaterError
+from tests.core.recovery.support import disconnect_machines, restore_disks
 from tests.core.support import CORE_IDS, MACHINE_IDS, build_pair
 from tests.core.virtual_core import run_on_core
 
@@ -63,6 +66,24 @@ async def test_core_recovers_the_commands_of_a_release_that_lacks_a_manifest(cor
     assert status.paused
     assert (await core.client.fetch_models()).hub.spec == build_pair().hub.spec
     assert {core.nodes[key].context.metrics["generation"] for key in MACHINE_IDS} == {status.release.released}
+
+
+@run_on_core(run_simulated_hub)
+async def test_second_recovery_keeps_the_import_that_hubs_serve_before_they_have_the_first_one(core, monkeypatch):
+    """The registers hold the release of the first recovery, but no machine has fetched its manifest."""
+    await core.client.publish_models(build_pair(1), skip_validation=True, skip_canary=True)
+    await asyncio.sleep(10)
+    with monkeypatch.context() as patch:
+        patch.setattr(ReleaseTracker, "_adopt_release", mock.AsyncMock(side_effect=RetryLaterError("no manifests")))
+        restore_disks(core)
+        await core.get_leader_id()
+        await asyncio.sleep(5)
+        restore_disks(core)
+        await asyncio.sleep(1)
+
+    await core.get_leader_id()
+
+    assert (await core.client.fetch_models()).hub.spec == build_pair(1).hub.spec
 
 
 @run_on_core(run_simulated_hub)

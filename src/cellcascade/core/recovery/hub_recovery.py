@@ -127,6 +127,7 @@ class HubRecovery:
         context, replica, manifests, newest = self._context, self._replica, self._chain.manifests, source.release
         kept = [number for number in final if await self._is_complete(stale, number)]
         once_released = [*state.released_generations, *(item.released for item in self._survey.releases.values())]
+        once_released += (answer.served_generation for answer in self._survey.answers.values())
         released = await self._fetch_released(newest, once_released)
         release = state.release
         state = replace(
@@ -164,7 +165,7 @@ class HubRecovery:
         """Add the manifests around each generation that a machine names to the chain."""
         holder_ids: dict[int, list[str]] = {}
         for machine_id, answer in self._survey.answers.items():
-            numbers = {max(answer.generations, default=0)}
+            numbers = {max(answer.generations, default=0), answer.served_generation}
             for release in map(self._survey.releases.__getitem__, answer.records.releases):
                 numbers.update((release.head, release.released, release.rollback_target or 0))
                 numbers.update(release.recovery.list_generations() if release.recovery else ())

@@ -119,8 +119,10 @@ class HubRegister:
         records = self.records
         if release and release not in records.releases:
             records = merge_records(records, Records(releases=(release,)))
-        version = self._context.revocations_version
-        return Answer(records, self._incarnation, self._get_freshness(), sequence, generations, version, tower_number)
+        version, served = self._context.revocations_version, decode_release(release).released if release else 0
+        return Answer(
+            records, self._incarnation, self._get_freshness(), sequence, generations, version, tower_number, served
+        )
 
     def _get_freshness(self) -> Freshness:
         """Release 0.4.3 has no register. Its only record is the release, whose watermark is then unknown."""

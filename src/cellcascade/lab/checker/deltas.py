@@ -155,13 +155,18 @@ class DeltaChecker:
 
         A commit counts as a generation unless the core lost it before any hub had learned it.
         """
-        index, manifests = self._history.index, self._history.archive.manifests.values()
+        index, manifests = self._history.index, self._history.archive.manifests
         numbers = {event.generation for event in index.get_events("head_learned")}
         hashes = self._history.archive.numbers_by_hash
-        numbers |= {hashes[item.parent_hash] for item in manifests if item.parent_hash in hashes}
-        for number in sorted({event.generation for event in index.get_events("commit_started")}, reverse=True):
+        for number in sorted({*manifests, *(item.generation for item in index.get_events("commit_started"))})[::-1]:
             if number + 1 in numbers:
                 numbers.add(number)
+            if (
+                number in numbers
+                and number in manifests
+                and (parent := hashes.get(manifests[number].parent_hash or ""))
+            ):
+                numbers.add(parent)
         return {
             first: last
             for last, first in pairwise(sorted(numbers))

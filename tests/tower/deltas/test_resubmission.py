@@ -164,6 +164,22 @@ async def test_hub_that_is_rebuilt_after_the_retention_period_waits_for_the_delt
     assert count_folds(core, delta_id) == 1
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a rebuilt hub holds its horizon only for verdict_retention_generations"
+)
+@run_on_two_hubs
+async def test_delta_of_a_tower_that_returns_after_the_retention_period_of_its_rebuilt_hub_is_folded(core):
+    set_fleet(core, deltas=DeltaSettings(verdict_retention_generations=4))
+    delta_id = await seal_delta(core, "t0")
+    destroy_hub(core)
+    core.nodes["t0"].power_off()
+    rebuild_hub(core)
+    await advance_head(core, 7)
+    core.nodes["t0"].restart()
+    await wait_for_release(core)
+    assert count_folds(core, delta_id) == 1
+
+
 @pytest.mark.parametrize("is_tower_stopped", [False, True])
 @run_on_two_hubs
 async def test_acknowledgement_is_renewed_during_a_rotation_of_keys(core, monkeypatch, is_tower_stopped):

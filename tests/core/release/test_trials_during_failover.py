@@ -46,6 +46,28 @@ def test_towers_with_a_home_hub_decide_the_trial_of_a_hub_model(
     run_trial()
 
 
+SPLIT_CANARY = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a canary needs two votes, and the guests count toward its size limit"
+)
+
+
+@pytest.mark.parametrize("guest_count", [1, pytest.param(2, marks=SPLIT_CANARY)])
+@run_on_core(tower_count=25)
+async def test_healthy_hub_model_passes_although_canary_candidates_lose_their_hub_during_the_trial(core, guest_count):
+    """The stage starts with one canary, and `compute_canary_limit` is 3."""
+    guest_ids = set()
+    fleet = ScriptedFleet(core, lambda tower_id, content: UNANSWERED if tower_id in guest_ids else Behavior())
+    fleet.get_report_changes = lambda tower_id, content: {"is_parent_standby": tower_id in guest_ids}
+    await asyncio.sleep(7)
+    await core.client.publish_models(build_pair(1), skip_validation=True)
+    await wait_until(lambda: fleet.towers_by_generation[2])
+
+    guest_ids.update(key for _, key in rank_towers(core.network.fleet, 2)[:guest_count])
+
+    await asyncio.sleep(2 * core.network.fleet.release.canary_duration_s)
+    assert core.get_snapshot().state.get_verdict(2) == "healthy"
+
+
 @run_on_core(tower_count=4)
 async def test_faulty_hub_model_is_rejected_if_every_tower_is_a_guest(core):
     fleet = ScriptedFleet(core, lambda tower_id, content: UNANSWERED if content == 2 else Behavior())

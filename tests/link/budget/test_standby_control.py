@@ -37,13 +37,33 @@ def test_polls_of_a_silent_hub_leave_the_control_budget_to_the_other(live_hub_id
     assert count_answered_calls(live_hub_id, silent_hub_id) >= count_answered_calls("hub-0", None) / 2 > 0
 
 
+def move_guest_at_standby(fleet):
+    """Make `hub-1` the home hub of `tower-0-0`, only in the settings of that hub's machines."""
+    for context in (machine.context for key, machine in fleet.machines.items() if key.startswith("hub-1-")):
+        moved = replace(context.fleet.towers[0], hub="hub-1")
+        context.set_fleet(replace(context.fleet, towers=(moved, *context.fleet.towers[1:])))
+
+
 def test_guest_keeps_its_rate_at_a_hub_that_has_learned_of_its_move_first():
     with create_two_hubs(12, (200, 0), (1, 1), [describe_fault("kill", "hub-0-*", 1, 20)]) as fleet:
         fleet.run_until(4)
-        for context in (machine.context for key, machine in fleet.machines.items() if key.startswith("hub-1-")):
-            moved = replace(context.fleet.towers[0], hub="hub-1")
-            context.set_fleet(replace(context.fleet, towers=(moved, *context.fleet.towers[1:])))
+        move_guest_at_standby(fleet)
         assert count_misses(fleet, 4, 12) == 0
+
+
+UNUSED_GUARANTEE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the hub deducts a guaranteed rate that the guest does not know of"
+)
+
+
+@pytest.mark.parametrize("has_hub_learned_of_move", [False, pytest.param(True, marks=UNUSED_GUARANTEE)])
+def test_guest_keeps_its_rate_on_an_access_link_whose_credit_pool_is_fully_leased(has_hub_learned_of_move):
+    faults, links = [describe_fault("kill", "hub-0-*", 1, 20)], {"hub_access_budget_mbps": 4}
+    with create_two_hubs(12, (200, 400), (1, 3), faults, fleet={"links": links}) as fleet:
+        fleet.run_until(6)
+        if has_hub_learned_of_move:
+            move_guest_at_standby(fleet)
+        assert count_misses(fleet, 6, 12) == 0
 
 
 def test_large_control_call_to_a_silent_hub_times_out_although_polls_hold_its_reserve():

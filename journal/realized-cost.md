@@ -40,6 +40,16 @@ The `fleet` stage has no such term, because its towers are the population. It re
 They found 4 of 40 imports that cost over 25% more, yet they ended both validations. An import whose cost is higher by one standard error now
 stays in the deferred validation, up to 8,192 rows.
 
+That still ended the check whenever the first rows showed nothing, and an import with 23% more errors stayed `healthy` on daemons. The check now ends
+only if the cost plus one standard error is within 5% of the baseline's. Draws of 400 rows that ended it, of 50, with a 5% class and 19:1 costs:
+
+| The import's true cost | +1% | +40% | +76% | +108% |
+| --- | --- | --- | --- | --- |
+| Ends unless the cost looks higher | 46 | 33 | 13 | 7 |
+| **Ends if the upper estimate is low** | **35** | **0** | **0** | **0** |
+
+An equal import is therefore compared on more rows, and more often. The measured rates of false rejections are for one comparison.
+
 ## The chaos scenario's import was worse
 
 It was trained on a third of drifted rows, so that its log loss passed before and after the drift. After the drift its interference actions

@@ -27,8 +27,10 @@ SETTINGS = LearningSettings()
 LENIENT_LOSS = LearningSettings(max_import_loss_increase=10, max_trusted_loss_increase=10)
 
 
-def encode_state(pair, tower_count=4, row_count=2000):
-    samples = [Sample(SampleOrigin(f"t{index}"), draw_rare_rows(row_count, 10 + index)) for index in range(tower_count)]
+def encode_state(pair, tower_count=4, row_count=2000, seed=10):
+    samples = [
+        Sample(SampleOrigin(f"t{index}"), draw_rare_rows(row_count, seed + index)) for index in range(tower_count)
+    ]
     state = LearningState()
     state.add_round(2, weight_by_traffic(samples, pair), pair, 10000)
     return msgspec.msgpack.encode(state)
@@ -110,6 +112,12 @@ def test_import_whose_cost_looks_higher_on_few_rows_awaits_more():
     assert not validate_import(worse, current, state, LENIENT_LOSS)
     assert validate_served_import(current, 2, state, [], SETTINGS, 4, worse) == (True, None)
     assert validate_served_import(worse, 2, state, [], SETTINGS, 4, current) == (False, None)
+
+
+def test_few_rows_rarely_end_the_validation_of_a_worse_import():
+    current, worse = get_costly_pair(), get_costly_pair(0.4)
+    states = (encode_state(current, row_count=100, seed=4 * index) for index in range(50))
+    assert sum(validate_served_import(worse, 2, item, [], SETTINGS, 4, current).is_valid for item in states) <= 2
 
 
 def test_small_cost_increases_on_the_trusted_rows_cannot_add_up():

@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from cellcascade.core.validation.recent_rows import LearningState, WeightedRows
 from cellcascade.errors import InputError
@@ -42,9 +43,10 @@ class PairedActions(NamedTuple):
         return next(filter(None, results), None)
 
     def is_inconclusive(self) -> bool:
-        """Return whether the costs look higher by one standard error, so that more rows may show a regression."""
+        """Return whether a regression is within one standard error of the costs, so that more rows may show one."""
         comparisons = compare_costs(self.rows.rows, self.actions, self.reference, self.rows.weights)
-        return find_regression(comparisons, min_standard_errors=1) is not None
+        upper_estimates = tuple(replace(item, cost_sum=item.cost_sum + item.variance**0.5) for item in comparisons)
+        return find_regression(upper_estimates, min_standard_errors=0) is not None
 
 
 def check_learned_costs(pair: ModelPair, parent: ModelPair, validation: WeightedRows) -> None:

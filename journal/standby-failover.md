@@ -78,6 +78,12 @@ Closing the worker to guests whenever home towers have lost rows would let each 
 The first guest to ask took the whole free part, and the second missed 267 rows. Its first grant is now an equal share.
 When home towers and guests saturate the link in the same second, the home towers lose 9% for 3.5 s, until the guests' leases end. After that they lose nothing.
 
+## Runs on a busy machine
+
+Of 17 finished runs of the scenario and its two variants on a shared virtual machine, 6 met their expectations and 11 did not. Two of the 11 had three CPUs, which
+were 96% busy. In the other nine, the hypervisor took 1.6 to 14% of the CPU time, and up to 49% in single intervals. The misses followed those intervals,
+also before the loss, and the worst run had 54% on time. In three of them, the rollback had no measured time. Nine runs on a quiet machine then all passed.
+
 ## The hub's part of the fleet file
 
 The default standby depends on the order of all hubs. Stating `standby_hub` for each tower in a part would make nodes of 0.4.3 reject every push. A part

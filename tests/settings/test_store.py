@@ -131,3 +131,47 @@ def test_a_trial_is_repeated_after_each_outage_and_rarely_for_settings_that_cut_
 
     loop.run_coroutine(run_machine())
     assert context.settings_version == 2 * has_valid_settings and len(events) <= 7
+
+
+REPEATED_TRIAL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="each trial of the revert begins at the lost home hub and awaits it"
+)
+
+
+@pytest.mark.parametrize("is_former_hub_down", [False, pytest.param(True, marks=REPEATED_TRIAL)])
+def test_the_trial_of_a_reverted_move_to_the_standby_is_not_repeated(tmp_path, is_former_hub_down):
+    """Version 1 moves the tower from east to its standby, west. Version 2 is the push's revert."""
+    create_deployment(tmp_path, FLEET)
+    with open_deployment(tmp_path / "fleet.toml") as deployment:
+        deployment.rehome_tower("fixed", "west")
+        packages = []
+        for version, fleet in enumerate((deployment.fleet, revert_fleet(FLEET, deployment.fleet, ())), start=1):
+            west_package = build_packages(deployment, fleet, version, {"fixed": {"east", "west"}})[1]
+            packages.append(next(package for package in west_package.forwarded if "fixed" in package.certificates))
+    context = NodeContext("fixed", FLEET, None, EventLog("fixed", lambda _: None), Random(0))
+    store = SettingsStore(context, load_credentials(tmp_path / "credentials" / "fixed"), lambda fleet: None)
+
+    async def call_method(peer_id, method, request, timeout_s=0):
+        if is_former_hub_down and FLEET.get_hub(peer_id).id == "east":
+            raise UnreachableError(peer_id)
+        return {}
+
+    async def count_seconds_on_trial(duration_s):
+        """Also select the parent once a second, as generation polls would."""
+        trial_seconds = 0
+        for _ in range(duration_s):
+            await asyncio.sleep(1)
+            context.is_parent_standby = is_former_hub_down and context.fleet.get_hub("fixed").id == "east"
+            trial_seconds += store.needs_trial()
+        return trial_seconds
+
+    async def run_tower():
+        sync = SettingsSync(context, SimpleNamespace(call_method=call_method), Router(), store)
+        async with run_components(sync):
+            for package in packages:
+                await count_seconds_on_trial(1)
+                await sync._accept_package(package)
+                await count_seconds_on_trial(40)
+            return await count_seconds_on_trial(300)
+
+    assert VirtualLoop(0).run_coroutine(run_tower()) == 0

@@ -99,13 +99,8 @@ async def test_old_disk_loses_its_pending_fold_when_an_excluded_hub_returns_the_
     check_single_fold(core, delta)
 
 
-@run_on_core(run_simulated_hub, hub_ids=TWO_HUBS)
-async def test_backup_returns_the_only_copy_of_a_delta_of_a_destroyed_hub(core):
-    """Only the destroyed hub stored generation 2, so its other delta is folded again. No generation gets it twice."""
-    await core.submit_batch(build_batch(only_copy := build_delta(1), hub_id="other"), machine_id="m3")
-    await fold_without_hub(core, delta := build_delta(0))
-    await core.wait_for_head(2)
-    await write_backup(core.client, backup := VirtualDisk())
+async def refold_without_other_hub(core, delta):
+    """Lose the core and the hub `other`, and return the generation into which `delta` is then folded."""
     for machine_id in OTHER_MACHINE_IDS:
         core.nodes[machine_id].process.kill()
     restore_disks(core)
@@ -114,13 +109,41 @@ async def test_backup_returns_the_only_copy_of_a_delta_of_a_destroyed_hub(core):
     for core_id in CORE_IDS:
         core.nodes[core_id].context.fleet = replace(core.network.fleet, hubs=core.network.fleet.hubs[:1])
     await wait_until(lambda: not has_deltas(core), timeout_s=200)
-    number = await find_generation(core, delta)
+    return await find_generation(core, delta)
+
+
+@run_on_core(run_simulated_hub, hub_ids=TWO_HUBS)
+async def test_backup_returns_the_only_copy_of_a_delta_of_a_destroyed_hub(core):
+    """Only the destroyed hub stored generation 2, so its other delta is folded again. No generation gets it twice."""
+    await core.submit_batch(build_batch(only_copy := build_delta(1), hub_id="other"), machine_id="m3")
+    await fold_without_hub(core, delta := build_delta(0))
+    await core.wait_for_head(2)
+    await write_backup(core.client, backup := VirtualDisk())
+    number = await refold_without_other_hub(core, delta)
 
     await restore_backup(core.client, backup)
 
     assert list_folding_generations(core, only_copy) == [2]
     assert 2 not in core.get_snapshot().build_graph().list_contained(number)
     assert await count_folds(core, delta, build_pair(), number) == 1
+
+
+class DuplicateFoldError(Exception):
+    """Distinguishes the expected failure from a failure of the test's setup."""
+
+
+@pytest.mark.xfail(strict=True, raises=DuplicateFoldError, reason="a restore does not compare receipts with the ledger")
+@run_on_core(run_simulated_hub, hub_ids=TWO_HUBS)
+async def test_backup_does_not_return_a_fold_that_was_repeated_after_the_removal_of_its_only_hub(core):
+    await fold_without_hub(core, delta := build_delta(0))
+    await core.wait_for_head(2)
+    await write_backup(core.client, backup := VirtualDisk())
+    await refold_without_other_hub(core, delta)
+
+    await restore_backup(core.client, backup)
+
+    if len(numbers := list_folding_generations(core, delta)) > 1:
+        raise DuplicateFoldError(f"{delta.id} is in the folds {numbers}; expected one")
 
 
 @pytest.mark.parametrize("command", ["pin", "rollback"])

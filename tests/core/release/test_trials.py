@@ -610,6 +610,20 @@ async def test_import_that_equals_an_unvalidated_one_does_not_end_its_comparison
     assert core.get_snapshot().released.restores == (2 if shift else None)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only copies and descendants inherit a suspicion")
+@run_on_core()
+async def test_import_with_the_actions_of_a_suspect_one_is_not_healthy(core):
+    await start_fleet(core)
+    for shift in (3, 3.01):
+        await wait_for_verdict(core, await core.client.publish_models(shift_logits(shift)))
+
+    await core.submit_batch(build_batch(build_delta(10, 3, 500, "t0")))
+    await wait_until(lambda: 2 in core.get_snapshot().state.suspect_ancestors)
+    await asyncio.sleep(5)
+
+    assert "import_suspect" in core.nodes[await core.get_leader_id()].context.conditions
+
+
 @run_on_core()
 async def test_rollback_of_an_operator_to_an_inverted_hub_model_is_only_reported(core):
     await start_fleet(core)

@@ -96,7 +96,7 @@ About 2% of the first 530 seeds failed.
 | The core read a rollback back forever. Only its manifest, which was not committed, showed that a tip contained it | It counts as redundant |
 | A recovery declared that its jump hid no generation, although an absent hub had served some. Hubs then disagreed on the age of a delta | It declares that only if it has read every hub. Excluding only forced recoveries, the first fix, left 3% of seeds failing |
 | One unreadable register and a rebooted peer blocked a recovery, and nothing named the file | The condition `records_unreadable` |
-| A second site was destroyed before the first one's registers were refilled, or before the core had read its generations back | Beyond the fault model. The runbook names `register_refilled` |
+| A second site was destroyed before the first one's registers were refilled, or before the core had read its generations back, or together with the core while a removed hub was still in its set | Beyond the fault model. The runbook names `register_refilled` |
 | After a read error of an acknowledgement, a tower counted its delta as undecided, and discarded it from a full outbox | It keeps the delta |
 | A tower offered a destroyed site's delta after the retention period, which is 4 generations in half of the seeds | A stated limit |
 | A recovery dropped a final branch tip whose deltas were all below the ledger's horizon, because the ledger seemed to contain them | An ID below the horizon counts as missing |

@@ -230,3 +230,5 @@ VIOLATED_PROMISES = {
     remove_catch_up: "staleness",
     remove_generation_pin: "generation_match",
 }
+CATCHING_SEEDS = {remove_branch_retention: 1, remove_guest_registry: 2}
+"""The seed to try first, if not 0. Any change of timing can outdate it, and the test then searches."""

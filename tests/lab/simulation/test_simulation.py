@@ -15,7 +15,7 @@ from cellcascade.lab.simulation.plan import draw_plan
 from cellcascade.lab.simulation.run import simulate_seed
 from cellcascade.lab.simulation.runbook import delete_unreadable_deltas, delete_unreadable_verdicts
 from cellcascade.storage.disk import describe_read_errors
-from tests.lab.simulation.mutations import VIOLATED_PROMISES
+from tests.lab.simulation.mutations import CATCHING_SEEDS, VIOLATED_PROMISES
 
 
 @pytest.mark.parametrize("seed", range(6))
@@ -25,11 +25,12 @@ def test_seed_keeps_every_promise(seed):
     assert all(result.counts[name] for name in ("faults", "deltas_acknowledged", "escalated"))
 
 
+@pytest.mark.timeout(1500)
 @pytest.mark.parametrize("apply_mutation", VIOLATED_PROMISES)
 def test_mutation_is_caught(apply_mutation, monkeypatch):
     apply_mutation(monkeypatch)
-    promise = VIOLATED_PROMISES[apply_mutation]
-    assert any(simulate_seed(seed).violations.counts.get(promise) for seed in range(99))
+    promise, first_seed = VIOLATED_PROMISES[apply_mutation], CATCHING_SEEDS.get(apply_mutation, 0)
+    assert any(simulate_seed(seed).violations.counts.get(promise) for seed in dict.fromkeys([first_seed, *range(99)]))
 
 
 def test_command_replays_a_seed_exactly_under_any_hash_seed():

@@ -18,7 +18,7 @@ from cellcascade.link.upload import UploadChunk
 from cellcascade.storage.blob_ref import compute_blob_ref
 from cellcascade.telemetry.reporting import TowerTelemetry
 from cellcascade.tower.deltas.sender import DeltaSender
-from tests.core.recovery.support import restore_disks
+from tests.core.recovery.support import commit_unconfirmed, disconnect_machines, restore_disks
 from tests.core.support import CORE_IDS, MACHINE_IDS, build_delta, build_pair, wait_until
 from tests.core.virtual_core import PERIOD_S, run_on_core
 
@@ -261,6 +261,27 @@ async def test_rebuilt_hub_refuses_no_delta_while_the_core_reads_its_folds_back(
     monkeypatch.undo()
     await wait_for_release(core)
     assert [event["reason"] for event in core.list_events("delta_discarded")] == ["expired"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the tower still has the weights of the import")
+@run_on_core(run_simulated_hub, hub_ids=("hub", "other", "third"))
+async def test_delta_on_an_import_that_only_its_hub_had_survives_that_hub_and_the_core(core):
+    tower = core.network.add_node("t0", run_tower)
+    await asyncio.sleep(5)
+    disconnect_machines(core, sorted(core.network.fleet.machines_by_id.keys() - {*MACHINE_IDS}))
+    await commit_unconfirmed(core.client.publish_models(build_pair(1), skip_validation=True, skip_canary=True))
+    await tower.sender.seal_delta(replace(build_delta(0, lineage=2).content, base_generation=2))
+    await wait_until(lambda: core.list_events("delta_acknowledged"))
+    delta_id = parse_delta_id(core.list_events("delta_acknowledged")[0]["delta_id"])
+
+    destroy_hub(core)
+    restore_disks(core)
+    disconnect_machines(core, [])
+    rebuild_hub(core)
+
+    await core.get_leader_id()
+    await asyncio.sleep(5 * PERIOD_S)
+    assert delta_id in core.get_snapshot().ledger
 
 
 @pytest.mark.parametrize("is_tower_removed", [False, True])

@@ -40,7 +40,9 @@ class SimulationChecker:
         self._destroyed_ids: dict[str, int] = {}
         """The deltas that a destroyed site held, and that no hub has saved since, with the commit count then."""
         self._uncopied_ids: set[str] = set()
-        """Those of `_destroyed_ids` whose tower has lost files too, or has offered them after the retention period."""
+        """Those of `_destroyed_ids` whose tower has lost files too."""
+        self._late_ids: set[str] = set()
+        """Those whose tower has offered them only after the retention period."""
         self._loading_hub_ids: defaultdict[int, set[str]] = defaultdict(set)
         self._has_core_lost_files = False
         self._add_violation = self.violations.add_violation
@@ -96,7 +98,7 @@ class SimulationChecker:
             case "delta_released" if event["delta_id"] in self._destroyed_ids:
                 commit_count = len(self._committed_numbers) - self._destroyed_ids[event["delta_id"]]
                 if commit_count >= self._history.fleet.deltas.verdict_retention_generations:
-                    self._uncopied_ids.add(event["delta_id"])
+                    self._late_ids.add(event["delta_id"])
             case "delta_sealed":
                 self._intact_ids[node_id].add(event["delta_id"])
             case "delta_admitted":
@@ -140,7 +142,20 @@ class SimulationChecker:
         return state is not None and state.get_read_back() is None
 
     def list_lost_ids(self) -> set[str]:
-        """Return the deltas of destroyed sites of which the faults have left no copy, or no weights to fold into.
+        return (self._uncopied_ids | self._late_ids | self._list_baseless_ids()) - self.folded_ids
+
+    def count_excused_cases(self) -> dict[str, int]:
+        """Count what breaks a promise within one of its documented limits. Each delta counts once."""
+        lost_ids = self.list_lost_ids() & self.acknowledged_ids
+        return {
+            "excused_no_copy": len(lost_ids & self._uncopied_ids),
+            "excused_late_offer": len(lost_ids & self._late_ids - self._uncopied_ids),
+            "excused_no_lineage": len(lost_ids - self._late_ids - self._uncopied_ids),
+            "excused_unordered": len(self.unordered_numbers),
+        }
+
+    def _list_baseless_ids(self) -> set[str]:
+        """Return the deltas of destroyed sites for which the faults have left no weights to fold into.
 
         An import or a rollback is released without a quorum, so one hub and the core can be its only holders.
         """
@@ -150,8 +165,7 @@ class SimulationChecker:
         lineages = {key for key, hub_ids in holder_ids.items() if len(hub_ids) == 1 and self._has_core_lost_files}
         lineages -= {manifests[number].lineage for number in self.archive.state.retained}
         numbers = {number for number, manifest in manifests.items() if manifest.lineage in lineages}
-        baseless_ids = {key for key in self._destroyed_ids if self._base_generations.get(key) in numbers}
-        return (self._uncopied_ids | baseless_ids) - self.folded_ids
+        return {key for key in self._destroyed_ids if self._base_generations.get(key) in numbers}
 
     def count_unfolded_lineages(self) -> int:
         """Return the number of lineages with an admitted delta that has yet to be folded."""

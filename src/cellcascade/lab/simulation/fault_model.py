@@ -45,6 +45,8 @@ class FaultModel:
         """What each hub machine has yet to log since it lost files."""
         self._hub_count = len(plan.fleet.hubs)
         """The size of the smallest set of hubs that the core's release names."""
+        self._member_ids = set(plan.fleet.hubs_by_id)
+        """The hubs in those sets. A removed one is a lost site until it has left them."""
 
     def list_nodes(self, role: Role | None = None) -> list[VirtualNode]:
         """Return the nodes in the current fleet file, or those with `role`."""
@@ -72,6 +74,7 @@ class FaultModel:
             }
         elif event["event"] == "hub_set_changed":
             self._hub_count = min(map(len, event["hub_sets"]))
+            self._member_ids = set().union(*event["hub_sets"])
         elif event["event"] == "operator_command" and event["command"] == "exclude":
             self._hub_count -= len(event["hubs"])
         elif event["event"] in (awaited_events := self._awaited_events.get(node, set())):
@@ -174,4 +177,4 @@ class FaultModel:
             node.watermark.restore_files({})
 
     def _has_redundant_hubs(self) -> bool:
-        return min(len(self.network.fleet.hubs), self._hub_count) >= MIN_REDUNDANT_HUB_COUNT
+        return self._hub_count >= MIN_REDUNDANT_HUB_COUNT and self._member_ids <= self.network.fleet.hubs_by_id.keys()

@@ -82,13 +82,12 @@ class Simulation:
             "deltas_acknowledged": len(checker.acknowledged_ids),
             "deltas_folded": len(checker.folded_ids),
             "deltas_archived": checker.count_archived_deltas(),
-            "deltas_lost": len(checker.list_lost_ids() & checker.acknowledged_ids),
             "commands_confirmed": checker.commands.count_confirmed_commands(),
-            "generations_unordered": len(checker.unordered_numbers),
             "core_recoveries": self._recovery_count,
             "deltas_refused": len(checker.refused_ids),
             "decisions": sum(len(records) for *_, records in checker.decisions),
             "escalated": sum(int((records["source"] == Source.ESCALATED).sum()) for *_, records in checker.decisions),
+            **checker.count_excused_cases(),
         }
         return SeedResult(self._seed, checker.violations, error, counts, self._convergence_s)
 

@@ -106,6 +106,7 @@ About 2% of the first 530 seeds failed.
 | After two exclusions, the second forced epoch was below the first | A stated limit of `exclude`. The checker exempts only that order |
 | A second loss of the core, 0.1 s after a recovery, undid a downloaded import. The registers named only a generation whose manifest no hub had | Each answer also names the generation that the machine serves |
 | Two lost commits that no hub had learned made a fresh delta look stale | The checker counted the parent of any manifest. It now follows only those that hubs learned |
+| A restored tower offers a rebuilt hub a folded delta forever, if only the archive has its lineage | Open, with an expected failure. Nothing is lost |
 | A confirmed import was lost with the core before the hubs had downloaded it | The checker demanded more than `publish` promises. It now waits for the download |
 | The only hub of the core's set was removed before its successor had joined | `push` refuses that, and so does the simulated operator |
 | An import reached one hub, and then that hub and the core were lost. Its deltas had no weights left | A stated limit |

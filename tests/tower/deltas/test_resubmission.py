@@ -284,6 +284,25 @@ async def test_delta_on_an_import_that_only_its_hub_had_survives_that_hub_and_th
     assert delta_id in core.get_snapshot().ledger
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hub awaits a lineage that only the archive has")
+@run_on_core(run_simulated_hub, retained_branches=1, retained_generations=2)
+async def test_restored_tower_stops_offering_a_folded_delta_of_an_archived_lineage_to_a_rebuilt_hub(core):
+    await seal_delta(core, "t0")
+    tower = core.nodes["t0"]
+    tower.power_off()
+    for seed in range(1, 6):
+        await asyncio.sleep(2 * PERIOD_S)
+        lineage = await core.client.publish_models(build_pair(seed), skip_validation=True, skip_canary=True)
+        await core.fold_deltas(build_delta(seed, lineage=lineage, tower_id="t1"))
+    destroy_hub(core)
+    rebuild_hub(core)
+
+    tower.restart()
+
+    await asyncio.sleep(5 * PERIOD_S)
+    assert not tower.disk.list_files("outbox"), core.list_events("delta_upload_failed")[-1]["error"]
+
+
 @pytest.mark.parametrize("is_tower_removed", [False, True])
 @run_on_core(run_simulated_hub, hub_ids=("hub", "other"), generation_period_s=900)
 async def test_delta_is_reported_as_lost_only_once_the_hub_and_the_tower_are_known_to_lack_it(core, is_tower_removed):

@@ -124,3 +124,17 @@ The fence and the second round of a write have no mutation here, because they ne
 
 A seed takes about 6 CPU-seconds, against 4 with at most two hubs. The profile is still flat: the loop takes about 20%, and the checkers 4%.
 A cache of decoded model specs gained 5%, and a higher threshold of the garbage collector 2%. Neither was kept.
+
+### Runs
+
+| Commit | Seeds | Failed |
+| --- | --- | --- |
+| `ec134d4c` | 1,008, one of them long | 389 and 9067, which the fault model and the checker caused, and 693, the archived lineage above |
+| `def3f36f` | 458 short ones | 10059 and 12037, both open |
+
+In 12037, a destroyed hub was discarded while a new one was joining. The new one cannot be refilled without a write quorum, so the core needs `exclude`. The
+simulated operator ran `resume` before the condition had appeared. In 10059, a hub refused a delta that was never acknowledged. The only fold that
+can contain it was void, and the checker seems to count that fold.
+
+At `def3f36f`, 42 seeds had `excused_no_copy`, 2 `excused_no_lineage`, 2 `excused_unordered` and none `excused_late_offer`. A seed took 9.5 CPU-seconds on a
+busy machine, with standby hubs.

@@ -23,6 +23,8 @@ _NUMBER_PATTERNS = {
 """By decimal mark. The other mark separates thousands."""
 _USUAL_DECIMAL_MARKS = {",": ".", ";": ","}
 """By delimiter."""
+_FORMULA = re.compile(r"'*\s*(?!-\d+(?:\.\d+)?\Z)[=+\-@]")
+"""Matches what a spreadsheet would evaluate, also after `escape_formula`, which is therefore reversible."""
 
 RowT = TypeVar("RowT")
 _ColumnSelector = Callable[[tuple[str, ...]], Collection[str]]
@@ -51,6 +53,7 @@ class Table:
         """Return `parse_row` of each row. Its ValueError becomes an InputError that names the file and the line."""
         lines, rows = self._lines[self._header_index :], []
         reader = csv.reader(lines, delimiter=self.delimiter, skipinitialspace=True, strict=True)
+        has_escapes = any("'" in line for line in lines[1:])
         try:
             header = _normalize_header(next(reader), self._aliases)
             while header and not header[-1]:
@@ -62,6 +65,8 @@ class Table:
                     continue
                 if len(values) < len(header) or any(values[len(header) :]):
                     raise ValueError(f"expected {len(header)} fields, found {len(values)}")
+                if has_escapes:
+                    values = list(map(_unescape_formula, values))
                 rows.append(parse_row(dict(zip(header, values, strict=False))))
         except (ValueError, csv.Error) as error:
             raise InputError(f"{self.path}, line {self._header_index + reader.line_num}: {error}") from error
@@ -151,9 +156,18 @@ def _split_line(line: str, delimiter: str) -> list[str]:
 
 
 def _normalize_header(fields: list[str], aliases: Mapping[str, str]) -> list[str]:
-    names = list(map(normalize_name, fields))
+    names = [normalize_name(_unescape_formula(field)) for field in fields]
     return [name if aliases.get(name, name) in names else aliases[name] for name in names]
 
 
 def normalize_name(name: str) -> str:
     return re.sub(r"[\s-]+", "_", name.strip().lower())
+
+
+def escape_formula(text: str) -> str:
+    """Return `text` as a field that a spreadsheet does not evaluate. `Table` reads the original text."""
+    return f"'{text}" if _FORMULA.match(text) else text
+
+
+def _unescape_formula(field: str) -> str:
+    return field[1:] if field.startswith("'") and _FORMULA.match(field) else field

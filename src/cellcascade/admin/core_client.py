@@ -21,7 +21,7 @@ from cellcascade.generation.model_store import list_model_blobs, load_model
 from cellcascade.generation.provenance import PartSource
 from cellcascade.generation.recovery_messages import CONFIRM_REQUEST, SKIP_LOST_NUMBERS, Confirmation
 from cellcascade.generation.schema_fetch import read_schema
-from cellcascade.generation.transfer import PeerSource, download_blob
+from cellcascade.generation.transfer import BlobUnavailableError, PeerSource, download_blob
 from cellcascade.generation.upload import compute_disk_timeout_s, upload_blob
 from cellcascade.generation.waiting import cancel_tasks
 from cellcascade.link.http.transport import HttpTransport
@@ -271,14 +271,25 @@ class CoreClient:
         """Download the schema of `manifest`; by default, of the released generation, if there is one."""
         if (manifest := manifest or await self.find_released_manifest()) is None:
             return None
+        return await read_schema(manifest, self._read_blob)
+
+    async def fetch_samples(self) -> bytes | None:
+        """Download the core's learning state, which holds the recent labelled rows."""
+
+        async def read_samples(site_id: str) -> bytes | None:
+            ref = (await self.transport.call_method(site_id, messages.LOCATE_SAMPLES, Empty())).samples
+            try:
+                return await self._read_blob(ref) if ref else None
+            except BlobUnavailableError as error:
+                raise RetryLaterError(f"a commit replaced the rows during the download: {error}") from error
+
+        await self.get_status()  # This selects the leading site.
+        return await self.run_on_leader(read_samples)
+
+    async def _read_blob(self, ref: BlobRef) -> bytes:
         with tempfile.TemporaryDirectory(prefix="cellcascade-") as directory:
-            blobs = BlobStore(FileDisk(Path(directory)))
-
-            async def read_blob(ref: BlobRef) -> bytes:
-                await self._download_blob(blobs, ref)
-                return blobs.read_blob(ref)
-
-            return await read_schema(manifest, read_blob)
+            await self._download_blob(blobs := BlobStore(FileDisk(Path(directory))), ref)
+            return blobs.read_blob(ref)
 
     async def _run_command(
         self, method: Method[CommandT, ResponseT], request: CommandT, timeout_s: float = CALL_TIMEOUT_S

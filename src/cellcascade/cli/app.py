@@ -29,6 +29,7 @@ _COMMANDS = {
     "bench": ("Lab", "bench:bench_app"),
     "fleet": ("Deployment", "deployment:fleet_app"),
     "validation": ("Models", "validation:validation_app"),
+    "samples": ("Models", "samples:samples_app"),
     "delta": ("Operation", "releases:delta_app"),
 }
 """The help panel of each command, and its function or group as `module:attribute`."""

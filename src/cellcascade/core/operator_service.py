@@ -66,6 +66,7 @@ class OperatorService:
         router.add_handler(messages.SET_PAUSED, self._set_paused)
         router.add_handler(messages.SET_PINNED, self._set_pinned)
         router.add_handler(messages.LOOK_UP_DELTA, self._look_up_delta)
+        router.add_handler(messages.LOCATE_SAMPLES, self._locate_samples)
 
     def get_status(self) -> messages.CoreStatus:
         """Return what this site knows, without confirming it with a quorum."""
@@ -101,6 +102,12 @@ class OperatorService:
             delta_count = await asyncio.to_thread(self._count_deltas, manifest) if is_retained else None
             generations.append(messages.GenerationInfo(manifest, is_retained, delta_count, state.get_record(number)))
         return messages.GenerationList(generations)
+
+    async def _locate_samples(self, peer: Peer, request: Empty) -> messages.SampleLocation:
+        ref, blobs = (await self._read_as_leader()).state.samples, self._replica.blobs
+        self._leadership.check_can_commit()  # A suspended core may have an old state.
+        is_lost = ref is not None and await blobs.list_missing([ref]) and await blobs.is_unavailable(ref)
+        return messages.SampleLocation(None if is_lost else ref)
 
     def _count_deltas(self, manifest: Manifest) -> int | None:
         try:

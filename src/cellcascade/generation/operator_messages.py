@@ -122,6 +122,11 @@ class ValidationRowsRequest(msgspec.Struct, frozen=True):
     """The encoded labelled rows; None removes the validation set."""
 
 
+class SampleLocation(msgspec.Struct, frozen=True):
+    samples: BlobRef | None
+    """The blob with the recent labelled rows. None if the core has none, or has lost them."""
+
+
 class DeltaReport(msgspec.Struct, frozen=True):
     state: Literal["folded", "archived", "expired", "lost", "queued", "saved", "refused", "unknown"]
     """`saved`: a connected hub machine has offered it. `queued`: it is in the sum for the next generation.
@@ -146,6 +151,7 @@ SET_PAUSED = Method("operator.pause.v1", PauseRequest, Empty, _OPERATOR)
 SET_PINNED = Method("operator.pin.v1", PinRequest, Empty, _OPERATOR)
 COMMIT_REVOCATIONS = Method("operator.revoke.v1", RevocationRequest, Empty, _OPERATOR)
 SET_VALIDATION_ROWS = Method("operator.validation.v1", ValidationRowsRequest, PublishProgress, _OPERATOR)
+LOCATE_SAMPLES = Method("operator.samples.v1", Empty, SampleLocation, _OPERATOR)
 READ_ARCHIVED_MANIFEST = Method("operator.archived_manifest.v1", int, Manifest, _OPERATOR)
 READ_ARCHIVED_BLOB = Method("operator.archived_blob.v1", BlobRequest, BlobChunk, _OPERATOR)
 """Every site serves these two from its own archive."""

@@ -68,6 +68,12 @@ class InputSpec(msgspec.Struct, frozen=True, omit_defaults=True):
         names = f" ({textwrap.shorten(', '.join(self.value_names), 100)})" if self.value_names else ""
         return f"{self.dtype}{list(self.shape)}{names}"
 
+    def list_value_names(self) -> tuple[str, ...]:
+        """Return the declared names, or else names that derive from that of the input."""
+        if self.value_names or self.value_count == 1:
+            return self.value_names or (self.name,)
+        return tuple(f"{self.name}_{index}" for index in range(self.value_count))
+
     def has_element_type_of(self, other: "InputSpec") -> bool:
         """Whether the two inputs differ at most in the length of their first axis."""
         return (self.dtype, self.shape[1:]) == (other.dtype, other.shape[1:])

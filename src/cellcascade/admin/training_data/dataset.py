@@ -8,6 +8,7 @@ import numpy as np
 from cellcascade.admin.training_data.radio import RadioSimulator
 from cellcascade.admin.training_data.traces import TraceWorkload
 from cellcascade.admin.training_data.workload import Workload
+from cellcascade.csv_table import normalize_name
 from cellcascade.errors import InputError
 from cellcascade.model.format.rows import select_rows
 from cellcascade.model.format.rows_csv import RowsFile
@@ -42,7 +43,7 @@ def load_dataset(
     if csv_path is not None:
         rows_file = RowsFile(csv_path)
         schema = rows_file.infer_schema({name: table.classes for name, table in schema_file.outputs.items()})
-        schema_file.check_names(schema, f"the columns of {csv_path}")
+        schema_file.check_names(schema, f"the columns of {csv_path}", normalize_name)
         return _split_csv_rows(rows_file.parse_rows(schema), schema_file.apply_to(schema))
     workload: Workload = RadioSimulator() if traces_directory is None else TraceWorkload(traces_directory)
     class_counts = {head.decision_type.label: head.class_count for head in workload.heads}

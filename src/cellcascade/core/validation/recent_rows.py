@@ -20,6 +20,7 @@ from cellcascade.model.format.rows import (
     concatenate_rows,
     decode_rows,
     encode_rows,
+    has_schema,
     select_rows,
 )
 from cellcascade.model.schema import Schema
@@ -113,6 +114,11 @@ class LearningState(msgspec.Struct):
     def get_rows(self, pair: ModelPair) -> WeightedRows:
         """Return the rows that fit `pair`, newest first."""
         return _concatenate_weighted_rows([part for _, part in self._decode_rounds(pair)], pair)
+
+    def read_rows_by_age(self, schema: Schema) -> LabelledRows | None:
+        """Return the rows of `schema`, oldest round first. The order within a round is random."""
+        parts = [decode_rows(item.rows) for item in reversed(self.rounds) if has_schema(item.rows, schema)]
+        return concatenate_rows(parts) if parts else None
 
     def _decode_rounds(self, pair: ModelPair) -> list[tuple[int, WeightedRows]]:
         rounds, schema = [], pair.schema

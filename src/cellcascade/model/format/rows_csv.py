@@ -1,5 +1,7 @@
-"""Reads labelled rows from a CSV file."""
+"""Reads and writes labelled rows as a CSV file."""
 
+import csv
+import io
 import itertools
 import math
 import re
@@ -11,7 +13,7 @@ from pathlib import Path
 
 import numpy as np
 
-from cellcascade.csv_table import Table, normalize_name
+from cellcascade.csv_table import Table, escape_formula, normalize_name
 from cellcascade.errors import InputError
 from cellcascade.model.schema import (
     IMPLICIT_INPUT_NAME,
@@ -127,6 +129,35 @@ class RowsFile:
 
 def read_rows_csv(path: Path, schema: Schema | None = None) -> LabelledRows:
     return RowsFile(path).parse_rows(schema)
+
+
+def format_rows_csv(rows: LabelledRows, schema: Schema) -> str:
+    """Return the text from which `RowsFile` reads `rows` again, bit for bit. Labels are class names."""
+    labels = {item.name: list(map(escape_formula, item.class_names)) for item in schema.outputs}
+    writer = csv.writer(text := io.StringIO())
+    writer.writerow([*_REQUIRED_COLUMNS, *map(escape_formula, _list_column_names(schema))])
+    inputs = [item.unpack_values(rows.features[:, schema.column_slices[item.name]]) for item in schema.inputs]
+    for index, decision_type in enumerate(map(DecisionType, rows.decision_types.tolist())):
+        values = itertools.chain.from_iterable(item[index].flat for item in inputs)
+        writer.writerow([decision_type.label, labels[decision_type.label][rows.labels[index]], *map(str, values)])
+    content = text.getvalue()
+    return content if content.isascii() else f"\ufeff{content}"  # Excel reads UTF-8 only after a byte order mark.
+
+
+def _list_column_names(schema: Schema) -> list[str]:
+    """Return the names of the values' columns. Raise InputError if a reader would confuse two columns."""
+    names = [name for item in schema.inputs for name in item.list_value_names()]
+    prefixes = (item.name for item in schema.inputs for _ in range(item.value_count))
+    counts = Counter(map(normalize_name, names))
+    names = [
+        f"{prefix}_{name}" if counts[normalize_name(name)] > 1 else name
+        for prefix, name in zip(prefixes, names, strict=True)
+    ]
+    counts = Counter(map(normalize_name, (*_REQUIRED_COLUMNS, *names)))
+    for name in names:
+        if counts[key := normalize_name(name)] > 1 or not key or _PROBABILITY_COLUMN.fullmatch(key):
+            raise InputError(f"a rows file cannot have the column {name!r}, which is reserved or repeated; rename it")
+    return names
 
 
 def _parse_decision_type(row: dict[str, str]) -> DecisionType:

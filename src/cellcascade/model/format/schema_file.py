@@ -1,9 +1,10 @@
 """Builds a schema from the inputs and outputs of model files, and from the operator's TOML file."""
 
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
+import tomli_w
 
 from cellcascade.config.section import Section, load_toml
 from cellcascade.errors import InputError
@@ -38,7 +39,7 @@ class SchemaFile(Section, frozen=True):
             for name, table in self.outputs.items()
         }
 
-    def check_names(self, schema: Schema, description: str) -> None:
+    def check_names(self, schema: Schema, description: str, normalize: Callable[[str], str] = str) -> None:
         """Raise InputError if a declaration contradicts a name in `schema`, which is that of `description`."""
         conflicts = [
             (f"inputs.{item.name}.names", self.inputs.get(item.name, _InputTable()).names, item.value_names)
@@ -49,7 +50,7 @@ class SchemaFile(Section, frozen=True):
             if item.has_class_names
         ]
         for key, declared, names in conflicts:
-            if declared is not None and names and declared != names:
+            if declared is not None and names and list(map(normalize, declared)) != list(map(normalize, names)):
                 raise InputError(
                     f"{key} is {list(declared)}, but {description} name them {list(names)}. Remove the key or copy "
                     "that list; defaults and action_costs follow its order"
@@ -85,6 +86,18 @@ class SchemaFile(Section, frozen=True):
 
 def read_schema_file(path: Path | None) -> SchemaFile:
     return SchemaFile() if path is None else load_toml(path, SchemaFile)
+
+
+def format_training_schema(schema: Schema) -> str:
+    """Return the `--schema` file with which `train --rows` gives its models the names and class order of `schema`."""
+    outputs = {
+        item.name: {"classes": item.class_names} | ({"action_costs": item.action_costs} if item.action_costs else {})
+        for item in schema.outputs
+    }
+    first = schema.inputs[0]  # The models of `train` have one float32 vector.
+    has_names = len(schema.inputs) == 1 and first.is_float_vector and first.value_names
+    inputs = {"inputs": {IMPLICIT_INPUT_NAME: {"names": first.value_names}}} if has_names else {}
+    return tomli_w.dumps({**inputs, "outputs": outputs})
 
 
 def merge_schemas(schemas: Mapping[str, Schema]) -> Schema:

@@ -19,7 +19,12 @@ from cellcascade.generation.command_progress import ROLLBACK_IN_PROGRESS
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.model_store import list_model_blobs, load_model
 from cellcascade.generation.provenance import PartSource
-from cellcascade.generation.recovery_messages import CONFIRM_REQUEST, SKIP_LOST_NUMBERS, Confirmation
+from cellcascade.generation.recovery_messages import (
+    CONFIRM_REQUEST,
+    SKIP_LOST_NUMBERS,
+    Confirmation,
+    ConfirmationProgress,
+)
 from cellcascade.generation.schema_fetch import read_schema
 from cellcascade.generation.transfer import BlobUnavailableError, PeerSource, download_blob
 from cellcascade.generation.upload import compute_disk_timeout_s, upload_blob
@@ -47,6 +52,8 @@ DEFAULT_TIMEOUT_S = 30.0
 CALL_TIMEOUT_S = 3.0
 COPY_TIMEOUT_S = 1800.0
 """Covers the copy of a generation or a validation set to a second core node, or of a rollback's weights to a hub."""
+DOWNLOAD_STALL_TIMEOUT_S = 300.0
+"""How long `publish_models` waits while no hub receives a byte of the import."""
 RETRY_INTERVAL_S = 0.1
 MAX_RESUMPTION_COUNT = 8
 
@@ -162,8 +169,9 @@ class CoreClient:
         label: str = "",
         sources: tuple[PartSource, ...] = (),
         on_action_changes: Callable[[messages.ActionChanges], None] = lambda changes: None,
+        on_hub_progress: ProgressCallback | None = None,
     ) -> int:
-        """Upload the blobs of `pair` that the core lacks, and return the number of the new generation.
+        """Upload the blobs of `pair` that the core lacks, and return the new generation once a write quorum stores it.
 
         `PublishRequest` explains `base_schema` and `sources`.
         """
@@ -203,9 +211,9 @@ class CoreClient:
 
         while (generation := await self.run_on_leader(advance_import)) is None:
             pass
-        await self._confirm_command(Confirmation(request.request_id))
         if progress:
             progress(total_bytes, total_bytes)
+        await self._confirm_command(Confirmation(request.request_id, awaits_import=True), on_hub_progress)
         return generation
 
     async def set_validation_rows(self, data: bytes | None) -> None:
@@ -299,12 +307,20 @@ class CoreClient:
         await self._confirm_command(Confirmation(request.request_id, is_rollback))
         return response
 
-    async def _confirm_command(self, confirmation: Confirmation) -> None:
+    async def _confirm_command(self, confirmation: Confirmation, progress: ProgressCallback | None = None) -> None:
+        def request_confirmation(site_id: str) -> Awaitable[ConfirmationProgress]:
+            return self.transport.call_method(site_id, CONFIRM_REQUEST, confirmation, CALL_TIMEOUT_S)
+
+        loop, timeout_s = asyncio.get_running_loop(), COPY_TIMEOUT_S if confirmation.awaits_weights else None
+        previous, changed_s = ConfirmationProgress(), loop.time()
         try:
-            await self.run_on_leader(
-                lambda site_id: self.transport.call_method(site_id, CONFIRM_REQUEST, confirmation, CALL_TIMEOUT_S),
-                COPY_TIMEOUT_S if confirmation.awaits_weights else None,
-            )
+            while not (response := await self.run_on_leader(request_confirmation, timeout_s)).is_stored:
+                if response != previous:
+                    previous, changed_s = response, loop.time()
+                elif loop.time() > changed_s + DOWNLOAD_STALL_TIMEOUT_S:
+                    raise CallError(f"the hubs' download has not advanced for {DOWNLOAD_STALL_TIMEOUT_S:g} s")
+                if progress:
+                    progress(response.received_bytes, response.size_bytes)
         except CallError as error:
             raise UnconfirmedError(
                 f"the command is committed, not yet stored by a quorum of hubs: {error}. It may not survive the "

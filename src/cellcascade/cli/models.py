@@ -210,6 +210,10 @@ def publish_models(
         def show_upload(sent_bytes: int, total_bytes: int) -> None:
             progress.update(task, description="Uploading", completed=sent_bytes, total=total_bytes)
 
+        def show_hub_download(received_bytes: int, size_bytes: int) -> None:
+            description = "Committed. Waiting until half of the hubs store the models"
+            progress.update(task, description=description, completed=received_bytes, total=size_bytes or 1)
+
         marker = fleet.with_name(UNPUBLISHED_FILE)
         if not (marker.exists() or released.manifest):
             call_core(fleet, credentials, lambda client: client.skip_lost_numbers())
@@ -227,6 +231,7 @@ def publish_models(
                 label=label,
                 sources=sources,
                 on_action_changes=action_changes.append,
+                on_hub_progress=show_hub_download,
             ),
         )
         with contextlib.suppress(OSError):  # It is gone, or the directory is read-only.

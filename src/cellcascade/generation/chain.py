@@ -46,6 +46,11 @@ def list_release_generations(release: Release | None) -> list[int]:
     return [number for number in numbers if number]
 
 
+def list_generations_in_force(release: Release) -> list[int]:
+    """Return the released generation and the one in trial. Every hub stores them, even if it does not load them."""
+    return [number for number in (release.released, release.canary, release.staged) if number]
+
+
 def _check_hash(description: str, expected: str | None, actual: str | None) -> None:
     if actual != expected:
         raise InputError(f"{description} is {actual}; expected {expected}")

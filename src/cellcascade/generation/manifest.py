@@ -148,6 +148,8 @@ class Release(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     revocations_version: int = 0
     """The newest settings version whose revocations a push has confirmed."""
     validation_schema: TrustedSchemaRef | None = None
+    stored_lineages: tuple[int, ...] = ()
+    """The last served lineages of which a write quorum stores a generation. Hubs acknowledge deltas only of these."""
 
     def list_required_generations(self) -> list[int]:
         """Return the generations that a hub must store before it deletes the deltas that were folded so far."""

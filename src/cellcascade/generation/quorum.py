@@ -59,6 +59,8 @@ class Answer(msgspec.Struct, frozen=True):
     """While the machine has no release: the highest generation number that its towers have seen."""
     served_generation: int = 0
     """The released generation of the release that the machine serves. A newer one in `records` may lack manifests."""
+    download_bytes: tuple[int, int] = (0, 0)
+    """The received bytes and the size of the model that the machine is downloading."""
 
     def has_content(self, request: StoreRequest) -> bool:
         return self.saved_sequence >= request.sequence and set(self.generations).issuperset(request.generations)

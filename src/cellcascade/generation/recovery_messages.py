@@ -17,6 +17,15 @@ class Confirmation(msgspec.Struct, frozen=True):
     request_id: str
     awaits_weights: bool = False
     """Whether the quorum must also store the models of the released generation."""
+    awaits_import: bool = False
+    """Whether it must store those and the models in trial. Only then can the response have a download's progress."""
+
+
+class ConfirmationProgress(msgspec.Struct, frozen=True):
+    is_stored: bool = True
+    received_bytes: int = 0
+    size_bytes: int = 0
+    """Both are sums over the current downloads of all hub machines."""
 
 
 class RecoveryStatus(msgspec.Struct, frozen=True):
@@ -43,7 +52,7 @@ class RestoreProgress(msgspec.Struct, frozen=True):
 
 
 _OPERATOR = (Role.OPERATOR,)
-CONFIRM_REQUEST = Method("operator.confirm.v2", Confirmation, Empty, _OPERATOR)
+CONFIRM_REQUEST = Method("operator.confirm.v2", Confirmation, ConfirmationProgress, _OPERATOR)
 """Returns once a write quorum of hubs stores the request's release."""
 EXCLUDE_HUBS = Method("operator.exclude.v1", Exclusion, RecoveryStatus, _OPERATOR)
 SKIP_LOST_NUMBERS = Method("operator.skip_lost_numbers.v1", Empty, Empty, _OPERATOR)

@@ -47,6 +47,9 @@ class GenerationView(Protocol):
     def get_released(self) -> int:
         """Return the generation that is released to all towers, or 0. It is below the head during a canary trial."""
 
+    def is_lineage_stored(self, lineage: int) -> bool:
+        """Return whether a write quorum of hubs stores a generation of `lineage`, or the core predates quorums."""
+
     def get_jumps(self) -> Jumps:
         """Return the jumps of numbers that the machine's newest release lists."""
 

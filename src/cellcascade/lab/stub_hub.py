@@ -1,5 +1,6 @@
 """A hub machine for benchmarks and tests of the core. It runs the real register, and downloads nothing."""
 
+from cellcascade.generation.chain import list_generations_in_force
 from cellcascade.generation.quorum import decode_release
 from cellcascade.hub.generations.register import Holdings, HubRegister
 from cellcascade.link.http.server import HttpServer
@@ -17,7 +18,8 @@ def create_stub_register(context: NodeContext, transport: Transport, router: Rou
         if not register.records.releases:
             return Holdings(None, 0, ())
         release = decode_release(register.records.releases[0])
-        return Holdings(None, release.sequence, tuple(release.list_required_generations()))
+        numbers = *release.list_required_generations(), *list_generations_in_force(release)
+        return Holdings(None, release.sequence, numbers)
 
     register: HubRegister = HubRegister(context, transport, router, get_holdings)
     return register

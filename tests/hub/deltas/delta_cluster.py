@@ -89,6 +89,9 @@ class StubView:
     def get_released(self):
         return self.head - self.is_head_canary
 
+    def is_lineage_stored(self, lineage):
+        return True
+
     def get_jumps(self):
         return self.jumps
 

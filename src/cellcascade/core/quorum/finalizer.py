@@ -1,4 +1,4 @@
-"""Makes a pending fold final once a write quorum stores it, and starts its trial."""
+"""Records what a write quorum stores: a pending fold starts its trial, and a new lineage takes deltas."""
 
 import asyncio
 
@@ -11,6 +11,8 @@ from cellcascade.node.context import NodeContext
 
 CONDITION_NAME = "fold_not_final"
 MIN_DELAY_S = 60.0
+STORED_LINEAGE_COUNT = 4
+"""Every hub keeps a generation of each, because towers offer the deltas of a destroyed hub again."""
 
 
 class FoldFinalizer:
@@ -25,11 +27,20 @@ class FoldFinalizer:
         self._last_progress_s = asyncio.get_running_loop().time()
 
     async def run(self) -> None:
-        await repeat_step(self._context, self._finalize_fold, "finalization_failed", self._wait_for_progress)
+        await repeat_step(self._context, self._record_progress, "finalization_failed", self._wait_for_progress)
 
     async def _wait_for_progress(self, timeout_s: float) -> None:
-        known = self._find_stored_fold()  # Its commit has just failed.
-        await self._writer.progress_changed.wait_until(lambda: self._find_stored_fold() != known, timeout_s)
+        def get_progress() -> object:
+            return self._find_stored_fold(), self._list_new_lineages()
+
+        known = get_progress()  # Its commit has just failed.
+        await self._writer.progress_changed.wait_until(lambda: get_progress() != known, timeout_s)
+
+    def _list_new_lineages(self) -> list[int]:
+        snapshot, release = self._replica.snapshot, self._replica.snapshot.state.release
+        served = filter(None, (release.released, release.canary))
+        stored = [number for number in served if self._writer.is_generation_stored(snapshot.state, number)]
+        return sorted({snapshot.manifests[number].lineage for number in stored}.difference(release.stored_lineages))
 
     def _find_stored_fold(self) -> int | None:
         state = self._replica.snapshot.state
@@ -44,10 +55,16 @@ class FoldFinalizer:
         explanation = f"learning waits until half of the hubs store generations {list(numbers)}; check their conditions"
         self._context.set_condition(CONDITION_NAME, explanation if is_late else None)
 
-    async def _finalize_fold(self) -> None:
+    async def _record_progress(self) -> None:
         self._report_delay()
-        if not self._leadership.can_commit() or (number := self._find_stored_fold()) is None:
-            return
+        if self._leadership.can_commit() and (number := self._find_stored_fold()):
+            await self._finalize_fold(number)
+        if self._leadership.can_commit() and (new_lineages := self._list_new_lineages()):
+            base = self._replica.snapshot
+            lineages = (*base.state.release.stored_lineages, *new_lineages)[-STORED_LINEAGE_COUNT:]
+            await self._replica.commit_state(base, base.state.update_release(stored_lineages=lineages))
+
+    async def _finalize_fold(self, number: int) -> None:
         base = self._replica.snapshot
         state, lineage = base.retain_branch(number).state, base.manifests[number].lineage
         state = state.update_release(pending_folds=tuple(key for key in state.release.pending_folds if key != number))

@@ -11,6 +11,7 @@ from cellcascade.core.quorum.client import QuorumClient
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.snapshot import Snapshot
+from cellcascade.generation.chain import list_generations_in_force
 from cellcascade.generation.manifest import HubSets
 from cellcascade.generation.quorum import (
     MAX_HOLD_S,
@@ -21,10 +22,10 @@ from cellcascade.generation.quorum import (
     get_hub_sets,
     list_members,
 )
-from cellcascade.generation.recovery_messages import CONFIRM_REQUEST, Confirmation
+from cellcascade.generation.recovery_messages import CONFIRM_REQUEST, Confirmation, ConfirmationProgress
 from cellcascade.generation.signing import sign_record
 from cellcascade.link.identity.keyring import Keyring
-from cellcascade.link.rpc import Empty, Peer, RejectedError, RetryLaterError, Router
+from cellcascade.link.rpc import Peer, RejectedError, RetryLaterError, Router
 from cellcascade.node.context import NodeContext
 from cellcascade.node.notifier import Notifier
 
@@ -123,7 +124,7 @@ class QuorumWriter:
 
     def _list_awaited_generations(self) -> list[int]:
         release = self._replica.snapshot.state.release
-        return [number for number in (release.released, *release.pending_folds) if number]
+        return [*list_generations_in_force(release), *release.pending_folds]
 
     async def _change_hub_set(self) -> None:
         """Follow the fleet file. A new hub joins once it is connected, so it raises no quorum before it can count."""
@@ -137,7 +138,8 @@ class QuorumWriter:
             return
         changed: HubSets = (target,)
         if hub_sets[1:] == (target,):
-            if not await self._store_snapshot(base, tuple(base.state.release.list_required_generations())):
+            numbers = *base.state.release.list_required_generations(), *self._list_awaited_generations()
+            if not await self._store_snapshot(base, numbers):
                 return
         elif hub_sets[0] != target:
             changed = (hub_sets[0], target)
@@ -177,11 +179,16 @@ class QuorumWriter:
             self.progress_changed.notify_waiters()
         return True
 
-    async def _confirm_request(self, peer: Peer, request: Confirmation) -> Empty:
+    async def _confirm_request(self, peer: Peer, request: Confirmation) -> ConfirmationProgress:
         def is_stored() -> bool:
             state = self._replica.snapshot.state
-            has_weights = not request.awaits_weights or self.is_generation_stored(state, state.release.released)
-            return has_weights and self.is_release_stored(state)
+            if request.awaits_import and state.interrupted_import:  # A recovery is about to commit it again.
+                return False
+            numbers = list_generations_in_force(state.release) if request.awaits_import else []
+            numbers += [state.release.released] if request.awaits_weights else []
+            if numbers:  # A release that names them has the command. Later ones must not delay a rollback.
+                return all(self.is_generation_stored(state, number) for number in numbers)
+            return self.is_release_stored(state)
 
         self._leadership.check_can_commit()
         await self.progress_changed.wait_until(is_stored, CONFIRMATION_HOLD_S)
@@ -190,8 +197,11 @@ class QuorumWriter:
         if state.get_request_result(request.request_id) is None:
             raise RejectedError("the core has since lost state; check the effect with `cellcascade status`")
         if is_stored():
-            return Empty()
+            return ConfirmationProgress()
         if self._is_blocked() and (problem := self.describe_missing_quorum()):
             raise RejectedError(problem)
+        if request.awaits_import:
+            downloads = [answer.download_bytes for answer in self._client.answers.values()]
+            return ConfirmationProgress(False, *map(sum, zip(*downloads, strict=True)))
         awaited = f"generation {state.release.released}" if request.awaits_weights else "its release"
         raise RetryLaterError(f"fewer than half of the hubs have stored {awaited}")

@@ -137,6 +137,7 @@ class HubRecovery:
                 head=released,
                 released=released,
                 fleet_format=newest.fleet_format,
+                stored_lineages=newest.stored_lineages,
                 **{name: getattr(release, name) for name in (*COMMAND_FIELDS, "hub_sets", "read_back")},
             ),
             retained=(),

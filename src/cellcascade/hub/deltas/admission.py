@@ -299,6 +299,8 @@ class DeltaAdmission:
         assert manifest, "find_refusal_reason admitted a delta without its base manifest"
         if manifest.lineage not in self._view.stored.get_lineages().values():
             raise RetryLaterError(f"{self._context.node_id} stores no generation of lineage {manifest.lineage} yet")
+        if not self._view.is_lineage_stored(manifest.lineage):  # Its weights must outlast this hub and the core.
+            raise RetryLaterError(f"fewer than half of the hubs store a generation of lineage {manifest.lineage}")
         upload = self._start_upload(header, manifest.lineage)
         self._context.log.emit_event(
             "delta_admitted", delta_id=str(header.id), base_generation=header.base_generation, head_generation=head

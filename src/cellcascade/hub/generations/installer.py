@@ -228,7 +228,6 @@ class GenerationInstaller:
             content_hash = self._store.manifests[number].content_hash
             self._context.log.emit_event("generation_loaded", generation=number, content_hash=content_hash)
         state.loaded = numbers
-        state.unloadable = {*state.unloadable, *reports} - numbers
         state.available &= set(resident)
         self._context.metrics["generation"] = max(numbers, default=0)
         self._context.metrics["resident_generations"] = len(numbers)

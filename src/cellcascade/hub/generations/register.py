@@ -120,8 +120,10 @@ class HubRegister:
         if release and release not in records.releases:
             records = merge_records(records, Records(releases=(release,)))
         version, served = self._context.revocations_version, decode_release(release).released if release else 0
+        metrics, freshness = self._context.metrics, self._get_freshness()
+        download_bytes = int(metrics["transfer_received_bytes"]), int(metrics["transfer_size_bytes"])
         return Answer(
-            records, self._incarnation, self._get_freshness(), sequence, generations, version, tower_number, served
+            records, self._incarnation, freshness, sequence, generations, version, tower_number, served, download_bytes
         )
 
     def _get_freshness(self) -> Freshness:

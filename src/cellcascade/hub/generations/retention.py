@@ -5,7 +5,7 @@ import contextlib
 import math
 from collections.abc import Callable, Collection, Iterable
 
-from cellcascade.generation.chain import list_release_generations
+from cellcascade.generation.chain import list_generations_in_force, list_release_generations
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.manifest_store import ManifestStore
 from cellcascade.generation.model_fetch import ModelFetcher
@@ -23,8 +23,6 @@ READ_ERROR_TIMEOUT_S = 6 * 3600
 """A generation that stays unreadable for this long counts as lost."""
 PEER_READ_ERROR_TIMEOUT_S = 600
 """How long a peer's empty or unreadable disk keeps this machine's inventory incomplete, and so can hold deltas."""
-RECENT_LINEAGE_COUNT = 4
-"""A machine keeps the base of this many lineages if they have no fold, and so no branch tip."""
 
 
 class GenerationRetention:
@@ -179,7 +177,8 @@ class GenerationRetention:
         unread = release.read_back.tips if release.read_back else ()
         unmerged = [key for older in self._state.list_unmerged_releases() for key in list_release_generations(older)]
         awaited = [number for number in (*unread, *unmerged) if number in self._state.stored]  # The core reads them.
-        return list_release_generations(release) + release.list_required_generations() + in_trial + awaited
+        used = list_release_generations(release) + release.list_required_generations()
+        return used + list_generations_in_force(release) + in_trial + awaited
 
     def _list_redundant(self, lineages: dict[int, int]) -> set[int]:
         """Return the generations in `lineages` that are needed neither for their deltas nor as the base of a fold."""
@@ -187,11 +186,11 @@ class GenerationRetention:
         bases, pending = {lineages[number]: number for number in ranked}, self.list_pending_lineages()
         needed = {number for lineage, number in bases.items() if pending is None or lineage in pending}
         # Towers offer the deltas of a destroyed hub again. If the core is lost too, only other hubs have their base.
-        manifests = self._store.manifests
-        recent = {number for _, number in sorted(bases.items())[-RECENT_LINEAGE_COUNT:]} - self._state.unloadable
+        manifests, release = self._store.manifests, self._state.release
+        recent = {number for lineage, number in bases.items() if release and lineage in release.stored_lineages}
         needed.update(number for number in recent & manifests.keys() if manifests[number].kind != "learned")
         # An import adds no deltas, so it is offered only if the core may have lost it.
-        first = self._state.release.min_generation if self._state.release else math.inf
+        first = release.min_generation if release else math.inf
         imports = {number for number in manifests if number >= first and manifests[number].kind == "import"}
         imports.difference_update(self._list_release_generations())
         return lineages.keys() & (self._superseded | self._known | imports) - needed

@@ -28,8 +28,6 @@ class HubGenerationState:
         """The generations whose tower model is on this machine's disk."""
         self.loaded: set[int] = set()
         """The generations that this machine's workers serve."""
-        self.unloadable: set[int] = set()
-        """The generations whose last load in this process has failed."""
         self.stored: dict[int, int] = {}
         """The lineage of each generation whose manifest, models and ledger are on this machine's disk."""
         self.unreadable: tuple[int, ...] | None = None

@@ -79,6 +79,10 @@ class HubGenerationSync:
     def get_released(self) -> int:
         return self._state.release.released if self._state.release else 0
 
+    def is_lineage_stored(self, lineage: int) -> bool:
+        release = self._state.release
+        return release is not None and (lineage in release.stored_lineages or not release.hub_sets)
+
     def get_jumps(self) -> Jumps:
         return self._state.release.jumps if self._state.release else ()
 

@@ -60,9 +60,11 @@ class Inventory(msgspec.Struct, frozen=True):
     generations: dict[int, int] = {}
     """The lineage of each complete generation that the machine offers. The core reads those that it has lost."""
     lineages: list[int] = []
-    """The lineages of the machine's deltas."""
+    """The lineages of the machine's deltas, and of those that towers wait to offer again."""
     may_lack_generations: bool = False
     """See `StoredGenerations.may_lack_generations`."""
+    first_head: int = 0
+    """If not 0, the hub may have lost acknowledged deltas with a base up to this generation."""
 
 
 class InventoryStatus(msgspec.Struct, frozen=True):
@@ -78,6 +80,10 @@ class InventoryStatus(msgspec.Struct, frozen=True):
     """The core takes no batch of these lineages yet: it awaits an offered generation, or its round is full."""
     min_base_generation: int = 0
     """The hub holds deltas with an older base: a generation that the core has yet to read back may contain them."""
+    lineage_heads: dict[int, int] = {}
+    """For each of `Inventory.lineages` that the core holds, a generation that the machine can download."""
+    awaited_tower_ids: list[str] | None = None
+    """Some of the towers that may still retain a delta up to `Inventory.first_head`. Release 0.4.3 cannot tell."""
 
 
 OFFER_BATCH = Method("batch.offer.v2", BatchOffer, Overlap, (Role.HUB,))

@@ -14,6 +14,8 @@ class StoredGenerations(Protocol):
 
     list_pending_lineages: Callable[[], set[int] | None]
     """Set by the delta service: returns the lineages of the machine's deltas, or None until it has loaded them."""
+    lineage_heads: dict[int, int]
+    """Set by the delta service: the generation to download for each of those lineages, if the machine has none."""
 
     def get_lineages(self) -> dict[int, int]:
         """Return the lineage of each stored generation."""

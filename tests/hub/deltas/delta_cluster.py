@@ -211,7 +211,7 @@ class DeltaCluster:
 
         async def handle_inventory(peer, inventory):
             self.core_horizon = max(self.core_horizon, inventory.horizon)
-            return InventoryStatus(self.core_horizon, required=[self.core_head])
+            return InventoryStatus(self.core_horizon, required=[self.core_head], awaited_tower_ids=[])
 
         node.router.add_handler(REPORT_INVENTORY, handle_inventory)
         node.router.add_handler(OFFER_BATCH, handle_offer)

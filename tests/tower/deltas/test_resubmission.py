@@ -27,7 +27,15 @@ run_on_two_hubs = run_on_core(run_simulated_hub, hub_ids=("hub", "other"))
 
 async def run_tower(node):
     node.sender = DeltaSender(node.context, node, lambda: False)
-    await asyncio.gather(node.sender.run(), TowerTelemetry(node.context, node).run())
+    await asyncio.gather(node.sender.run(), TowerTelemetry(node.context, node).run(), report_generation(node))
+
+
+async def report_generation(node):
+    """Stand in for the tower's activations."""
+    machines = [node.network.nodes[key] for key in node.context.fleet.machines_by_id]
+    while True:
+        node.context.metrics["generation"] = max(machine.context.metrics["generation"] for machine in machines)
+        await asyncio.sleep(1)
 
 
 def set_fleet(core, **changes):
@@ -75,6 +83,14 @@ def destroy_hub(core):
 def rebuild_hub(core):
     for machine_id in MACHINE_IDS:
         core.nodes[machine_id].install_replacement()
+
+
+def restore_hub(core, disks):
+    for machine_id, files in disks.items():
+        core.nodes[machine_id].power_off()
+        core.nodes[machine_id].disk.restore_files(files)
+        core.nodes[machine_id].watermark.restore_files({})
+        core.nodes[machine_id].restart()
 
 
 def count_folds(core, delta_id):
@@ -126,6 +142,7 @@ async def test_delta_of_an_import_that_was_replaced_before_any_fold_is_folded(co
 @run_on_two_hubs
 async def test_former_hub_and_restored_tower_cause_no_second_fold_after_the_new_hub_has_forgotten_the_delta(core):
     set_fleet(core, deltas=DeltaSettings(verdict_retention_generations=4))
+    core.network.add_node("t1", run_tower)  # A new hub raises its horizon once each of its towers has reported.
     delta_id = await seal_delta(core, "t0")
     set_uplink(core, is_connected=False)
     old_files = dict(core.nodes["t0"].disk.files)
@@ -164,20 +181,46 @@ async def test_hub_that_is_rebuilt_after_the_retention_period_waits_for_the_delt
     assert count_folds(core, delta_id) == 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a rebuilt hub holds its horizon only for verdict_retention_generations"
-)
+@pytest.mark.parametrize("is_moved", [False, True])
+@pytest.mark.parametrize("has_old_disks", [False, True])
 @run_on_two_hubs
-async def test_delta_of_a_tower_that_returns_after_the_retention_period_of_its_rebuilt_hub_is_folded(core):
+async def test_delta_of_a_tower_that_returns_after_the_retention_period_of_its_rebuilt_hub_is_folded(
+    core, has_old_disks, is_moved
+):
     set_fleet(core, deltas=DeltaSettings(verdict_retention_generations=4))
+    for tower_id in ("t0", "t1"):
+        core.network.add_node(tower_id, run_tower)
+    await advance_head(core, 6)
+    assert core.get_snapshot().ledger.get_horizon("hub")
+    disks = {key: dict(core.nodes[key].disk.files) if has_old_disks else {} for key in MACHINE_IDS}
     delta_id = await seal_delta(core, "t0")
-    destroy_hub(core)
     core.nodes["t0"].power_off()
-    rebuild_hub(core)
+    restore_hub(core, disks)
+    if is_moved:
+        move_tower(core)
     await advance_head(core, 7)
+    assert "towers such as t0 report" in core.nodes["m0"].context.conditions["horizon_held"]
+
     core.nodes["t0"].restart()
+
     await wait_for_release(core)
     assert count_folds(core, delta_id) == 1
+    await advance_head(core, 7)
+    assert delta_id not in core.get_snapshot().ledger and "horizon_held" not in core.nodes["m0"].context.conditions
+
+
+@run_on_two_hubs
+async def test_absent_tower_does_not_hold_the_horizon_of_a_hub_that_loses_one_disk_at_a_time(core):
+    set_fleet(core, deltas=DeltaSettings(verdict_retention_generations=4))
+    for tower_id in ("t0", "t1"):
+        core.network.add_node(tower_id, run_tower)
+    await advance_head(core, 3)
+    core.nodes["t0"].power_off()
+    for machine_id in MACHINE_IDS:
+        restore_hub(core, {machine_id: {}})
+        await asyncio.sleep(PERIOD_S)
+    await advance_head(core, 8)
+    assert core.get_snapshot().ledger.get_horizon("hub") > 4
 
 
 @pytest.mark.parametrize("is_tower_stopped", [False, True])
@@ -263,28 +306,50 @@ async def test_rebuilt_hub_refuses_no_delta_while_the_core_reads_its_folds_back(
     assert [event["reason"] for event in core.list_events("delta_discarded")] == ["expired"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the tower still has the weights of the import")
+@pytest.mark.parametrize("command", ["publish", "rollback"])
 @run_on_core(run_simulated_hub, hub_ids=("hub", "other", "third"))
-async def test_delta_on_an_import_that_only_its_hub_had_survives_that_hub_and_the_core(core):
+async def test_delta_on_a_new_lineage_is_acknowledged_only_once_it_survives_its_hub_and_the_core(core, command):
     tower = core.network.add_node("t0", run_tower)
-    await asyncio.sleep(5)
+    await core.client.publish_models(build_pair(1), skip_validation=True, skip_canary=True)
     disconnect_machines(core, sorted(core.network.fleet.machines_by_id.keys() - {*MACHINE_IDS}))
-    await commit_unconfirmed(core.client.publish_models(build_pair(1), skip_validation=True, skip_canary=True))
-    await tower.sender.seal_delta(replace(build_delta(0, lineage=2).content, base_generation=2))
+    is_import = command == "publish"
+    await commit_unconfirmed(
+        core.client.publish_models(build_pair(2), skip_validation=True, skip_canary=True)
+        if is_import
+        else core.client.roll_back(1)
+    )
+    await tower.sender.seal_delta(build_delta(0, lineage=3).content)
+    await asyncio.sleep(PERIOD_S)
+    assert not core.list_events("delta_acknowledged")
+    assert "fewer than half of the hubs" in core.list_events("delta_upload_failed")[-1]["error"]
+    disconnect_machines(core, [])
     await wait_until(lambda: core.list_events("delta_acknowledged"))
     delta_id = parse_delta_id(core.list_events("delta_acknowledged")[0]["delta_id"])
 
     destroy_hub(core)
     restore_disks(core)
-    disconnect_machines(core, [])
     rebuild_hub(core)
 
-    await core.get_leader_id()
-    await asyncio.sleep(5 * PERIOD_S)
-    assert delta_id in core.get_snapshot().ledger
+    await wait_for_release(core)
+    assert count_folds(core, delta_id) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hub awaits a lineage that only the archive has")
+@pytest.mark.parametrize("is_core_lost", [False, True])
+@run_on_core(run_simulated_hub, hub_ids=("hub", "other", "third"), retained_branches=1, retained_generations=2)
+async def test_delta_of_a_lineage_that_only_other_hubs_keep_is_folded(core, is_core_lost):
+    delta_id = await seal_delta(core, "t0")
+    core.nodes["t0"].power_off()
+    destroy_hub(core)
+    if is_core_lost:  # The newest generation of the lineage is then the recovery's rollback.
+        restore_disks(core)
+    for seed in (1, 2, 3):
+        await core.client.publish_models(build_pair(seed), skip_validation=True, skip_canary=True)
+    rebuild_hub(core)
+    core.nodes["t0"].restart()
+    await wait_for_release(core)
+    assert count_folds(core, delta_id) == 1
+
+
 @run_on_core(run_simulated_hub, retained_branches=1, retained_generations=2)
 async def test_restored_tower_stops_offering_a_folded_delta_of_an_archived_lineage_to_a_rebuilt_hub(core):
     await seal_delta(core, "t0")

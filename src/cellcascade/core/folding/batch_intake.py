@@ -73,7 +73,7 @@ class BatchIntake:
         self._uploads: dict[str, _Upload] = {}
         self._pending_ids: dict[BlobRef, set[DeltaId]] = {}
         """By receipt, the deltas of the pending folds."""
-        self._reports = DeltaReports(context, status)
+        self.reports = DeltaReports(context, status)
         router.add_handler(OFFER_BATCH, self._handle_offer)
         router.add_handler(SUBMIT_BATCH, self._handle_chunk)
 
@@ -87,7 +87,7 @@ class BatchIntake:
         for round_ in self._list_rounds():
             if entry := round_.entries.get(delta_id):
                 return DeltaReport("queued", entry=entry, machine_ids=entry.machine_ids)
-        return self._reports.build_report(delta_id)
+        return self.reports.build_report(delta_id)
 
     async def select_pending_deltas(self, snapshot: Snapshot, folded_ids: Iterable[DeltaId]) -> set[DeltaId]:
         """Return those of `folded_ids` whose fold may not be final. A fold that was read back has unknown ancestors."""
@@ -165,9 +165,9 @@ class BatchIntake:
         release, ledger = snapshot.state.release, snapshot.ledger
         for delta_id, holder_ids in zip(offer.delta_ids, offer.holder_ids, strict=False):
             if delta_id not in known_ids:
-                self._reports.add_offer(delta_id, holder_ids, release.head)
+                self.reports.add_offer(delta_id, holder_ids, release.head)
         for refusal in offer.refusals:
-            self._reports.add_refusal(refusal)
+            self.reports.add_refusal(refusal)
         pending_ids = await self.select_pending_deltas(snapshot, overlap.folded)
         folded_ids = [delta_id for delta_id in overlap.folded if delta_id not in pending_ids]
         queued_ids = overlap.queued + [delta_id for delta_id in overlap.folded if delta_id in pending_ids]
@@ -260,6 +260,6 @@ class BatchIntake:
                 self._open_rounds[batch.lineage] = round_
             for entry in batch.entries:
                 round_.entries[entry.id] = entry
-                self._reports.remove_entry(entry.id)
+                self.reports.remove_entry(entry.id)
             self._context.metrics["batches_total:accepted"] += 1
             return overlap

@@ -1,6 +1,7 @@
-"""What hubs have reported about the deltas that the core has not received, for `cellcascade delta show`."""
+"""What hubs and towers have reported about the deltas that the core has not received."""
 
 import asyncio
+import itertools
 from collections import OrderedDict
 from dataclasses import dataclass
 
@@ -10,6 +11,7 @@ from cellcascade.generation.operator_messages import DeltaReport
 from cellcascade.node.context import NodeContext
 
 MAX_REPORTED_DELTA_COUNT = 50_000
+MAX_LISTED_TOWER_COUNT = 3
 MIN_FIRST_OFFER_TIMEOUT_S = 20.0
 """A restarted machine offers its deltas within this time, plus 3% of the generation period."""
 
@@ -62,6 +64,20 @@ class DeltaReports:
             tower is not None and not 0 < tower.newest.oldest_retained_base <= entry.head
         )
         return DeltaReport("lost" if are_copies_lost and is_tower_copy_lost else "unknown")
+
+    def list_retaining_towers(self, hub_id: str, max_base: int) -> list[str]:
+        """Return the first towers that may retain a delta which `hub_id` has acknowledged, on a base up to `max_base`.
+
+        A report counts only if it names a later generation, and so follows each such acknowledgement.
+        """
+        reports = self._status.get_known_nodes()
+
+        def may_retain_delta(tower_id: str) -> bool:
+            item = reports.get(tower_id)
+            return not item or item.generation <= max_base or 0 < item.newest.oldest_retained_base <= max_base
+
+        tower_ids = (tower.id for tower in self._context.fleet.towers if tower.hub == hub_id or tower.rehome_count)
+        return list(itertools.islice(filter(may_retain_delta, tower_ids), MAX_LISTED_TOWER_COUNT))
 
     def _set_entry(self, delta_id: DeltaId, entry: _Offer | RefusalReason) -> None:
         self._entries[delta_id] = entry

@@ -124,12 +124,9 @@ class InventoryService:
         horizon = max(inventory.horizon, replica.horizons.get(hub_id, 0))
         replica.horizons = replica.horizons | {hub_id: horizon}  # A commit's thread may read the old dictionary.
         self._follow_recovery()
-        missing_lineages, read_back = (
-            set(inventory.lineages) - snapshot.find_lineage_heads().keys(),
-            state.get_read_back(),
-        )
-        self._missing_lineages[peer.node_id] = missing_lineages
-        awaited = set[int]().union(*self._missing_lineages.values()) - snapshot.find_lineage_heads().keys()
+        heads, read_back = snapshot.find_lineage_heads(), state.get_read_back()
+        missing_lineages = self._missing_lineages[peer.node_id] = set(inventory.lineages) - heads.keys()
+        awaited = set[int]().union(*self._missing_lineages.values()) - heads.keys()
         needed = [key for key, lineage in offers.items() if self._is_needed(snapshot, key, lineage in awaited)]
         known = [key for key in offers if self._is_known(snapshot, key) or not (read_back or key in needed)]
         for number in needed:
@@ -146,6 +143,8 @@ class InventoryService:
             known,
             sorted(blocked),
             read_back.end_number if read_back else 0,
+            {lineage: heads[lineage] for lineage in inventory.lineages if lineage in heads},
+            self._intake.reports.list_retaining_towers(hub_id, inventory.first_head) if inventory.first_head else [],
         )
 
     async def _adopt_newest_offer(self) -> None:

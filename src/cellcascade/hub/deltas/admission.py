@@ -134,8 +134,6 @@ class DeltaAdmission:
         self._uploads: dict[str, Upload] = {}
         """By tower ID."""
         self._calling_tower_ids: set[str] = set()
-        self._awaited_lineages: dict[str, int] = {}
-        """By tower ID, the lineage of a resubmitted delta that waits until this machine stores a generation of it."""
         replica.list_upload_bases = self._list_upload_bases
         view.stored.list_pending_lineages = self._list_pending_lineages
         router.add_handler(LIST_INCARNATIONS, self._list_incarnations)
@@ -149,7 +147,7 @@ class DeltaAdmission:
 
     def _list_pending_lineages(self) -> set[int] | None:
         lineages = {*self._store.lineages.values(), *(upload.lineage for upload in self._uploads.values())}
-        lineages.update(self._awaited_lineages.values())
+        lineages.update(self._store.awaited_lineages.values())
         is_complete = self._replica.loaded.is_set() and self._store.read_errors.keys() <= self._store.lineages.keys()
         return lineages if is_complete else None
 
@@ -183,7 +181,8 @@ class DeltaAdmission:
             upload = self._uploads.get(peer.node_id)
             if upload is None or (upload.header.id, upload.header.payload) != (header.id, header.payload):
                 head = await self._replica.refresh_delta(header)
-                if self._is_below_own_horizon(header):
+                if header.acknowledgement and await self._is_already_folded(header, header.acknowledgement):
+                    self._stop_awaiting_lineage(header.id.tower_id, header.acknowledgement.lineage)
                     return DeltaProgress()
                 if not header.acknowledgement and self._is_expired(header, head):
                     return DeltaProgress(result=RefusalReason.EXPIRED)
@@ -221,11 +220,20 @@ class DeltaAdmission:
     def _get_hub_id(self) -> str:
         return self._context.fleet.get_hub(self._context.node_id).id
 
-    def _is_below_own_horizon(self, header: DeltaHeader) -> bool:
-        """Return whether this hub has acknowledged the delta so long ago that it counts as folded."""
-        if header.acknowledgement is None or header.acknowledgement.hub_id != self._get_hub_id():
+    async def _is_already_folded(self, header: DeltaHeader, acknowledgement: Acknowledgement) -> bool:
+        """The core is asked only about a delta that this machine cannot take, for lack of its lineage's weights."""
+        hub_id, verdicts = acknowledgement.hub_id, self._store.verdicts
+        if hub_id == self._get_hub_id() and header.base_generation < verdicts.folded.horizon:
+            return True
+        is_unknown = verdicts.get_entry(header.id).state is DeltaState.UNKNOWN
+        if not is_unknown or acknowledgement.lineage in self._view.stored.get_lineages().values():
             return False
-        return header.base_generation < self._store.verdicts.folded.horizon
+        overlap = await self._submitter.lookups.submit_item(header)
+        return header.id in overlap.folded or header.base_generation < overlap.horizons.get(hub_id, 0)
+
+    def _stop_awaiting_lineage(self, tower_id: str, lineage: int) -> None:
+        if self._store.awaited_lineages.get(tower_id) == lineage:
+            del self._store.awaited_lineages[tower_id]
 
     @contextlib.contextmanager
     def _serialize_calls(self, peer: Peer, header: DeltaHeader) -> Iterator[None]:
@@ -314,11 +322,10 @@ class DeltaAdmission:
         await asyncio.to_thread(self._signer.verify_message, statement, acknowledgement.signature, Role.HUB)
         numbers = [number for number, other in self._view.stored.get_lineages().items() if other == lineage]
         if not numbers or not self._view.is_caught_up():
-            self._awaited_lineages[header.id.tower_id] = lineage
+            self._store.awaited_lineages[header.id.tower_id] = lineage
             raise RetryLaterError(f"{self._context.node_id} lacks the head or a generation of lineage {lineage}")
         upload = self._start_upload(header, lineage)
-        if self._awaited_lineages.get(header.id.tower_id) == lineage:
-            del self._awaited_lineages[header.id.tower_id]
+        self._stop_awaiting_lineage(header.id.tower_id, lineage)
         self._context.log.emit_event("delta_readmitted", delta_id=str(header.id), sha256=header.payload.sha256)
         upload.spec = await self._view.fetch_tower_spec(max(numbers))
         return upload
@@ -347,9 +354,9 @@ class DeltaAdmission:
     async def _vote_to_refuse(self, header: DeltaHeader, reason: RefusalReason) -> None:
         """Cast no vote if the core has received the delta, from machines that have since lost all their disks."""
         if reason is not RefusalReason.INVALID and not self._replica.has_seen_all_offers(header):
-            if (received_ids := await self._submitter.lookups.submit_item(header.id)) is None:
+            if not (overlap := await self._submitter.lookups.submit_item(header)).is_complete:
                 raise RetryLaterError(f"the core has not confirmed that it lacks {header.id}")
-            if header.id in received_ids:
+            if header.id in (*overlap.folded, *overlap.queued):
                 if not self._replica.has_recovered_peer():
                     raise RetryLaterError(f"a recovering peer may have the verdict on {header.id}")
                 raise _ForgottenVerdictError

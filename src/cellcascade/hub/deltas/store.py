@@ -10,7 +10,7 @@ from cellcascade.delta.records import Delta, DeltaId, parse_delta_id
 from cellcascade.errors import InputError
 from cellcascade.hub.coalescer import Coalescer
 from cellcascade.hub.deltas.screening import HubScreening
-from cellcascade.hub.deltas.verdicts import DeltaState, VerdictTable, VerdictTableV1
+from cellcascade.hub.deltas.verdicts import MAX_GENERATION, DeltaState, VerdictTable, VerdictTableV1
 from cellcascade.link.rpc import RetryLaterError
 from cellcascade.node.context import NodeContext
 from cellcascade.node.intervals import sleep_interval
@@ -31,12 +31,12 @@ class DeltaStore:
         self.copies: dict[DeltaId, BlobRef] = {}
         """The durable copies, least recently verified first."""
         self.copies_revision = 0
-        self.was_empty = False
-        """Whether the loaded table listed no accepted delta."""
         self.read_errors: dict[DeltaId, str] = {}
         """The open deltas whose files cannot be read. They are not in `copies`, but may be intact, and are kept."""
         self.lineages: dict[DeltaId, int] = {}
         """The lineage of each delta that this process has stored and not yet deleted."""
+        self.awaited_lineages: dict[str, int] = {}
+        """By tower ID, the lineage of a resubmitted delta that waits until this machine stores a generation of it."""
         self.screening = HubScreening(context)
         self._context = context
         self._file = WatermarkedFile(context.disk, context.watermark, VERDICTS_NAME, VerdictTable, context.random)
@@ -75,7 +75,8 @@ class DeltaStore:
             old = await asyncio.to_thread(read_record, self._context.disk, VERDICTS_V1_NAME, VerdictTableV1)
             verdicts = old.migrate_table() if old else VerdictTable()
         self.verdicts, self._is_current = verdicts, self.has_watermark()
-        self.was_empty = not (verdicts.open_entries or verdicts.folded.ranges)
+        if not self._is_current:
+            verdicts.first_head = MAX_GENERATION  # A peer that has lost nothing, or the core's head, lowers it.
 
     def has_watermark(self) -> bool:
         """Return whether a restarted process would take the stored table as current."""

@@ -24,6 +24,7 @@ from cellcascade.delta.messages import (
     Overlap,
 )
 from cellcascade.delta.records import Delta, DeltaId, Refusal
+from cellcascade.delta.upload import DeltaHeader
 from cellcascade.generation.view import GenerationView
 from cellcascade.hub.coalescer import Coalescer
 from cellcascade.hub.deltas.replica import DeltaReplica
@@ -37,6 +38,7 @@ from cellcascade.node.intervals import sleep_interval
 from cellcascade.node.log import FailureLog
 from cellcascade.storage.blob_ref import compute_blob_ref
 
+HORIZON_CONDITION = "horizon_held"
 MAX_UNSENT_REFUSAL_COUNT = 4096
 MIN_DEFAULT_TAKEOVER_DELAY_S = 15.0
 MIN_NEW_OFFER_INTERVAL_S = 9.0
@@ -72,15 +74,16 @@ class DeltaSubmitter:
         self._inventory = Inventory(0)
         self._status = InventoryStatus()
         """The core's response to `_inventory`."""
-        self.lookups = Coalescer(self._list_received_ids)
-        """Returns those of the concurrent callers' deltas that the core has received, or None if it cannot tell."""
+        self.lookups = Coalescer(self._look_up_deltas)
+        """Returns what the core has of the concurrent callers' deltas."""
 
-    async def _list_received_ids(self, delta_ids: list[DeltaId]) -> list[DeltaId] | None:
+    async def _look_up_deltas(self, headers: list[DeltaHeader]) -> Overlap:
+        hub_ids = sorted({header.acknowledgement.hub_id for header in headers if header.acknowledgement})
+        offer = BatchOffer([header.id for header in headers], origin_hub_ids=hub_ids)
         for site_id, transport in self._list_routes():
             with contextlib.suppress(CallError):
-                overlap = await transport.call_method(site_id, OFFER_BATCH, BatchOffer(delta_ids))
-                return [*overlap.folded, *overlap.queued] if overlap.is_complete else None
-        return None
+                return await transport.call_method(site_id, OFFER_BATCH, offer)
+        return Overlap(is_complete=False)
 
     async def run(self) -> None:
         await self._replica.loaded.wait()
@@ -116,24 +119,36 @@ class DeltaSubmitter:
     async def _report_inventory(self, site_id: str, is_due: bool) -> None:
         """Offer the stored generations until the core knows them, and merge the hub's horizon with the core's."""
         verdicts, stored, head = self._store.verdicts, self._view.stored, self._view.get_head()
-        lineages = sorted({*self._store.lineages.values()})
-        inventory = Inventory(verdicts.folded.horizon, stored.list_offers(), lineages, stored.may_lack_generations())
+        lineages = sorted({*self._store.lineages.values(), *self._store.awaited_lineages.values()})
+        peer_states = filter(None, (peer.state for peer in self._replica.get_peers().values()))
+        for first_head in (state.verdicts.first_head for state in peer_states):
+            verdicts.lower_first_head(first_head)
+        if head and self._view.is_caught_up():
+            verdicts.lower_first_head(head)
+        inventory = Inventory(
+            verdicts.folded.horizon, stored.list_offers(), lineages, stored.may_lack_generations(), verdicts.first_head
+        )
         is_blocked = self._status.blocked_lineages or (self._status.min_base_generation and inventory.lineages)
         if not (is_due or is_blocked or inventory != self._inventory):
             return
         status = await self._transport.call_method(site_id, REPORT_INVENTORY, inventory)
         self._inventory, self._status = inventory, status
         stored.handle_known_generations(status.known, status.required)
+        stored.lineage_heads = status.lineage_heads
         verdicts.raise_horizon(status.horizon)
         self._replica.min_base_generation = status.min_base_generation
         max_horizon = head - self._context.fleet.deltas.verdict_retention_generations
-        # A rebuilt hub waits a whole retention period for the deltas that it has lost. A peer's horizon ends that.
-        if self._store.was_empty and not verdicts.first_head:
-            verdicts.first_head = head  # It is stored with the table's next change, and needed only after one.
-        has_history = any(peer.state and peer.state.max_horizon for peer in self._replica.get_peers().values())
-        first_head = 0 if has_history else verdicts.first_head
-        if max_horizon >= max(status.min_generation, first_head):  # Skipped generation numbers do not count.
+        if status.awaited_tower_ids == []:
+            verdicts.lower_first_head(0)
+        is_raise_due = max_horizon >= status.min_generation  # Skipped generation numbers do not count.
+        if is_raise_due and not verdicts.first_head:
             self._replica.max_horizon = max_horizon
+        explanation = (
+            f"the hub forgets no delta ID until towers such as {', '.join(status.awaited_tower_ids or ())} report that "
+            f"they retain no delta up to generation {verdicts.first_head}; connect them, or remove them from the fleet"
+        )
+        is_late = is_raise_due and status.awaited_tower_ids and max_horizon > verdicts.first_head
+        self._context.set_condition(HORIZON_CONDITION, explanation if is_late else None)
 
     def _postpone_takeover(self, failure_start_s: float) -> None:
         """Exclude a failed attempt from the takeover delay, or all three machines would submit after a core outage."""

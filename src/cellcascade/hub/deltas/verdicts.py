@@ -78,7 +78,7 @@ class VerdictTable(msgspec.Struct):
     min_vote_base: int = 0
     """The machine casts no further vote to accept a delta with an older base generation. This only increases."""
     first_head: int = 0
-    """The head when this machine started with a table that had no accepted delta. Peers do not merge it."""
+    """If not 0, the hub may have lost acknowledged deltas with a base up to this, and so must not raise its horizon."""
 
     def get_entry(self, delta_id: DeltaId) -> VerdictEntry:
         return self.open_entries.get(delta_id) or self._get_closed_entry(delta_id)
@@ -98,6 +98,11 @@ class VerdictTable(msgspec.Struct):
 
     def raise_min_vote_base(self, generation: int) -> None:
         self._merge_closed_entries(VerdictTable(min_vote_base=generation))
+
+    def lower_first_head(self, generation: int) -> None:
+        if generation < self.first_head:
+            self.first_head = generation
+            self.revision += 1
 
     def merge_peer(self, peer: "VerdictTable") -> None:
         """Adopt the verdicts of `peer`, and second each of its votes that this machine has not voted against."""

@@ -42,6 +42,7 @@ class GenerationRetention:
         state: HubGenerationState,
     ) -> None:
         self.list_pending_lineages: Callable[[], set[int] | None] = set
+        self.lineage_heads: dict[int, int] = {}
         self.collection_lock = asyncio.Lock()
         """No generation is verified while garbage collection holds this."""
         self.update_requested = context.create_fleet_event()
@@ -201,11 +202,11 @@ class GenerationRetention:
         served = [number for number in state.loaded if state.release and number <= state.release.released]
         if manifest := self._store.manifests.get(max(served, default=0)):  # Releases may outpace the uplink.
             copies[manifest.number] = manifest.lineage
-        # A resubmitted delta may belong to a lineage without a fold, whose only generation has the lineage's number.
-        absent_lineages = (self.list_pending_lineages() or set()) - {*copies.values(), *state.stored.values()}
+        # A resubmitted delta may belong to a lineage that has no branch tip.
+        lineages = {*copies.values(), *state.stored.values()}
         numbers = [
             *self._list_release_generations(),
-            *sorted(absent_lineages),
+            *(number for lineage, number in self.lineage_heads.items() if lineage not in lineages),
             *sorted(copies.keys() - self._list_redundant(copies | state.stored)),
         ]
         return [number for number in dict.fromkeys(numbers) if number not in state.stored]

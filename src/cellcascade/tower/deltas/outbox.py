@@ -54,6 +54,8 @@ class Outbox:
         self._context = context
         self._boot_id = f"{context.random.getrandbits(64):016x}"
         self._next_sequence = 0
+        self.is_loaded = False
+        self._update_gauges()
 
     async def load_entries(self) -> None:
         """Add the deltas of earlier boots, and delete corrupt files."""
@@ -62,6 +64,8 @@ class Outbox:
         for name in sorted(names.union(await asyncio.to_thread(disk.list_files, ACKNOWLEDGEMENT_DIRECTORY))):
             if self._boot_id not in name:
                 await (self._load_entry(name) if name in names else self._delete_files(name))
+        self.is_loaded = True
+        self._update_gauges()
 
     def list_unsent_entries(self) -> list[OutboxEntry]:
         return [entry for entry in self.entries if not entry.is_at_hub]
@@ -136,7 +140,7 @@ class Outbox:
         metrics, undecided_count = self._context.metrics, len(self._list_undecided_entries())
         metrics["outbox_deltas"], metrics["retained_deltas"] = undecided_count, len(self.entries) - undecided_count
         oldest_base = self.entries[0].header.base_generation if self.entries else 0
-        metrics["oldest_retained_base"] = 1 if self.read_errors else oldest_base
+        metrics["oldest_retained_base"] = oldest_base if self.is_loaded and not self.read_errors else 1
 
     async def _delete_files(self, name: str) -> None:
         with contextlib.suppress(OSError):  # The next boot finds the files again, and the hub repeats its verdict.

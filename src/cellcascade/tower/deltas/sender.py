@@ -94,12 +94,10 @@ class DeltaSender:
 
     async def _upload_deltas(self) -> None:
         failures = FailureLog(self._context.log, "delta_upload_failed")
-        is_loaded = False
         while True:
             try:
-                if not is_loaded:
+                if not self._outbox.is_loaded:
                     await self._outbox.load_entries()
-                    is_loaded = True
                 while not self._outbox.list_unsent_entries():
                     retry_delay_s = self._context.fleet.deltas.max_retry_delay_s
                     await consume_event(self._upload_requested, retry_delay_s if self._outbox.read_errors else None)

@@ -11,6 +11,7 @@ from typing import Annotated
 import msgspec
 
 from cellcascade.config.capacity import CapacitySettings
+from cellcascade.config.decision_log import DecisionLogSettings
 from cellcascade.config.deltas import DeltaSettings
 from cellcascade.config.distribution import DistributionSettings
 from cellcascade.config.hosts import normalize_host
@@ -162,6 +163,7 @@ class Fleet(Section, frozen=True, kw_only=True, dict=True):
     distribution: DistributionSettings = DistributionSettings()
     telemetry: TelemetrySettings = TelemetrySettings()
     workers: WorkerSettings = WorkerSettings()
+    decision_log: DecisionLogSettings = DecisionLogSettings()
 
     def __post_init__(self) -> None:
         if self.format_version != FLEET_FORMAT_VERSION:

@@ -151,6 +151,19 @@ async def test_hubs_that_are_not_installed_yet_raise_no_quorum(core):
     assert await get_suspension(core) is None
 
 
+@pytest.mark.parametrize("is_joined", [False, True])
+@run_on_core(run_simulated_hub, core_ids=("east",), hub_ids=HUB_IDS[:2])
+async def test_empty_hub_that_joins_while_another_is_destroyed_blocks_no_write(core, is_joined):
+    destroy_machines(core, list_machines(0), is_replaced=False)
+    await core.client.set_paused(True)
+    if is_joined:  # It loses its disks between the two steps of the change.
+        core.triggers["hub_set_changed"] = lambda node: destroy_machines(core, list_machines(2))
+    push_hubs(core, 0, 1, 2)
+
+    await wait_for_hub_set(core, 0, 1, 2)
+    await core.client.set_paused(False)
+
+
 @run_on_core(run_simulated_hub, core_ids=("east",), hub_ids=HUB_IDS[:3])
 async def test_removal_of_most_hubs_at_once_needs_their_exclusion(core):
     push_hubs(core, 0)

@@ -26,7 +26,7 @@ def test_seed_keeps_every_promise(seed):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/simulation.md")
-@pytest.mark.parametrize("seed", [10059, 12037])
+@pytest.mark.parametrize("seed", [10059])
 def test_seed_with_an_open_failure_keeps_every_promise(seed):
     assert simulate_seed(seed).has_passed
 

@@ -126,14 +126,18 @@ class QuorumWriter:
         return [number for number in (release.released, *release.pending_folds) if number]
 
     async def _change_hub_set(self) -> None:
-        """Follow the fleet file. A new hub joins once it is connected, so it raises no quorum before it can count."""
-        base, fleet = self._replica.snapshot, self._context.fleet
-        if not self._can_write() or self._context.unlisted_hub_ids:
-            return
+        """Follow the fleet file. A new hub is in the new set only while it counts, so it blocks no write.
+
+        The old set has every confirmed write, so replacing an unfinished change needs no quorum of the new one.
+        """
+        base, coverage = self._replica.snapshot, self._client.get_coverage()
         hub_sets = base.state.release.hub_sets
-        candidate_ids = {*list_members(hub_sets), *self._client.get_coverage().connected_ids}
-        target = tuple(sorted(candidate_ids & fleet.hubs_by_id.keys()))
-        if hub_sets == (target,):
+        if not (self._leadership.can_commit() and hub_sets and coverage.can_write(hub_sets[:1])):
+            return
+        if self._context.unlisted_hub_ids:
+            return
+        target = tuple(sorted({*hub_sets[0], *coverage.writable_ids} & self._context.fleet.hubs_by_id.keys()))
+        if not target or hub_sets == (target,):
             return
         changed: HubSets = (target,)
         if hub_sets[1:] == (target,):

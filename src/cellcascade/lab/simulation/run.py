@@ -9,7 +9,7 @@ from random import Random
 from typing import Any
 from unittest import mock
 
-from cellcascade.admin.core_client import CoreClient
+from cellcascade.admin.core_client import CoreClient, UnconfirmedError
 from cellcascade.core.release.branch_limit import CONDITION_NAME as BRANCH_LIMIT_CONDITION
 from cellcascade.generation.waiting import cancel_tasks
 from cellcascade.lab.checker.violations import Violations
@@ -129,9 +129,9 @@ class Simulation:
         if self._checker.read_head() == 0:  # The core lost its disks, and every hub with a generation was excluded.
             await operator.publish_models(create_model_pair(hidden_width=24))
         await self._check_final_commands()
-        await operator.set_paused(False)
-        remaining_s = self._plan.fault_duration_s + CONVERGENCE_LIMIT_S - self._loop.time()
-        if await self._wait_until_empty(self._list_outdated_nodes, remaining_s):
+        deadline_s = self._plan.fault_duration_s + CONVERGENCE_LIMIT_S
+        await self._resume_releases(operator, deadline_s)
+        if await self._wait_until_empty(self._list_outdated_nodes, deadline_s - self._loop.time()):
             self._convergence_s = self._loop.time() - self._plan.fault_duration_s
             archive_task = asyncio.create_task(self._add_archive_at_branch_limit())
             table_deletion = self._loop.call_later(
@@ -144,6 +144,16 @@ class Simulation:
             archive_task.cancel()
             table_deletion.cancel()
             deletion.cancel()
+
+    async def _resume_releases(self, operator: CoreClient, deadline_s: float) -> None:
+        """The condition `no_hub_quorum` is delayed, so the runbook's repair may follow the first attempt."""
+        while True:
+            try:
+                return await operator.set_paused(False)
+            except UnconfirmedError:
+                if self._loop.time() > deadline_s:
+                    raise
+                await asyncio.sleep(self._plan.poll_interval_s)
 
     async def _monitor_commands(self) -> None:
         while True:

@@ -18,7 +18,7 @@ from cellcascade.core.fleet_status import FleetStatus
 from cellcascade.core.settings_service import CoreSettingsService
 from cellcascade.generation.manifest import Release
 from cellcascade.generation.operator_messages import COMMIT_REVOCATIONS, GET_STATUS, CoreStatus
-from cellcascade.generation.recovery_messages import CONFIRM_REQUEST
+from cellcascade.generation.recovery_messages import CONFIRM_REMOVAL, CONFIRM_REQUEST
 from cellcascade.generation.waiting import cancel_tasks
 from cellcascade.link.datagram.hub_link import HubLink
 from cellcascade.link.datagram.tower_link import TowerLink
@@ -127,6 +127,11 @@ class SettingsFleet:
             self.confirmed_versions.append(request.settings_version)
             return Empty()
 
+        async def confirm_removal(peer, removal):
+            if not self.has_hub_quorum:
+                raise RejectedError(f"only {', '.join(removal.hub_ids)} has generation 5")
+            return Empty()
+
         async with HttpTransport(context, credentials) as transport:
             if store.role is Role.HUB:
                 sync = self.syncs[context.node_id] = SettingsSync(context, transport, router, store)
@@ -138,6 +143,7 @@ class SettingsFleet:
             else:
                 router.add_handler(GET_STATUS, get_status)
                 router.add_handler(COMMIT_REVOCATIONS, commit_revocations)
+                router.add_handler(CONFIRM_REMOVAL, confirm_removal)
                 router.add_handler(CONFIRM_REQUEST, mock.AsyncMock(return_value=Empty()))
                 status = self.statuses[context.node_id] = FleetStatus(context, router)
                 components = [

@@ -30,6 +30,7 @@ from cellcascade.settings.messages import (
 from cellcascade.storage.file_disk import FileDisk
 from cellcascade.storage.record_file import write_record
 from tests.local_fleet import format_host
+from tests.settings import settings_fleet
 from tests.settings.settings_fleet import RELEASE, run_fleet
 from tests.waiting import wait_until
 
@@ -233,6 +234,23 @@ async def test_a_hub_is_removed_only_without_towers_and_unfolded_deltas(tmp_path
         assert (await fleet.push()).confirmed_count == 8
         with pytest.raises(CallError, match="lists no hub with ID west-a"):
             await fleet.call_core("a", LIST_SETTINGS, Empty(), "west-a")
+
+
+async def test_a_push_removes_no_hub_before_the_others_store_every_generation(tmp_path, monkeypatch):
+    monkeypatch.setattr(
+        settings_fleet, "RELEASE", replace(settings_fleet.RELEASE, hub_sets=(("east", "north", "west"),))
+    )
+    async with run_fleet(tmp_path, hub_ids=("east", "west", "north")) as fleet:
+        for name in "abc":
+            fleet.contexts[f"north-{name}"].has_unfolded_deltas = lambda: False
+        with fleet.edit_fleet_file() as document:
+            del document["hubs"][2]
+        fleet.has_hub_quorum = False
+        with pytest.raises(push.HubInUseError, match="must first store every generation: only north has"):
+            await fleet.push()
+
+        fleet.has_hub_quorum = True
+        assert (await fleet.push()).confirmed_count == 11
 
 
 async def test_a_push_removes_at_most_half_of_the_hubs(tmp_path):

@@ -19,11 +19,14 @@ from cellcascade.generation.command_progress import ROLLBACK_IN_PROGRESS
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.model_store import list_model_blobs, load_model
 from cellcascade.generation.provenance import PartSource
+from cellcascade.generation.quorum import MAX_HOLD_S
 from cellcascade.generation.recovery_messages import (
+    CONFIRM_REMOVAL,
     CONFIRM_REQUEST,
     SKIP_LOST_NUMBERS,
     Confirmation,
     ConfirmationProgress,
+    Exclusion,
 )
 from cellcascade.generation.schema_fetch import read_schema
 from cellcascade.generation.transfer import BlobUnavailableError, PeerSource, download_blob
@@ -150,6 +153,9 @@ class CoreClient:
     async def confirm_revocations(self, settings_version: int) -> None:
         request = messages.RevocationRequest(secrets.token_hex(16), settings_version)
         await self._run_command(messages.COMMIT_REVOCATIONS, request)
+
+    async def confirm_removal(self, hub_ids: list[str]) -> None:
+        await self.call_leader(CONFIRM_REMOVAL, Exclusion(hub_ids), MAX_HOLD_S + CALL_TIMEOUT_S)
 
     async def skip_lost_numbers(self) -> None:
         await self.call_leader(SKIP_LOST_NUMBERS, Empty())

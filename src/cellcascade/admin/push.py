@@ -276,6 +276,14 @@ class Push:
                     f"nothing was sent, because the core needs half of the hubs {format_list(hub_ids)} to confirm "
                     "commands and release folds. Remove fewer hubs in one push, or wait until new ones have joined"
                 )
+        if release and release.hub_sets:  # Until the set has changed, a removed hub could be a fold's only holder.
+            removed_ids = sorted(previous.hubs_by_id.keys() - self._deployment.fleet.hubs_by_id.keys())
+            try:
+                await CoreClient(self._deployment.fleet, self._transport).confirm_removal(removed_ids)
+            except CallError as error:
+                raise HubInUseError(
+                    f"nothing was sent, because half of the remaining hubs must first store every generation: {error}"
+                ) from error
 
     async def _check_removal(self, hub: Hub, running: Fleet) -> None:
         consequence = f"hub {hub.id} cannot be removed"

@@ -54,6 +54,8 @@ class RestoreProgress(msgspec.Struct, frozen=True):
 _OPERATOR = (Role.OPERATOR,)
 CONFIRM_REQUEST = Method("operator.confirm.v2", Confirmation, ConfirmationProgress, _OPERATOR)
 """Returns once a write quorum of hubs stores the request's release."""
+CONFIRM_REMOVAL = Method("operator.confirm_removal.v1", Exclusion, Empty, _OPERATOR)
+"""Returns once a write quorum of the other hubs stores the release and its generations."""
 EXCLUDE_HUBS = Method("operator.exclude.v1", Exclusion, RecoveryStatus, _OPERATOR)
 SKIP_LOST_NUMBERS = Method("operator.skip_lost_numbers.v1", Empty, Empty, _OPERATOR)
 """States that the fleet has had generations. A core without any first moves to a random epoch."""

@@ -8,11 +8,13 @@ from msgspec.structs import replace
 from cellcascade.generation.quorum import STORE_RECORDS
 from cellcascade.generation.recovery_messages import EXCLUDE_HUBS, Exclusion
 from cellcascade.lab.simulation.daemons import run_simulated_hub
+from cellcascade.link.rpc import CallError
 from tests.core.recovery.support import (
     commit_unconfirmed,
     copy_disks,
     destroy_machines,
     disconnect_machines,
+    exclude_hub,
     restore_disks,
 )
 from tests.core.support import build_delta, build_fleet, build_pair, wait_until
@@ -138,6 +140,22 @@ async def test_hub_leaves_the_set_only_after_the_others_store_the_generations(co
     await wait_for_hub_set(core, 0)
     restore_disks(core)
     assert (await core.client.fetch_models()).tower.spec == build_pair(1).tower.spec
+
+
+@run_on_core(run_simulated_hub, core_ids=("east",), hub_ids=HUB_IDS[:2])
+async def test_removal_is_confirmed_once_the_other_hubs_can_replace_the_core(core):
+    disconnect_machines(core, list_machines(1))
+    await core.fold_deltas(delta := build_delta(0))
+    with pytest.raises(CallError, match="too few hubs have stored"):
+        await core.client.confirm_removal(["hub"])
+    disconnect_machines(core, [])
+
+    await core.client.confirm_removal(["hub"])
+
+    destroy_machines(core, list_machines(0), is_replaced=False)
+    restore_disks(core)
+    await exclude_hub(core, "hub")
+    await wait_until(lambda: delta.id in core.get_snapshot().ledger)
 
 
 @run_on_core(run_simulated_hub, core_ids=("east",))

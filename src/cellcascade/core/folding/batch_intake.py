@@ -15,7 +15,7 @@ from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.delta.merge import BatchSum
 from cellcascade.delta.messages import OFFER_BATCH, SUBMIT_BATCH, BatchHeader, BatchOffer, Overlap
-from cellcascade.delta.records import Batch, DeltaId, Receipt, ReceiptEntry
+from cellcascade.delta.records import Batch, DeltaId, ReceiptEntry
 from cellcascade.errors import InputError
 from cellcascade.generation.operator_messages import DeltaReport
 from cellcascade.link.rpc import Peer, RetryLaterError, Router
@@ -95,12 +95,10 @@ class BatchIntake:
         if any(number < snapshot.state.min_generation for number in numbers):
             return set(folded_ids)
         pending_ids = {}
-        for ref in (snapshot.manifests[number].receipt for number in numbers):
-            if (delta_ids := self._pending_ids.get(ref)) is None:
-                data = await self._replica.blobs.read_blob(ref)
-                receipt = await asyncio.to_thread(msgspec.msgpack.Decoder(Receipt).decode, data)
-                delta_ids = {entry.id for entry in receipt.entries}
-            pending_ids[ref] = delta_ids
+        for manifest in (snapshot.manifests[number] for number in numbers):
+            if (delta_ids := self._pending_ids.get(manifest.receipt)) is None:
+                delta_ids = {entry.id for entry in (await self._replica.read_receipt(manifest)).entries}
+            pending_ids[manifest.receipt] = delta_ids
         self._pending_ids = pending_ids
         return {key for key in folded_ids if any(key in delta_ids for delta_ids in pending_ids.values())}
 

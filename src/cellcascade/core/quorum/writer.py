@@ -4,6 +4,7 @@ import asyncio
 import math
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
+from functools import partial
 
 from cellcascade.core.policy.state import CoreState
 from cellcascade.core.polling import repeat_step
@@ -22,10 +23,16 @@ from cellcascade.generation.quorum import (
     get_hub_sets,
     list_members,
 )
-from cellcascade.generation.recovery_messages import CONFIRM_REQUEST, Confirmation, ConfirmationProgress
+from cellcascade.generation.recovery_messages import (
+    CONFIRM_REMOVAL,
+    CONFIRM_REQUEST,
+    Confirmation,
+    ConfirmationProgress,
+    Exclusion,
+)
 from cellcascade.generation.signing import sign_record
 from cellcascade.link.identity.keyring import Keyring
-from cellcascade.link.rpc import Peer, RejectedError, RetryLaterError, Router
+from cellcascade.link.rpc import Empty, Peer, RejectedError, RetryLaterError, Router
 from cellcascade.node.context import NodeContext
 from cellcascade.node.notifier import Notifier
 
@@ -65,11 +72,13 @@ class QuorumWriter:
         self._progress = _Progress(Promise())
         self._blocked_since_s = math.inf
         router.add_handler(CONFIRM_REQUEST, self._confirm_request)
+        router.add_handler(CONFIRM_REMOVAL, self._confirm_removal)
 
     async def run(self) -> None:
         """Separate loops, because a download of weights must not delay the confirmation of a command."""
+        await_released, await_others = (partial(self._await_generations, part) for part in (slice(1), slice(1, None)))
         async with asyncio.TaskGroup() as tasks:
-            for step in (self._write_release, self._await_generations, self._change_hub_set):
+            for step in (self._write_release, await_released, await_others, self._change_hub_set):
                 tasks.create_task(repeat_step(self._context, step, "quorum_write_failed", self._create_wait()))
 
     def is_release_stored(self, state: CoreState) -> bool:
@@ -116,13 +125,14 @@ class QuorumWriter:
         elif is_due:
             await self._store_snapshot(self._replica.snapshot)
 
-    async def _await_generations(self) -> None:
-        for number in self._list_awaited_generations():
+    async def _await_generations(self, part: slice) -> None:
+        for number in self._list_awaited_generations()[part]:
             state = self._replica.snapshot.state
             if number in self._list_awaited_generations() and not self.is_generation_stored(state, number):
                 await self._store_snapshot(self._replica.snapshot, (number,))
 
     def _list_awaited_generations(self) -> list[int]:
+        """The released generation is first."""
         release = self._replica.snapshot.state.release
         return [*list_generations_in_force(release), *release.pending_folds]
 
@@ -142,13 +152,25 @@ class QuorumWriter:
             return
         changed: HubSets = (target,)
         if hub_sets[1:] == (target,):
-            numbers = *base.state.release.list_required_generations(), *self._list_awaited_generations()
-            if not await self._store_snapshot(base, numbers):
+            if not await self._store_all_generations(base, hub_sets):
                 return
         elif hub_sets[0] != target:
             changed = (hub_sets[0], target)
         await self._replica.commit_state(base, base.state.update_release(hub_sets=changed))
         self._context.log.emit_event("hub_set_changed", hub_sets=changed)
+
+    async def _confirm_removal(self, peer: Peer, removal: Exclusion) -> Empty:
+        self._leadership.check_can_commit()
+        base = await self._replica.read_snapshot()
+        hub_sets = base.state.release.hub_sets
+        remaining = (tuple(key for key in hub_ids if key not in removal.hub_ids) for hub_ids in hub_sets)
+        if not await self._store_all_generations(base, (*hub_sets, *remaining)):
+            raise RetryLaterError("fewer than half of the hubs are connected")
+        return Empty()
+
+    async def _store_all_generations(self, base: Snapshot, hub_sets: HubSets) -> bool:
+        numbers = *base.state.release.list_required_generations(), *list_generations_in_force(base.state.release)
+        return await self._store_snapshot(base, numbers, hub_sets=hub_sets)
 
     def _can_write(self) -> bool:
         return self._leadership.can_commit() and self.describe_missing_quorum() is None
@@ -158,7 +180,11 @@ class QuorumWriter:
         return asyncio.get_running_loop().time() > self._blocked_since_s + timeout_s
 
     async def _store_snapshot(
-        self, snapshot: Snapshot, generations: tuple[int, ...] = (), unfilled: dict[str, int] | None = None
+        self,
+        snapshot: Snapshot,
+        generations: tuple[int, ...] = (),
+        unfilled: dict[str, int] | None = None,
+        hub_sets: HubSets = (),
     ) -> bool:
         """Write the release of `snapshot`, and wait for `generations`. Return False if no quorum is connected."""
         state, release = snapshot.state, snapshot.state.release
@@ -170,7 +196,7 @@ class QuorumWriter:
             return False
 
         def is_quorum(coverage: Coverage) -> bool:
-            return coverage.can_write(release.hub_sets)
+            return coverage.can_write(hub_sets or release.hub_sets)
 
         # Hubs download no release that has no generation.
         request = StoreRequest(records, 0, MAX_HOLD_S, release.sequence if release.head else 0, generations)

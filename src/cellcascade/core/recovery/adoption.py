@@ -68,7 +68,7 @@ def build_returned_record(context: NodeContext, state: CoreState, manifest: Mani
 def _retain_generations(context: NodeContext, base: Snapshot, numbers: Collection[int], ledger: Ledger) -> Snapshot:
     settings, records = context.fleet.release, []
     for manifest in map(base.manifests.__getitem__, numbers):
-        if not base.state.has_retained(manifest.number):
+        if not (base.state.has_retained(manifest.number) or manifest.number in base.state.release.pending_folds):
             base = base.retain_branch(manifest.number)
         if not base.state.get_record(manifest.number):
             records.append(build_returned_record(context, base.state, manifest))

@@ -77,7 +77,9 @@ class HubRecovery:
             log.emit_event("core_state_confirmed", head=release.head, epoch=epoch)
         else:
             await self._fetch_manifests()
-            final = [key for key in extend_chain(self._chain, stale) if key not in release.pending_folds]
+            # Only a later core can have voided a pending fold, whose deltas may have no other copy.
+            is_latest = stale.is_current and survey.highest.sequence == release.sequence
+            final = [key for key in extend_chain(self._chain, stale) if is_latest or key not in release.pending_folds]
             state = merge_states(own, others, newest, self._chain.build_graph())
             state = self._enter_epoch(state, promise, epoch, is_intact=False)
             if newest is not own:  # A lost commit may have published or overridden it.
@@ -137,6 +139,7 @@ class HubRecovery:
                 head=released,
                 released=released,
                 fleet_format=newest.fleet_format,
+                pending_folds=tuple(number for number in release.pending_folds if number in kept),
                 stored_lineages=newest.stored_lineages,
                 **{name: getattr(release, name) for name in (*COMMAND_FIELDS, "hub_sets", "read_back")},
             ),
@@ -199,7 +202,7 @@ def _plan_read_back(survey: Survey, epoch: int) -> ReadBack:
     highest = survey.highest
     earlier = highest.read_back or ReadBack(epoch, highest.min_generation)
     if survey.is_forced() or earlier.is_forced or not highest.hub_sets:
-        return ReadBack(epoch)
+        return ReadBack(epoch, tips=tuple(sorted({*earlier.tips, *highest.branch_tips})))
     stored = {number for answer in survey.answers.values() for number in answer.generations}
     pending = {*earlier.pending_folds, *highest.pending_folds}
     tips = {*earlier.tips, *highest.branch_tips, *(pending & stored)}

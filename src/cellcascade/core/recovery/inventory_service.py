@@ -1,11 +1,13 @@
 """Compares what hub machines store with the core's state, and reads back the generations that the core lacks."""
 
 import asyncio
+from collections.abc import Container, Iterable
 
 from msgspec.structs import replace
 
 from cellcascade.core.folding.batch_intake import BatchIntake
 from cellcascade.core.policy.branches import add_branch_tip
+from cellcascade.core.policy.state import CoreState
 from cellcascade.core.polling import repeat_step
 from cellcascade.core.recovery.adoption import adopt_generations
 from cellcascade.core.recovery.generation_fetcher import GenerationFetcher
@@ -14,8 +16,9 @@ from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.delta.messages import REPORT_INVENTORY, Inventory, InventoryStatus
 from cellcascade.errors import InputError
-from cellcascade.generation.manifest import ReadBack
+from cellcascade.generation.manifest import Manifest, ReadBack
 from cellcascade.generation.quorum import has_recovery_quorum
+from cellcascade.generation.waiting import SYNC_ERRORS
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import Peer, RetryLaterError, Router, Transport
 from cellcascade.node.context import NodeContext
@@ -46,8 +49,8 @@ class InventoryService:
         self._min_generation = 0
         self._min_generation_s = 0.0
         """Identifies the recovery to which the next two fields belong, and the time at which this site saw it."""
-        self._read_machine_ids: set[str] = set()
-        """The machines whose last inventory was complete, and had no generation that the core needs."""
+        self._needed_offers: dict[str, list[int]] = {}
+        """For each machine whose last inventory was complete, the generations in it that the core needs."""
         self._redundant_numbers: set[int] = set()
         """The offered folds that have no delta which the core lacks."""
         self._missing_lineages: dict[str, set[int]] = {}
@@ -62,7 +65,7 @@ class InventoryService:
     def _follow_recovery(self) -> None:
         if (min_generation := self._replica.snapshot.state.min_generation) != self._min_generation:
             self._min_generation, self._min_generation_s = min_generation, asyncio.get_running_loop().time()
-            self._read_machine_ids, self._redundant_numbers = set(), set()
+            self._needed_offers, self._redundant_numbers = {}, set()
 
     async def _update_unread_hubs(self) -> None:
         """Two machines of a hub store each generation for which it has deleted a delta, so any two offer them all.
@@ -74,24 +77,31 @@ class InventoryService:
         if not (self._leadership.can_commit() and (read_back := state.get_read_back())):
             self._context.set_condition(UNREAD_CONDITION_NAME, None)
             return
-        unread_ids = tuple(
-            hub.id
-            for hub in fleet.hubs
-            if hub.id in state.unread_hub_ids and sum(node.id in self._read_machine_ids for node in hub.machines) < 2
-        )
+        unread_ids = self._list_unread_hubs(state, {key for key, numbers in self._needed_offers.items() if not numbers})
         if not unread_ids or self._has_read_final_folds(base, read_back, unread_ids):
             await self._replica.commit_state(base, replace(state, unread_hub_ids=()).update_release(read_back=None))
             self._context.log.emit_event("read_back_finished")
             return
         is_late = asyncio.get_running_loop().time() > self._min_generation_s + fleet.release.generation_period_s
+        absent_ids = self._list_unread_hubs(state, self._needed_offers) or unread_ids
         explanation = (
-            f"the core has not read back the generations of {', '.join(unread_ids)}; hubs hold the deltas from before "
+            f"the core has not read back the generations of {', '.join(absent_ids)}; hubs hold the deltas from before "
             f"generation {read_back.end_number} until each of them returns, or is removed from the fleet file; "
             "a hub needs all three machines if one has restarted or lost a file while another was down"
         )
         self._context.set_condition(UNREAD_CONDITION_NAME, explanation if is_late or read_back.is_forced else None)
         if unread_ids != state.unread_hub_ids:
             await self._replica.commit_state(base, replace(state, unread_hub_ids=unread_ids))
+
+    def _list_unread_hubs(self, state: CoreState, machine_ids: Container[str]) -> tuple[str, ...]:
+        """Return the hubs of the open read-back that have fewer than two of `machine_ids`."""
+        hubs = (hub for hub in self._context.fleet.hubs if hub.id in state.unread_hub_ids)
+        return tuple(hub.id for hub in hubs if sum(node.id in machine_ids for node in hub.machines) < 2)
+
+    def _omit_deferred(self, state: CoreState, numbers: Iterable[int]) -> list[int]:
+        """A fold that may be void waits for every hub's offers. Its refold then has a higher number, and is first."""
+        is_hub_absent = self._list_unread_hubs(state, self._needed_offers)
+        return [number for number in numbers if not (is_hub_absent and _may_be_void(state, number))]
 
     def _has_read_final_folds(self, base: Snapshot, read_back: ReadBack, unread_ids: tuple[str, ...]) -> bool:
         if read_back.is_forced or not all(self._is_known(base, number) for number in read_back.tips):
@@ -131,9 +141,10 @@ class InventoryService:
         known = [key for key in offers if self._is_known(snapshot, key) or not (read_back or key in needed)]
         for number in needed:
             self._holder_ids.setdefault(number, set()).add(peer.node_id)
-        is_read = not (needed or inventory.may_lack_generations)
-        (self._read_machine_ids.add if is_read else self._read_machine_ids.discard)(peer.node_id)
-        blocked = {*missing_lineages, *map(offers.__getitem__, needed)}
+        self._needed_offers[peer.node_id] = needed
+        if inventory.may_lack_generations:
+            del self._needed_offers[peer.node_id]
+        blocked = {*missing_lineages, *(offers[number] for number in self._omit_deferred(state, needed))}
         blocked.update(key for key in inventory.lineages if snapshot.head is None or self._intake.is_round_full(key))
         required = state.release.list_required_generations()
         return InventoryStatus(
@@ -149,14 +160,20 @@ class InventoryService:
 
     async def _adopt_newest_offer(self) -> None:
         self._context.set_condition(CONDITION_NAME, None)
-        if not self._holder_ids:
+        if not (numbers := sorted(self._omit_deferred(self._replica.snapshot.state, self._holder_ids))):
             return
-        number = max(self._holder_ids)
+        holder_ids = sorted(self._holder_ids[number := numbers[-1]])
         try:
             self._leadership.check_can_commit()
-            self._context.set_condition(CONDITION_NAME, f"reading generations {sorted(self._holder_ids)} from hubs")
-            await self._adopt_generation(number, sorted(self._holder_ids[number]))
-            self._holder_ids.clear()  # It may contain the others.
+            self._context.set_condition(CONDITION_NAME, f"reading generations {numbers} from hubs")
+            await self._adopt_generation(number, holder_ids)
+            snapshot = self._replica.snapshot  # The generation may contain the others.
+            self._holder_ids = {
+                key: ids for key, ids in self._holder_ids.items() if self._is_needed(snapshot, key, False)
+            }
+        except SYNC_ERRORS:
+            self._needed_offers = {key: item for key, item in self._needed_offers.items() if key not in holder_ids}
+            raise
         finally:
             self._holder_ids.pop(number, None)
 
@@ -173,6 +190,8 @@ class InventoryService:
         manifests_by_number = base.build_graph().manifests
         is_ledger_exact = not any(manifests_by_number[key].has_superset_ledger for key in base.state.retained)
         has_new_deltas = not (is_ledger_exact and base.ledger.lists_all_deltas(ledger))
+        if has_new_deltas and is_ledger_exact and _may_be_void(base.state, number):
+            has_new_deltas = not await self._is_refolded(base, manifest)
         # Only its manifest, which is not committed, may show that a branch tip contains it.
         if not is_base and (self._is_known(base, number) or (manifest.kind == "learned" and not has_new_deltas)):
             if base.state.min_generation == self._min_generation:
@@ -187,3 +206,15 @@ class InventoryService:
                     base = base.replace_state(base.state.update_release(pending_folds=pending))
                 await replica.commit_snapshot(base)
         fetcher.unpin_blobs()
+
+    async def _is_refolded(self, base: Snapshot, manifest: Manifest) -> bool:
+        """A void fold's other deltas are in later folds too, or hubs still hold them."""
+        if await self._replica.blobs.list_missing([manifest.receipt]):
+            return False
+        return any(entry.id in base.ledger for entry in (await self._replica.read_receipt(manifest)).entries)
+
+
+def _may_be_void(state: CoreState, number: int) -> bool:
+    """After `exclude`, the core cannot tell whether an earlier recovery has voided a fold that no release lists."""
+    read_back = state.release.read_back
+    return read_back is not None and read_back.is_forced and number not in read_back.tips

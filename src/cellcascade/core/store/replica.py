@@ -153,6 +153,10 @@ class Replica:
             self._pending_read.set()
             self._pending_read = None
 
+    async def read_receipt(self, manifest: Manifest) -> Receipt:
+        data = await self.blobs.read_blob(manifest.receipt)
+        return await asyncio.to_thread(msgspec.msgpack.Decoder(Receipt).decode, data)
+
     async def read_samples(self, base: Snapshot) -> bytes | None:
         """Return the recent labelled rows, or None if this node lacks them. New deltas replace them."""
         if base.state.samples is None:

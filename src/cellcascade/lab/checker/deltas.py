@@ -128,7 +128,7 @@ class DeltaChecker:
     def check_staleness(self) -> None:
         """Judge each delta at its first admission. A hub takes it again, at any age, only with an acknowledgement."""
         admissions, jumps = self._group_events("delta_admitted"), self._find_jumps()
-        saves = self._group_events("delta_saved")
+        saves, valid_numbers = self._group_events("delta_saved"), self._list_valid_generations()
         for delta_id, (readmission, *_) in self._group_events("delta_readmitted").items():
             if not any(
                 save.time_s <= readmission.time_s + get_clock_tolerance_s(save, readmission)
@@ -136,7 +136,8 @@ class DeltaChecker:
             ):
                 self._add_violation("staleness", f"{delta_id} was admitted again before any hub had saved it")
         for delta_id in sorted(self.acknowledgements.keys() | self.folds.keys()):
-            if delta_id in self.refusals:
+            is_folded = any(number in valid_numbers for number, _ in self.folds.get(delta_id, []))
+            if delta_id in self.refusals and (is_folded or delta_id in self.acknowledgements):
                 self._add_violation("staleness", f"{delta_id} was refused, and also acknowledged or folded")
             if delta_id not in admissions:
                 self._add_violation("staleness", f"{delta_id} was accepted without an admission")
@@ -149,6 +150,16 @@ class DeltaChecker:
             if not self._is_justified(refusal):
                 message = f"{delta_id} has base {refusal.base_generation} and was wrongly refused as {refusal.reason}"
                 self._add_violation("staleness", message)
+
+    def _list_valid_generations(self) -> set[int]:
+        """Return all generations but the void ones: lost before they were final, and in no model that a tower ran."""
+        history = self._history
+        events = (
+            event for name in ("fold_finalized", "generation_activated") for event in history.index.get_events(name)
+        )
+        return history.archive.list_ancestors(
+            {*history.list_restorable_generations(), *(item.generation for item in events)}
+        )
 
     def _find_jumps(self) -> dict[int, int]:
         """Return the generation before each jump of numbers, by the one after it. No claim of the core is used.

@@ -34,6 +34,7 @@ CHECKED_EVENTS = frozenset(
         "generation_activated",
         "commit_started",
         "generation_committed",
+        "fold_finalized",
         "generation_released",
         "generation_adopted",
         "jump_confirmed",

@@ -35,16 +35,12 @@ class SimulationChecker:
         """The newest generation that each tower's or hub machine's current process serves."""
         self._loop, self._nodes = network.loop, network.nodes
         self._base_generations: dict[str, int] = {}
-        self._intact_ids: defaultdict[str, set[str]] = defaultdict(set)
-        """By tower, the deltas that it has sealed since it last lost files."""
-        self._destroyed_ids: dict[str, int] = {}
-        """The deltas that a destroyed site held, and that no hub has saved since, with the commit count then."""
+        self._erased_ids: set[str] = set()
+        """The deltas whose payload or acknowledgement a fault has erased from their tower."""
+        self._destroyed_ids: set[str] = set()
+        """The deltas that a destroyed site held, and that no hub has saved since."""
         self._uncopied_ids: set[str] = set()
-        """Those of `_destroyed_ids` whose tower has lost files too."""
-        self._late_ids: set[str] = set()
-        """Those whose tower has offered them only after the retention period."""
-        self._loading_hub_ids: defaultdict[int, set[str]] = defaultdict(set)
-        self._has_core_lost_files = False
+        """The deltas that have been in both sets at once."""
         self._add_violation = self.violations.add_violation
         self._decision_generations: defaultdict[str, int] = defaultdict(int)
         self._served_hashes: dict[int, str] = {}
@@ -76,8 +72,9 @@ class SimulationChecker:
                 )
                 if (state := self.archive.read_state(self._history.fleet)) and state.next_generation == generation:
                     self._retained_at_proposal[generation] = state.retained
-                is_in_trial = state is not None and state.trial_baseline is not None
-                self.commands.record_proposal(generation, is_revocable=is_in_trial and event["kind"] == "rollback")
+                restores = self.archive.proposals[generation, event["content_hash"]].restores
+                is_trial_kept = state is not None and bool(state.trial_baseline) and restores == state.release.released
+                self.commands.record_proposal(generation, is_revocable=is_trial_kept)
             case "generation_committed":
                 if generation in self._committed_numbers:
                     self._add_violation("content_hash", f"generation {generation} was issued again")
@@ -88,28 +85,18 @@ class SimulationChecker:
             case "generation_activated" | "generation_loaded":
                 self._served_hashes[generation] = event["content_hash"]
                 self.served_generations[node_id] = max(self.served_generations.get(node_id, 0), generation)
-                if event["event"] == "generation_loaded":
-                    self._loading_hub_ids[generation].add(self._nodes[node_id].context.fleet.get_hub(node_id).id)
             case "delta_acknowledged":
                 self.acknowledged_ids.add(event["delta_id"])
             case "delta_saved":
                 self.saved_ids.add(event["delta_id"])
-                self._destroyed_ids.pop(event["delta_id"], None)
-            case "delta_released" if event["delta_id"] in self._destroyed_ids:
-                commit_count = len(self._committed_numbers) - self._destroyed_ids[event["delta_id"]]
-                if commit_count >= self._history.fleet.deltas.verdict_retention_generations:
-                    self._late_ids.add(event["delta_id"])
-            case "delta_sealed":
-                self._intact_ids[node_id].add(event["delta_id"])
+                self._destroyed_ids.discard(event["delta_id"])
             case "delta_admitted":
                 self._base_generations[event["delta_id"]] = event["base_generation"]
-            case "disk_damaged":
-                self._uncopied_ids |= self._intact_ids.pop(node_id, set()).intersection(self._destroyed_ids)
-                self._has_core_lost_files |= node_id in self._history.fleet.cores_by_id
+            case "disk_damaged" if node_id in self._history.fleet.towers_by_id:  # The event precedes the damage.
+                self._loop.call_soon(self._record_erased_deltas, node_id, dict(self._nodes[node_id].disk.files))
             case "machine_destroyed":
-                delta_ids = self._nodes[node_id].disk.list_files("deltas")
-                self._destroyed_ids |= dict.fromkeys(delta_ids, len(self._committed_numbers))
-                self._uncopied_ids |= set(self._destroyed_ids).difference(*self._intact_ids.values())
+                self._destroyed_ids.update(self._nodes[node_id].disk.list_files("deltas"))
+                self._uncopied_ids |= self._destroyed_ids & self._erased_ids
             case "delta_refused":
                 self.refused_ids.add(event["delta_id"])
 
@@ -142,30 +129,21 @@ class SimulationChecker:
         return state is not None and state.get_read_back() is None
 
     def list_lost_ids(self) -> set[str]:
-        return (self._uncopied_ids | self._late_ids | self._list_baseless_ids()) - self.folded_ids
+        return self._uncopied_ids - self.folded_ids
 
     def count_excused_cases(self) -> dict[str, int]:
-        """Count what breaks a promise within one of its documented limits. Each delta counts once."""
-        lost_ids = self.list_lost_ids() & self.acknowledged_ids
+        """Count what breaks a promise within one of its documented limits."""
         return {
-            "excused_no_copy": len(lost_ids & self._uncopied_ids),
-            "excused_late_offer": len(lost_ids & self._late_ids - self._uncopied_ids),
-            "excused_no_lineage": len(lost_ids - self._late_ids - self._uncopied_ids),
+            "excused_no_copy": len(self.list_lost_ids() & self.acknowledged_ids),
+            "excused_excluded_commands": self.commands.count_waived_commands(),
             "excused_unordered": len(self.unordered_numbers),
         }
 
-    def _list_baseless_ids(self) -> set[str]:
-        """Return the deltas of destroyed sites for which the faults have left no weights to fold into.
-
-        An import or a rollback is released without a quorum, so one hub and the core can be its only holders.
-        """
-        manifests, holder_ids = self.archive.manifests, defaultdict[int, set[str]](set)
-        for number in self._loading_hub_ids.keys() & manifests.keys():
-            holder_ids[manifests[number].lineage] |= self._loading_hub_ids[number]
-        lineages = {key for key, hub_ids in holder_ids.items() if len(hub_ids) == 1 and self._has_core_lost_files}
-        lineages -= {manifests[number].lineage for number in self.archive.state.retained}
-        numbers = {number for number, manifest in manifests.items() if manifest.lineage in lineages}
-        return {key for key in self._destroyed_ids if self._base_generations.get(key) in numbers}
+    def _record_erased_deltas(self, tower_id: str, old_files: Mapping[str, bytes]) -> None:
+        files = self._nodes[tower_id].disk.files
+        paths = (name.rpartition("/") for name, data in old_files.items() if files.get(name) != data)
+        self._erased_ids.update(name for directory, _, name in paths if directory in ("outbox", "acknowledgements"))
+        self._uncopied_ids |= self._destroyed_ids & self._erased_ids
 
     def count_unfolded_lineages(self) -> int:
         """Return the number of lineages with an admitted delta that has yet to be folded."""

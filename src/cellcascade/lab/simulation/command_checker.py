@@ -53,13 +53,17 @@ class CommandChecker:
         self._waived_until_s = -math.inf
 
     def record_proposal(self, number: int, *, is_revocable: bool) -> None:
-        """A rollback during an enforced trial `is_revocable`, because that trial can continue."""
+        """A rollback to the released generation `is_revocable` if that has an enforced trial, which continues."""
         self._commit_indices.setdefault(number, len(self._commit_indices))
         if is_revocable:
             self._revocable_numbers.add(number)
 
     def count_confirmed_commands(self) -> int:
         return sum(item.confirmed_s < math.inf for commands in self.commands.values() for item in commands)
+
+    def count_waived_commands(self) -> int:
+        commands = (item for subject, items in self.commands.items() if subject != EXCLUSION for item in items)
+        return sum(item.start_s <= self._waived_until_s and item.confirmed_s < math.inf for item in commands)
 
     def waive_excluded_commands(self) -> None:
         """An excluded hub is gone, and with it possibly the commands from before the last exclusion."""

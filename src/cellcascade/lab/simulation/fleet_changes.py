@@ -66,10 +66,11 @@ async def discard_hub(model: FaultModel, hub: Hub) -> None:
 
 
 async def _has_remaining_quorum(model: FaultModel, hub: Hub) -> bool:
-    """Make the check of `fleet push`: without `hub`, the core must keep a write quorum."""
+    """Make the checks of `fleet push`: without `hub`, the core must keep a write quorum that stores its generations."""
     release = await model.operator.read_release()
     remaining_ids = model.network.fleet.hubs_by_id.keys() - {hub.id}
-    return release is not None and all(has_write_quorum(hub_ids, remaining_ids) for hub_ids in release.hub_sets)
+    has_quorum = release is not None and all(has_write_quorum(hub_ids, remaining_ids) for hub_ids in release.hub_sets)
+    return has_quorum and await model.operator.can_remove_hub(hub.id)
 
 
 def _is_drained(machine: VirtualNode) -> bool:

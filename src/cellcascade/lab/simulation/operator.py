@@ -54,6 +54,12 @@ class SimulatedOperator:
     async def can_push(self) -> bool:
         return await self.read_release() is not None
 
+    async def can_remove_hub(self, hub_id: str) -> bool:
+        with contextlib.suppress(CallError):
+            await self._client.confirm_removal([hub_id])
+            return True
+        return False
+
     async def run_random_command(self) -> None:
         commands = (self._roll_back, self._publish_models, self._toggle_pin, self._toggle_pause)
         await self._random.choices(commands, (5, 2, 2, 1))[0]()

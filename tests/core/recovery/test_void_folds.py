@@ -1,0 +1,78 @@
+"""A recovery keeps a pending fold if nothing has replaced it, and never beside the fold that has."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from cellcascade.generation.recovery_messages import EXCLUDE_HUBS, Exclusion
+from cellcascade.lab.simulation.daemons import run_simulated_hub
+from tests.core.recovery.support import (
+    destroy_machines,
+    disconnect_machines,
+    exclude_hub,
+    find_generation,
+    get_condition,
+    has_deltas,
+    restore_disks,
+    upload_delta,
+)
+from tests.core.support import MACHINE_IDS, build_delta, wait_until
+from tests.core.virtual_core import PERIOD_S, run_on_core
+
+THIRD_MACHINE_IDS = ("m6", "m7", "m8")
+OTHER_MACHINE_IDS = tuple(f"m{index}" for index in range(6))
+
+
+def list_folds(core, delta):
+    numbers = core.get_snapshot().state.retained
+    return [number for number in numbers if delta.id in {entry.id for entry in core.read_receipt(number).entries}]
+
+
+@pytest.mark.parametrize("is_refolded", [False, True])
+@run_on_core(run_simulated_hub, core_ids=("east",), hub_ids=("hub", "other", "third"))
+async def test_fold_that_only_the_remaining_hub_stores_is_read_back_unless_excluded_hubs_have_its_refold(
+    core, is_refolded
+):
+    await asyncio.sleep(5)
+    await upload_delta(core, delta := build_delta(0))
+    core.triggers["commit_started"] = lambda node: disconnect_machines(core, OTHER_MACHINE_IDS)
+    await core.wait_for_commit(2)
+    await asyncio.sleep(10)
+    expected_number = 2
+    if is_refolded:
+        disconnect_machines(core, THIRD_MACHINE_IDS)
+        restore_disks(core)
+        await asyncio.sleep(10)
+        base = core.get_snapshot().released.number
+        await upload_delta(core, replace(other := build_delta(1), content=replace(other.content, base_generation=base)))
+        await wait_until(lambda: not has_deltas(core), timeout_s=200)
+        expected_number = await find_generation(core, delta)
+
+    disconnect_machines(core, OTHER_MACHINE_IDS)
+    restore_disks(core)
+    await core.client.call_leader(EXCLUDE_HUBS, Exclusion(["hub", "other"]))
+    await asyncio.sleep(2 * PERIOD_S)
+    assert "generations of hub, other;" in await get_condition(core, "hubs_unread")
+    disconnect_machines(core, [])
+
+    await wait_until(lambda: not core.get_snapshot().state.get_read_back())
+    await asyncio.sleep(2 * PERIOD_S)
+    assert list_folds(core, delta) == [expected_number] and not has_deltas(core)
+
+
+@run_on_core(run_simulated_hub, core_ids=("east",))
+async def test_running_core_keeps_its_pending_fold_when_its_only_hub_is_destroyed(core):
+    await asyncio.sleep(5)
+    await upload_delta(core, delta := build_delta(0))
+    core.triggers["commit_started"] = lambda node: destroy_machines(core, MACHINE_IDS, is_replaced=False)
+    await core.wait_for_commit(2)
+
+    await asyncio.sleep(10)
+    await exclude_hub(core, "hub")
+    await wait_until(lambda: core.list_events("core_state_recovered"))
+    assert 2 not in core.get_snapshot().state.branch_tips
+    destroy_machines(core, MACHINE_IDS)
+
+    assert await find_generation(core, delta) == 2
+    assert 2 in core.get_snapshot().state.branch_tips

@@ -26,6 +26,7 @@
 
 #define CC_MAX_PENDING_REQUESTS 256
 #define CC_MAX_CLASS_COUNT 255
+#define CC_MAX_OUTCOME_ID_COUNT 1024
 
 enum cc_decision_type { CC_HANDOFF, CC_INTERFERENCE };
 enum cc_source { CC_LOCAL = 1, CC_ESCALATED, CC_LOCAL_FALLBACK };
@@ -56,6 +57,7 @@ typedef struct {
 
 /* Names that end in an underscore are private. */
 enum { CC_VERSION_ = 2, CC_REQUESTS_ = 1, CC_DECISIONS_, CC_OUTCOMES_, CC_STATUS_, CC_PROTOCOL_ERROR_, CC_CLIENT_SCHEMA_ };
+enum { CC_OUTCOMES_BY_ID_ = 8 };
 enum { CC_MAX_LOCAL_AGE_NS_ = 19500000, CC_FALLBACK_AGE_NS_ = 57000000, CC_MAX_ESCALATED_AGE_NS_ = 59500000 };
 
 typedef struct {
@@ -75,7 +77,7 @@ typedef struct {
 typedef struct {
     int64_t timeout_ns;
     const char *client_schema;      /* NULL, or the JSON of a CLIENT_SCHEMA frame. Set it before the first request. */
-    uint64_t refused_outcome_count; /* The cc_report_outcomes calls that the tower has refused. */
+    uint64_t refused_outcome_count; /* The calls with outcomes that the tower has refused. */
     char message[256];              /* The tower's last explanation of a refusal or of a protocol error. */
 
     struct sockaddr_un address_;
@@ -213,12 +215,23 @@ static inline bool cc_begin_frame_(cc_client *client, uint8_t kind, uint16_t wid
     return true;
 }
 
+/* Starts the request IDs at a pseudorandom value from 2^32 to about 2^48, so that they differ between clients. */
+static inline void cc_seed_sequence_(cc_client *client) {
+    struct timespec now;
+    clock_gettime(CLOCK_REALTIME, &now);
+    const uint64_t parts[] = {(uint64_t)now.tv_sec, (uint64_t)now.tv_nsec, (uint64_t)getpid(), (uintptr_t)client};
+    uint64_t hash = 0;
+    for (size_t index = 0; index < 4; index++) hash = (hash ^ hash >> 32 ^ parts[index]) * 0x9e3779b97f4a7c15u;
+    client->sequence_ = (1u << 24) + (hash >> 24);
+}
+
 static inline bool cc_ensure_connection_(cc_client *client) {
     cc_close_inherited_connection_(client);
     cc_send_output_(client);
     cc_receive_input_(client); /* Detects a restart of the tower. */
     if (client->descriptor_ >= 0) return true;
     size_t schema_bytes = client->client_schema ? strlen(client->client_schema) : 0;
+    if (client->process_id_ != getpid()) cc_seed_sequence_(client);
     client->process_id_ = getpid();
     client->descriptor_ = socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
     if (client->descriptor_ < 0 ||
@@ -337,6 +350,19 @@ static inline enum cc_error cc_report_outcomes(cc_client *client, uint8_t decisi
         uint8_t fields[4] = {decision_type, labels[row], 0, 0};
         cc_append_output_(client, fields, sizeof fields);
         cc_append_output_(client, features + row * feature_count, sizeof(float) * feature_count);
+    }
+    return cc_send_output_(client) ? CC_OK : CC_ERROR_CONNECTION;
+}
+
+/* Like cc_report_outcomes, for up to CC_MAX_OUTCOME_ID_COUNT decisions of the last seconds. */
+static inline enum cc_error cc_report_outcomes_by_id(cc_client *client, const uint64_t *request_ids,
+                                                     const uint8_t *labels, uint16_t row_count) {
+    if (!cc_ensure_connection_(client)) return CC_ERROR_CONNECTION;
+    if (row_count > CC_MAX_OUTCOME_ID_COUNT || !cc_begin_frame_(client, CC_OUTCOMES_BY_ID_, 0, 16u * row_count))
+        return CC_ERROR_BUFFER_FULL;
+    for (size_t row = 0; row < row_count; row++) {
+        uint64_t fields[2] = {request_ids[row], labels[row]};
+        cc_append_output_(client, fields, sizeof fields);
     }
     return cc_send_output_(client) ? CC_OK : CC_ERROR_CONNECTION;
 }

@@ -1,4 +1,4 @@
-/* Usage: use_connection SOCKET fork|fill. */
+/* Usage: use_connection SOCKET fork|fill|outcomes. */
 #include <stdio.h>
 #include <sys/wait.h>
 
@@ -32,8 +32,26 @@ static int fill_buffers(void) {
     return !row_count;
 }
 
+/* Prints the request ID of a parent and of its child. Each reports one outcome, and then one with an unknown ID. */
+static int report_by_id(void) {
+    cc_decision decision;
+    uint8_t label = 2;
+    int status = 0;
+    if (cc_request_decision(&client, CC_HANDOFF, features, FEATURE_COUNT, 0, &decision)) return 1;
+    if (fork()) wait(&status);
+    features[0] = 7;
+    if (status || cc_request_decision(&client, CC_HANDOFF, features, FEATURE_COUNT, 0, &decision)) return 1;
+    printf("%llu\n", (unsigned long long)decision.request_id);
+    uint64_t unknown_id = decision.request_id + 1;
+    if (cc_report_outcomes_by_id(&client, &decision.request_id, &label, 1)) return 1;
+    if (cc_report_outcomes_by_id(&client, &unknown_id, &label, 1)) return 1;
+    if (cc_request_decision(&client, CC_HANDOFF, features, FEATURE_COUNT, 0, &decision)) return 1;
+    return client.refused_outcome_count != 1 || !strstr(client.message, "expired");
+}
+
 int main(int argument_count, char **arguments) {
     if (argument_count != 3 || !cc_init_client(&client, arguments[1])) return 2;
     client.timeout_ns = INT64_MAX;
+    if (!strcmp(arguments[2], "outcomes")) return report_by_id();
     return strcmp(arguments[2], "fork") ? fill_buffers() : request_across_fork();
 }

@@ -14,7 +14,15 @@ from typing import Self, cast
 import numpy as np
 from numpy.typing import ArrayLike
 
-from cellcascade.client.records import Decision, Features, Request, add_row_axis, encode_outcomes, encode_requests
+from cellcascade.client.records import (
+    Decision,
+    Features,
+    Request,
+    add_row_axis,
+    encode_outcomes,
+    encode_outcomes_by_id,
+    encode_requests,
+)
 from cellcascade.client.session import ClientSession, check_status
 from cellcascade.errors import InputError
 from cellcascade.model.schema import Schema
@@ -57,12 +65,8 @@ class AsyncTowerClient:
         self, decision_types: ArrayLike, features: Features, issued_ns: int | None = None
     ) -> list[Decision]:
         """Return one decision per row of `features` once all are known, or raise the first row's error."""
-        channel = self._get_channel()
-        call, request = encode_requests(
-            channel.next_request_id, decision_types, features, issued_ns, self._ignore_unknown
-        )
-        channel.next_request_id = call.request_ids.stop
-        async with channel.send_request(request) as connection:
+        call, request = encode_requests(decision_types, features, issued_ns, self._ignore_unknown)
+        async with self._get_channel().send_request(request) as connection:
             await connection.receive_records(call, until_answered=True)
         await connection.receive_records(call, until_answered=False)  # The call's own deadline limits this wait.
         return connection.session.build_decisions(request, call)
@@ -70,6 +74,12 @@ class AsyncTowerClient:
     async def report_outcomes(self, decision_types: ArrayLike, features: Features, labels: ArrayLike) -> None:
         """Give the tower the index or name of the correct class of each row of `features`, for training."""
         request = encode_outcomes(decision_types, features, labels, self._ignore_unknown)
+        async with self._get_channel().send_request(request) as connection:
+            await connection.receive_status()
+
+    async def report_outcomes_by_id(self, request_ids: ArrayLike, labels: ArrayLike) -> None:
+        """Like `report_outcomes`, for the decisions of the last seconds that have these values of `request_id`."""
+        request = encode_outcomes_by_id(request_ids, labels, self._ignore_unknown)
         async with self._get_channel().send_request(request) as connection:
             await connection.receive_status()
 
@@ -95,7 +105,6 @@ class _Channel:
     """The connections of one event loop in one process. No other loop or process can read their responses."""
 
     def __init__(self, socket_path: str, timeout_s: float) -> None:
-        self.next_request_id = 0
         self._socket_path = socket_path
         self._timeout_s = timeout_s
         self._process_id = os.getpid()

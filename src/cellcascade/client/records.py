@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
@@ -13,6 +13,8 @@ from cellcascade.model.client_schema import FLAT_ROW_NAME, ClientInput, ClientSc
 from cellcascade.model.schema import IMPLICIT_INPUT_NAME
 from cellcascade.model.spec import Floats
 from cellcascade.protocol.client import (
+    MAX_OUTCOME_ID_COUNT,
+    OUTCOME_BY_ID_DTYPE,
     ErrorCode,
     FallbackReason,
     FrameKind,
@@ -22,6 +24,7 @@ from cellcascade.protocol.client import (
     encode_frame,
 )
 from cellcascade.protocol.labelling import PendingCall
+from cellcascade.protocol.request_ids import allocate_request_ids
 
 MAX_WIDTH = 0xFFFF
 
@@ -55,6 +58,8 @@ class Decision:
     """The hub computed the answer from features of reduced precision, because the link had no room for exact ones."""
     class_names: tuple[str, ...] = ()
     """The names of the classes that `action` and `probabilities` index."""
+    request_id: int = field(default=0, compare=False)
+    """Names the decision in `report_outcomes_by_id`, and in the tower's decision log."""
 
     @property
     def action_name(self) -> str:
@@ -73,13 +78,13 @@ def add_row_axis(features: Any) -> Features:
 
 
 def encode_requests(
-    first_id: int, decision_types: ArrayLike, features: Features, issued_ns: int | None, ignore_unknown: bool
+    decision_types: ArrayLike, features: Features, issued_ns: int | None, ignore_unknown: bool
 ) -> tuple[PendingCall, Request]:
     """Return the call that collects the rows' decisions, and its request."""
     now_ns = time.monotonic_ns()
     issued_ns = issued_ns if issued_ns is not None and 0 < issued_ns < now_ns else now_ns
     client_schema, inputs, rows = _convert_features(features, (), ignore_unknown)
-    request_ids = range(first_id, first_id + len(rows))
+    request_ids = allocate_request_ids(len(rows))
     records = build_requests(request_ids, issued_ns, _convert_column("decision_types", decision_types, rows), rows)
     frame = encode_frame(FrameKind.REQUESTS, rows.shape[1], records.tobytes())
     request = Request(client_schema, inputs, records["decision_type"].tolist(), frame)
@@ -93,6 +98,17 @@ def encode_outcomes(decision_types: ArrayLike, features: Features, labels: Array
         _convert_column("decision_types", decision_types, rows), _convert_column("labels", labels, rows), rows
     )
     return Request(client_schema, inputs, [], encode_frame(FrameKind.OUTCOMES, rows.shape[1], records.tobytes()))
+
+
+def encode_outcomes_by_id(request_ids: ArrayLike, labels: ArrayLike, ignore_unknown: bool) -> Request:
+    class_names, labels = _convert_labels(labels)
+    ids = np.atleast_1d(request_ids)
+    if ids.ndim > 1 or len(ids) > MAX_OUTCOME_ID_COUNT or (ids.size and (ids.dtype.kind not in "iu" or ids.min() < 0)):
+        raise InputError(f"request_ids must be 1 to {MAX_OUTCOME_ID_COUNT} values of Decision.request_id")
+    records = np.zeros(len(ids), OUTCOME_BY_ID_DTYPE)
+    records["request_id"], records["label"] = ids, _convert_column("labels", labels, ids)
+    frame = encode_frame(FrameKind.OUTCOMES_BY_ID, 0, records.tobytes())
+    return Request(ClientSchema((), class_names, ignore_unknown), {}, [], frame)
 
 
 def build_error(code: int, message: str) -> Exception:
@@ -153,7 +169,7 @@ def _convert_input(name: str, values: ArrayLike, dtype: type[np.float32] | None)
     return array
 
 
-def _convert_column(name: str, values: ArrayLike, rows: Floats) -> NDArray[np.uint8]:
+def _convert_column(name: str, values: ArrayLike, rows: NDArray[Any]) -> NDArray[np.uint8]:
     column = np.asarray(values)
     if column.shape not in ((), (len(rows),)):
         raise InputError(f"{name} has shape {column.shape}; expected one value or {len(rows)} values")

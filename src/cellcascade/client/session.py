@@ -62,7 +62,7 @@ class ClientSession:
 
     def _decode_record(self, request: Request, decision_type: int, record: bytes) -> Decision:
         fields = unpack_record(record)
-        _, generation, confidence, error, source, reason, action, class_count, flags = fields[:9]
+        request_id, generation, confidence, error, source, reason, action, class_count, flags = fields[:9]
         if error == ErrorCode.WRONG_FEATURE_COUNT:  # Repeat the tower's check, for a message that names the input.
             request.client_schema.assemble_rows(self.get_schema(), request.inputs)
         if error:
@@ -76,6 +76,7 @@ class ClientSession:
             generation,
             flags & DecisionFlag.REDUCED_PRECISION.value > 0,
             next(names[decision_type] for item, names in self._announcements if item.generation <= generation),
+            request_id,
         )
 
 

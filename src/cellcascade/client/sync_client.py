@@ -11,7 +11,15 @@ from typing import Self
 import numpy as np
 from numpy.typing import ArrayLike
 
-from cellcascade.client.records import Decision, Features, Request, add_row_axis, encode_outcomes, encode_requests
+from cellcascade.client.records import (
+    Decision,
+    Features,
+    Request,
+    add_row_axis,
+    encode_outcomes,
+    encode_outcomes_by_id,
+    encode_requests,
+)
 from cellcascade.client.session import ClientSession, check_status
 from cellcascade.model.schema import Schema
 from cellcascade.protocol.client import Frame, FrameKind
@@ -35,7 +43,6 @@ class TowerClient:
         self._process_id = 0
         """Of the process that opened `_socket`."""
         self._session = ClientSession()
-        self._next_request_id = 0
 
     def __enter__(self) -> Self:
         return self
@@ -56,26 +63,30 @@ class TowerClient:
         self, decision_types: ArrayLike, features: Features, issued_ns: int | None = None
     ) -> list[Decision]:
         """Return one decision per row of `features` once all are known, or raise the first row's error."""
-        call, request = encode_requests(
-            self._next_request_id, decision_types, features, issued_ns, self._ignore_unknown
-        )
-        self._next_request_id = call.request_ids.stop
+        call, request = encode_requests(decision_types, features, issued_ns, self._ignore_unknown)
         with self._send_request(request):
             self._receive_records(call)
         return self._session.build_decisions(request, call)
 
     def report_outcomes(self, decision_types: ArrayLike, features: Features, labels: ArrayLike) -> None:
         """Give the tower the index or name of the correct class of each row of `features`, for training."""
-        statuses: list[Frame] = []
-        with self._send_request(encode_outcomes(decision_types, features, labels, self._ignore_unknown)):
-            while not statuses:
-                statuses = [frame for frame in self._receive_frames(self._timeout_s) if frame.kind == FrameKind.STATUS]
-        check_status(statuses[0])
+        self._send_outcomes(encode_outcomes(decision_types, features, labels, self._ignore_unknown))
+
+    def report_outcomes_by_id(self, request_ids: ArrayLike, labels: ArrayLike) -> None:
+        """Like `report_outcomes`, for the decisions of the last seconds that have these values of `request_id`."""
+        self._send_outcomes(encode_outcomes_by_id(request_ids, labels, self._ignore_unknown))
 
     def get_schema(self) -> Schema:
         """Return the inputs and classes of the tower's active generation."""
         self.report_outcomes([], np.empty((0, 0)), [])
         return self._session.get_schema()
+
+    def _send_outcomes(self, request: Request) -> None:
+        statuses: list[Frame] = []
+        with self._send_request(request):
+            while not statuses:
+                statuses = [frame for frame in self._receive_frames(self._timeout_s) if frame.kind == FrameKind.STATUS]
+        check_status(statuses[0])
 
     def _receive_records(self, call: PendingCall) -> None:
         while call.return_at_ns > -math.inf:

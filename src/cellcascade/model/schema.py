@@ -178,6 +178,10 @@ class Schema(msgspec.Struct, frozen=True, dict=True):
         row.flags.writeable = False
         return row
 
+    def unpack_rows(self, rows: NDArray[np.float32]) -> dict[str, NDArray[Any]]:
+        """Return the values of `rows` by input name."""
+        return {item.name: item.unpack_values(rows[:, self.column_slices[item.name]]) for item in self.inputs}
+
     def get_output(self, name: str) -> OutputSpec:
         return next(output for output in self.outputs if output.name == name)
 

@@ -16,6 +16,7 @@ from cellcascade.errors import InputError
 
 PROTOCOL_VERSION = 2
 MAX_PAYLOAD_BYTES = 1 << 20
+MAX_OUTCOME_ID_COUNT = 1024
 LOCAL_DEADLINE_NS = 20_000_000
 ESCALATED_DEADLINE_NS = 60_000_000
 DELIVERY_MARGIN_NS = 3_000_000
@@ -24,6 +25,8 @@ LOCAL_MARGIN_NS = 1_000_000
 """A local answer is sent without a timer, and its client checks the label again."""
 
 _HEADER = struct.Struct("<BBHI")  # Version, kind, width, payload size in bytes.
+
+OUTCOME_BY_ID_DTYPE = np.dtype({"names": ["request_id", "label"], "formats": ["<u8", "u1"], "itemsize": 16})
 
 Records = NDArray[np.void]
 FrameRun = tuple[int, int, list[bytes]]
@@ -44,6 +47,8 @@ class FrameKind(IntEnum):
     """Client to tower. A JSON `ClientSchema` that describes the records of the following frames."""
     SCHEMA = 7
     """Tower to client. A JSON `SchemaAnnouncement`, before the first response that depends on it."""
+    OUTCOMES_BY_ID = 8
+    """Like OUTCOMES, but each record names a recent decision instead of carrying features."""
 
 
 class Source(IntEnum):

@@ -57,6 +57,7 @@ async def run_tower(
             trainer,
             service,
             service.replay,
+            service.history,
             sync,
             telemetry,
             SettingsSync(context, link, Router(), settings),

@@ -30,6 +30,10 @@ class UncertainRow(msgspec.Struct, eq=False, gc=False):
     """The tower's answer, until the hub's replaces it."""
     confidence: float
     action: int
+    on_delivered: Callable[["UncertainRow", bytes], None] = lambda row, record: None
+    """Receives the final record."""
+    model_probabilities: Sequence[float] = ()
+    """Once the hub has answered, the tower model's probabilities followed by the hub model's."""
     is_delivered: bool = False
     is_overflow: bool = False
     """The home hub has shed the row or has stalled, so the standby has it."""
@@ -51,5 +55,6 @@ def deliver_decisions(
         values, action, count = row.probabilities, row.action, class_counts[row.decision_type]
         metrics[ACTION_KEYS[row.decision_type][action]] += 1
         parts.append(pack(row.request_id, generation, row.confidence, 0, source, reason, action, count, flags, *values))
+        row.on_delivered(row, parts[-1])
     for (sink, width), parts in records.items():
         sink(width, b"".join(parts))

@@ -55,7 +55,7 @@ async def tower():
         service = DecisionService(context, link, Path(directory, "tower.sock"), add_outcomes, EscalationAccount())
         (await service.prepare_generation(SimpleNamespace(number=7, feature_count=3, gates=GATES), MODEL))()
         async with (
-            run_components(service),
+            run_components(service, service.history),
             run_listener(HttpEndpoints(context, InferenceApi(context, service).list_routes()), port),
         ):
             yield SimpleNamespace(address=f"127.0.0.1:{port}", service=service, outcomes=outcomes, context=context)
@@ -181,6 +181,31 @@ async def test_only_valid_outcomes_reach_training(tower):
         assert (await post_request(tower, "interference/outcomes", json=body))[0] == expected_status
     (rows,) = tower.outcomes
     assert (rows.decision_types.tolist(), rows.features.tolist(), rows.labels.tolist()) == ([1], [[1, 2, 3]], [1])
+
+
+@pytest.mark.parametrize("binary", [True, False])
+async def test_outcomes_name_decisions_by_the_request_id_output(tower, binary):
+    features = triton.InferInput("features", [5, 3], "FP32").set_data_from_numpy(FEATURES)
+    outputs = [triton.InferRequestedOutput("request_id", binary_data=binary)]
+    result = await call_triton(tower, lambda client: client.infer("interference", [features], outputs=outputs))
+    request_ids = result.as_numpy("request_id").tolist()
+
+    def post_outcomes(model_name, ids, datatype="UINT64"):
+        inputs = [{"name": "request_id", "datatype": datatype, "shape": [2], "data": ids}]
+        inputs.append({"name": "labels", "datatype": "BYTES", "shape": [2], "data": ["1", "0"]})
+        return post_request(tower, f"{model_name}/outcomes", json={"inputs": inputs})
+
+    for arguments, message in [
+        (("handoff", request_ids[:2]), "another decision type"),
+        (("interference", request_ids[:2], "FP64"), "expected UINT64"),
+        (("interference", [request_ids[0] - 1000] * 2), "expired"),
+    ]:
+        status, body = await post_outcomes(*arguments)
+        assert status == 400 and message in body["error"]
+    assert await post_outcomes("interference", request_ids[3:]) == (200, {"row_count": 2})
+    assert await post_outcomes("interference", request_ids[3:]) == (200, {"row_count": 0})
+    (rows,) = tower.outcomes
+    assert (rows.features.tolist(), rows.labels.tolist()) == (FEATURES[3:].tolist(), [1, 0])
 
 
 async def test_large_pipelined_responses_arrive_whole_and_in_order(tower):

@@ -19,6 +19,7 @@ from cellcascade.client import (
 )
 from cellcascade.link.datagram.schedule import Schedule
 from cellcascade.model.format.rows import check_rows
+from cellcascade.node.process import run_components
 from cellcascade.telemetry.escalations import EscalationAccount
 from cellcascade.tower.api.service import DecisionService
 from tests.cascade import (
@@ -42,7 +43,8 @@ class TowerUnderTest:
         self.held_responses = None
 
     async def start_service(self):
-        self._task = asyncio.create_task(self.service.run())
+        self._task = asyncio.create_task(run_components(self.context, self.service, self.service.history))
+        await asyncio.sleep(0)
         await asyncio.sleep(0)
 
     async def stop_service(self):

@@ -73,6 +73,15 @@ async def test_child_process_does_not_use_the_socket_of_its_parent(tower, connec
 
 
 @needs_compiler
+async def test_c_client_reports_outcomes_by_ids_that_differ_after_a_fork(tower, program):
+    await tower.activate_generation(2, threshold=0)
+    command = [program, tower.socket_path, "outcomes"]
+    request_ids = [int(text) for text in (await asyncio.to_thread(subprocess.check_output, command)).split()]
+    assert len(set(request_ids)) == 2 and max(request_ids) < 10**15
+    assert [(rows.features[0, 0], *rows.labels) for rows in tower.outcomes] == [(7, 2)] * 2
+
+
+@needs_compiler
 async def test_forked_c_client_gets_its_own_connection_and_leaves_the_answers_of_its_parent(
     tower, connections, program
 ):

@@ -191,3 +191,17 @@ async def test_long_http_features_are_a_flat_row_unless_that_is_ambiguous(
     body = {"inputs": [tensor], "parameters": {"ignore_unknown": ignore_unknown}}
     async with aiohttp.request("POST", f"http://{address}/v2/models/handoff/infer", json=body) as response:
         assert (response.ok, rows) == (not ignore_unknown, expected_rows)
+
+
+async def test_outcome_by_id_is_mapped_to_the_schema_of_the_active_generation(tower, client):
+    await activate_schema(tower, 2, NARROW)
+    narrow = await client.request_decision(0, [1, 2])
+    await activate_schema(tower, 3, EXTENDED)
+    extended = await client.request_decision(0, [3, 4, 5, 6])
+    await client.report_outcomes_by_id(narrow.request_id, "dual")
+    await activate_schema(tower, 4, NARROW)
+    with pytest.raises(InputError, match="unknown input 'beams'"):
+        await client.report_outcomes_by_id(extended.request_id, "move")
+    async with AsyncTowerClient(tower.socket_path, 30, ignore_unknown=True) as upgraded_client:
+        await upgraded_client.report_outcomes_by_id([extended.request_id] * 2, ["dual", "move"])
+    assert [(*rows.features.tolist(), *rows.labels) for rows in tower.outcomes] == [([1, 2, 7, 8], 2), ([3, 4], 1)]

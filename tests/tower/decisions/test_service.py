@@ -302,7 +302,7 @@ async def test_in_process_requests_keep_row_order_and_are_bounded(tower):
     features = FEATURES.copy()
     features[5, 0] = np.nan
     decisions = await tower.service.request_decisions(0, features)
-    assert decisions["request_id"].tolist() == list(range(len(features)))
+    assert (decisions["request_id"] - decisions["request_id"][0]).tolist() == list(range(len(features)))
     assert np.flatnonzero(decisions["error"]).tolist() == [5]
     await tower.activate_generation(1, threshold=0)
     many_rows = draw_features(MAX_QUEUED_ROWS)

@@ -136,7 +136,7 @@ def format_rows_csv(rows: LabelledRows, schema: Schema) -> str:
     labels = {item.name: list(map(escape_formula, item.class_names)) for item in schema.outputs}
     writer = csv.writer(text := io.StringIO())
     writer.writerow([*_REQUIRED_COLUMNS, *map(escape_formula, _list_column_names(schema))])
-    inputs = [item.unpack_values(rows.features[:, schema.column_slices[item.name]]) for item in schema.inputs]
+    inputs = schema.unpack_rows(rows.features).values()
     for index, decision_type in enumerate(map(DecisionType, rows.decision_types.tolist())):
         values = itertools.chain.from_iterable(item[index].flat for item in inputs)
         writer.writerow([decision_type.label, labels[decision_type.label][rows.labels[index]], *map(str, values)])

@@ -124,8 +124,14 @@ class InferenceApi:
             if not np.isin(labels, np.arange(256)).all():
                 raise InputError("labels must be class names, or integers from 0 to 255")
             client_schema = ClientSchema(class_names=tuple(class_names), ignore_unknown=header.ignore_unknown)
+            labels = labels.astype(np.uint8)
+            if inputs.keys() == {"request_id"}:
+                if (request_ids := inputs["request_id"].ravel()).dtype.kind == "f":
+                    raise InputError("input 'request_id' has a floating-point datatype; expected UINT64 or INT64")
+                arguments = model.schema, client_schema, request_ids.tolist(), labels, decision_type
+                return build_json_response({"row_count": self._service.outcome_resolver.add_labels(*arguments)})
             decision_types = np.full(len(labels), decision_type, np.uint8)
-            rows = client_schema.assemble_outcomes(model.schema, decision_types, inputs, labels.astype(np.uint8))
+            rows = client_schema.assemble_outcomes(model.schema, decision_types, inputs, labels)
             self._service.add_outcomes(rows)
         except InputError:
             self._service.count_errors(ErrorCode.INVALID_OUTCOME)
@@ -224,7 +230,7 @@ def _list_outputs(
     local_rows: list[tuple[Any, ...]], rows: list[tuple[Any, ...]], class_names: tuple[str, ...]
 ) -> dict[str, Sequence[Any]]:
     """Return the flat values of each output."""
-    _, _, confidences, _, sources, reasons, actions, _, flags, *_ = zip(*rows, strict=False)
+    request_ids, _, confidences, _, sources, reasons, actions, _, flags, *_ = zip(*rows, strict=False)
     return {
         "action": actions,
         "probabilities": [value for row in rows for value in row[9 : 9 + len(class_names)]],
@@ -235,6 +241,7 @@ def _list_outputs(
         "is_reduced_precision": [value == DecisionFlag.REDUCED_PRECISION for value in flags],
         "local_action": [row[6] for row in local_rows],
         "local_probabilities": [value for row in local_rows for value in row[9 : 9 + len(class_names)]],
+        "request_id": request_ids,
     }
 
 

@@ -35,7 +35,9 @@ _OUTPUT_DATATYPES = {
     "is_reduced_precision": "BOOL",
     "local_action": "UINT8",
     "local_probabilities": "FP32",
+    "request_id": "UINT64",
 }
+_STRUCT_CODES = {"FP32": "f", "UINT64": "Q", "UINT8": "B", "BOOL": "?"}
 _NULL = msgspec.Raw(b"null")
 
 Size = Annotated[int, msgspec.Meta(ge=0, le=MAX_REQUEST_BYTES)]
@@ -213,7 +215,7 @@ def encode_response(
 def _encode_binary_data(datatype: str, values: Sequence[Any]) -> bytes:
     if datatype == "BYTES":
         return b"".join(map(_encode_string, values))
-    return struct.pack(f"<{len(values)}f", *values) if datatype == "FP32" else bytes(values)
+    return struct.pack(f"<{len(values)}{_STRUCT_CODES[datatype]}", *values)
 
 
 @lru_cache(maxsize=1024)

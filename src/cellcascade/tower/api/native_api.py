@@ -12,15 +12,18 @@ from cellcascade.model.client_schema import ClientSchema, encode_announcement, i
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import LabelledRows
 from cellcascade.protocol.client import (
+    OUTCOME_BY_ID_DTYPE,
     ErrorCode,
     FrameKind,
     FrameRun,
+    Records,
     build_requests,
     get_outcome_dtype,
     get_request_dtype,
     get_request_struct,
 )
 from cellcascade.tower.api.client_listener import MAX_STEP_ROWS, ClientConnection
+from cellcascade.tower.decisions.outcomes_by_id import OutcomeResolver
 from cellcascade.tower.decisions.request_queue import Arrival
 from cellcascade.tower.row import DecisionSink
 
@@ -30,6 +33,8 @@ _FRAME_COST_ROWS = 8
 
 class Backend(Protocol):
     """The part of the decision service that the native protocol uses."""
+
+    outcome_resolver: OutcomeResolver
 
     @property
     def active(self) -> ServedModel | None: ...
@@ -64,15 +69,17 @@ class NativeApi:
                     self._announce_schema(connection)
                     self._queue_requests(connection, width, records := payload[offset : offset + step_bytes])
                     yield max(len(records) // record_bytes, _FRAME_COST_ROWS, len(connection.client_schema.inputs))
-            elif kind == FrameKind.OUTCOMES:
-                _check_payload_size(payloads[0], get_outcome_dtype(width).itemsize)
+            elif kind in (FrameKind.OUTCOMES, FrameKind.OUTCOMES_BY_ID):
+                dtype = get_outcome_dtype(width) if kind == FrameKind.OUTCOMES else OUTCOME_BY_ID_DTYPE
+                _check_payload_size(payloads[0], dtype.itemsize)
                 for payload in payloads:
                     self._announce_schema(connection)
-                    code, message = self._add_outcomes(connection, width, payload)
+                    code, message = self._add_outcomes(connection, np.frombuffer(payload, dtype))
                     if code:
                         self._service.count_errors(code)
                     connection.write_frame(FrameKind.STATUS, code, message.encode())
-                    yield max(_FRAME_COST_ROWS, len(connection.client_schema.inputs))
+                    id_count = len(payload) // dtype.itemsize if kind == FrameKind.OUTCOMES_BY_ID else 0
+                    yield max(_FRAME_COST_ROWS, len(connection.client_schema.inputs), id_count)
             elif kind == FrameKind.CLIENT_SCHEMA:
                 connection.client_schema = _decode_client_schema(payloads[-1])
                 yield max(_FRAME_COST_ROWS, len(connection.client_schema.inputs))
@@ -98,18 +105,20 @@ class NativeApi:
             width, payload = model.feature_count, records.tobytes()
         self._service.queue_requests(width, payload, sink, (connection.earliest_arrival_ns, connection.last_active_ns))
 
-    def _add_outcomes(self, connection: ClientConnection, width: int, payload: bytes) -> tuple[ErrorCode, str]:
+    def _add_outcomes(self, connection: ClientConnection, records: Records) -> tuple[ErrorCode, str]:
         model, client_schema = self._service.active, connection.client_schema
         if model is None:
             return ErrorCode.NOT_READY, ErrorCode.NOT_READY.format_message(0)
-        if payload:
-            records = np.frombuffer(payload, get_outcome_dtype(width))
-            try:
+        try:
+            if records.dtype is OUTCOME_BY_ID_DTYPE:
+                request_ids = records["request_id"].tolist()
+                self._service.outcome_resolver.add_labels(model.schema, client_schema, request_ids, records["label"])
+            elif len(records):
                 decision_types, inputs = records["decision_type"], client_schema.unpack_inputs(records["features"])
                 rows = client_schema.assemble_outcomes(model.schema, decision_types, inputs, records["label"])
                 self._service.add_outcomes(rows)
-            except InputError as error:
-                return ErrorCode.INVALID_OUTCOME, str(error)
+        except InputError as error:
+            return ErrorCode.INVALID_OUTCOME, str(error)
         return ErrorCode.NONE, ""
 
 

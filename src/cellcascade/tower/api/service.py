@@ -21,13 +21,16 @@ from cellcascade.protocol.client import (
     get_request_struct,
 )
 from cellcascade.protocol.labelling import PendingCall, ResultT, get_fallback_reason, label_record, split_records
+from cellcascade.protocol.request_ids import allocate_request_ids
 from cellcascade.telemetry.actions import ACTION_KEYS
 from cellcascade.telemetry.escalations import EscalationAccount
 from cellcascade.tower.api.arrival_clock import ArrivalClock
 from cellcascade.tower.api.client_listener import ClientListener
 from cellcascade.tower.api.native_api import NativeApi
 from cellcascade.tower.decisions.decider import MAX_QUEUED_ROWS, Decider
+from cellcascade.tower.decisions.history import DecisionHistory
 from cellcascade.tower.decisions.model_health import ModelHealth
+from cellcascade.tower.decisions.outcomes_by_id import OutcomeResolver
 from cellcascade.tower.decisions.replay import RequestReplay
 from cellcascade.tower.decisions.step_loop import EscalationLink, StepLoop
 from cellcascade.tower.deltas.tower_model import load_tower_model
@@ -47,11 +50,13 @@ class DecisionService:
     ) -> None:
         self.socket_path = socket_path
         self.replay = RequestReplay(context)
+        self.history = DecisionHistory(context)
+        self.outcome_resolver = OutcomeResolver(context, self.history, on_outcomes)
         self._context = context
         self._on_outcomes = on_outcomes
         self._get_time_ns = get_time_ns
         self.arrival_clock = clock = ArrivalClock(get_time_ns)
-        self._decider = Decider(context.metrics, self.replay.recent_rows, get_time_ns, clock.start)
+        self._decider = Decider(context.metrics, self.replay.recent_rows, self.history, get_time_ns, clock.start)
         self.queue_requests, self.reject_requests = self._decider.queue_requests, self._decider.reject_requests
         self.count_errors, self.has_backlog = self._decider.count_errors, self._decider.has_backlog
         self._steps = StepLoop(context, link, self._decider, account, get_time_ns)
@@ -131,7 +136,7 @@ class DecisionService:
         """Return `encode` of the local and the final records of one generation. The labels are true after encoding."""
         arrival_ns = self._get_time_ns()  # First, so that a stall before the next line counts as age.
         issued_ns = arrival_ns - measure_age_ns()
-        call, finished = PendingCall(range(len(features)), issued_ns), asyncio.Event()
+        call, finished = PendingCall(allocate_request_ids(len(features)), issued_ns), asyncio.Event()
         counted_records: dict[int, bytes] = {}
         encoded_records: list[bytes] = []
 
@@ -150,15 +155,18 @@ class DecisionService:
 
         if len(features):
             pack, rows = get_request_struct(features.shape[1]).pack, enumerate(decision_types)
-            requests = [pack(index, issued_ns, item, features[index].tobytes()) for index, item in rows]
+            requests = [
+                pack(call.request_ids[index], issued_ns, item, features[index].tobytes()) for index, item in rows
+            ]
             self.queue_requests(features.shape[1], b"".join(requests), store_records, (arrival_ns, arrival_ns))
             self._steps.request_step()
             await finished.wait()
         local_records = call.list_local_records()
         result = call.build_result(encode_records, self._get_time_ns, send)
-        for request_id, record in enumerate(encoded_records):
+        for request_id, record in zip(call.request_ids, encoded_records, strict=True):
             if record != counted_records[request_id]:  # It became a fallback after the decision path had counted it.
                 self._context.metrics[f"fallbacks_total:{get_fallback_reason(record).name.lower()}"] += 1
+                self.history.replace_record(record)
         return result
 
     def add_outcomes(self, rows: LabelledRows) -> None:

@@ -23,6 +23,7 @@ from cellcascade.protocol.client import (
     get_request_struct,
 )
 from cellcascade.telemetry.actions import ACTION_KEYS
+from cellcascade.tower.decisions.history import DecisionHistory
 from cellcascade.tower.decisions.model_health import ModelHealth
 from cellcascade.tower.decisions.recent_rows import RecentRows
 from cellcascade.tower.decisions.request_queue import Arrival, Chunk, Request, RequestQueue
@@ -40,6 +41,7 @@ class Decider:
         self,
         metrics: defaultdict[str, float],
         recent_rows: RecentRows,
+        history: DecisionHistory,
         get_time_ns: Callable[[], int],
         on_missing_issue_time: Callable[[], None],
     ) -> None:
@@ -55,6 +57,7 @@ class Decider:
         """The usual duration of a model call, which stalls hardly affect."""
         self._metrics = metrics
         self._recent_rows = recent_rows
+        self._history = history
         self._get_time_ns = get_time_ns
         self._on_missing_issue_time = on_missing_issue_time
         self._queue = RequestQueue()
@@ -133,9 +136,8 @@ class Decider:
             if is_low:
                 source, reason, flags = _PROVISIONAL_LABEL
                 times_s = issued_ns / 1e9, arrival_ns / 1e9, issued_ns / 1e9 + ROW_LIFETIME_S
-                uncertain_rows.append(
-                    UncertainRow(sink, model, request_id, decision_type, features, *times_s, values, confidence, action)
-                )
+                fields = request_id, decision_type, features, *times_s, values, confidence, action
+                uncertain_rows.append(UncertainRow(sink, model, *fields, self._history.add_final_record))
             elif math.isnan(confidence):
                 self.reject_requests(sink, [request_id], ErrorCode.NON_FINITE)
                 if model is self.active and np.abs(np.frombuffer(features, np.float32)).max() <= MAX_FEATURE_MAGNITUDE:
@@ -154,7 +156,10 @@ class Decider:
             count = class_counts[decision_type]
             records.append(pack(request_id, generation, confidence, 0, source, reason, action, count, flags, *values))
         if records:
-            sink(width, b"".join(records))
+            sink(width, payload := b"".join(records))
+            if len(records) < len(requests):
+                requests = [item for item, answer in zip(requests, answers, strict=True) if not math.isnan(answer[1])]
+            self._history.add_answers(model, payload, requests)
         return len(records)
 
     def _remove_unknown_types(self, chunk: Chunk) -> list[Request]:

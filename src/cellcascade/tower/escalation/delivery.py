@@ -80,6 +80,7 @@ class Delivery:
             if row.is_delivered:
                 continue
             if math.isfinite(sum(values)):
+                row.model_probabilities = (*row.probabilities, *values)
                 row.probabilities = gate.blend_row(row.probabilities, values, row.decision_type)
                 row.action = gate.choose_action(row.probabilities, row.decision_type)
                 rows.append(row)

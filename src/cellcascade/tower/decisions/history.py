@@ -1,0 +1,147 @@
+"""The decisions of the last seconds, in memory. Outcomes by ID and the decision log read them."""
+
+import asyncio
+import math
+from array import array
+from collections import deque
+from collections.abc import Callable, Iterator, Sequence
+from operator import itemgetter
+
+import msgspec
+import numpy as np
+
+from cellcascade.model.schema import Schema
+from cellcascade.model.serving.served_model import ServedModel
+from cellcascade.node.context import NodeContext
+from cellcascade.protocol.client import Records, get_decision_dtype
+from cellcascade.protocol.labelling import split_records
+from cellcascade.tower.decisions.request_queue import Request
+from cellcascade.tower.row import UncertainRow
+
+SEAL_INTERVAL_S = 1.0
+AMBIGUOUS = -1
+_MIN_PEAK_DECISIONS_PER_S = 2000
+_PEAK_MARGIN = 2
+"""Above this multiple of the tower's peak rate, the window gets shorter, which bounds its memory."""
+_get_decision_type, _get_features = itemgetter(2), itemgetter(3)
+
+
+class Block(msgspec.Struct, dict=True, eq=False):
+    """Columns of rows that have one schema. An append costs a few copies, and creates no object for each row."""
+
+    schema: Schema
+    width: int
+    """Probabilities per record."""
+    is_final: bool
+    """Whether these are the final records of low-confidence rows. The other blocks have each row's first record."""
+    records: bytearray = bytearray()
+    decision_types: bytearray = bytearray()
+    features: bytearray = bytearray()
+    times_ms: bytearray = bytearray()
+    """Unix times, as int64."""
+    model_probabilities: bytearray = bytearray()
+    """If `is_final`, those of the tower model and of the hub model. The latter are NaN without a hub answer."""
+    sealed_s: float = math.inf
+    labels: dict[int, int] = {}
+    """The reported outcomes, by row index."""
+
+    def __post_init__(self) -> None:
+        self._row_indices: dict[int, int] = {}
+        self._indexed_count = 0
+
+    def get_records(self) -> Records:
+        """Return a view. Nothing can be appended to the block while it exists."""
+        return np.frombuffer(self.records, get_decision_dtype(self.width))
+
+    def index_rows(self) -> dict[int, int]:
+        """Return the row index of each request ID, or AMBIGUOUS. A tower that needs no index builds none."""
+        indices = self._row_indices
+        if (start := self._indexed_count) < len(self.decision_types):
+            for index, request_id in enumerate(self.get_records()["request_id"][start:].tolist(), start):
+                indices[request_id] = AMBIGUOUS if request_id in indices else index
+            self._indexed_count = len(self.decision_types)
+        return indices
+
+
+class DecisionHistory:
+    """Records decisions only while it runs, because `run` is what frees them."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self.blocks = deque[Block]()
+        """Oldest first, including the open ones."""
+        self.on_sealed: Callable[[Block], None] = lambda block: None
+        self._context = context
+        self._open_blocks: dict[tuple[ServedModel, bool], Block] = {}
+        self._is_running = False
+
+    def add_answers(self, model: ServedModel, records: bytes, requests: Sequence[Request]) -> None:
+        """Record the first answers to `requests`, final or provisional. `records` has one for each, in order."""
+        if self._is_running:
+            block = self._open_blocks.get((model, False)) or self._open_block(model, is_final=False)
+            block.records += records
+            block.decision_types.extend(map(_get_decision_type, requests))
+            block.features += b"".join(map(_get_features, requests))
+            block.times_ms += self._encode_time() * len(requests)
+
+    def add_final_record(self, row: UncertainRow, record: bytes) -> None:
+        if self._is_running:
+            block = self._open_blocks.get((row.model, True)) or self._open_block(row.model, is_final=True)
+            block.records += record
+            block.decision_types.append(row.decision_type)
+            block.features += row.features
+            block.times_ms += self._encode_time()
+            values = row.model_probabilities or (*row.probabilities, *[math.nan] * block.width)
+            block.model_probabilities += array("f", values)
+
+    def replace_record(self, record: bytes) -> None:
+        """Replace the final record that has the request ID of `record`, which the tower has just labelled as late."""
+        request_id, size_bytes = int.from_bytes(record[:8], "little"), len(record)
+        for block in reversed(self.blocks):
+            if (index := block.index_rows().get(request_id, AMBIGUOUS)) != AMBIGUOUS:
+                span = slice(index * size_bytes, (index + 1) * size_bytes)
+                [(_, is_provisional, _)] = split_records(block.width, bytes(block.records[span]))
+                if block.is_final or not is_provisional:
+                    block.records[span] = record
+                    return
+
+    async def run(self) -> None:
+        self._is_running = True
+        try:
+            while True:
+                await asyncio.sleep(SEAL_INTERVAL_S)
+                self.seal_blocks()
+        finally:
+            self._is_running = False
+
+    def seal_blocks(self) -> None:
+        """Pass the open blocks to `on_sealed`, and free those that have left the outcome window."""
+        now_s, fleet = asyncio.get_running_loop().time(), self._context.fleet
+        for block in self._open_blocks.values():
+            block.sealed_s = now_s
+            self.on_sealed(block)
+        self._open_blocks.clear()
+        window_s, tower = fleet.decision_log.outcome_window_s, fleet.towers_by_id.get(self._context.node_id)
+        peak_rate = max(tower.peak_decisions_per_s if tower else 0, _MIN_PEAK_DECISIONS_PER_S)
+        row_counts = [0 if block.is_final else len(block.decision_types) for block in self.blocks]
+        excess_count = sum(row_counts) - _PEAK_MARGIN * peak_rate * window_s
+        for row_count in row_counts:
+            if row_count > excess_count and self.blocks[0].sealed_s > now_s - window_s:
+                break
+            excess_count -= row_count
+            self.blocks.popleft()
+
+    def encode_window(self) -> Iterator[bytes]:
+        """Return the arguments of `restore_block`, with which a successor on this machine accepts outcomes by ID."""
+        self.seal_blocks()
+        return map(msgspec.msgpack.encode, [block for block in reversed(self.blocks) if not block.is_final])
+
+    def restore_block(self, data: bytes) -> None:
+        self.blocks.appendleft(msgspec.msgpack.decode(data, type=Block))
+
+    def _open_block(self, model: ServedModel, is_final: bool) -> Block:
+        block = self._open_blocks[model, is_final] = Block(model.schema, model.gate.class_count, is_final)
+        self.blocks.append(block)
+        return block
+
+    def _encode_time(self) -> bytes:
+        return int(1000 * self._context.get_unix_time_s()).to_bytes(8, "little", signed=True)

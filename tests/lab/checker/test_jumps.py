@@ -58,3 +58,13 @@ def test_confirmation_of_a_jump_to_a_lower_number_justifies_no_refusal(tmp_path)
     history = SyntheticHistory()
     history.add_event(12.5, "core", "jump_confirmed", base_generation=FIRST, generation=6)
     assert count_refusal_violations(history, 5, tmp_path) == 1
+
+
+@pytest.mark.parametrize("use", [None, "fold_finalized", "generation_activated", "generation_adopted"])
+def test_refused_delta_may_be_in_a_lost_fold_only_if_that_is_void(use, tmp_path):
+    history = build_history(FIRST, parent=5, is_confirmed=False)
+    history.find_events("delta_acknowledged", base_generation=5)[0].update(
+        event="delta_refused", reason="stale", time_s=20
+    )
+    history.find_events("generation_activated", generation=6)[0]["event"] = use or "transfer_started"
+    assert history.check(tmp_path).violations["staleness"] == bool(use)

@@ -373,6 +373,7 @@ class Replica:
             generation=manifest.number,
             content_hash=manifest.content_hash,
             kind=manifest.kind,
+            restores=manifest.restores,
             base_version=base.record.version,
         )
 

@@ -72,9 +72,8 @@ class SimulationChecker:
                 )
                 if (state := self.archive.read_state(self._history.fleet)) and state.next_generation == generation:
                     self._retained_at_proposal[generation] = state.retained
-                restores = self.archive.proposals[generation, event["content_hash"]].restores
-                is_trial_kept = state is not None and bool(state.trial_baseline) and restores == state.release.released
-                self.commands.record_proposal(generation, is_revocable=is_trial_kept)
+                in_trial = state.release.released if state and state.trial_baseline else 0
+                self.commands.record_proposal(generation, is_revocable=event["restores"] == in_trial)
             case "generation_committed":
                 if generation in self._committed_numbers:
                     self._add_violation("content_hash", f"generation {generation} was issued again")

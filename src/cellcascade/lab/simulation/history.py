@@ -33,7 +33,7 @@ class SimulatedArchive(Archive):
         self._nodes = nodes
         self.state = CoreState()
         self._blobs: dict[str, bytes] = {}
-        self.proposals: dict[tuple[int, str], Manifest] = {}
+        self._proposals: dict[tuple[int, str], Manifest] = {}
         """By number and content hash."""
         self._committed: dict[int, Manifest] = {}
 
@@ -43,7 +43,7 @@ class SimulatedArchive(Archive):
                 self._blobs[name] = data
                 with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError, ValueError):
                     *earlier, proposal = self._decode_manifests(data)
-                    self.proposals[proposal.number, proposal.content_hash] = proposal
+                    self._proposals[proposal.number, proposal.content_hash] = proposal
                     self._committed |= {manifest.number: manifest for manifest in earlier}
 
     def read_state(self, fleet: Fleet) -> CoreState | None:
@@ -64,7 +64,7 @@ class SimulatedArchive(Archive):
                 self.copy_blobs(self._nodes[core_id])
             data = self._blobs.get(f"blobs/{state.manifests.sha256}")
             self._committed |= {item.number: item for item in self._decode_manifests(data)} if data else {}
-        served = {key[0]: self.proposals[key] for key in served_hashes.items()}
+        served = {key[0]: self._proposals[key] for key in served_hashes.items()}
         self.manifests = dict(sorted((served | self._committed).items()))
         self.receipts = {
             number: msgspec.msgpack.decode(self.read_blob(manifest.receipt), type=Receipt)
@@ -75,7 +75,7 @@ class SimulatedArchive(Archive):
 
     def get_lineage(self, number: int) -> int:
         """Return the lineage of the last proposal of generation `number`, or 0 if there is none."""
-        return next((item.lineage for item in reversed(self.proposals.values()) if item.number == number), 0)
+        return next((item.lineage for item in reversed(self._proposals.values()) if item.number == number), 0)
 
     def _read_file(self, name: str, sha256: str) -> memoryview:
         sources = (self._blobs, *(node.archive.files for node in self._nodes.values()))

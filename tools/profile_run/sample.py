@@ -29,6 +29,8 @@ ROLES = {
 }
 """By a part of the command line."""
 _TICKS_PER_S = 100
+_MAX_INCREASE_S = 20
+"""Some kernels add about the uptime to the disk time of a thread. Larger increases are discarded."""
 
 
 class ProcessSample(msgspec.Struct, array_like=True):
@@ -38,6 +40,7 @@ class ProcessSample(msgspec.Struct, array_like=True):
     role: str
     pid: int
     main_thread: list[float]
+    """The thread with the most CPU time so far."""
     other_threads: list[float]
 
 
@@ -56,13 +59,18 @@ def read_counters(task_directory: Path) -> np.ndarray:
 
 
 def sample_process(pid: int, role: str, totals: dict[str, np.ndarray]) -> ProcessSample:
-    increases = np.zeros((2, len(COUNTERS)))
+    increases = {}
     for directory in Path(f"/proc/{pid}/task").iterdir():
         with contextlib.suppress(OSError):
             counters = read_counters(directory)
-            increases[int(directory.name != str(pid))] += counters - totals.get(directory.name, 0)
+            increase = counters - totals.get(directory.name, 0)
+            increases[directory.name] = np.where(increase < _MAX_INCREASE_S, increase, 0)
             totals[directory.name] = counters
-    return ProcessSample(time.monotonic_ns(), role, pid, *increases.round(4).tolist())
+    if not increases:
+        raise ProcessLookupError(pid)
+    main_thread = increases.pop(max(increases, key=lambda thread_id: totals[thread_id][0]))
+    other_threads = sum(increases.values(), np.zeros(len(COUNTERS)))
+    return ProcessSample(time.monotonic_ns(), role, pid, main_thread.round(4).tolist(), other_threads.round(4).tolist())
 
 
 def record_samples(output_path: Path) -> None:

@@ -9,6 +9,7 @@ import pytest
 
 from cellcascade.client import InputError, Source
 from cellcascade.protocol.client import FrameDecoder, FrameKind, build_outcomes, build_requests, encode_frame
+from cellcascade.tower.decisions.decider import MAX_QUEUED_ROWS
 from tests.cascade import FEATURE_COUNT, draw_features
 from tests.waiting import wait_until
 
@@ -123,6 +124,7 @@ async def test_native_client_of_a_slow_model_cannot_fill_the_queue(tower, connec
         return compute_logits(features)
 
     tower.service.active.compute_logits = compute_slowly
-    await asyncio.get_running_loop().sock_sendall(connection, encode_requests(4000))
-    await wait_until(lambda: tower.context.metrics["decisions_total"] == 4002)
-    assert max(queued_counts) < 256
+    await asyncio.get_running_loop().sock_sendall(connection, encode_requests(2 * MAX_QUEUED_ROWS))
+    metrics = tower.context.metrics
+    await wait_until(lambda: metrics["decisions_total"] + metrics["shed_rows_total"] == 2 * MAX_QUEUED_ROWS + 2)
+    assert max(queued_counts) < MAX_QUEUED_ROWS // 2 + 128

@@ -29,8 +29,8 @@ MAX_CONNECTION_COUNT = 1024
 MAX_UNSENT_BYTES = 2 << 20
 """A client that leaves more than this unread is disconnected."""
 MAX_STEP_ROWS = 128
-"""After work that costs as much as this many request rows, a connection yields to the event loop."""
-_READ_BYTES = 64 << 10
+"""After work that costs as much as this many computed rows, a connection yields to the event loop."""
+_READ_BYTES, _MAX_READ_COUNT = 64 << 10, 4
 _ACCEPT_RETRY_S = 0.1
 _MAX_POLL_CREDIT = 16
 """A read with several frames earns a connection credit for polls, and any other read spends some."""
@@ -74,11 +74,17 @@ class ClientConnection:
         self._idle_check_count = 0
 
     def read_frames(self) -> Iterator[FrameRun]:
-        """Yield the frames that the available bytes complete, and update `poll_credit`."""
-        data, frame_count = self._read_bytes(), 0
-        for run in self._decoder.decode_runs(data):
-            frame_count += len(run[2]) if run[0] != FrameKind.CLIENT_SCHEMA else 0
-            yield run
+        """Yield the frames that the available bytes complete, and update `poll_credit`.
+
+        This empties a socket buffer of the default size, because the request queue sheds only the rows that it has.
+        """
+        frame_count = 0
+        for _ in range(_MAX_READ_COUNT):
+            for run in self._decoder.decode_runs(data := self._read_bytes()):
+                frame_count += len(run[2]) if run[0] != FrameKind.CLIENT_SCHEMA else 0
+                yield run
+            if len(data) < _READ_BYTES:
+                break
         if len(data) == _READ_BYTES or self._decoder.partial_frame:
             self.poll_credit = 0  # More bytes follow, and later requests wait behind them.
         elif frame_count > 1:

@@ -50,7 +50,7 @@ class NativeApi:
         self._service = service
 
     def handle_frames(self, connection: ClientConnection, runs: Iterator[FrameRun]) -> Iterator[int]:
-        """Yield the cost of each step, in request rows. Raise InputError for a protocol error."""
+        """Yield the cost of each step, in computed rows. Raise InputError for a protocol error."""
         for kind, width, payloads in runs:
             if kind == FrameKind.REQUESTS:
                 record_bytes = get_request_struct(width).size
@@ -62,8 +62,8 @@ class NativeApi:
                     if not connection.is_writable:
                         break
                     self._announce_schema(connection)
-                    self._queue_requests(connection, width, records := payload[offset : offset + step_bytes])
-                    yield max(len(records) // record_bytes, _FRAME_COST_ROWS, len(connection.client_schema.inputs))
+                    self._queue_requests(connection, width, payload[offset : offset + step_bytes])
+                    yield max(_FRAME_COST_ROWS, len(connection.client_schema.inputs))
             elif kind == FrameKind.OUTCOMES:
                 _check_payload_size(payloads[0], get_outcome_dtype(width).itemsize)
                 for payload in payloads:

@@ -51,9 +51,9 @@ class DecisionService:
         self._on_outcomes = on_outcomes
         self._get_time_ns = get_time_ns
         self.arrival_clock = clock = ArrivalClock(get_time_ns)
-        self._decider = Decider(context.metrics, self.replay.recent_rows, get_time_ns, clock.start)
+        self._decider = Decider(context.metrics, self.replay.recent_rows, get_time_ns, clock.start, account)
         self.queue_requests, self.reject_requests = self._decider.queue_requests, self._decider.reject_requests
-        self.count_errors, self.has_backlog = self._decider.count_errors, self._decider.has_backlog
+        self.count_errors, self.has_backlog = self._decider.count_errors, self._decider.queue.has_backlog
         self._steps = StepLoop(context, link, self._decider, account, get_time_ns)
         self._listener = ClientListener(
             context, socket_path, NativeApi(self).handle_frames, self._steps, get_time_ns, clock

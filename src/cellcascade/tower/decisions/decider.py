@@ -23,9 +23,11 @@ from cellcascade.protocol.client import (
     get_request_struct,
 )
 from cellcascade.telemetry.actions import ACTION_KEYS
+from cellcascade.telemetry.escalations import EscalationAccount
 from cellcascade.tower.decisions.model_health import ModelHealth
 from cellcascade.tower.decisions.recent_rows import RecentRows
 from cellcascade.tower.decisions.request_queue import Arrival, Chunk, Request, RequestQueue
+from cellcascade.tower.decisions.shedder import Shedder
 from cellcascade.tower.row import ROW_LIFETIME_S, DecisionSink, UncertainRow
 
 MAX_QUEUED_ROWS = 8192
@@ -42,13 +44,13 @@ class Decider:
         recent_rows: RecentRows,
         get_time_ns: Callable[[], int],
         on_missing_issue_time: Callable[[], None],
+        account: EscalationAccount,
     ) -> None:
         """The rows that the active generation answers are appended to `recent_rows`."""
         self.active: ServedModel | None = None
         """The generation for new requests. None while the tower is not ready."""
         self.health: ModelHealth
         """Of `active`."""
-        self.queued_row_count = 0
         self.batch_caller_count = 0
         """Of the latest batch."""
         self.call_time_s = 0.0
@@ -57,10 +59,14 @@ class Decider:
         self._recent_rows = recent_rows
         self._get_time_ns = get_time_ns
         self._on_missing_issue_time = on_missing_issue_time
-        self._queue = RequestQueue()
-        self.has_backlog = self._queue.has_backlog
+        self.queue = RequestQueue()
+        self._shedder = Shedder(metrics, account, self.reject_requests)
         with np.errstate(invalid="ignore"):  # Entering it for each batch would add 1.4% to the tower's CPU time.
             self._run_without_warnings = contextvars.copy_context().run
+
+    @property
+    def queued_row_count(self) -> int:
+        return self.queue.row_count
 
     def queue_requests(self, feature_count: int, payload: bytes, sink: DecisionSink, arrival: Arrival) -> None:
         model, requests = self.active, list(get_request_struct(feature_count).iter_unpack(payload))
@@ -68,12 +74,11 @@ class Decider:
             code = ErrorCode.NOT_READY
         elif feature_count != model.feature_count:
             code = ErrorCode.WRONG_FEATURE_COUNT
-        elif self.queued_row_count >= MAX_QUEUED_ROWS:
-            code = ErrorCode.OVERLOADED
         else:
-            self.queued_row_count += len(requests)
-            if requests:
-                self._queue.add_chunk((model, sink, arrival, requests))
+            if self.queue.row_count >= MAX_QUEUED_ROWS:
+                self._shedder.shed_rows([(model, sink, arrival, requests)])
+            elif requests:
+                self.queue.add_chunk((model, sink, arrival, requests))
             return
         self.reject_requests(sink, [request[0] for request in requests], code)
 
@@ -88,10 +93,14 @@ class Decider:
         self._metrics[f"client_errors_total:{code.name.lower()}"] += count
 
     def decide_batch(self, uncertain_rows: list[UncertainRow]) -> None:
-        """Answer the next queued rows with one model call, and append those to escalate to `uncertain_rows`."""
-        chunks = self._queue.take_batch()
+        """Shed the excess rows, answer the next with one model call, and append those to escalate to the argument."""
+        if shed_chunks := self.queue.start_step(self._get_time_ns()):
+            self._shedder.shed_rows(shed_chunks)
+        self._answer_batch(self.queue.take_batch(), uncertain_rows)
+        self.queue.finish_step(self._get_time_ns())
+
+    def _answer_batch(self, chunks: list[Chunk], uncertain_rows: list[UncertainRow]) -> None:
         model, requests = chunks[0][0], [request for chunk in chunks for request in chunk[3]]
-        self.queued_row_count -= len(requests)
         self.batch_caller_count = len(chunks)
         decision_types = bytes(map(_get_decision_type, requests))
         if not model.class_counts.keys() >= set(decision_types):
@@ -104,7 +113,7 @@ class Decider:
         logits = model.compute_logits(features)
         call_time_s = (self._get_time_ns() - start_ns) / 1e9
         self.call_time_s += 1e-5 if call_time_s > self.call_time_s else -1e-5
-        self._queue.record_call(len(requests), call_time_s)
+        self.queue.record_call(len(requests), call_time_s)
         answers = self._run_without_warnings(model.gate.answer_rows, logits, decision_types, features)
         start, decision_count, previous_count = 0, 0, len(uncertain_rows)
         for chunk in chunks:
@@ -113,6 +122,7 @@ class Decider:
         metrics, uncertain_count = self._metrics, len(uncertain_rows) - previous_count
         metrics["decisions_total"] += decision_count
         metrics["low_confidence_total"] += uncertain_count
+        self._shedder.record_batch(decision_count, uncertain_count)
         if model is self.active:
             metrics["generation_decisions"] += decision_count
             metrics["generation_low_confidence"] += uncertain_count

@@ -5,6 +5,7 @@ does all of it on the tick of its schedule. A transfer shares the steps of eithe
 """
 
 import math
+import statistics
 from collections import deque
 from collections.abc import Callable
 from typing import Protocol
@@ -23,6 +24,10 @@ _SLOW_MODEL_TICK_S = 0.004
 """A slow model shortens the tick down to this, because a row waits for the tick and then for the model."""
 _READ_TIME_S = 0.006
 """A polled response is read at least this long before its deadline."""
+_QUEUE_TIME_S, _QUEUE_SLACK_SHARE = 0.010, 1 / 4
+"""An overloaded tower queues this much work, and at most this share of the time that an escalation can wait."""
+_MAX_PAUSE_SHARE = 0.2
+"""Of the duration of a step. The model waits at most this long for hub answers."""
 _BATCH_DELAY_SHARE = 0.3
 """After a batch with several callers, HTTP requests accumulate for this share of the tick."""
 
@@ -95,7 +100,11 @@ class StepLoop:
             for _ in range(len(self.polls)):
                 self.polls.popleft()()
         now_s = start_s
-        if decider.queued_row_count:
+        if decider.queued_row_count and self._must_await_response(now_s):
+            self._batch_s = now_s + TIMER_RESOLUTION_S
+        elif decider.queued_row_count:
+            queue_time_s = _QUEUE_SLACK_SHARE * escalator.schedule.slack_s
+            decider.queue.max_standing_time_s = queue_time_s if 0 < queue_time_s < _QUEUE_TIME_S else _QUEUE_TIME_S
             decider.decide_batch(escalator.rows)
             now_s = self._get_time_ns() / 1e9
             is_concurrent = decider.batch_caller_count > 1 and not decider.queued_row_count
@@ -117,6 +126,15 @@ class StepLoop:
         self._is_in_step = False
         step_s = -math.inf if self._tick_s < now_s else self._step_s
         self._timer.set_time(self._batch_s if decider.queued_row_count else step_s)
+
+    def _must_await_response(self, now_s: float) -> bool:
+        """Return whether to postpone a model call, during which the tower cannot read a hub answer that is due."""
+        queue = self._decider.queue
+        if (call_end_s := now_s + max(queue.step_times_s)) < self.escalator.get_deadline_s():
+            return False
+        self._link.receive_datagrams()
+        pause_end_s = queue.step_end_ns / 1e9 + _MAX_PAUSE_SHARE * statistics.median_low(queue.step_times_s)
+        return self.escalator.get_deadline_s() <= call_end_s and now_s + TIMER_RESOLUTION_S < pause_end_s
 
     def _handle_timer(self) -> None:
         self.run_step(-math.inf if self._decider.queued_row_count else self._step_s)

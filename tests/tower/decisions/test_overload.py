@@ -19,9 +19,10 @@ from cellcascade.protocol.client import (
 )
 from cellcascade.telemetry.escalations import EscalationAccount, MissCause
 from cellcascade.tower.decisions.decider import Decider
+from cellcascade.tower.decisions.history import DecisionHistory
 from cellcascade.tower.decisions.model_health import ModelHealth
 from cellcascade.tower.decisions.recent_rows import RecentRows
-from tests.cascade import FEATURE_COUNT, draw_features, load_served_model
+from tests.cascade import FEATURE_COUNT, create_context, draw_features, load_served_model
 from tests.waiting import wait_until
 
 CALL_NS, ROW_NS = 1_800_000, 100_000
@@ -57,7 +58,8 @@ class SimulatedTower:
     def __init__(self, **costs):
         self.now_ns = 0
         self.metrics, self.account = defaultdict(float), EscalationAccount()
-        self._decider = Decider(self.metrics, RecentRows(), lambda: self.now_ns, lambda: None, self.account)
+        history = DecisionHistory(create_context())
+        self._decider = Decider(self.metrics, RecentRows(), history, lambda: self.now_ns, lambda: None, self.account)
         self._decider.active = model = load_served_model(1, for_hub=False)
         self._decider.health = ModelHealth(model)
         self._decider.queue.max_standing_time_s = 0.010

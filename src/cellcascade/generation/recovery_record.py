@@ -18,6 +18,8 @@ class RecoveryRecord(msgspec.Struct, frozen=True, kw_only=True, array_like=True)
     inactive_validations: tuple[int, ...] = ()
     interrupted_baseline: int | None = None
     suspect_ancestors: tuple[tuple[int, int], ...] = ()
+    released_generations: tuple[int, ...] = ()
+    lost_generations: tuple[int, ...] = ()
     """See the fields of the same names in the core's state."""
 
     def list_generations(self) -> list[int]:

@@ -319,8 +319,8 @@ async def test_import_on_canaries_is_tried_again_or_reported_as_lost(core, is_st
     await wait_until(lambda: core.nodes["m0"].context.metrics["generation"] == 2)
     if not is_stored:
         await asyncio.sleep(5)
-        for machine_id in MACHINE_IDS:
-            del core.nodes[machine_id].disk.files[f"blobs/{core.get_snapshot().head.hub.spec.sha256}"]
+        for disk in (disk for node in core.nodes.values() for disk in (node.disk, node.archive)):
+            disk.files.pop(f"blobs/{core.get_snapshot().head.hub.spec.sha256}", None)
     await lose_state(core)
     await assert_served(core, build_pair())
 

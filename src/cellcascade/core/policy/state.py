@@ -36,6 +36,8 @@ RELEASED_SUSPECT_COUNT = 32
 """The newest suspect imports. A release lists them even if it uses none of their generations."""
 RELEASED_FAILED_COUNT = 32
 """Likewise, the newest failed imports. An old disk or a backup may list them as healthy."""
+RELEASED_HISTORY_COUNT = 4
+"""The newest of `released_generations`. By default, a hub keeps as many resident."""
 RESUMED_REQUEST_PREFIX = "resume-import-"
 """Marks the requests with which the core itself repeats `interrupted_import`."""
 NO_RELEASE = Release(sequence=0, head=0, released=0, fleet_format=FLEET_FORMAT)
@@ -120,6 +122,8 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
     """What a recovery released in place of `interrupted_import`. The import's stage ends with the next release."""
     promise: Promise = Promise()
     """That of the recovery which began this epoch. A state of release 0.4.3 has none."""
+    lost_generations: tuple[int, ...] = ()
+    """Released generations that a recovery could not read, and so replaced with an earlier one; preferred first."""
 
     @property
     def next_generation(self) -> int:
@@ -135,6 +139,10 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
     def list_named_generations(self) -> list[int]:
         """Return the generations whose verdicts the release preserves."""
         return sorted(filter(None, {self.release.released, self.release.rollback_target, self.trial_baseline}))
+
+    def list_missing_generations(self) -> set[int]:
+        """Return the generations that an operator's command needs, and that the core lacks."""
+        return {*self.lost_generations, *self.release.pinned, self.interrupted_import or 0} - {0, *self.retained}
 
     def get_validation_schema(self) -> TrustedSchemaRef | None:
         named, rows = self.release.validation_schema, self.validation_rows
@@ -248,6 +256,8 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
             interrupted_import=self.interrupted_import,
             inactive_validations=self.inactive_validations[-RELEASED_INACTIVE_COUNT:],
             interrupted_baseline=self.interrupted_baseline,
+            released_generations=self.released_generations[-RELEASED_HISTORY_COUNT:],
+            lost_generations=self.lost_generations,
         )
 
     def select_failed_imports(self, ancestors: Mapping[int, int]) -> dict[int, int]:
@@ -314,7 +324,7 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
         if self.queued_import and self.queued_import.request.request_id == request_id:
             state = replace(state, queued_import=None)
         if subject == commands.MODELS:
-            state = replace(state, interrupted_import=None, interrupted_baseline=None)
+            state = replace(state, interrupted_import=None, interrupted_baseline=None, lost_generations=())
         if not request_id.startswith(RESUMED_REQUEST_PREFIX):
             state = replace(state, release=commands.record_command(state.release, subject, state.min_generation))
         return state.update_release()

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from cellcascade.core.policy.state import CoreState
+from cellcascade.core.policy.state import RELEASED_HISTORY_COUNT, CoreState
 from cellcascade.core.recovery.adoption import build_returned_record
 from cellcascade.core.release.rollback import commit_rollback
 from cellcascade.core.store.replica import Replica
@@ -25,6 +25,13 @@ def find_interrupted_import(base: Snapshot, newest: Release, released: int) -> i
             if number and number > released and (manifest := base.manifests.get(number)) and manifest.kind == "import":
                 return number
     return newest.recovery.interrupted_import if newest.recovery else None
+
+
+def list_lost_generations(newest: CoreState, released: int, interrupted: int | None) -> tuple[int, ...]:
+    """Return the generations that would continue `newest` better than `released` does, preferred first."""
+    earlier = newest.release.recovery.released_generations if newest.release.recovery else ()
+    later = sorted((key for key in {*earlier, newest.release.released} - {interrupted} if key > released), reverse=True)
+    return tuple(dict.fromkeys((*newest.lost_generations, *later)))[: 2 * RELEASED_HISTORY_COUNT]
 
 
 def list_served_generations(graph: GenerationGraph, released: Iterable[int | None]) -> set[int]:
@@ -70,6 +77,7 @@ async def continue_release(
         unvalidated_imports=newest.unvalidated_imports,
         interrupted_import=interrupted,
         interrupted_baseline=state.next_generation if released and is_stage_open else None,
+        lost_generations=list_lost_generations(newest, released, interrupted),
     )
     if released:
         lost_rollback = find_lost_rollback(base, own.released, released)

@@ -109,6 +109,8 @@ class InventoryService:
 
     def _is_needed(self, snapshot: Snapshot, number: int, is_base: bool) -> bool:
         """`is_base` tells that deltas wait for the lineage of generation `number`. Any other late fold is void."""
+        if number in snapshot.state.list_missing_generations():
+            return True
         if is_base or self._is_known(snapshot, number):
             return is_base
         if read_back := snapshot.state.get_read_back():
@@ -175,7 +177,8 @@ class InventoryService:
         is_ledger_exact = not any(manifests_by_number[key].has_superset_ledger for key in base.state.retained)
         has_new_deltas = not (is_ledger_exact and base.ledger.lists_all_deltas(ledger))
         # Only its manifest, which is not committed, may show that a branch tip contains it.
-        if not is_base and (self._is_known(base, number) or (manifest.kind == "learned" and not has_new_deltas)):
+        is_redundant = self._is_known(base, number) or (manifest.kind == "learned" and not has_new_deltas)
+        if is_redundant and not (is_base or number in base.state.list_missing_generations()):
             if base.state.min_generation == self._min_generation:
                 self._redundant_numbers.add(number)
         else:

@@ -33,6 +33,7 @@ def expand_release(release: Release) -> CoreState:
         suspect_ancestors=dict(recovery.suspect_ancestors),
         interrupted_import=recovery.interrupted_import,
         interrupted_baseline=recovery.interrupted_baseline,
+        lost_generations=recovery.lost_generations,
     )
 
 

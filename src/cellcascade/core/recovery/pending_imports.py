@@ -1,12 +1,15 @@
-"""Continues the imports that a restart, a failover or the loss of the core's disks has interrupted."""
+"""Continues the imports and releases that a restart, a failover or the loss of the core's disks has interrupted."""
 
 from msgspec.structs import replace
 
 from cellcascade.core.policy.state import RESUMED_REQUEST_PREFIX
 from cellcascade.core.polling import repeat_step
+from cellcascade.core.recovery.continuation import find_lost_rollback
 from cellcascade.core.release.importer import Importer
+from cellcascade.core.release.rollback import commit_rollback
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
+from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.errors import InputError
 from cellcascade.generation.operator_messages import PublishRequest
 from cellcascade.link.rpc import CallError
@@ -31,6 +34,9 @@ class PendingImports:
         base, state, blobs = self._replica.snapshot, self._replica.snapshot.state, self._replica.blobs
         if not self._leadership.can_commit() or self._importer.is_importing():
             return
+        if number := next((key for key in state.lost_generations if key in state.retained), None):
+            state.check_final(number)
+            return await self._release_returned_generation(base, number)
         if base.released and state.interrupted_import and state.interrupted_import in state.retained:
             await blobs.fetch_generation(manifest := base.manifests[state.interrupted_import])
             request_id = f"{RESUMED_REQUEST_PREFIX}{manifest.number}-{state.min_generation}"
@@ -56,3 +62,13 @@ class PendingImports:
                 raise
             if not self._importer.start_import(queued.request, queued.operator_id):
                 await self._replica.commit_state(base, replace(state, queued_import=None))
+
+    async def _release_returned_generation(self, base: Snapshot, number: int) -> None:
+        """Only an operator's command changes the lineage. Within one, the core keeps what it has learned since."""
+        lost = base.state.lost_generations
+        state = replace(base.state, lost_generations=lost[: lost.index(number)])
+        if base.released and base.released.lineage == base.manifests[number].lineage:
+            await self._replica.commit_state(base, state.update_release())
+        else:
+            cause, lost_rollback = "a lost release returned", find_lost_rollback(base, state.release.released, number)
+            await commit_rollback(self._replica, base.replace_state(state), number, cause, lost_rollback=lost_rollback)

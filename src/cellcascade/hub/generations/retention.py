@@ -176,7 +176,8 @@ class GenerationRetention:
         if release is None:
             return []
         in_trial = release.recovery.list_generations() if release.recovery else []
-        unread = release.read_back.tips if release.read_back else ()
+        unread = (*release.read_back.tips, *release.pinned) if release.read_back else ()
+        unread += release.recovery.lost_generations if release.recovery else ()
         unmerged = [key for older in self._state.list_unmerged_releases() for key in list_release_generations(older)]
         awaited = [number for number in (*unread, *unmerged) if number in self._state.stored]  # The core reads them.
         return list_release_generations(release) + release.list_required_generations() + in_trial + awaited

@@ -313,14 +313,15 @@ async def test_stage_of_a_refused_repeated_import_ends_with_the_next_learned_rel
 
 @pytest.mark.parametrize("is_stored", [True, False])
 @run_on_core(run_simulated_hub, tower_count=25)
-async def test_import_on_canaries_is_tried_again_or_reported_as_lost(core, is_stored):
+async def test_import_on_canaries_is_tried_again_or_reported_as_lost(core, monkeypatch, is_stored):
+    monkeypatch.setattr("cellcascade.hub.generations.chunk_relay.CACHED_CHUNK_COUNT", 0)  # It would restore the file.
     await asyncio.sleep(5)
     await core.client.publish_models(build_pair(1), skip_validation=True)
     await wait_until(lambda: core.nodes["m0"].context.metrics["generation"] == 2)
     if not is_stored:
         await asyncio.sleep(5)
-        for disk in (disk for node in core.nodes.values() for disk in (node.disk, node.archive)):
-            disk.files.pop(f"blobs/{core.get_snapshot().head.hub.spec.sha256}", None)
+        for machine_id in MACHINE_IDS:
+            del core.nodes[machine_id].disk.files[f"blobs/{core.get_snapshot().head.hub.spec.sha256}"]
     await lose_state(core)
     await assert_served(core, build_pair())
 

@@ -29,8 +29,10 @@ def find_interrupted_import(base: Snapshot, newest: Release, released: int) -> i
 
 def list_lost_generations(newest: CoreState, released: int, interrupted: int | None) -> tuple[int, ...]:
     """Return the generations that would continue `newest` better than `released` does, preferred first."""
-    earlier = newest.release.recovery.released_generations if newest.release.recovery else ()
-    later = sorted((key for key in {*earlier, newest.release.released} - {interrupted} if key > released), reverse=True)
+    numbers = {newest.release.released, *(newest.release.recovery or RecoveryRecord()).released_generations}
+    if newest.trial_baseline:  # Its trial starts again instead.
+        numbers.discard(interrupted)
+    later = sorted((key for key in numbers if key > released), reverse=True)
     return tuple(dict.fromkeys((*newest.lost_generations, *later)))[: 2 * RELEASED_HISTORY_COUNT]
 
 

@@ -36,7 +36,8 @@ class PendingImports:
             return
         if number := next((key for key in state.lost_generations if key in state.retained), None):
             state.check_final(number)
-            return await self._release_returned_generation(base, number)
+            await self._release_returned_generation(base, number)
+            return
         if base.released and state.interrupted_import and state.interrupted_import in state.retained:
             await blobs.fetch_generation(manifest := base.manifests[state.interrupted_import])
             request_id = f"{RESUMED_REQUEST_PREFIX}{manifest.number}-{state.min_generation}"
@@ -67,6 +68,8 @@ class PendingImports:
         """Only an operator's command changes the lineage. Within one, the core keeps what it has learned since."""
         lost = base.state.lost_generations
         state = replace(base.state, lost_generations=lost[: lost.index(number)])
+        if state.interrupted_import == base.manifests[number].lineage:
+            state = replace(state, interrupted_import=None, interrupted_baseline=None)
         if base.released and base.released.lineage == base.manifests[number].lineage:
             await self._replica.commit_state(base, state.update_release())
         else:

@@ -36,7 +36,7 @@ async def test_default_rollback_says_that_its_only_candidates_are_suspect(core):
     result, text = await restore_generation(core.client, None)
 
     assert (result["restores"], result["suspect_ancestor"]) == (2, 2)
-    assert "It is suspect: the outcomes of one tower contradict the hub model of import 2" in text
+    assert "It is suspect: the outcomes of one tower contradict the models of import 2" in text
 
 
 @run_on_core()

@@ -76,7 +76,7 @@ async def restore_generation(client: "CoreClient", to: int | None) -> tuple[dict
     suspect, failed = dict(recovery.suspect_ancestors).get(number), dict(recovery.failed_ancestors).get(number)
     text = f"Released generation {number}, which restores generation {restores}."
     if suspect:
-        text += f"\nIt is suspect: the outcomes of one tower contradict the hub model of import {suspect}."
+        text += f"\nIt is suspect: the outcomes of one tower contradict the models of import {suspect}."
     if failed:
         text += f"\nIt copies or descends from generation {failed}, which failed."
     if causes := list(filter(None, (suspect, failed))):

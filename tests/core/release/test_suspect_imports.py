@@ -10,8 +10,8 @@ from cellcascade.generation.operator_messages import LIST_GENERATIONS, Generatio
 from cellcascade.model.format.rows import select_rows
 from cellcascade.model.training.evaluation import PairAnswers
 from tests.core.release.test_baselines import start_verified_fleet
-from tests.core.release.test_trials import scale_hub_logits, wait_for_verdict
-from tests.core.support import SITE_IDS, build_batch, build_delta, build_pair, build_rows
+from tests.core.release.test_trials import scale_hub_logits, shift_logits, wait_for_verdict
+from tests.core.support import SITE_IDS, build_batch, build_delta, build_pair, build_rows, wait_until
 from tests.core.virtual_core import run_on_core
 
 
@@ -110,6 +110,67 @@ async def test_outcomes_of_one_tower_report_a_hub_model_and_leave_the_rollback_t
     assert "generation 2: the hub model is wrong" in await get_suspicion(core)
     await core.client.roll_back()
     assert core.get_snapshot().released.restores == 1
+
+
+async def replace_suspect_import(core, pairs, is_suspect_first, skip_canary):
+    """Publish a biased pair and then `pairs`, and let one tower report outcomes. Return the last import's number."""
+    await publish_unvalidated(core, shift_logits(3))
+    if is_suspect_first:
+        await core.submit_batch(build_batch(build_delta(0, 2, 300, "t0")))
+        await wait_until(lambda: 2 in core.get_snapshot().state.suspect_ancestors)
+    for pair in pairs:
+        await wait_for_verdict(core, number := await core.client.publish_models(pair, True, skip_canary))
+    if not is_suspect_first:
+        await core.submit_batch(build_batch(build_delta(0, number, 300, "t0")))
+    await asyncio.sleep(5)
+    return number
+
+
+def get_shown_verdict(core, number):
+    return core.get_snapshot().state.apply_suspicions().get_verdict(number)
+
+
+ORDERS = pytest.mark.parametrize(("is_suspect_first", "skip_canary"), [(False, False), (True, False), (True, True)])
+
+
+@ORDERS
+@pytest.mark.parametrize("shifts", [(3,), (3.01, 3.02)])
+@run_on_core()
+async def test_import_that_keeps_a_fault_is_suspect_until_a_second_tower_fails_it(
+    core, shifts, is_suspect_first, skip_canary
+):
+    number = await replace_suspect_import(core, map(shift_logits, shifts), is_suspect_first, skip_canary)
+    assert get_shown_verdict(core, number) == "unverified" and f"generation {number}" in await get_suspicion(core)
+    assert core.get_snapshot().state.release.rollback_target == 1
+
+    await core.submit_batch(build_batch(*(build_delta(index, number, 300, f"t{index}") for index in (1, 2))))
+    await wait_until(lambda: core.get_snapshot().state.unvalidated_imports.keys() <= {1})
+
+    assert get_shown_verdict(core, 2) == "unhealthy"
+    assert get_shown_verdict(core, number) == ("unhealthy" if skip_canary else "rejected")
+    assert (core.get_snapshot().released.restores == 1) == (not skip_canary)
+
+
+@ORDERS
+@run_on_core()
+async def test_import_that_corrects_a_suspect_one_is_healthy_on_the_same_outcomes(core, is_suspect_first, skip_canary):
+    number = await replace_suspect_import(core, [shift_logits(0.001)], is_suspect_first, skip_canary)
+
+    assert [get_shown_verdict(core, key) for key in (2, number)] == ["unverified", "healthy"]
+    assert not await get_suspicion(core)
+
+
+@run_on_core()
+async def test_import_inherits_a_suspicion_in_its_commit_and_keeps_it_without_rows(core):
+    await replace_suspect_import(core, [shift_logits(3.01)], is_suspect_first=True, skip_canary=False)
+    for site_id in SITE_IDS:  # This discards the queued samples.
+        core.nodes[site_id].restart()
+
+    number = await core.client.publish_models(shift_logits(3.02), skip_validation=True)
+
+    assert number in core.get_snapshot().state.suspect_ancestors
+    await wait_for_verdict(core, number)
+    assert get_shown_verdict(core, number) == "unverified" and await get_suspicion(core)
 
 
 def select_contradicting_rows(pair):

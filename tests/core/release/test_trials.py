@@ -610,7 +610,6 @@ async def test_import_that_equals_an_unvalidated_one_does_not_end_its_comparison
     assert core.get_snapshot().released.restores == (2 if shift else None)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only copies and descendants inherit a suspicion")
 @run_on_core()
 async def test_import_with_the_actions_of_a_suspect_one_is_not_healthy(core):
     await start_fleet(core)

@@ -74,16 +74,24 @@ def import_lookup(directory, name):
 UNGUARDED = pytest.mark.xfail(reason="a subgraph has no value checks", raises=AssertionError, strict=True)
 
 
-@pytest.mark.parametrize("name", [pytest.param(name, marks=[UNGUARDED] * (name == "branch")) for name in LOOKUPS])
-def test_rejected_rows_cost_no_further_call_and_change_no_other_row(tmp_path, monkeypatch, name):
+@pytest.mark.parametrize("name", LOOKUPS)
+def test_rejected_rows_change_no_other_row(tmp_path, name):
     model, ids = import_lookup(tmp_path, name), np.arange(200) % 4
     runtime, rows = load_runtime(model), model.schema.inputs[0].pack_values(ids)
     expected = np.full((len(ids), 2), np.nan, np.float32)
     expected[ids != 3] = runtime.compute_logits(rows[ids != 3])
     assert np.isnan(runtime.compute_logits(rows[3:4])).all() and np.isfinite(expected[ids != 3]).all()
+    np.testing.assert_array_equal(runtime.compute_logits(rows), expected)
+
+
+@pytest.mark.parametrize("name", [pytest.param(name, marks=[UNGUARDED] * (name == "branch")) for name in LOOKUPS])
+def test_rejected_rows_cost_no_further_call(tmp_path, monkeypatch, name):
+    model = import_lookup(tmp_path, name)
+    runtime, rows = load_runtime(model), model.schema.inputs[0].pack_values(np.arange(200) % 4)
+    runtime.compute_logits(rows[3:4])  # The first rejected row shows which axis of each check has the rows.
     calls, compute_outputs = [], OnnxSession.compute_outputs
     monkeypatch.setattr(OnnxSession, "compute_outputs", lambda *items: calls.append(1) or compute_outputs(*items))
-    np.testing.assert_array_equal(runtime.compute_logits(rows), expected)
+    runtime.compute_logits(rows)
     assert len(calls) == 1
 
 

@@ -1,6 +1,11 @@
-"""Validates an import that was committed without labelled rows, as soon as hubs submit some."""
+"""Validates an import that was committed without labelled rows, as soon as hubs submit some.
+
+An import that replaces a suspect one is suspect too, unless it passes the comparison that the other one fails: on the
+same rows, and with the same generation. A comparison of the two imports would pass any that keeps the fault.
+"""
 
 import asyncio
+import contextlib
 
 from msgspec.structs import replace
 
@@ -70,37 +75,59 @@ class DeferredValidator:
             unvalidated = state.unvalidated_imports | {number: None}  # No automatic rollback can restore it any more.
             await self._replica.commit_state(base, replace(state, unvalidated_imports=unvalidated))
             return
-        attempt = state.samples, self._intake.count_queued_deltas()
-        if "in_trial" in later_verdicts.values() or attempt in (self._attempts.get(number), (None, 0)):
+        replaced_suspect = _find_replaced_suspect(base, number)
+        attempt = state.samples, self._intake.count_queued_deltas(), replaced_suspect
+        if "in_trial" in later_verdicts.values() or attempt == self._attempts.get(number) or not any(attempt[:2]):
             return
-        self._attempts[number], queued_samples = attempt, self._intake.list_queued_samples()
-        pair = await self._replica.blobs.load_pair(manifest)
-        samples, settings = await self._replica.read_samples(base), self._context.fleet.learning
-        baseline = await self._load_baseline(base, number)
-        arguments = pair, number, samples, queued_samples, settings, len(self._context.fleet.towers), baseline
+        self._attempts[number], is_suspect = attempt, number in state.suspect_ancestors.values()
+        pair, baseline = await self._replica.blobs.load_pair(manifest), state.unvalidated_imports[number]
+        if baseline is None and is_suspect:  # No failure restores it, but only a comparison can end the suspicion.
+            baseline = _select_predecessor(state, number)
         try:
-            result = await asyncio.to_thread(
-                lambda: run_in_child(self._replica.blobs.local, validate_served_import, *arguments)
-            )
-        except ChildProcessError as error:  # The rows of one tower can cause that.
-            result = ServedModelResult(False, f"the reported outcomes cannot be evaluated: {error}")
+            result = await self._evaluate_pair(base, pair, number, baseline)
         except InputError as error:
             del self._attempts[number]
             await self._reject_import(base, number, str(error))
             return
-        if result.is_valid and not base.is_comparison_deferred(state.unvalidated_imports[number]):
-            del self._attempts[number]
-            await self._replica.commit_state(base, _remove_import(state, number))
-        elif result.suspicion:
-            self._suspicions[number] = result.suspicion
-            if number not in state.suspect_ancestors.values():
-                del self._attempts[number]  # The commit may fail.
-                await self._replica.commit_state(base, _mark_suspect(base, number))
-                self._attempts[number] = attempt
+        suspicion = result.suspicion
+        if replaced_suspect and not suspicion:
+            suspicion = await self._recheck_suspicion(base, pair, replaced_suspect)
+        if result.is_valid and not suspicion and not base.is_comparison_deferred(state.unvalidated_imports[number]):
+            state = _remove_import(state, number)
+        elif suspicion:
+            self._suspicions[number] = suspicion
+            state = state if is_suspect else _mark_suspect(base, number)
+        elif replaced_suspect:
+            state = _clear_suspect(state, number)
+        if state is not base.state:
+            del self._attempts[number]  # The commit may fail.
+            await self._replica.commit_state(base, state)
+            self._attempts[number] = attempt
 
-    async def _load_baseline(self, base: Snapshot, number: int) -> ModelPair | None:
-        """Return the pair that a failure of the import `number` restores, if the core still has it."""
-        if (baseline := base.state.unvalidated_imports[number]) is None or baseline not in base.state.retained:
+    async def _recheck_suspicion(self, base: Snapshot, pair: ModelPair, suspect: int) -> str | None:
+        """Return why `pair` shares the suspicion of the import `suspect`, unless it passes the same comparison."""
+        with contextlib.suppress(InputError):
+            if (await self._evaluate_pair(base, pair, suspect, _select_predecessor(base.state, suspect))).is_undisputed:
+                return None
+        return f"the outcomes of one tower contradict import {suspect}, and do not show that this one is better"
+
+    async def _evaluate_pair(
+        self, base: Snapshot, pair: ModelPair, first_generation: int, baseline: int | None
+    ) -> ServedModelResult:
+        """Return `validate_served_import` on the samples since `first_generation`."""
+        fleet, queued_samples = self._context.fleet, self._intake.list_queued_samples()
+        samples, reference = await self._replica.read_samples(base), await self._load_baseline(base, baseline)
+        arguments = pair, first_generation, samples, queued_samples, fleet.learning, len(fleet.towers), reference
+        try:
+            return await asyncio.to_thread(
+                lambda: run_in_child(self._replica.blobs.local, validate_served_import, *arguments)
+            )
+        except ChildProcessError as error:  # The rows of one tower can cause that.
+            return ServedModelResult(False, f"the reported outcomes cannot be evaluated: {error}")
+
+    async def _load_baseline(self, base: Snapshot, baseline: int | None) -> ModelPair | None:
+        """Return the pair of generation `baseline`, if the core still has it."""
+        if baseline is None or baseline not in base.state.retained:
             return None
         try:
             return await self._replica.blobs.load_pair(base.manifests[baseline])
@@ -112,8 +139,7 @@ class DeferredValidator:
     async def _reject_import(self, base: Snapshot, number: int, reason: str) -> None:
         baseline, state = base.state.unvalidated_imports[number], _remove_import(base.state, number)
         if baseline in state.failed_ancestors:
-            earlier = (key for key in state.released_generations if key < number)
-            baseline = state.select_healthiest(earlier) or baseline
+            baseline = _select_predecessor(state, number) or baseline
         if baseline is not None and baseline in state.retained and not _find_later_imports(state, number):
             state = state.update_record(number, verdict="rejected", reason=reason)
             cause = f"generation {number} was rejected"
@@ -128,6 +154,19 @@ def _find_later_imports(state: CoreState, number: int) -> dict[int, Verdict]:
     """Return the verdicts of the imports after `number` that have not been discarded."""
     records = (record for record in state.history if record.kind == "import" and record.generation > number)
     return {record.generation: record.verdict for record in records if record.verdict not in _DISCARDED_VERDICTS}
+
+
+def _select_predecessor(state: CoreState, number: int) -> int | None:
+    return state.select_healthiest(key for key in state.released_generations if key < number)
+
+
+def _find_replaced_suspect(base: Snapshot, number: int) -> int | None:
+    """Return the first of the consecutive suspect imports that the import `number` has replaced, if any."""
+    manifest = base.manifests.get(number)
+    suspect = base.state.suspect_ancestors.get(manifest.replaces) if manifest else None
+    if suspect is None or suspect >= number or suspect not in base.state.unvalidated_imports:
+        return None
+    return _find_replaced_suspect(base, suspect) or suspect
 
 
 def _replace_baselines(base: Snapshot, state: CoreState, failed_lineage: int, baseline: int | None) -> CoreState:
@@ -147,8 +186,11 @@ def _find_hub_model(base: Snapshot, number: int) -> Manifest | None:
 
 def _remove_import(state: CoreState, number: int) -> CoreState:
     remaining = {key: baseline for key, baseline in state.unvalidated_imports.items() if key != number}
-    suspects = {key: ancestor for key, ancestor in state.suspect_ancestors.items() if ancestor != number}
-    return _replace_suspects(replace(state, unvalidated_imports=remaining), suspects)
+    return _clear_suspect(replace(state, unvalidated_imports=remaining), number)
+
+
+def _clear_suspect(state: CoreState, number: int) -> CoreState:
+    return _replace_suspects(state, {key: old for key, old in state.suspect_ancestors.items() if old != number})
 
 
 def _mark_suspect(base: Snapshot, number: int) -> CoreState:

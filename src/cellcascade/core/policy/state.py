@@ -277,7 +277,7 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
         state = self
         for number, ancestor in self.suspect_ancestors.items():
             if self.get_verdict(number) == "healthy":
-                reason = f"it passed its trial, but one tower's outcomes contradict the hub model of import {ancestor}"
+                reason = f"it passed its trial, but one tower's outcomes contradict the models of import {ancestor}"
                 state = state.update_record(number, verdict="unverified", reason=reason)
         return state
 

@@ -257,6 +257,8 @@ class Importer:
         if not is_validated or base.is_comparison_deferred(state.release.released):
             baseline = None if request.skip_canary else state.trial_baseline or state.release.released or None
             state = replace(state, unvalidated_imports=state.unvalidated_imports | {state.next_generation: baseline})
+            if state.suspect_ancestors.get(state.release.released) in state.unvalidated_imports:
+                state = replace(state, suspect_ancestors=state.suspect_ancestors | {lineage: lineage})
         await self._replica.commit_generation(base.replace_state(state), successor)
 
     async def _has_schema(self, manifest: Manifest | None, schema: Schema) -> bool:

@@ -110,8 +110,8 @@ def test_import_whose_cost_looks_higher_on_few_rows_awaits_more():
 
     assert validate_import(current, worse, state, LENIENT_LOSS)
     assert not validate_import(worse, current, state, LENIENT_LOSS)
-    assert validate_served_import(current, 2, state, [], SETTINGS, 4, worse) == (True, None)
-    assert validate_served_import(worse, 2, state, [], SETTINGS, 4, current) == (False, None)
+    assert validate_served_import(current, 2, state, [], SETTINGS, 4, worse) == (True, None, False)
+    assert validate_served_import(worse, 2, state, [], SETTINGS, 4, current) == (False, None, True)
 
 
 def test_few_rows_rarely_end_the_validation_of_a_worse_import():

@@ -66,7 +66,7 @@ def test_one_of_two_towers_cannot_pass_a_bad_hub_model(correct_row_count):
 
 
 def test_two_towers_pass_a_healthy_hub_model():
-    assert validate_samples(get_trained_pair(), draw_correct_samples(2), is_stored=False) == (True, None)
+    assert validate_samples(get_trained_pair(), draw_correct_samples(2), is_stored=False) == (True, None, False)
 
 
 def test_two_towers_or_the_only_tower_of_a_fleet_fail_an_untrained_hub_model():
@@ -109,4 +109,4 @@ def test_one_of_two_towers_cannot_hide_a_worse_import():
     assert validate_import(current, current, state, SETTINGS)
     assert not validate_import(retrained, current, state, SETTINGS)  # Its cost needs more rows.
     state = encode_state(current, draw_correct_samples(2, row_count=4000))
-    assert validate_served_import(retrained, 2, state, [], SETTINGS, 2, current) == (True, None)
+    assert validate_served_import(retrained, 2, state, [], SETTINGS, 2, current) == (True, None, False)

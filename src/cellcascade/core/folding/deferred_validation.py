@@ -5,7 +5,6 @@ same rows, and with the same generation. A comparison of the two imports would p
 """
 
 import asyncio
-import contextlib
 
 from msgspec.structs import replace
 
@@ -89,27 +88,30 @@ class DeferredValidator:
             del self._attempts[number]
             await self._reject_import(base, number, str(error))
             return
-        suspicion = result.suspicion
+        suspicion, shares_fault = result.suspicion, None
         if replaced_suspect and not suspicion:
-            suspicion = await self._recheck_suspicion(base, pair, replaced_suspect)
+            shares_fault = await self._repeat_comparison(base, pair, replaced_suspect)
+        if shares_fault:
+            suspicion = f"the outcomes of one tower contradict import {replaced_suspect}, and do not clear this one"
         if result.is_valid and not suspicion and not base.is_comparison_deferred(state.unvalidated_imports[number]):
             state = _remove_import(state, number)
         elif suspicion:
             self._suspicions[number] = suspicion
             state = state if is_suspect else _mark_suspect(base, number)
-        elif replaced_suspect:
+        elif shares_fault is False:
             state = _clear_suspect(state, number)
         if state is not base.state:
             del self._attempts[number]  # The commit may fail.
             await self._replica.commit_state(base, state)
             self._attempts[number] = attempt
 
-    async def _recheck_suspicion(self, base: Snapshot, pair: ModelPair, suspect: int) -> str | None:
-        """Return why `pair` shares the suspicion of the import `suspect`, unless it passes the same comparison."""
-        with contextlib.suppress(InputError):
-            if (await self._evaluate_pair(base, pair, suspect, _select_predecessor(base.state, suspect))).is_undisputed:
-                return None
-        return f"the outcomes of one tower contradict import {suspect}, and do not show that this one is better"
+    async def _repeat_comparison(self, base: Snapshot, pair: ModelPair, suspect: int) -> bool | None:
+        """Return whether `pair` may fail the comparison that the import `suspect` fails, or None without its rows."""
+        try:
+            result = await self._evaluate_pair(base, pair, suspect, _select_predecessor(base.state, suspect))
+        except InputError:
+            return True
+        return result.is_disputed
 
     async def _evaluate_pair(
         self, base: Snapshot, pair: ModelPair, first_generation: int, baseline: int | None

@@ -53,8 +53,8 @@ class ServedModelResult(NamedTuple):
     """False while the rows are too few to decide."""
     suspicion: str | None = None
     """Why the rows of one tower would fail the model, if too few others have confirmed or refuted that."""
-    is_undisputed: bool = False
-    """Whether the rows could fail the model, and give no reason to. Unlike for `is_valid`, one tower's suffice."""
+    is_disputed: bool | None = None
+    """Whether the rows leave a failure plausible. None if they are too few; unlike `is_valid`, one tower's suffice."""
 
 
 def validate_import(
@@ -164,7 +164,7 @@ def validate_served_import(
         is_disputed |= paired.is_inconclusive() and len(rows) < compute_import_row_limit(pair)
     has_enough_senders = tower_count <= 1 or count_rows_outside_largest_sender(senders) >= _MIN_SERVED_ROWS
     is_valid = len(rows) >= MIN_CALIBRATION_ROWS and has_enough_senders and not is_disputed
-    return ServedModelResult(is_valid, suspicion, len(rows) >= _MIN_SERVED_ROWS and not is_disputed)
+    return ServedModelResult(is_valid, suspicion, is_disputed if len(rows) >= _MIN_SERVED_ROWS else None)
 
 
 def validate_learned_pair(pair: ModelPair, parent: ModelPair, recent: WeightedRows) -> None:

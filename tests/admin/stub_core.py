@@ -10,7 +10,7 @@ from cellcascade.admin.pull import pull_settings
 from cellcascade.admin.push import Push
 from cellcascade.generation.manifest import Release
 from cellcascade.generation.operator_messages import GET_STATUS, CoreStatus
-from cellcascade.link.rpc import Empty, UnreachableError
+from cellcascade.link.rpc import UnreachableError
 from cellcascade.settings import messages
 from cellcascade.settings.encoding import decode_fleet, decode_settings, encode_fleet
 
@@ -77,4 +77,4 @@ class StubCore:
                 return versions
             case messages.READ_SETTINGS:
                 return self.packages[request]
-        return self.status if method is GET_STATUS else Empty()
+        return self.status if method is GET_STATUS else method.response_type()

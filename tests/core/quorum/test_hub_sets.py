@@ -1,6 +1,7 @@
 """Which hubs count, also while their set changes and after one has lost its records."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -124,18 +125,17 @@ async def test_recovery_from_an_old_disk_follows_the_newest_set_of_hubs(core):
 
 
 @run_on_core(run_simulated_hub, core_ids=("east",), hub_ids=HUB_IDS[:2])
-async def test_hub_leaves_the_set_only_after_the_others_store_the_generations(core):
+async def test_hub_leaves_the_set_only_after_the_others_store_the_generations(core, monkeypatch):
     disconnect_machines(core, list_machines(0))
     await core.client.publish_models(build_pair(1), True, True)
-    for machine_id in list_machines(0):
-        core.nodes[machine_id].disk.is_full = True
+    for machine_id in list_machines(0):  # They store releases, but no weights.
+        monkeypatch.setattr(core.nodes[machine_id].disk, "append_file", mock.Mock(side_effect=OSError("I/O error")))
     disconnect_machines(core, [])
     push_hubs(core, 0)
     await asyncio.sleep(PERIOD_S)
     assert core.get_snapshot().state.release.hub_sets == (HUB_IDS[:2], HUB_IDS[:1])
 
-    for machine_id in list_machines(0):
-        core.nodes[machine_id].disk.is_full = False
+    monkeypatch.undo()
 
     await wait_for_hub_set(core, 0)
     restore_disks(core)

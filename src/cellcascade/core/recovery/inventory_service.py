@@ -219,5 +219,6 @@ class InventoryService:
 
 def _may_be_void(state: CoreState, number: int) -> bool:
     """After `exclude`, the core cannot tell whether an earlier recovery has voided a fold that no release lists."""
-    read_back = state.release.read_back
-    return read_back is not None and read_back.is_forced and number not in read_back.tips
+    if not ((read_back := state.release.read_back) and read_back.is_forced):
+        return False
+    return number not in (*read_back.tips, *state.list_missing_generations())

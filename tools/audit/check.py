@@ -5,6 +5,7 @@ import sys
 from collections import Counter
 from pathlib import Path
 
+import check_commands
 import check_decisions
 import check_deltas
 import check_fleet
@@ -23,18 +24,23 @@ CHECKS = {
     "staleness": [check_deltas.check_staleness],
     "monotonic_generation": [check_decisions.check_monotonicity],
     "content_hash": [check_fleet.check_content, check_fleet.check_commit_order],
-    "convergence": [check_fleet.check_convergence],
+    "convergence": [check_fleet.check_convergence, check_fleet.check_waits],
     "link_budget": [check_fleet.check_links],
     "rollback_time": [check_fleet.check_rollbacks],
+    "failover": [check_operations.check_failovers],
     "on_time_share": [check_operations.check_on_time_share],
-    "bad_generation": [check_operations.check_bad_generations],
-    "two_of_three": [check_operations.check_progress],
-    "restore": [check_operations.check_restores],
+    "canary": [check_operations.check_canaries],
+    "confirmed_command": [check_commands.check_subjects, check_commands.check_served_lineages],
+    "publish": [check_commands.check_imports, check_commands.check_descendants],
+    "rollback": [check_commands.check_rollback_targets],
+    "export": [check_commands.check_exports],
+    "delta_show": [check_commands.check_delta_states],
     "settings": [check_operations.check_settings],
     "revocation": [check_operations.check_revocations],
     "key_rotation": [check_operations.check_retired_keys],
     "process_failure": [check_fleet.check_processes],
 }
+TIMED_PROMISES = ("true_label", "deadline", "rollback_time", "on_time_share")
 
 
 def print_figures(history: History) -> None:
@@ -58,28 +64,34 @@ def print_figures(history: History) -> None:
         print(f"{len(stalls)} CPU stalls on {host}:", ", ".join(descriptions))
     for number, seconds in check_fleet.measure_rollbacks(history).items():
         print(f"rollback generation {number}: {seconds:.2f} s")
-    for event in history.events["progress_expected"]:
-        delay_s = check_operations.measure_progress_s(history, event)
-        print(f"progress of {event['group']} after {event['time_s']:.0f} s: {delay_s:.1f} s")
     for event in history.events["service_expected"]:
         counts = check_operations.count_escalations(history, event["time_s"], event["time_s"] + event["duration_s"])
-        descriptions = (f"{on_time} of {total} on {host}" for host, (on_time, total) in counts.items())
-        print(f"on time, {event['name']}:", ", ".join(descriptions))
-    for name, (ratio, time_s) in check_fleet.measure_links(history).items():
-        print(f"link {name}: {ratio:.3f} of its budget at {time_s:.0f} s")
+        print("on time after the {}: {} of {}".format(event["name"], *sum(counts.values())))
+    print("highest link budget ratio:", max(check_fleet.measure_links(history).values(), default=None))
+    commands = history.events["command_finished"]
+    print("commands by exit status:", dict(Counter(f"{event['words'][0]} {event['status']}" for event in commands)))
+    print("faults:", dict(Counter(event["kind"] for event in history.events["fault_started"])))
+
+
+def check_record(directory: Path, *, is_timed: bool) -> bool:
+    """Print the figures and the violations, and return whether there are any violations."""
+    history = History(directory)
+    print_figures(history)
+    message_count = 0
+    for promise, checks in CHECKS.items():
+        if is_timed or promise not in TIMED_PROMISES:
+            messages = [message for check in checks for message in check(history)]
+            message_count += len(messages)
+            print(f"{promise}: {f'FAILED ({len(messages)})' if messages else 'passed'}", *messages[:30], sep="\n    ")
+    return message_count > 0
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("record_directory", type=Path)
-    history = History(parser.parse_args().record_directory)
-    print_figures(history)
-    message_count = 0
-    for promise, checks in CHECKS.items():
-        messages = [message for check in checks for message in check(history)]
-        message_count += len(messages)
-        print(f"{promise}: {f'FAILED ({len(messages)})' if messages else 'passed'}", *messages[:30], sep="\n    ")
-    sys.exit(message_count > 0)
+    parser.add_argument("--timed", action="store_true", help=f"also check {', '.join(TIMED_PROMISES)}")
+    options = parser.parse_args()
+    sys.exit(check_record(options.record_directory, is_timed=options.timed))
 
 
 if __name__ == "__main__":

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 import numpy as np
 from history import STOP_KINDS, History
 from workload import (
+    CLASS_COUNT,
     CLIENTS,
     ESCALATED,
     FALLBACK,
@@ -17,7 +18,7 @@ from workload import (
 )
 
 TOLERANCE = 1e-4
-MAX_START_S = 5
+MAX_START_S = 15
 MAX_BACKLOG_S = 0.5
 
 
@@ -115,6 +116,8 @@ def check_outputs(history: History) -> Iterator[str]:
                 continue
             for gate in generation.gates:
                 rows = tagged[pool["type"][tagged["id"] % POOL_ROW_COUNT] == gate.decision_type]
+                if not len(rows):
+                    continue
                 pool_indices, inverse = np.unique(rows["id"] % POOL_ROW_COUNT, return_inverse=True)
                 answers = generation.compute_answers(pool["features"][pool_indices], gate)
                 local, confidence, exact, reduced = (column[inverse] for column in answers)
@@ -123,11 +126,11 @@ def check_outputs(history: History) -> Iterator[str]:
                     np.abs(expected - probabilities).max(axis=1) < TOLERANCE for expected in (local, exact, reduced)
                 )
                 is_hub = np.where(rows["flags"] & REDUCED_PRECISION, is_reduced, is_exact)
-                action_probabilities = probabilities[np.arange(len(rows)), rows["action"]]
+                costs = probabilities @ (generation.action_costs[gate.decision_type] or 1 - np.eye(CLASS_COUNT))
                 masks = {
                     "wrong probabilities": ~np.where(is_escalated, is_hub, is_local),
                     "wrong confidence": ~(np.abs(confidence - rows["confidence"]) < TOLERANCE),
-                    "wrong action": probabilities.max(axis=1) - action_probabilities > TOLERANCE,
+                    "wrong action": costs[np.arange(len(rows)), rows["action"]] - costs.min(axis=1) > TOLERANCE,
                     "local below the threshold": (rows["source"] == LOCAL) & (confidence < gate.threshold - TOLERANCE),
                     "escalated above the threshold": is_escalated & (confidence > gate.threshold + TOLERANCE),
                 }

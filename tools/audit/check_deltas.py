@@ -50,13 +50,20 @@ def count_deltas_in_weights(history: History) -> dict[int, Counter[str]]:
     return by_number
 
 
+def list_tips(history: History) -> list[int]:
+    """Return the newest generation of each set of deltas that no other generation exceeds."""
+    contents = count_deltas_in_weights(history)
+    newest = {frozenset(counts): number for number, counts in contents.items() if number not in history.void_numbers}
+    return [number for ids, number in newest.items() if not any(ids < other for other in newest)]
+
+
 def classify_deltas(history: History) -> dict[str, str]:
     """Return the final state of each acknowledged or folded delta: `restorable`, `expired` or `lost`.
 
     A delta has expired only if the core exports `release.retained_branches` unserved branches newer than its own.
     """
     contents = {number: frozenset(counts) for number, counts in count_deltas_in_weights(history).items()}
-    exported = [number for number in history.export_directories["final"] if history.has_equal_export("final", number)]
+    exported = [number for number, path in history.final_exports.items() if history.has_equal_models(path, number)]
     restorable_ids = set().union(*(contents[number] for number in exported))
     # A rollback repeats a branch's deltas under a higher number, so the newest generation dates the branch.
     newest = {ids: number for number, ids in contents.items()}
@@ -119,6 +126,8 @@ def check_weights(history: History) -> Iterator[str]:
     models = {}
     for number, generation in history.generations.items():
         entries = generation.receipt["entries"]
+        if number in history.void_numbers:
+            continue
         if not (entries or generation.kind == "import" or generation.tower.sha256 in models):
             yield f"generation {number} has new weights and no delta"
         models[generation.tower.sha256] = generation.tower

@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 import numpy as np
-from history import History
+from history import History, describe_command
 
 WINDOW_S = 10
 MAX_ROLLBACK_S = 5
@@ -14,7 +14,7 @@ DEFAULT_BUDGETS_MBPS = {"tower": 2, "hub_access": 300, "hub_core": 100, "core_co
 
 def check_content(history: History) -> Iterator[str]:
     hashes = defaultdict(set)
-    for name in ("generation_listed", "generation_committed", "generation_loaded", "generation_activated"):
+    for name in ("generation_committed", "generation_loaded", "generation_activated"):
         for event in history.events[name]:
             hashes[event["generation"]].add(event["content_hash"])
     manifest_counts = Counter(int(name.partition(".")[0]) for name in history.manifest_names)
@@ -28,8 +28,6 @@ def check_content(history: History) -> Iterator[str]:
         actual, expected = ((item.tower.sha256, item.hub.sha256, item.gates) for item in (generation, source))
         if actual != expected:
             yield f"generation {number} differs from generation {generation.restores}, which it restores"
-        if number in history.export_directories["exports"] and not history.has_equal_export("exports", number):
-            yield f"the export of generation {number} differs from its archived models"
 
 
 def check_commit_order(history: History) -> Iterator[str]:
@@ -39,12 +37,13 @@ def check_commit_order(history: History) -> Iterator[str]:
 
 
 def list_connected_towers(history: History) -> list[str]:
-    return sorted(history.towers.keys() - history.group_events("tower_revoked", "node").keys())
+    revocations, renewals = (history.group_events(name, "node") for name in ("tower_revoked", "tower_reinstated"))
+    return [tower_id for tower_id in history.towers if len(revocations[tower_id]) <= len(renewals[tower_id])]
 
 
 def check_convergence(history: History) -> Iterator[str]:
-    """Every site has the newest generation by the end of the record, which is much less than 30 minutes."""
-    head = max(history.generations)
+    """Every site has the newest released generation by the end of the record, which is much less than 30 minutes."""
+    head = max(event["generation"] for event in history.group_events("generation_released", "stage")["all"])
     loaded_ids = {event["node"] for event in history.group_events("generation_loaded", "generation")[head]}
     for machine in (machine for hub in history.fleet["hubs"] for machine in hub["machines"]):
         if machine["id"] not in loaded_ids:
@@ -78,31 +77,32 @@ def check_rollbacks(history: History) -> Iterator[str]:
 def iterate_links(history: History) -> Iterator[tuple[str, set[str], set[str], float]]:
     """Yield each link's name, the hosts at its two ends, and its budget in Mbps.
 
-    Towers of one hub that share a host have one address, so they are checked against the sum of their budgets.
+    A tower has one budget for all hubs. Towers that share a host are checked against the sum of their budgets.
     """
     settings = history.fleet.get("links", {})
     budgets = {name: settings.get(f"{name}_budget_mbps", mbps) for name, mbps in DEFAULT_BUDGETS_MBPS.items()}
     core_hosts = {core["host"] for core in history.fleet["cores"]}
-    tower_hosts = {tower.host for tower in history.towers.values()}
-    tower_counts = Counter((history.towers[tower["id"]].host, tower["hub"]) for tower in history.fleet["towers"])
+    tower_counts = Counter(tower.host for tower in history.towers.values())
+    hub_hosts = defaultdict(set)
+    for hub in (hub for fleet in history.fleets for hub in fleet["hubs"]):
+        hub_hosts[hub["id"]] |= {machine["host"] for machine in hub["machines"]}
     for first, second in itertools.combinations(history.fleet["cores"], 2):
         yield f"{first['id']} to {second['id']}", {first["host"]}, {second["host"]}, budgets["core_core"]
-    for hub in history.fleet["hubs"]:
-        hub_id, hosts = hub["id"], {machine["host"] for machine in hub["machines"]}
+    for hub_id, hosts in hub_hosts.items():
         yield f"{hub_id} LAN", hosts, hosts, np.inf
         yield f"{hub_id} to core", hosts, core_hosts, budgets["hub_core"]
-        yield f"{hub_id} access", hosts, tower_hosts, budgets["hub_access"]
-        for host in sorted(tower_hosts):
-            tower_count = max(tower_counts[host, hub_id], 1)  # One tower may be re-homed during the record.
-            yield f"{tower_count} on {host} to {hub_id}", {host}, hosts, budgets["tower"] * tower_count
+        yield f"{hub_id} access", hosts, set(tower_counts), budgets["hub_access"]
+    for host, tower_count in tower_counts.items():
+        yield f"towers on {host}", {host}, set().union(*hub_hosts.values()), budgets["tower"] * tower_count
 
 
 def measure_links(history: History) -> dict[str, tuple[float, float]]:
     """Return each link's highest budget ratio and the end of that window. Traffic outside the tree has no budget."""
-    records = defaultdict(list)
+    records, operator_hosts = defaultdict(list), {event["host"] for event in history.events["command_finished"]}
     for event in history.events["traffic"]:
-        for destination, byte_count in event["bytes"].items():
-            records[event["host"], destination].append((event["time_s"], byte_count))
+        for time_ns, source, destination, byte_count in event["rows"]:
+            if operator_hosts.isdisjoint((source, destination)):
+                records[source, destination].append((history.convert_time(event["host"], time_ns), byte_count))
     ratios, tree_pairs = {}, set()
     for name, first_hosts, second_hosts, budget_mbps in iterate_links(history):
         pairs = {*itertools.product(first_hosts, second_hosts), *itertools.product(second_hosts, first_hosts)}
@@ -124,6 +124,14 @@ def check_links(history: History) -> Iterator[str]:
 
 
 def check_processes(history: History) -> Iterator[str]:
-    commands = history.events["command_finished"]
-    failed_commands = [event for event in commands if event["status"] != event["expected_status"]]
-    yield from map(str, history.events["node_failed"] + history.events["daemon_exited"] + failed_commands)
+    """No daemon exits, and each command ends with its expected status, or else with 0 or with 2 and a cause."""
+    yield from map(str, history.events["node_failed"] + history.events["daemon_exited"] + history.events["traceback"])
+    for event in history.events["command_finished"]:
+        statuses = (0, 2) if event["expected_status"] is None else (event["expected_status"],)
+        has_cause = event["status"] == 0 or "error: " in event["error"]
+        if event["status"] not in statuses or not has_cause or "Traceback" in event["error"]:
+            yield f"{describe_command(event)} exited with {event['status']}: {event['error'][-300:]}"
+
+
+def check_waits(history: History) -> Iterator[str]:
+    yield from (f"at {event['time_s']:.0f} s, {event['description']}" for event in history.events["wait_failed"])

@@ -1,15 +1,17 @@
 """Insert one violation at a time into a real record. Exits with status 1 unless each adds a message to its check."""
 
 import argparse
+import copy
 import os
 import sys
 from pathlib import Path
 
 import numpy as np
 from check import CHECKS
+from check_commands import find_previous_core, get_core, list_confirmed
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from history import History
-from workload import ESCALATED, LOCAL, REDUCED_PRECISION, mask_client
+from workload import ESCALATED, FALLBACK, LOCAL, REDUCED_PRECISION, mask_client
 
 MUTATIONS = {
     "one_decision": ["drop_response", "duplicate_response", "return_not_ready", "drop_provisional_records"],
@@ -29,14 +31,18 @@ MUTATIONS = {
     ],
     "staleness": ["admit_stale_delta", "refuse_folded_delta"],
     "monotonic_generation": ["retag_decision"],
-    "content_hash": ["activate_other_content", "fork_manifest", "reuse_number", "export_other_model"],
-    "convergence": ["end_on_old_generation"],
+    "content_hash": ["activate_other_content", "fork_manifest", "reuse_number"],
+    "convergence": ["end_on_old_generation", "exceed_timeout"],
     "link_budget": ["exceed_budget", "bypass_hub"],
     "rollback_time": ["delay_rollback"],
     "on_time_share": ["delay_escalated"],
-    "bad_generation": ["run_unreleased_generations", "release_bad_generation"],
-    "two_of_three": ["stop_commits", "stop_acknowledgements"],
-    "restore": ["restore_other_model"],
+    "failover": ["stop_escalations"],
+    "canary": ["run_unreleased_generations"],
+    "confirmed_command": ["invert_pause", "add_pin", "release_during_pause", "undo_last_command"],
+    "publish": ["import_other_model", "drop_costs", "publish_stale_export", "learn_from_other_model"],
+    "rollback": ["restore_other_generation", "skip_healthy_generation"],
+    "export": ["export_other_model", "expire_pin"],
+    "delta_show": ["show_other_generation"],
     "settings": ["miss_push"],
     "key_rotation": ["sign_with_retired_key"],
     "revocation": ["serve_revoked_tower"],
@@ -50,7 +56,7 @@ def apply_mutation(history: History, name: str) -> None:
     local_row, escalated_row = (rows[np.flatnonzero(rows["source"] == source)[-1]] for source in (LOCAL, ESCALATED))
     receipts = [item.receipt for _, item in sorted(history.generations.items()) if len(item.receipt["entries"]) > 1]
     first, last = (history.generations[select(history.generations)] for select in (min, max))
-    traffic = {"host": tower.host, "time_s": 1e6, "drops": 0}
+    traffic = {"host": tower.host, "drops": 0}
     match name:
         case "drop_response":
             tower.received = rows[:-1]
@@ -96,7 +102,7 @@ def apply_mutation(history: History, name: str) -> None:
             generation = next(item for item in history.generations.values() if item.receipt["entries"])
             generation.tower.tensors, generation.receipt["step"] = first.tower.tensors, 0
         case "lose_unserved_weights":
-            history.export_directories["final"] = {last.number: history.export_directories["final"][last.number]}
+            history.final_exports.popitem()
         case "change_weights_without_delta":
             first.kind = "learned"
         case "admit_stale_delta":
@@ -110,21 +116,12 @@ def apply_mutation(history: History, name: str) -> None:
             history.manifest_names.append("1.0")
         case "reuse_number":
             events["generation_committed"].append(events["generation_committed"][0])
-        case "export_other_model":
-            exports = history.export_directories["exports"]
-            exports[max(exports)] = exports[min(exports)]
-        case "release_bad_generation":
-            events["bad_generation_published"].append({"generation": last.number})
-        case "stop_commits":
-            events["progress_expected"], events["generation_committed"] = [{"group": "core", "time_s": 30}], []
-        case "stop_acknowledgements":
-            events["progress_expected"] = [{"group": history.fleet["hubs"][0]["id"], "time_s": 30}]
-            events["delta_acknowledged"] = [event for event in events["delta_acknowledged"] if event["time_s"] > 46]
-        case "restore_other_model":
-            events["backup_restored"].append({"generations": [first.number]})
-            history.export_directories["restored"][first.number] = history.export_directories["exports"][last.number]
+        case "stop_escalations":
+            rows["source"][rows["source"] == ESCALATED] = FALLBACK
+        case "exceed_timeout":
+            events["wait_failed"].append({"time_s": 0, "description": name})
         case "miss_push":
-            events["operator_command"].append({"version": 1000})
+            history.fleet["settings_version"] = 1000
         case "sign_with_retired_key":
             key = Ed25519PrivateKey.generate()
             last.signature = key.sign(b"cellcascade manifest\0" + last.body)
@@ -133,18 +130,74 @@ def apply_mutation(history: History, name: str) -> None:
             rows["generation"][-1] -= 1
         case "exceed_budget":
             hub_host = history.fleet["hubs"][0]["machines"][0]["host"]
-            events["traffic"].append(traffic | {"bytes": {hub_host: 2_510_000}})
+            events["traffic"].append(traffic | {"rows": [[0, tower.host, hub_host, 2_510_000]]})
         case "bypass_hub":
-            events["traffic"].append(traffic | {"bytes": {history.fleet["cores"][0]["host"]: 40}})
+            events["traffic"].append(traffic | {"rows": [[0, tower.host, history.fleet["cores"][0]["host"], 40]]})
         case "delay_rollback":
             events["generation_committed"][-1] |= {"kind": "rollback", "time_s": 0}
         case "run_unreleased_generations":
-            for event in events["generation_released"] + events["generation_listed"]:
+            for event in events["generation_released"]:
                 event["stage"] = None
         case "serve_revoked_tower":
             events["tower_revoked"].append({"node": tower_id, "time_s": 0})
         case "fail_command":
-            events["command_finished"].append({"status": 2, "expected_status": 0})
+            events["command_finished"][0] |= {"status": 2, "expected_status": 0}
+        case _:
+            apply_command_mutation(history, name)
+
+
+def apply_command_mutation(history: History, name: str) -> None:
+    commands, generations = history.events["command_finished"], history.generations
+    status = [event for event in commands if get_core(event)][-1]
+    core, last = get_core(status), generations[max(generations)]
+    learned = [generation for generation in generations.values() if generation.kind == "learned"]
+    imports = [event for event in list_confirmed(history, "publish") if event.get("sources")]
+    rollback = list_confirmed(history, "rollback")[-1]
+    match name:
+        case "invert_pause":
+            core["paused"] = not core["paused"]
+        case "add_pin":
+            core["release"]["pinned"].append(last.number + 1)
+        case "release_during_pause":
+            commands.append(status | {"words": ["pause"]})
+            for generation in learned[-2:]:
+                commands.append(copy.deepcopy(status))
+                get_core(commands[-1])["release"]["released"], get_core(commands[-1])["paused"] = (
+                    generation.number,
+                    True,
+                )
+        case "undo_last_command":
+            commands += [rollback, status]
+            core["release"]["released"] = 1
+        case "import_other_model":
+            generations[imports[-1]["output"]["generation"]].hub = learned[0].tower
+            generations[imports[-1]["output"]["generation"]].tower = learned[0].hub
+        case "drop_costs":
+            imports[-1] |= {"costs": [[1]], "sources": {}}
+        case "publish_stale_export":
+            first, second = imports[-2:]
+            first["sources"], second["words"] = {"hub handoff": "pair0"}, ["publish"]
+            second["sources"] = {"hub handoff": generations[first["output"]["generation"]].replaces}
+            generations[second["output"]["generation"]].replaces = first["output"]["generation"]
+        case "learn_from_other_model":
+            learned[-1].hub = learned[-1].tower
+        case "restore_other_generation":
+            rollback["words"] = ["rollback", "--to", str(rollback["output"]["generation"] + 10**9)]
+        case "skip_healthy_generation":
+            rollback["words"], generation = ["rollback"], generations[rollback["output"]["generation"]]
+            generation.restores, generation.replaces = 1, learned[1].number
+            learned[1].replaces, learned[0].replaces = learned[0].number, 1
+            find_previous_core(history, rollback)["history"].append(
+                {"generation": learned[0].number, "verdict": "healthy"}
+            )
+        case "export_other_model":
+            for event in list_confirmed(history, "export"):
+                event["output"]["generation"] = 1
+        case "expire_pin":
+            commands.append(status | {"words": ["generations"], "time_s": 0})
+            commands[-1]["output"] = [{"number": 1, "pinned": True, "retained": False}]
+        case "show_other_generation":
+            list_confirmed(history, "delta")[-1]["output"] |= {"state": "folded", "generation": 1}
 
 
 def collect_messages(history: History, promise: str) -> set[str]:
@@ -159,6 +212,7 @@ def main() -> None:
     for promise, names in MUTATIONS.items():
         original_messages = collect_messages(history, promise)
         for name in names:
+            sys.stdout.flush()
             if os.fork() == 0:  # The child process mutates its own copy of `history`.
                 apply_mutation(history, name)
                 new_messages = collect_messages(history, promise) - original_messages

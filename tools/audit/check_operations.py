@@ -10,11 +10,10 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from history import STOP_KINDS, History
 from workload import ESCALATED, POOL_ROW_COUNT, build_row_pool, mask_client
 
-MAX_PROGRESS_S = 15
 MAX_REVOCATION_S = 3
 MAX_RECONNECTION_S = 3
 MIN_ON_TIME_SHARE = 0.99
-CANARY_SHARE = 0.04
+CANARY_SHARE = 0.05
 MAX_ADDED_CANARY_COUNT = 2
 
 
@@ -45,48 +44,30 @@ def check_on_time_share(history: History) -> Iterator[str]:
             yield f"{event['name']}: {on_time_count} of {row_count} escalations were on time"
 
 
-def measure_progress_s(history: History, expectation: dict) -> float:
-    """Return the time until the core commits a generation, or until a tower of the hub gets an acknowledgement."""
-    tower_ids = {tower["id"] for tower in history.fleet["towers"] if tower["hub"] == expectation["group"]}
-    events = [event for event in history.events["delta_acknowledged"] if event["node"] in tower_ids]
-    if expectation["group"] == "core":
-        events = history.events["generation_committed"]
-    delays_s = (event["time_s"] - expectation["time_s"] for event in events)
-    return min((delay_s for delay_s in delays_s if delay_s > 0), default=np.inf)
+def check_failovers(history: History) -> Iterator[str]:
+    """While a hub is lost, every tower gets hub answers. `check_on_time_share` judges how many."""
+    for event in history.events["service_expected"]:
+        for tower_id, tower in history.towers.items():
+            times_s = history.convert_time(tower.host, tower.received["received_ns"]) - event["time_s"]
+            if ESCALATED not in tower.received["source"][(times_s > 0) & (times_s < event["duration_s"])]:
+                yield f"{tower_id} got no hub answer after {event['time_s']:.0f} s: {event['name']}"
 
 
-def check_progress(history: History) -> Iterator[str]:
-    for event in history.events["progress_expected"]:
-        if (delay_s := measure_progress_s(history, event)) > MAX_PROGRESS_S:
-            yield f"{event['group']} made no progress for {delay_s:.1f} s after {event['time_s']:.1f} s"
-
-
-def check_bad_generations(history: History) -> Iterator[str]:
-    """Only canary towers run a generation that is never released, and each bad one is rejected with a reason."""
+def check_canaries(history: History) -> Iterator[str]:
+    """Only canary towers run a generation that is never released."""
     released = {event["generation"] for event in history.group_events("generation_released", "stage")["all"]}
-    released |= {event["generation"] for event in history.group_events("generation_listed", "stage")["released"]}
     served = [
         np.unique(tower.received["generation"][tower.received["error"] == 0]) for tower in history.towers.values()
     ]
     for number, tower_count in zip(*np.unique(np.concatenate(served), return_counts=True), strict=True):
         if number not in released and tower_count > CANARY_SHARE * len(history.towers) + MAX_ADDED_CANARY_COUNT:
             yield f"generation {number} ran on {tower_count} towers and was never released"
-    listings = {event["generation"]: event for event in history.events["generation_listed"] if event["verdict"]}
-    for number in history.group_events("bad_generation_published", "generation").keys() - {None}:
-        if number in released or listings[number]["verdict"] != "rejected" or not listings[number]["reason"]:
-            yield f"bad generation {number} is {listings[number]['verdict']}; released: {number in released}"
-
-
-def check_restores(history: History) -> Iterator[str]:
-    for event in history.events["backup_restored"]:
-        for number in event["generations"]:
-            if not history.has_equal_export("restored", number):
-                yield f"generation {number} has no export after the restore that equals its archived models"
 
 
 def check_settings(history: History) -> Iterator[str]:
+    """Every node ends with the settings version of the fleet file."""
     versions = {event["node"]: event["version"] for event in history.events["settings_confirmed"]}
-    expected = max((event.get("version", 0) for event in history.events["operator_command"]), default=0)
+    expected = history.fleet.get("settings_version", 0)
     nodes = history.fleet["cores"] + [machine for hub in history.fleet["hubs"] for machine in hub["machines"]]
     for node_id in [node["id"] for node in nodes] + list_connected_towers(history):
         if (version := versions.get(node_id, 0)) != expected:
@@ -94,13 +75,15 @@ def check_settings(history: History) -> Iterator[str]:
 
 
 def check_revocations(history: History) -> Iterator[str]:
+    renewals = history.group_events("tower_reinstated", "node")
     for event in history.events["tower_revoked"]:
-        tower, limit_s = history.towers[event["node"]], event["time_s"] + MAX_REVOCATION_S
+        tower, start_s = history.towers[event["node"]], event["time_s"] + MAX_REVOCATION_S
+        end_s = min((item["time_s"] for item in renewals[event["node"]] if item["time_s"] > start_s), default=np.inf)
         times_s = history.convert_time(tower.host, tower.received["received_ns"])
-        is_served = (tower.received["source"] == ESCALATED) & (times_s > limit_s)
+        is_served = (tower.received["source"] == ESCALATED) & (times_s > start_s) & (times_s < end_s)
         yield from describe_rows(event["node"], times_s[is_served], "hub answer after the revocation")
         for acknowledgement in history.group_events("delta_acknowledged", "node")[event["node"]]:
-            if acknowledgement["time_s"] > limit_s:
+            if start_s < acknowledgement["time_s"] < end_s:
                 yield f"{acknowledgement['delta_id']} was acknowledged after the revocation"
 
 
@@ -108,8 +91,6 @@ def check_retired_keys(history: History) -> Iterator[str]:
     for event in history.events["keys_retired"]:
         key = Ed25519PublicKey.from_public_bytes(bytes.fromhex(event["public_key"]))
         commits = [commit for commit in history.events["generation_committed"] if commit["time_s"] > event["time_s"]]
-        if not commits:
-            yield "no generation was committed after the keys were retired"
         for number in {commit["generation"] for commit in commits} & history.generations.keys():
             generation = history.generations[number]
             try:

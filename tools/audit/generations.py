@@ -5,8 +5,10 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+import onnx
+import onnx.reference
 from msgspec import msgpack
-from workload import CLASS_COUNT
+from workload import CLASS_COUNT, DECISION_TYPES
 
 GRID = np.dtype([("exponent", "i1"), ("center", "<i2")])
 
@@ -35,17 +37,26 @@ class Model:
     """The model from which this one was learned."""
     tensors: dict[str, np.ndarray]
     trainable_names: list[str]
+    graph: onnx.ModelProto | None = None
+    """Without one, the model is a built-in MLP."""
+    feature_count: int = 0
 
     def get_vector(self) -> np.ndarray:
         return np.concatenate([self.tensors[name].ravel() for name in self.trainable_names], dtype=float)
 
-    def compute_probabilities(self, features: np.ndarray, decision_type: int, temperature: float) -> np.ndarray:
+    def compute_logits(self, features: np.ndarray) -> np.ndarray:
+        if self.graph:
+            inputs = {self.graph.graph.input[0].name: features[:, : self.feature_count]} | self.tensors
+            return onnx.reference.ReferenceEvaluator(self.graph).run(None, inputs)[0].astype(float)
         values = features[:, : len(self.tensors["layer0.weight"])].astype(float)
         values = (values - self.tensors.get("input.offset", 0)) * self.tensors.get("input.scale", 1)
         for index in range(sum(name.endswith(".weight") for name in self.tensors)):
             logits = values @ self.tensors[f"layer{index}.weight"] + self.tensors[f"layer{index}.bias"]
             values = np.maximum(logits, 0)
-        logits = logits.reshape(-1, 2, CLASS_COUNT)[:, decision_type] / temperature
+        return logits
+
+    def compute_probabilities(self, features: np.ndarray, decision_type: int, temperature: float) -> np.ndarray:
+        logits = self.compute_logits(features).reshape(-1, 2, CLASS_COUNT)[:, decision_type] / temperature
         exponentials = np.exp(logits - logits.max(axis=1, keepdims=True))
         return exponentials / exponentials.sum(axis=1, keepdims=True)
 
@@ -63,6 +74,11 @@ class Generation:
     gates: list[Gate]
     body: bytes
     signature: bytes
+    lineage: int
+    replaces: int
+    """The generation that was released at the commit. Release 0.4.3 does not state it."""
+    action_costs: list[list | None]
+    """For each decision type, `[outcome][action]`."""
 
     def compute_answers(self, features: np.ndarray, gate: Gate) -> Answers:
         local = self.tower.compute_probabilities(features, gate.decision_type, gate.tower_temperature)
@@ -89,19 +105,49 @@ def round_features(features: np.ndarray, gate: Gate) -> np.ndarray:
 
 def load_model(blob_directory: Path, reference: list) -> Model:
     (sha256, _), _, base = reference
-    specs = msgpack.decode((blob_directory / sha256).read_bytes())["tensors"]
+    spec = msgpack.decode((blob_directory / sha256).read_bytes())
     tensors = {
-        spec["name"]: np.fromfile(blob_directory / spec["blob"][0], spec["dtype"]).reshape(spec["shape"])
-        for spec in specs
+        item["name"]: np.fromfile(blob_directory / item["blob"][0], item["dtype"]).reshape(item["shape"])
+        for item in spec["tensors"]
     }
-    return Model(sha256, base and base[0], tensors, [spec["name"] for spec in specs if spec["trainable"]])
+    trainable_names = [item["name"] for item in spec["tensors"] if item["trainable"]]
+    graph = spec["graph"] and onnx.load_from_string((blob_directory / spec["graph"][0]).read_bytes())
+    return Model(sha256, base and base[0], tensors, trainable_names, graph, spec["feature_count"])
+
+
+def load_action_costs(blob_directory: Path, hub: Model) -> list[list | None]:
+    schema_ref = msgpack.decode((blob_directory / hub.sha256).read_bytes())["schema"]
+    outputs = msgpack.decode((blob_directory / schema_ref[0]).read_bytes())["outputs"] if schema_ref else []
+    costs = {output["name"]: output.get("action_costs") or None for output in outputs}
+    return [costs.get(name) for name in DECISION_TYPES]
+
+
+def has_receipt(manifest_path: Path) -> bool:
+    """A site that has read a generation back from the hubs archives it without its receipt."""
+    receipt_ref = msgpack.decode(msgpack.decode(manifest_path.read_bytes())[0])[10]
+    return (manifest_path.parents[1] / "blobs" / receipt_ref[0]).exists()
 
 
 def load_generation(manifest_path: Path) -> Generation:
     blob_directory = manifest_path.parents[1] / "blobs"
     body, signature, *_ = msgpack.decode(manifest_path.read_bytes())
-    _, number, parent_sha256, kind, _, restores, tower, hub, _, gates, receipt_ref, *_ = msgpack.decode(body)
-    receipt = msgpack.decode((blob_directory / receipt_ref[0]).read_bytes())
-    content = load_model(blob_directory, tower), load_model(blob_directory, hub), [Gate(*gate) for gate in gates]
-    sha256 = manifest_path.suffix[1:]
-    return Generation(number, sha256, parent_sha256, kind, restores, receipt, *content, body, signature)
+    _, number, parent_sha256, kind, lineage, restores, tower, hub, _, gates, receipt_ref, *rest = msgpack.decode(body)
+    receipt_path = blob_directory / receipt_ref[0]
+    receipt = msgpack.decode(receipt_path.read_bytes()) if receipt_path.exists() else {"entries": [], "superseded": []}
+    tower, hub = load_model(blob_directory, tower), load_model(blob_directory, hub)
+    return Generation(
+        number=number,
+        sha256=manifest_path.suffix[1:],
+        parent_sha256=parent_sha256,
+        kind=kind,
+        restores=restores,
+        receipt=receipt,
+        tower=tower,
+        hub=hub,
+        gates=[Gate(*gate[: len(Gate._fields)]) for gate in gates],
+        body=body,
+        signature=signature,
+        lineage=lineage,
+        replaces=rest[5] if len(rest) > 5 else number - 1,
+        action_costs=load_action_costs(blob_directory, hub),
+    )

@@ -1,6 +1,6 @@
 """Send open-loop load to the towers of this machine, and append every request and response to files.
 
-SIGTERM ends the record after `--settle-s`.
+SIGTERM ends the outcomes, and the record after `--settle-s`. SIGINT ends the record at once.
 """
 
 import argparse
@@ -113,11 +113,12 @@ def main() -> None:
     start_ns = time.monotonic_ns()
     end_ns = start_ns + options.duration_s * 1e9
 
-    def start_settling(*_: object) -> None:
+    def shorten_record(signal_number: int, _: object) -> None:
         nonlocal end_ns
-        end_ns = min(end_ns, time.monotonic_ns() + options.settle_s * 1e9)
+        end_ns = min(end_ns, time.monotonic_ns() + (options.settle_s * 1e9 if signal_number == signal.SIGTERM else 0))
 
-    signal.signal(signal.SIGTERM, start_settling)
+    signal.signal(signal.SIGTERM, shorten_record)
+    signal.signal(signal.SIGINT, shorten_record)
     for recorder in recorders:
         recorder.next_request_ns = start_ns
     while (now_ns := time.monotonic_ns()) < end_ns + 1e9:

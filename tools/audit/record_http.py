@@ -12,6 +12,7 @@ from pathlib import Path
 import numpy as np
 from workload import (
     CLASS_COUNT,
+    DECISION_TYPES,
     NOT_READY,
     POOL_ROW_COUNT,
     RECEIVED,
@@ -22,7 +23,6 @@ from workload import (
     open_record_files,
 )
 
-MODEL_NAMES = ("handoff", "interference")
 SOURCES = ("", "local", "escalated", "local_fallback")
 REASONS = (
     "",
@@ -84,7 +84,7 @@ def main() -> None:
         body = json.dumps({"inputs": [tensor]}).encode()
         sent["issued_ns"] = time.monotonic_ns()
         try:
-            connection.request("POST", f"/v2/models/{MODEL_NAMES[rows['type'][0]]}/infer", body)
+            connection.request("POST", f"/v2/models/{DECISION_TYPES[rows['type'][0]]}/infer", body)
             response = connection.getresponse()
             body = response.read()
         except (OSError, http.client.IncompleteRead) as error:

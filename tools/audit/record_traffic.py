@@ -1,6 +1,5 @@
-"""Print the IP bytes that this machine sends to each given host, as JSON lines. Needs CAP_NET_RAW."""
+"""Print the IP bytes that leave this machine, by source and destination, as JSON lines. Needs CAP_NET_RAW."""
 
-import argparse
 import json
 import select
 import socket
@@ -9,29 +8,29 @@ import time
 from collections import Counter
 
 ETH_P_ALL, ETH_P_IP = 0x0003, 0x0800
-SOL_PACKET, PACKET_STATISTICS, SO_RCVBUFFORCE = 263, 6, 33
-INTERVAL_S = 0.02
+SOL_PACKET, PACKET_STATISTICS, SO_TIMESTAMPNS = 263, 6, 35
+INTERVAL_NS = 20_000_000
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("interface")
-    parser.add_argument("hosts", nargs="+")
-    options = parser.parse_args()
-    hosts = {socket.inet_aton(socket.gethostbyname(host)): host for host in options.hosts}
-    capture = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM)
-    capture.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 1 << 25)
-    capture.bind((options.interface, ETH_P_ALL))
+    capture = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(ETH_P_ALL))
+    capture.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 25)
+    capture.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
     while True:
-        time.sleep(INTERVAL_S)
-        sent_bytes = Counter()
+        time.sleep(INTERVAL_NS / 1e9)
+        sent_bytes, offset_ns = Counter(), time.monotonic_ns() - time.time_ns()
         while select.select([capture], [], [], 0)[0]:
-            header, (_, protocol, packet_type, *_) = capture.recvfrom(20)
-            if protocol == ETH_P_IP and packet_type == socket.PACKET_OUTGOING and header[16:20] in hosts:
-                sent_bytes[hosts[header[16:20]]] += int.from_bytes(header[2:4])
+            header, [(*_, timestamp)], _, (_, protocol, packet_type, *_) = capture.recvmsg(20, 32)
+            if protocol == ETH_P_IP and packet_type == socket.PACKET_OUTGOING:
+                seconds, nanoseconds = struct.unpack("qq", timestamp)
+                time_ns = (seconds * 10**9 + nanoseconds + offset_ns) // INTERVAL_NS * INTERVAL_NS
+                sent_bytes[time_ns, *map(socket.inet_ntoa, (header[12:16], header[16:20]))] += int.from_bytes(
+                    header[2:4]
+                )
         _, drop_count = struct.unpack("II", capture.getsockopt(SOL_PACKET, PACKET_STATISTICS, 8))
         if sent_bytes or drop_count:
-            event = {"event": "traffic", "monotonic_ns": time.monotonic_ns(), "bytes": sent_bytes, "drops": drop_count}
+            rows = [[*key, byte_count] for key, byte_count in sent_bytes.items()]
+            event = {"event": "traffic", "monotonic_ns": time.monotonic_ns(), "rows": rows, "drops": drop_count}
             print(json.dumps(event) + "\n", end="", flush=True)  # One write, so that a kill cannot omit the newline.
 
 

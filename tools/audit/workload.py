@@ -9,6 +9,8 @@ import numpy as np
 
 FEATURE_COUNT = 32
 CLASS_COUNT = 4
+DECISION_TYPES = ("handoff", "interference")
+ROLES = ("tower", "hub")
 POOL_ROW_COUNT = 2039
 
 _FEATURES = ("features", "<f4", FEATURE_COUNT)

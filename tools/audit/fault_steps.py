@@ -1,0 +1,226 @@
+"""Random faults of docs/guarantees.md, with commands during them and the repairs of docs/runbook.md after them."""
+
+import contextlib
+import shutil
+import time
+
+from driver import Driver
+from fleet_steps import add_hub, change_fleet, push_setting, start_empty_machines
+from model_steps import MODEL_STEPS, run_random_steps, try_revoked_credentials
+
+DISK_FAULTS = ["kill", "reboot", "wipe", "image"]
+
+
+@contextlib.contextmanager
+def degrade_fleet(driver: Driver):
+    driver.is_degraded = True
+    yield
+    driver.wait_for_fleet()
+    driver.is_degraded = False
+
+
+def save_images(driver: Driver) -> None:
+    driver.save_images(driver.list_node_ids())
+    driver.has_outdated_images = False
+
+
+def start_damaged_nodes(driver: Driver, node_ids: list[str], kind: str) -> None:
+    """An image from before a change of members or keys runs for a while, and then gets the current files."""
+    for node_id in node_ids if kind == "destroy" else ():
+        driver.install_node(node_id)
+    driver.start_nodes(node_ids)
+    if kind == "image" and driver.has_outdated_images:
+        time.sleep(8)
+        driver.stop_nodes(node_ids)
+        for node_id in node_ids:
+            driver.install_node(node_id)
+        driver.start_nodes(node_ids)
+
+
+def damage_towers(driver: Driver, kinds: list[str] = DISK_FAULTS) -> None:
+    tower_ids, kind = driver.random.sample(driver.tower_ids, 2), driver.random.choice(kinds)
+    driver.print_progress(kind, tower_ids)
+    driver.damage_nodes(tower_ids, kind)
+    start_damaged_nodes(driver, tower_ids, kind)
+
+
+def damage_some_nodes(driver: Driver) -> None:
+    """Damage one machine of some hubs and one core node at once, and two towers."""
+    node_ids = [driver.random.choice(driver.list_machine_ids(hub_id)) for hub_id in driver.hub_ids]
+    node_ids += [driver.random.choice(driver.core_ids)] if len(driver.core_ids) > 1 else []
+    node_ids, kind = driver.random.sample(node_ids, (len(node_ids) + 1) // 2), driver.random.choice(DISK_FAULTS)
+    with degrade_fleet(driver):
+        driver.print_progress(kind, node_ids)
+        driver.damage_nodes(node_ids, kind)
+        damage_towers(driver)
+        run_random_steps(driver, MODEL_STEPS, driver.random.randrange(3))
+        start_ns = time.monotonic_ns()
+        start_damaged_nodes(driver, node_ids, kind)
+        driver.wait_for_recovery(node_ids if kind in ("wipe", "image") else [], start_ns)
+        push_to_restored_core(driver, kind)
+
+
+def push_to_restored_core(driver: Driver, kind: str) -> None:
+    if kind in ("wipe", "image", "destroy") and driver.read_fleet().get("settings_version"):
+        try_revoked_credentials(driver)
+        driver.wait_until("a push succeeds", lambda: driver.run_command("fleet", "push")["status"] == 0, 300)
+
+
+def lose_core(driver: Driver) -> None:
+    """Restart all core nodes with their disks, with images or with none, directly after a command."""
+    kind = driver.random.choice([*DISK_FAULTS, "image", "destroy"])
+    run_random_steps(driver, MODEL_STEPS, 1)
+    driver.print_progress(kind, driver.core_ids)
+    start_ns = driver.record_event("core_lost", kind=kind)["monotonic_ns"]
+    driver.damage_nodes(driver.core_ids, kind)
+    if driver.random.random() < 0.4:
+        damage_towers(driver, ["reboot"])
+    start_damaged_nodes(driver, driver.core_ids, kind)
+    push_to_restored_core(driver, kind)
+    if kind in ("wipe", "destroy") and driver.backup_paths:
+        path = driver.backup_paths[-1]
+        driver.wait_until("restore succeeds", lambda: driver.run_command("restore", path)["status"] == 0)
+    driver.wait_until("the core commits", driver.read_status)
+    driver.wait_for_recovery(driver.core_ids if kind != "kill" else [], start_ns)
+    if "commands_lost" in str(driver.status["problems"]):
+        driver.print_progress(driver.run_command("status", "commands_lost")["output"]["cores"])
+        driver.run_command("validation", "clear")
+
+
+def lose_core_alone(driver: Driver) -> None:
+    with degrade_fleet(driver):
+        lose_core(driver)
+
+
+def lose_power(driver: Driver) -> None:
+    with degrade_fleet(driver):
+        driver.damage_nodes(node_ids := driver.list_node_ids(), "reboot")
+        for node_id in driver.random.sample(node_ids, len(node_ids)):
+            driver.start_nodes([node_id])
+            time.sleep(driver.random.uniform(0, 0.6))
+
+
+def restart_nodes(driver: Driver) -> None:
+    with degrade_fleet(driver):
+        for node_id in driver.random.sample(driver.list_node_ids(), 4):
+            driver.stop_nodes([node_id], "terminate")
+            driver.start_nodes([node_id])
+            time.sleep(3)
+
+
+def isolate_core_site(driver: Driver) -> None:
+    leader_ids = [driver.status["core"]["leader_id"]]
+    peer_ids = driver.random.choice([driver.core_ids, driver.list_machine_ids(), driver.list_node_ids()])
+    partition = driver.partition_nodes(leader_ids, peer_ids, is_one_way=driver.random.random() < 0.3)
+    with degrade_fleet(driver), driver.random.choice([partition, driver.pause_nodes(leader_ids)]):
+        run_random_steps(driver, MODEL_STEPS, 2)
+
+
+def lose_hub_site(driver: Driver) -> None:
+    """Lose a hub, and while it is away possibly a core site, the whole core, and the memory or the disks of towers."""
+    random, hub_id = driver.random, driver.random.choice(driver.hub_ids)
+    kind = random.choice(["kill", "reboot", "partition", "one_way", "uplink", "pause", "image", "destroy", "destroy"])
+    machine_ids, has_quorum = driver.list_machine_ids(hub_id), len(driver.hub_ids) > 2
+    keeps_disks = kind not in ("image", "destroy")
+    driver.print_progress(kind, hub_id)
+    with degrade_fleet(driver), contextlib.ExitStack() as faults:
+        if kind in ("partition", "one_way", "uplink"):
+            peer_ids = driver.core_ids if kind == "uplink" else driver.list_node_ids()
+            faults.enter_context(driver.partition_nodes(machine_ids, peer_ids, is_one_way=kind == "one_way"))
+        elif kind == "pause":
+            faults.enter_context(driver.pause_nodes(machine_ids))
+        else:
+            driver.damage_nodes(machine_ids, kind)
+        if len(driver.core_ids) > 1 and (loses_site := random.random() < 0.4):
+            driver.damage_nodes(site_ids := [driver.status["core"]["leader_id"]], "reboot")
+        else:
+            loses_site = False
+        if len(driver.hub_ids) > 1:
+            time.sleep(1)
+            driver.record_event("service_expected", name=f"{kind} of {hub_id}", duration_s=5)
+            time.sleep(5)
+            run_random_steps(driver, MODEL_STEPS, random.randrange(4))
+            damage_towers(driver, DISK_FAULTS if keeps_disks and not driver.has_outdated_images else ["reboot"])
+        if loses_site:
+            driver.start_nodes(site_ids)
+        elif has_quorum and random.random() < 0.3:
+            lose_core(driver)
+        if len(driver.hub_ids) > 1 and kind != "uplink":
+            driver.wait_until("the core commits", driver.read_status)
+            driver.wait_for_towers(driver.tower_ids)
+            if (action := random.random()) < 0.2:
+                change_fleet(driver, "move-hub", hub_id, "--push")
+            elif action < 0.3:
+                push_setting(driver)
+            elif action < 0.55 and kind == "destroy":
+                hosts = [f"--host={driver.create_host(machine_id)}" for machine_id in machine_ids]
+                change_fleet(driver, "move-hub", hub_id, *hosts, "--push")
+            elif action < 0.8 and kind == "destroy" and has_quorum:
+                retire_destroyed_hub(driver, hub_id)
+                return
+        if kind == "destroy":
+            start_empty_machines(driver, machine_ids)
+        elif kind in DISK_FAULTS:
+            start_ns = time.monotonic_ns()
+            start_damaged_nodes(driver, machine_ids, kind)
+            driver.wait_for_recovery(machine_ids if kind == "image" else [], start_ns)
+    time.sleep(0 if keeps_disks else 8)  # Until the towers have offered their deltas again, they have the only copies.
+
+
+def retire_destroyed_hub(driver: Driver, hub_id: str) -> None:
+    words = ["fleet", "retire-hub", hub_id, "--destroyed"]
+    driver.wait_until("retire-hub succeeds", lambda: driver.run_command(*words)["status"] == 0)
+    driver.hub_ids.remove(hub_id)
+    add_hub(driver)
+
+
+def upgrade_fleet(driver: Driver) -> None:
+    """Follow docs/upgrade.md, with a reboot, a hub outage or a rollback after some of the nodes."""
+    random, old_executable = driver.random, driver.executable
+    driver.executables = dict.fromkeys(driver.list_node_ids(), old_executable)
+    run_random_steps(driver, MODEL_STEPS, 12)
+    while driver.run_command("pause", expected_status=0) and driver.read_status()["core"]["release"]["canary"]:
+        driver.run_command("resume", expected_status=0)
+    driver.wait_for_fleet()
+    shutil.copy(driver.fleet_path, old_fleet_path := driver.fleet_path.with_name("old-fleet.toml"))
+    driver.executable = driver.options.executable
+    change_fleet(driver, "migrate")
+    driver.executable = old_executable
+    edge_ids = driver.list_machine_ids() + driver.tower_ids
+    with degrade_fleet(driver):
+        for node_id in random.sample(edge_ids, len(edge_ids)) + driver.core_ids[::-1]:
+            driver.print_progress("upgrade", node_id)
+            driver.stop_nodes([node_id], "terminate")
+            driver.install_node(node_id)
+            driver.executables[node_id], start_ns = driver.options.executable, time.monotonic_ns()
+            driver.start_nodes([node_id])
+            event = {"c": "node_started", "h": "generation_loaded", "t": "generation_activated"}[node_id[0]]
+            driver.wait_until(f"{node_id} logs {event}", lambda: driver.has_logged(node_id, event, start_ns))  # noqa: B023
+            time.sleep(10 if node_id in driver.core_ids else 0)
+            if node_id != driver.core_ids[0] and random.random() < 0.3:
+                driver.run_command("rollback", "--fleet", old_fleet_path)
+            if random.random() < 0.35:
+                hub_machine_ids = driver.list_machine_ids(random.choice(driver.hub_ids))
+                node_ids = random.choice(
+                    [hub_machine_ids, [random.choice(driver.core_ids)], random.sample(edge_ids, 2)]
+                )
+                driver.print_progress("reboot", node_ids)
+                driver.damage_nodes(node_ids, "reboot")
+                time.sleep(random.uniform(0, 8))
+                driver.start_nodes(node_ids)
+                time.sleep(8)
+        driver.executable = driver.options.executable
+    driver.run_command("resume", expected_status=0)
+    change_fleet(driver, "push")
+    save_images(driver)
+
+
+FAULT_STEPS = {
+    lose_hub_site: 6,
+    lose_core_alone: 3,
+    damage_some_nodes: 2,
+    isolate_core_site: 1,
+    lose_power: 0.5,
+    restart_nodes: 0.5,
+    save_images: 1.5,
+}

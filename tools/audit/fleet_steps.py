@@ -1,0 +1,140 @@
+"""Random commands of docs/fleet-changes.md. They run without faults, unless a fault step calls them."""
+
+import re
+import shutil
+import time
+
+from driver import Driver
+
+
+def change_fleet(driver: Driver, *words: object) -> dict:
+    """Run a `fleet` command that must succeed, and record what the towers then report."""
+    driver.has_outdated_images = True
+    result = driver.run_command("fleet", *words, expected_status=0)
+    if result["status"] and not driver.is_degraded:
+        driver.wait_until("a repeated push succeeds", lambda: driver.run_command("fleet", "push")["status"] == 0)
+    return result
+
+
+def push_setting(driver: Driver) -> None:
+    line = f"retained_generations = {driver.random.choice([4, 12, 32])}"
+    driver.fleet_path.write_text(re.sub(r"retained_generations = \d+", line, driver.fleet_path.read_text()))
+    driver.run_command("fleet", "push", expected_status=0)
+
+
+def pull_settings(driver: Driver) -> None:
+    driver.run_command("fleet", "pull", expected_status=0)
+
+
+def apply_inventory(driver: Driver) -> None:
+    lines = ["id,hub,standby_hub"]
+    for tower in driver.read_fleet()["towers"]:
+        hub_id = driver.random.choice(driver.hub_ids) if driver.random.random() < 0.5 else tower["hub"]
+        lines.append(f"{tower['id']},{hub_id},{driver.random.choice(['', *sorted({*driver.hub_ids} - {hub_id})])}")
+    (path := driver.create_path("inventory")).write_text("\n".join(lines) + "\n")
+    change_fleet(driver, "apply", path, "--yes", "--push")
+
+
+def move_towers(driver: Driver) -> None:
+    tower = driver.random.choice(driver.read_fleet()["towers"])
+    if other_ids := sorted({*driver.hub_ids} - {tower["hub"]}):
+        words = ["rehome-tower", tower["id"], "--hub", driver.random.choice(other_ids)]
+        change_fleet(driver, *driver.random.choice([words, ["move-hub", tower["hub"]]]), "--push")
+
+
+def revoke_tower(driver: Driver) -> None:
+    tower_id = driver.random.choice(driver.tower_ids)
+    driver.start_fault(tower_id, "revocation")
+    if change_fleet(driver, "revoke", tower_id, "--push")["status"] == 0:
+        driver.record_event("tower_revoked", node=tower_id)
+    time.sleep(8)
+    driver.record_event("tower_reinstated", node=tower_id)
+    change_fleet(driver, "renew", tower_id, "--push")
+    driver.install_credentials(tower_id)
+    driver.wait_for_fleet()
+    driver.end_fault(tower_id, "revocation")
+
+
+def revoke_operator(driver: Driver) -> None:
+    """The revoked operator has only a copy of the credentials, and no `authority/`."""
+    path = driver.create_path("operator")
+    change_fleet(driver, "add-operator", path.name)
+    shutil.copytree(driver.fleet_path.parent / "credentials" / path.name, path)
+    driver.run_command("generations", "--credentials", path, expected_status=0)
+    if change_fleet(driver, "revoke", path.name, "--push")["status"] == 0:
+        driver.revoked_credentials.append(path)
+
+
+def renew_certificates(driver: Driver) -> None:
+    change_fleet(driver, "renew", *driver.random.sample(driver.list_node_ids(), 3), "--push")
+
+
+def rotate_key(driver: Driver) -> None:
+    kind = driver.random.choice(["ca", "signing-key"])
+    shutil.copytree(driver.fleet_path.parent / "credentials" / "operator", path := driver.create_path("operator"))
+    public_key = (path / "generation.pub").read_text().split()[-1]
+    if change_fleet(driver, "rotate", kind)["status"] or driver.random.random() < 0.3:
+        return
+    time.sleep(driver.random.uniform(0, 8))
+    if change_fleet(driver, "retire-keys")["status"] == 0:
+        if kind == "ca":
+            driver.revoked_credentials.append(path)
+        else:
+            driver.record_event("keys_retired", public_key=public_key)
+
+
+def replace_machine(driver: Driver) -> None:
+    machine_id = driver.random.choice(driver.list_machine_ids())
+    driver.damage_nodes([machine_id], "destroy")
+    change_fleet(driver, "replace-machine", machine_id, "--host", driver.create_host(machine_id), "--push")
+    start_empty_machines(driver, [machine_id])
+    driver.wait_for_fleet()
+
+
+def start_empty_machines(driver: Driver, machine_ids: list[str]) -> None:
+    start_ns = time.monotonic_ns()
+    for machine_id in machine_ids:
+        driver.install_node(machine_id)
+    driver.start_nodes(machine_ids)
+    driver.wait_for_recovery(machine_ids, start_ns)
+
+
+def add_hub(driver: Driver) -> None:
+    hub_id = f"h{1 + sum(key.endswith('a') for key in driver.hosts)}"
+    machine_ids, text = driver.list_machine_ids(hub_id), f'\n[[hubs]]\nid = "{hub_id}"\n'
+    for machine_id in machine_ids:
+        text += f'[[hubs.machines]]\nid = "{machine_id}"\nhost = "{driver.create_host(machine_id)}"\n'
+        text += 'watermark_directory = "/watermark"\n'
+    driver.fleet_path.write_text(driver.fleet_path.read_text() + text)
+    driver.hub_ids.append(hub_id)
+    change_fleet(driver, "split")
+    change_fleet(driver, "renew", "--push")
+    start_empty_machines(driver, machine_ids)
+    driver.save_images(machine_ids)
+    driver.wait_for_fleet()
+
+
+def replace_hub(driver: Driver) -> None:
+    """Add a hub, and retire a running one. Its last deltas need a fold, so releases are resumed first."""
+    hub_id = driver.random.choice(driver.hub_ids)
+    add_hub(driver)
+    driver.run_command("resume", expected_status=0)
+    driver.wait_until(
+        "retire-hub succeeds", lambda: driver.run_command("fleet", "retire-hub", hub_id)["status"] == 0, 300
+    )
+    driver.stop_nodes(driver.list_machine_ids(hub_id))
+    driver.hub_ids.remove(hub_id)
+
+
+FLEET_STEPS = {
+    push_setting: 2,
+    pull_settings: 0.5,
+    apply_inventory: 2,
+    move_towers: 2,
+    revoke_tower: 1,
+    revoke_operator: 1,
+    renew_certificates: 0.5,
+    rotate_key: 2,
+    replace_machine: 0.5,
+    replace_hub: 1,
+}

@@ -26,6 +26,7 @@ CHECKS = {
     "content_hash": [check_fleet.check_content, check_fleet.check_commit_order],
     "convergence": [check_fleet.check_convergence, check_fleet.check_waits],
     "link_budget": [check_fleet.check_links],
+    "complete_capture": [check_fleet.check_capture],
     "rollback_time": [check_fleet.check_rollbacks],
     "failover": [check_operations.check_failovers],
     "on_time_share": [check_operations.check_on_time_share],
@@ -40,7 +41,7 @@ CHECKS = {
     "key_rotation": [check_operations.check_retired_keys],
     "process_failure": [check_fleet.check_processes],
 }
-TIMED_PROMISES = ("true_label", "deadline", "rollback_time", "on_time_share")
+TIMED_PROMISES = ("true_label", "deadline", "complete_capture", "rollback_time", "on_time_share")
 
 
 def print_figures(history: History) -> None:
@@ -62,12 +63,11 @@ def print_figures(history: History) -> None:
         longest = sorted(stalls, key=lambda stall: -stall["duration_ms"])[:10]
         descriptions = (f"{stall['duration_ms']:.0f} ms at {stall['time_s']:.2f} s" for stall in longest)
         print(f"{len(stalls)} CPU stalls on {host}:", ", ".join(descriptions))
-    for number, seconds in check_fleet.measure_rollbacks(history).items():
-        print(f"rollback generation {number}: {seconds:.2f} s")
+    print(f"slowest rollback without a fault: {max(check_fleet.measure_rollbacks(history).values(), default=0):.2f} s")
     for event in history.events["service_expected"]:
         counts = check_operations.count_escalations(history, event["time_s"], event["time_s"] + event["duration_s"])
         print("on time after the {}: {} of {}".format(event["name"], *sum(counts.values())))
-    print("highest link budget ratio:", max(check_fleet.measure_links(history).values(), default=None))
+    print(f"highest link budget ratio: {max(ratio for ratio, _ in check_fleet.measure_links(history).values()):.3f}")
     commands = history.events["command_finished"]
     print("commands by exit status:", dict(Counter(f"{event['words'][0]} {event['status']}" for event in commands)))
     print("faults:", dict(Counter(event["kind"] for event in history.events["fault_started"])))

@@ -101,7 +101,7 @@ def check_served_lineages(history: History) -> Iterator[str]:
                 released.lineage not in allowed | (in_trial if is_staged else set())
                 and released.lineage <= uncertain_from
             ):
-                yield f"{describe_command(event)}: {released.number} has the lineage {released.lineage}; expected {allowed}"
+                yield f"{describe_command(event)}: the lineage is {released.lineage}; expected one of {allowed}"
                 allowed.add(released.lineage)
 
 
@@ -121,7 +121,7 @@ def has_equal_part(history: History, first: int | str, second: int | str, part: 
 
 
 def check_imports(history: History) -> Iterator[str]:
-    """An import answers as its files do, and otherwise as the generation that it replaces. It is no stale export."""
+    """An import answers as its files do, and otherwise as a release during its command. It is no stale export."""
     imported_parts = {}
     for event in list_confirmed(history, "publish"):
         generation = history.generations.get(event["output"]["generation"])
@@ -131,9 +131,11 @@ def check_imports(history: History) -> Iterator[str]:
         if not ancestors:
             continue
         imported_parts[generation.number] = sources
+        oldest = list_ancestors(history, find_previous_core(history, event)["release"]["released"])[:1]
         for part in PARTS:
-            if not has_equal_part(history, generation.number, source := sources.get(part, ancestors[0]), part):
-                yield f"{describe_command(event)}: {part} of {generation.number} differs from that of {source}"
+            keys = [sources[part]] if part in sources else [key for key in ancestors if [key] >= oldest] + ancestors[:1]
+            if not any(has_equal_part(history, generation.number, key, part) for key in keys):
+                yield f"{describe_command(event)}: {part} of {generation.number} differs from that of {keys}"
         exported = {source for source in sources.values() if isinstance(source, int)}
         is_forced = "--allow-stale-export" in event["words"]
         expected_costs = event["costs"] or history.generations[ancestors[0]].action_costs[0]
@@ -194,7 +196,7 @@ def check_rollback_targets(history: History) -> Iterator[str]:
 def check_exports(history: History) -> Iterator[str]:
     """A safetensors export has the generation's tensors, and a pinned generation is retained until the core is lost."""
     for event in list_confirmed(history, "export"):
-        number, path = event["output"]["generation"], Path(event["output"]["hub"].partition("/record/")[2])
+        number, path = event["output"].get("generation"), Path(event["output"]["hub"].partition("/record/")[2])
         is_comparable = path.suffix == ".safetensors" and number in history.generations
         if is_comparable and not history.has_equal_models(history.directory / path.parent, number):
             yield f"{describe_command(event)} differs from the archived models"

@@ -93,7 +93,7 @@ def check_deadlines(history: History) -> Iterator[str]:
         issued_ns = tower.find_issued_ns(rows)
         issued_s, received_s = (history.convert_time(tower.host, times) for times in (issued_ns, rows["received_ns"]))
         pauses = [
-            (start_s, np.clip(received_s[issued_s <= end_s].max(), end_s, end_s + MAX_BACKLOG_S))
+            (start_s, np.clip(received_s[issued_s <= end_s].max(initial=0), end_s, end_s + MAX_BACKLOG_S))
             for start_s, end_s in history.list_faults(tower_id, "pause")
         ]
         client_pauses = history.list_faults(tower_id, "client_pause")

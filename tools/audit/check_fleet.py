@@ -7,6 +7,7 @@ from collections.abc import Iterator
 import numpy as np
 from history import History, describe_command
 
+TIMEOUT_STATUS = 124
 WINDOW_S = 10
 MAX_ROLLBACK_S = 5
 DEFAULT_BUDGETS_MBPS = {"tower": 2, "hub_access": 300, "hub_core": 100, "core_core": 1000}
@@ -115,9 +116,12 @@ def measure_links(history: History) -> dict[str, tuple[float, float]]:
     return ratios | {" to ".join(pair): (np.inf, records[pair][0][0]) for pair in records.keys() - tree_pairs}
 
 
-def check_links(history: History) -> Iterator[str]:
+def check_capture(history: History) -> Iterator[str]:
     if drop_count := sum(event["drops"] for event in history.events["traffic"]):
         yield f"the capture missed {drop_count} packets"
+
+
+def check_links(history: History) -> Iterator[str]:
     for name, (ratio, time_s) in measure_links(history).items():
         if ratio > 1:
             yield f"{name} used {ratio:.3f} of its budget in the window that ends at {time_s:.1f} s"
@@ -127,6 +131,8 @@ def check_processes(history: History) -> Iterator[str]:
     """No daemon exits, and each command ends with its expected status, or else with 0 or with 2 and a cause."""
     yield from map(str, history.events["node_failed"] + history.events["daemon_exited"] + history.events["traceback"])
     for event in history.events["command_finished"]:
+        if event.get("interrupt_s") and event["status"] == TIMEOUT_STATUS:
+            continue
         statuses = (0, 2) if event["expected_status"] is None else (event["expected_status"],)
         has_cause = event["status"] == 0 or "error: " in event["error"]
         if event["status"] not in statuses or not has_cause or "Traceback" in event["error"]:

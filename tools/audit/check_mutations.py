@@ -34,6 +34,7 @@ MUTATIONS = {
     "content_hash": ["activate_other_content", "fork_manifest", "reuse_number"],
     "convergence": ["end_on_old_generation", "exceed_timeout"],
     "link_budget": ["exceed_budget", "bypass_hub"],
+    "complete_capture": ["drop_packet"],
     "rollback_time": ["delay_rollback"],
     "on_time_share": ["delay_escalated"],
     "failover": ["stop_escalations"],
@@ -128,6 +129,8 @@ def apply_mutation(history: History, name: str) -> None:
             events["keys_retired"].append({"public_key": key.public_key().public_bytes_raw().hex(), "time_s": 0})
         case "end_on_old_generation":
             rows["generation"][-1] -= 1
+        case "drop_packet":
+            events["traffic"][0]["drops"] += 1
         case "exceed_budget":
             hub_host = history.fleet["hubs"][0]["machines"][0]["host"]
             events["traffic"].append(traffic | {"rows": [[0, tower.host, hub_host, 2_510_000]]})

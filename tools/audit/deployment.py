@@ -43,6 +43,8 @@ class Deployment:
         self.hosts: dict[str, str] = {}
         self.executables: dict[str, str] = {}
         self.processes: dict[str, subprocess.Popen] = {}
+        self.interrupt_s: float | None = None
+        """The next command gets SIGTERM after this time."""
         self._namespace_prefixes: dict[str, list[str]] = {}
         self._open_faults: set[tuple[str, str]] = set()
         self._clock = {"time": time.time(), "monotonic_ns": time.monotonic_ns()}
@@ -85,8 +87,8 @@ class Deployment:
 
     def run_command(self, *arguments: object, expected_status: int | None = None, **fields: object) -> dict:
         """Run one command with `--json`, and record it. An `expected_status` of None admits 0 and 2."""
-        words, started_ns = list(map(str, arguments)), time.monotonic_ns()
-        command = ["timeout", str(COMMAND_TIMEOUT_S), self.executable, *words, "--json"]
+        words, interrupt_s, self.interrupt_s = list(map(str, arguments)), self.interrupt_s, None
+        command = ["timeout", str(interrupt_s or COMMAND_TIMEOUT_S), self.executable, *words, "--json"]
         working_directory = self.fleet_path.parent if self.fleet_path.exists() else self.directory
         result = subprocess.run(command, cwd=working_directory, capture_output=True, text=True)
         output = None
@@ -95,7 +97,7 @@ class Deployment:
         if result.returncode or words[0] not in ("status", "generations", "export", "delta"):
             summary = result.stderr.strip()[-400:] if result.returncode else json.dumps(output)[:200]
             self.print_progress(" ".join(words).replace(f"{self.directory}/", ""), "->", result.returncode, summary)
-        fields |= {"words": words, "started_ns": started_ns, "output": output, "error": result.stderr}
+        fields |= {"words": words, "interrupt_s": interrupt_s, "output": output, "error": result.stderr}
         return self.record_event(
             "command_finished", status=result.returncode, expected_status=expected_status, **fields
         )
@@ -193,7 +195,7 @@ class Deployment:
                 )
 
     def damage_nodes(self, node_ids: list[str], kind: str) -> None:
-        """Kill the nodes. `kind` is `kill`, or else clears the run directory: `reboot`, `wipe`, `image` or `destroy`."""
+        """Kill the nodes. Each `kind` but `kill` clears the run directory: `reboot`, `wipe`, `image`, `destroy`."""
         self.stop_nodes(node_ids)
         lost_names = {"kill": [], "reboot": ["run"], "wipe": ["run", "disk/data"]}.get(
             kind, ["run", "disk", "watermark"]

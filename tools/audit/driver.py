@@ -150,8 +150,10 @@ class Driver(Deployment):
             lines.append(f"{tower_id},tower,{hub_id},,{self.create_host(tower_id)},{watermark}")
         (self.directory / "sites.csv").write_text("\n".join(lines) + "\n")
         self.run_command("init", "sites.csv", "--output", "deployment", expected_status=0)
+        self.fleet_path.write_text(self.fleet_path.read_text().partition("[capacity]")[0])
         with self.fleet_path.open("a") as file:
             file.write(
+                f"[links]\ntower_budget_mbps = {self.options.tower_budget_mbps}\n"
                 "[learning]\ndelta_period_s = 4.0\nsample_rows = 64\n"
                 "[deltas]\ntakeover_delay_s = 3.0\nmax_retry_delay_s = 2.0\n"
                 "[release]\ngeneration_period_s = 5.0\ncanary_share = 0.05\nretained_generations = 12\n"

@@ -2,10 +2,19 @@
 
 import contextlib
 import shutil
+import threading
 import time
 
 from driver import Driver
-from fleet_steps import add_hub, change_fleet, push_setting, start_empty_machines
+from fleet_steps import (
+    add_hub,
+    apply_inventory,
+    change_fleet,
+    move_towers,
+    push_setting,
+    rotate_key,
+    start_empty_machines,
+)
 from model_steps import MODEL_STEPS, run_random_steps, try_revoked_credentials
 
 DISK_FAULTS = ["kill", "reboot", "wipe", "image"]
@@ -31,10 +40,14 @@ def start_damaged_nodes(driver: Driver, node_ids: list[str], kind: str) -> None:
     driver.start_nodes(node_ids)
     if kind == "image" and driver.has_outdated_images:
         time.sleep(8)
-        driver.stop_nodes(node_ids)
-        for node_id in node_ids:
-            driver.install_node(node_id)
-        driver.start_nodes(node_ids)
+        reinstall_nodes(driver, node_ids)
+
+
+def reinstall_nodes(driver: Driver, node_ids: list[str]) -> None:
+    driver.stop_nodes(node_ids)
+    for node_id in node_ids:
+        driver.install_node(node_id)
+    driver.start_nodes(node_ids)
 
 
 def damage_towers(driver: Driver, kinds: list[str] = DISK_FAULTS) -> None:
@@ -156,7 +169,9 @@ def lose_hub_site(driver: Driver) -> None:
                 hosts = [f"--host={driver.create_host(machine_id)}" for machine_id in machine_ids]
                 change_fleet(driver, "move-hub", hub_id, *hosts, "--push")
             elif action < 0.8 and kind == "destroy" and has_quorum:
-                retire_destroyed_hub(driver, hub_id)
+                change_fleet(driver, "retire-hub", hub_id, "--destroyed")
+                driver.hub_ids.remove(hub_id)
+                add_hub(driver)
                 return
         if kind == "destroy":
             start_empty_machines(driver, machine_ids)
@@ -167,11 +182,63 @@ def lose_hub_site(driver: Driver) -> None:
     time.sleep(0 if keeps_disks else 8)  # Until the towers have offered their deltas again, they have the only copies.
 
 
-def retire_destroyed_hub(driver: Driver, hub_id: str) -> None:
-    words = ["fleet", "retire-hub", hub_id, "--destroyed"]
-    driver.wait_until("retire-hub succeeds", lambda: driver.run_command(*words)["status"] == 0)
-    driver.hub_ids.remove(hub_id)
-    add_hub(driver)
+def lose_towers(driver: Driver) -> None:
+    """Move towers and release generations while two towers are away. They must return without any help."""
+    tower_ids, kind = driver.random.sample(driver.tower_ids, 2), driver.random.choice(["partition", "reboot", "wipe"])
+    driver.print_progress(kind, tower_ids)
+    with degrade_fleet(driver), driver.partition_nodes(tower_ids, driver.list_machine_ids()):
+        time.sleep(driver.random.choice([0, 12]))
+        run_random_steps(driver, {apply_inventory: 1, move_towers: 1}, driver.random.randint(1, 2))
+        run_random_steps(driver, MODEL_STEPS, 2)
+        if kind != "partition":
+            driver.damage_nodes(tower_ids, kind)
+            driver.start_nodes(tower_ids)
+
+
+def restore_towers_offline(driver: Driver) -> None:
+    """Restore all towers after a rollback, perhaps through a standby and after moves, while they reach few nodes."""
+    random, hub_id = driver.random, driver.random.choice(driver.hub_ids)
+    save_images(driver)
+    run_random_steps(driver, {apply_inventory: 1, move_towers: 1}, random.randrange(2))
+    with degrade_fleet(driver):
+        with driver.partition_nodes(driver.list_machine_ids(hub_id), driver.list_node_ids()):
+            driver.run_command("rollback", "--to", driver.get_release()["rollback_target"] or 1)
+            time.sleep(8)
+            driver.damage_nodes(driver.tower_ids, "image")
+            driver.damage_nodes(driver.core_ids, kind := random.choice(["kill", "reboot", "image"]))
+        driver.record_event("core_lost", kind=kind)
+        restored_ids = random.choice(
+            [[], driver.list_machine_ids(random.choice(driver.hub_ids))[: random.randint(1, 3)]]
+        )
+        driver.print_progress(kind, driver.core_ids, "image", restored_ids)
+        driver.damage_nodes(restored_ids, "image")
+        driver.start_nodes(restored_ids + driver.tower_ids)
+        other_ids = driver.list_machine_ids(random.choice(driver.hub_ids))
+        with driver.partition_nodes(other_ids, driver.list_node_ids()):
+            time.sleep(10)
+            driver.start_nodes(driver.core_ids)
+            time.sleep(10)
+        push_to_restored_core(driver, kind)
+        if driver.has_outdated_images:
+            reinstall_nodes(driver, driver.tower_ids)
+
+
+def disturb_command(driver: Driver) -> None:
+    """Interrupt a command, or restart the leading site or a hub while it runs."""
+    random, delay_s = driver.random, driver.random.uniform(0.8, driver.random.choice([2, 6, 25]))
+    node_ids = random.choice([[driver.status["core"]["leader_id"]], driver.list_machine_ids(driver.hub_ids[0])])
+    steps = random.choice([MODEL_STEPS, dict.fromkeys([apply_inventory, move_towers, rotate_key, push_setting], 1)])
+    timer = threading.Timer(delay_s, driver.damage_nodes, (node_ids, "kill"))
+    restart_timer = threading.Timer(delay_s + random.uniform(2, 15), driver.start_nodes, (node_ids,))
+    with degrade_fleet(driver):
+        if random.random() < 0.5:
+            driver.interrupt_s = delay_s
+            return run_random_steps(driver, steps, 1)
+        driver.print_progress("kill", node_ids, f"in {delay_s:.1f} s")
+        timer.start()
+        restart_timer.start()
+        run_random_steps(driver, steps, 2)
+        return restart_timer.join()
 
 
 def upgrade_fleet(driver: Driver) -> None:
@@ -219,6 +286,9 @@ FAULT_STEPS = {
     lose_hub_site: 6,
     lose_core_alone: 3,
     damage_some_nodes: 2,
+    disturb_command: 5,
+    restore_towers_offline: 2.5,
+    lose_towers: 2,
     isolate_core_site: 1,
     lose_power: 0.5,
     restart_nodes: 0.5,

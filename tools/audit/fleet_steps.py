@@ -8,18 +8,21 @@ from driver import Driver
 
 
 def change_fleet(driver: Driver, *words: object) -> dict:
-    """Run a `fleet` command that must succeed, and record what the towers then report."""
-    driver.has_outdated_images = True
-    result = driver.run_command("fleet", *words, expected_status=0)
-    if result["status"] and not driver.is_degraded:
-        driver.wait_until("a repeated push succeeds", lambda: driver.run_command("fleet", "push")["status"] == 0)
-    return result
+    """Run a `fleet` command, and repeat it if a fault has made it fail, as the manual says."""
+    driver.has_outdated_images, results = True, []
+
+    def has_succeeded() -> bool:
+        results.append(driver.run_command("fleet", *words, expected_status=0))
+        return results[-1]["status"] == 0
+
+    driver.wait_until(f"fleet {words[0]} succeeds", has_succeeded)
+    return results[-1]["output"]
 
 
 def push_setting(driver: Driver) -> None:
     line = f"retained_generations = {driver.random.choice([4, 12, 32])}"
     driver.fleet_path.write_text(re.sub(r"retained_generations = \d+", line, driver.fleet_path.read_text()))
-    driver.run_command("fleet", "push", expected_status=0)
+    change_fleet(driver, "push")
 
 
 def pull_settings(driver: Driver) -> None:
@@ -45,8 +48,8 @@ def move_towers(driver: Driver) -> None:
 def revoke_tower(driver: Driver) -> None:
     tower_id = driver.random.choice(driver.tower_ids)
     driver.start_fault(tower_id, "revocation")
-    if change_fleet(driver, "revoke", tower_id, "--push")["status"] == 0:
-        driver.record_event("tower_revoked", node=tower_id)
+    change_fleet(driver, "revoke", tower_id, "--push")
+    driver.record_event("tower_revoked", node=tower_id)
     time.sleep(8)
     driver.record_event("tower_reinstated", node=tower_id)
     change_fleet(driver, "renew", tower_id, "--push")
@@ -61,8 +64,8 @@ def revoke_operator(driver: Driver) -> None:
     change_fleet(driver, "add-operator", path.name)
     shutil.copytree(driver.fleet_path.parent / "credentials" / path.name, path)
     driver.run_command("generations", "--credentials", path, expected_status=0)
-    if change_fleet(driver, "revoke", path.name, "--push")["status"] == 0:
-        driver.revoked_credentials.append(path)
+    change_fleet(driver, "revoke", path.name, "--push")
+    driver.revoked_credentials.append(path)
 
 
 def renew_certificates(driver: Driver) -> None:
@@ -73,10 +76,10 @@ def rotate_key(driver: Driver) -> None:
     kind = driver.random.choice(["ca", "signing-key"])
     shutil.copytree(driver.fleet_path.parent / "credentials" / "operator", path := driver.create_path("operator"))
     public_key = (path / "generation.pub").read_text().split()[-1]
-    if change_fleet(driver, "rotate", kind)["status"] or driver.random.random() < 0.3:
-        return
-    time.sleep(driver.random.uniform(0, 8))
-    if change_fleet(driver, "retire-keys")["status"] == 0:
+    change_fleet(driver, "rotate", kind)
+    driver.wait_until("the rotation ends", lambda: not change_fleet(driver, "push")["rotation_pending_ids"])
+    if driver.random.random() < 0.7:
+        change_fleet(driver, "retire-keys")
         if kind == "ca":
             driver.revoked_credentials.append(path)
         else:
@@ -119,9 +122,7 @@ def replace_hub(driver: Driver) -> None:
     hub_id = driver.random.choice(driver.hub_ids)
     add_hub(driver)
     driver.run_command("resume", expected_status=0)
-    driver.wait_until(
-        "retire-hub succeeds", lambda: driver.run_command("fleet", "retire-hub", hub_id)["status"] == 0, 300
-    )
+    change_fleet(driver, "retire-hub", hub_id)
     driver.stop_nodes(driver.list_machine_ids(hub_id))
     driver.hub_ids.remove(hub_id)
 

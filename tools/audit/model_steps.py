@@ -122,4 +122,5 @@ def run_random_steps(driver: Driver, steps: dict, count: int) -> None:
     for step in driver.random.choices(list(steps), list(steps.values()), k=count):
         driver.print_progress(step.__name__)
         step(driver)
+        driver.interrupt_s = None
         driver.read_status()

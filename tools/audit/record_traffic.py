@@ -1,7 +1,6 @@
 """Print the IP bytes that leave this machine, by source and destination, as JSON lines. Needs CAP_NET_RAW."""
 
 import json
-import select
 import socket
 import struct
 import time
@@ -12,6 +11,13 @@ SOL_PACKET, PACKET_STATISTICS, SO_TIMESTAMPNS = 263, 6, 35
 INTERVAL_NS = 20_000_000
 
 
+def receive_packet(capture: socket.socket) -> tuple | None:
+    try:
+        return capture.recvmsg(20, 32, socket.MSG_DONTWAIT)
+    except BlockingIOError:
+        return None
+
+
 def main() -> None:
     capture = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(ETH_P_ALL))
     capture.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 25)
@@ -19,8 +25,8 @@ def main() -> None:
     while True:
         time.sleep(INTERVAL_NS / 1e9)
         sent_bytes, offset_ns = Counter(), time.monotonic_ns() - time.time_ns()
-        while select.select([capture], [], [], 0)[0]:
-            header, [(*_, timestamp)], _, (_, protocol, packet_type, *_) = capture.recvmsg(20, 32)
+        while packet := receive_packet(capture):
+            header, [(*_, timestamp)], _, (_, protocol, packet_type, *_) = packet
             if protocol == ETH_P_IP and packet_type == socket.PACKET_OUTGOING:
                 seconds, nanoseconds = struct.unpack("qq", timestamp)
                 time_ns = (seconds * 10**9 + nanoseconds + offset_ns) // INTERVAL_NS * INTERVAL_NS

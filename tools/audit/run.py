@@ -23,10 +23,12 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--duration-s", type=float, default=600, help="no step starts after this time")
     parser.add_argument("--steps", nargs="+", choices=STEP_GROUPS, default=list(STEP_GROUPS))
+    parser.add_argument("--model-step-count", type=int, default=4, help="for each step of another group")
     parser.add_argument("--hubs", type=int, default=3)
     parser.add_argument("--towers", type=int, default=6, help="from 20 on, generations have a canary")
     parser.add_argument("--single-site", action="store_true")
     parser.add_argument("--rows-per-s", type=float, default=100, help="for each tower")
+    parser.add_argument("--tower-budget-mbps", type=float, default=2.0)
     parser.add_argument("--executable", default="cellcascade")
     parser.add_argument("--old-executable", help="start with this release, and upgrade first")
     parser.add_argument("--timed", action="store_true", help="also check latencies, which needs 8 idle CPUs")
@@ -60,7 +62,7 @@ def main() -> None:
         end_s = time.monotonic() + options.duration_s
         while time.monotonic() < end_s:
             for name in driver.random.sample(options.steps, len(options.steps)):
-                run_random_steps(driver, STEP_GROUPS[name], 5 if name == "models" else 1)
+                run_random_steps(driver, STEP_GROUPS[name], options.model_step_count if name == "models" else 1)
         finish_learning(driver)
     except TimeoutError as error:
         driver.print_progress(error, driver.run_command("status")["output"])

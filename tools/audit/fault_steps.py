@@ -122,6 +122,8 @@ def restart_nodes(driver: Driver) -> None:
 
 
 def isolate_core_site(driver: Driver) -> None:
+    if len(driver.core_ids) == 1:
+        return
     leader_ids = [driver.status["core"]["leader_id"]]
     peer_ids = driver.random.choice([driver.core_ids, driver.list_machine_ids(), driver.list_node_ids()])
     partition = driver.partition_nodes(leader_ids, peer_ids, is_one_way=driver.random.random() < 0.3)
